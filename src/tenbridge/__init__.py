@@ -1,0 +1,1 @@
+"""Federated search across sites that keep their documents."""

@@ -1,0 +1,1 @@
+"""C kernels for measured hot spots."""

@@ -1,0 +1,139 @@
+"""Configuration files: one per process, and the consortium file that all of them share."""
+
+import tomllib
+from pathlib import Path
+from typing import Annotated, Literal, TypeVar
+
+import msgspec
+from msgspec import Meta, Struct
+
+from tenbridge.errors import ConfigurationError
+from tenbridge.validation import convert_value
+
+Seconds = Annotated[float, Meta(gt=0, le=1e9)]
+Name = Annotated[str, Meta(pattern=r"^[a-z0-9][a-z0-9-]{0,62}$")]
+Address = Annotated[str, Meta(pattern=r"^.+:[0-9]{1,5}$")]
+
+# The organisation in the coordinators' certificates. No site may use this name.
+OPERATOR = "consortium"
+
+
+class Section(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, omit_defaults=True):
+    """Base of all configuration tables: a misspelt key is an error."""
+
+
+class Settings(Section, kw_only=True):
+    """Consortium-wide settings, described in docs/configuration.md."""
+
+    min_coverage: Annotated[float, Meta(gt=0, le=1)] = 0.9
+    round_interval_s: Seconds = 21_600
+    round_timeout_s: Seconds = 1_800
+    rollout_timeout_s: Seconds = 19_800
+    reembed_rate_limit: Annotated[float, Meta(ge=0)] = 0
+    recall_target: Annotated[float, Meta(gt=0, le=1)] = 0.95
+    lease_duration_s: Annotated[float, Meta(ge=2, le=25)] = 2.5
+    max_hedges: Annotated[int, Meta(ge=0, le=2)] = 2
+    encoder_buckets: Annotated[int, Meta(ge=256, le=1 << 20)] = 1 << 16
+
+
+class NodeEntry(Section, kw_only=True):
+    name: Name
+    address: Address
+    shards: tuple[int, ...]
+
+
+class SiteEntry(Section, kw_only=True):
+    name: Name
+    ca_certificate: str
+    shard_count: Annotated[int, Meta(ge=1, le=64)]
+    nodes: tuple[NodeEntry, ...]
+
+    def get_replica_nodes(self, shard: int) -> tuple[NodeEntry, ...]:
+        return tuple(node for node in self.nodes if shard in node.shards)
+
+
+class CoordinatorEntry(Section, kw_only=True):
+    name: Name
+    address: Address
+    url: str
+
+
+class Consortium(Section, kw_only=True):
+    """Public facts about all members. It holds no secret."""
+
+    ca_certificate: str
+    signing_public_key: str
+    coordinators: tuple[CoordinatorEntry, ...]
+    sites: tuple[SiteEntry, ...]
+    settings: Settings = Settings()
+
+    def get_site(self, name: str) -> SiteEntry:
+        for site in self.sites:
+            if site.name == name:
+                return site
+        raise ConfigurationError(f"site={name!r} is not listed in the consortium file")
+
+
+class TokenEntry(Section, kw_only=True):
+    name: str
+    role: Literal["analyst", "loader", "admin"]
+    sha256: str
+
+
+class ProcessConfig(Section, kw_only=True):
+    """Relative paths are resolved against the directory of the configuration file."""
+
+    name: Name
+    consortium_file: Path
+    certificate_file: Path
+    key_file: Path
+    data_directory: Path
+
+
+class NodeConfig(ProcessConfig, kw_only=True):
+    site: Name
+    listen_address: Address
+
+
+class GatewayConfig(ProcessConfig, kw_only=True):
+    site: Name
+    https_address: Address
+    tokens: tuple[TokenEntry, ...]
+
+
+class EtcdConfig(Section, kw_only=True):
+    urls: tuple[str, ...]
+    ca_file: Path
+    certificate_file: Path
+    key_file: Path
+
+
+class CoordinatorConfig(ProcessConfig, kw_only=True):
+    """Without `etcd`, the registry is a SQLite file in `data_directory`."""
+
+    listen_address: Address
+    https_address: Address
+    signing_key_file: Path
+    tokens: tuple[TokenEntry, ...]
+    etcd: EtcdConfig | None = None
+
+
+SectionT = TypeVar("SectionT", bound=Section)
+
+
+def load_config(path: Path, config_type: type[SectionT]) -> SectionT:
+    """Read a TOML file. The error of a bad file names the file, the field and the value."""
+    try:
+        table = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        return convert_value(table, config_type, dec_hook=lambda _, value: path.absolute().parent / value)
+    except (OSError, ValueError) as error:
+        raise ConfigurationError(f"{path}: {error}") from error
+
+
+def encode_config(config: Section) -> bytes:
+    return msgspec.toml.encode(config, enc_hook=str)
+
+
+def split_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    return host.strip("[]"), int(port)

@@ -1,0 +1,107 @@
+"""The exception hierarchy. An error keeps its class and fields across remote calls and HTTP."""
+
+from typing import Any, ClassVar
+
+_ERROR_CLASSES: dict[str, type["TenbridgeError"]] = {}
+
+
+class TenbridgeError(Exception):
+    """Base class. `code` is stable; `fields` holds JSON-compatible details."""
+
+    code: ClassVar[str] = "internal_error"
+    http_status: ClassVar[int] = 500
+    retryable: ClassVar[bool] = False
+
+    def __init__(self, detail: str, /, **fields: Any) -> None:
+        super().__init__(detail)
+        self.detail = detail
+        self.fields = fields
+
+    def __init_subclass__(cls) -> None:
+        _ERROR_CLASSES.setdefault(cls.code, cls)
+
+
+def restore_error(code: str, detail: str, fields: dict[str, Any]) -> TenbridgeError:
+    """Rebuild the error that another process reported under `code`."""
+    return _ERROR_CLASSES.get(code, TenbridgeError)(detail, **fields)
+
+
+class InvalidRequestError(TenbridgeError):
+    code = "invalid_request"
+    http_status = 400
+
+
+class LimitExceededError(InvalidRequestError):
+    code = "limit_exceeded"
+
+
+class RequestTooLargeError(LimitExceededError):
+    code = "request_too_large"
+    http_status = 413
+
+
+class ConfigurationError(TenbridgeError):
+    code = "invalid_configuration"
+
+
+class AuthenticationError(TenbridgeError):
+    code = "unauthenticated"
+    http_status = 401
+
+
+class PermissionDeniedError(TenbridgeError):
+    code = "permission_denied"
+    http_status = 403
+
+
+class NotFoundError(TenbridgeError):
+    code = "not_found"
+    http_status = 404
+
+
+class ConflictError(TenbridgeError):
+    code = "conflict"
+    http_status = 409
+
+
+class CorruptionError(TenbridgeError):
+    """Stored or transferred data failed an integrity check."""
+
+    code = "corruption"
+
+
+class UnavailableError(TenbridgeError):
+    """A temporary failure. A write may or may not have happened; retry it with the same key."""
+
+    code = "unavailable"
+    http_status = 503
+    retryable = True
+
+
+class OverloadedError(UnavailableError):
+    code = "overloaded"
+    http_status = 429
+
+
+class UnreachableError(UnavailableError):
+    code = "unreachable"
+
+
+class DeadlineExceededError(UnavailableError):
+    code = "timeout"
+
+
+class NotLeaderError(UnavailableError):
+    """`fields["leader"]` names the known leader, or is None."""
+
+    code = "not_leader"
+
+
+class VersionNotReadyError(UnavailableError):
+    code = "version_not_ready"
+
+
+class InsufficientCoverageError(UnavailableError):
+    """`fields` holds `coverage` and `missing_sites`."""
+
+    code = "insufficient_coverage"

@@ -1,0 +1,28 @@
+"""Durable file operations."""
+
+import os
+import secrets
+from pathlib import Path
+
+
+def sync_path(path: Path) -> None:
+    """Flush a file's content, or a directory's entries, to disk."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def write_atomically(path: Path, content: bytes, mode: int = 0o600) -> None:
+    """Replace `path` so that a crash leaves either the old or the new content."""
+    temporary_path = path.with_name(f"{path.name}.{secrets.token_hex(4)}.tmp")
+    try:
+        with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
+            file.write(content)
+            file.flush()
+            os.fsync(file.fileno())
+        temporary_path.replace(path)
+    finally:
+        temporary_path.unlink(missing_ok=True)
+    sync_path(path.parent)

@@ -1,0 +1,1 @@
+"""Vector columns and search structures of one model version."""

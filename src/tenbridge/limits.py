@@ -1,0 +1,15 @@
+"""Limits of the public interface. All are inclusive; sizes are UTF-8 bytes."""
+
+MAX_K = 1_000
+MAX_QUERY_BYTES = 16 * 1024
+MAX_ID_BYTES = 512
+MAX_TEXT_BYTES = 256 * 1024
+MAX_METADATA_BYTES = 16 * 1024
+MAX_BODY_BYTES = 64 * 1024 * 1024
+
+# One log entry is applied in one event-loop turn, so these bound how long a bulk load delays a search.
+MAX_ENTRY_ITEMS = 256
+MAX_ENTRY_BYTES = 1024 * 1024
+
+MAX_FRAME_BYTES = 64 * 1024 * 1024
+TRANSFER_CHUNK_BYTES = 256 * 1024

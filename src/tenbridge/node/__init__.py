@@ -1,0 +1,1 @@
+"""The node process and its worker."""

@@ -1,0 +1,1 @@
+"""Messages and remote methods shared by all processes."""

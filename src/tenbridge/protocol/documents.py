@@ -1,0 +1,76 @@
+"""Reads and writes of one shard's documents.
+
+Writes go to the shard's leader. `key` is the idempotency key: a shard applies each key once and returns
+the first result to every repetition. A request holds at most `MAX_ENTRY_ITEMS` items and, unless it holds
+only one, `MAX_ENTRY_BYTES` bytes.
+"""
+
+import zlib
+
+from msgspec import Struct
+
+from tenbridge.protocol.method import Caller, Empty, Method
+
+
+def compute_shard(document_id: str, shard_count: int) -> int:
+    # CRC-32 is linear, so its low bits alone would be uneven on ids with a regular pattern.
+    return ((zlib.crc32(document_id.encode()) * 0x9E3779B1 & 0xFFFFFFFF) * shard_count) >> 32
+
+
+class Document(Struct, frozen=True, array_like=True, gc=False):
+    """`metadata` is a JSON object in UTF-8."""
+
+    id: str
+    text: str
+    metadata: bytes = b"{}"
+
+
+class TrainingPair(Struct, frozen=True, array_like=True, gc=False):
+    query: str
+    document_id: str
+
+
+class PutRequest(Struct, frozen=True):
+    shard: int
+    key: bytes
+    documents: list[Document]
+
+
+class PutReply(Struct, frozen=True):
+    """Document i has revision `first_revision + i`."""
+
+    first_revision: int
+
+
+class DeleteRequest(Struct, frozen=True):
+    shard: int
+    key: bytes
+    ids: list[str]
+
+
+class AddPairsRequest(Struct, frozen=True):
+    shard: int
+    key: bytes
+    pairs: list[TrainingPair]
+
+
+class AddPairsReply(Struct, frozen=True):
+    """`unknown_indexes` lists the pairs that were not saved because their document does not exist."""
+
+    unknown_indexes: list[int]
+
+
+class GetRequest(Struct, frozen=True):
+    shard: int
+    id: str
+
+
+class GetReply(Struct, frozen=True):
+    document: Document | None
+    revision: int
+
+
+PUT_DOCUMENTS = Method("put_documents", PutRequest, PutReply, Caller.OWN_GATEWAY, bulk=True)
+DELETE_DOCUMENTS = Method("delete_documents", DeleteRequest, Empty, Caller.OWN_GATEWAY)
+ADD_TRAINING_PAIRS = Method("add_pairs", AddPairsRequest, AddPairsReply, Caller.OWN_GATEWAY, bulk=True)
+GET_DOCUMENT = Method("get_document", GetRequest, GetReply, Caller.OWN_GATEWAY)

@@ -1,0 +1,75 @@
+"""Status of nodes and sites."""
+
+from msgspec import Struct
+
+from tenbridge.protocol.method import Caller, Empty, Method
+from tenbridge.protocol.versions import Signed
+
+
+class BuildProgress(Struct, frozen=True, kw_only=True):
+    """One index slot of a site. `blockers` says in words what keeps it from being `ready`."""
+
+    version: int
+    sha256: str
+    ready: bool
+    fraction: float
+    estimated_remaining_s: float | None
+    blockers: list[str]
+
+
+class SiteProgress(Struct, frozen=True, kw_only=True):
+    """What the coordinator learns about a site. The site has retired all versions below `record.active`."""
+
+    site: str
+    record: Signed | None
+    builds: list[BuildProgress]
+    stored_version_count: int
+
+
+class ReplicaStatus(Struct, frozen=True, kw_only=True):
+    shard: int
+    is_leader: bool
+    caught_up: bool
+    awaited_peers: list[str]
+    applied_index: int
+    document_count: int
+    missing_vector_counts: dict[int, int]
+
+
+class NodeStatus(Struct, frozen=True, kw_only=True):
+    name: str
+    record: Signed | None
+    stored_version_count: int
+    replicas: list[ReplicaStatus]
+    indexed_versions: list[int]
+    vector_rates: dict[int, float]
+    gateway_models: dict[str, list[str]]
+    problems: list[str]
+
+
+class SiteStatus(Struct, frozen=True, kw_only=True):
+    """What a site's own gateway learns. `problems` says in words why `healthy` is false."""
+
+    progress: SiteProgress
+    document_count: int
+    healthy: bool
+    problems: list[str]
+    nodes: list[NodeStatus]
+
+
+class GatewayHeartbeat(Struct, frozen=True):
+    """Sent to every node of the site. A gateway counts as live for `GATEWAY_TIMEOUT_S` after it."""
+
+    loaded_digests: list[str]
+
+
+class HeartbeatReply(Struct, frozen=True):
+    record: Signed | None
+
+
+GATEWAY_TIMEOUT_S = 5.0
+
+GET_NODE_STATUS = Method("get_node_status", Empty, NodeStatus, Caller.OWN_NODE)
+GET_SITE_STATUS = Method("get_site_status", Empty, SiteStatus, Caller.OWN_GATEWAY)
+GET_SITE_PROGRESS = Method("get_site_progress", Empty, SiteProgress, Caller.COORDINATOR)
+SEND_GATEWAY_HEARTBEAT = Method("gateway_heartbeat", GatewayHeartbeat, HeartbeatReply, Caller.OWN_GATEWAY)

@@ -1,0 +1,1 @@
+"""The coordinators' compare-and-swap store."""

@@ -1,0 +1,1 @@
+"""The replicated shard log: Raft, recovery and read leases."""

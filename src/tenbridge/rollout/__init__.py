@@ -1,0 +1,1 @@
+"""Model versions: signed records, site witnesses and activation."""

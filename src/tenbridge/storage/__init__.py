@@ -1,0 +1,1 @@
+"""The document store, row table and model files."""

@@ -1,0 +1,27 @@
+"""Immutable views of a shard's rows, shared by all index versions."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+
+@dataclass(frozen=True, slots=True)
+class RowSnapshot:
+    """The rows below `row_count` at one log position. Safe to read from any thread.
+
+    Row r is live when `liveness[r >> 3] >> (r & 7) & 1`. Its id is the UTF-8 string
+    `id_bytes[id_offsets[r]:id_offsets[r + 1]]`. The arrays may be longer than `row_count` requires;
+    their content beyond it is undefined.
+    """
+
+    row_count: int
+    live_count: int
+    liveness: NDArray[np.uint8]
+    id_offsets: NDArray[np.uint64]
+    id_bytes: NDArray[np.uint8]
+
+    def find_live_rows(self, start: int = 0, stop: int | None = None) -> NDArray[np.int64]:
+        stop = self.row_count if stop is None else min(stop, self.row_count)
+        bits = np.unpackbits(self.liveness[start >> 3 : (stop + 7) >> 3], bitorder="little")
+        return np.flatnonzero(bits[start & 7 :][: max(stop - start, 0)]) + start

@@ -1,0 +1,1 @@
+"""Federated rounds: local training, aggregation and the release gate."""

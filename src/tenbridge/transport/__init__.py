@@ -1,0 +1,1 @@
+"""Mutual-TLS remote calls: frames, connections, deadlines and routing."""
