@@ -1,6 +1,7 @@
 """Limits of the public interface. All are inclusive; sizes are UTF-8 bytes."""
 
 MAX_K = 1_000
+MAX_TIMEOUT_MS = 300_000
 MAX_QUERY_BYTES = 16 * 1024
 MAX_ID_BYTES = 512
 MAX_TEXT_BYTES = 256 * 1024

@@ -1,0 +1,148 @@
+"""JSON bodies of the gateway's HTTP API, shared with the SDK and described in docs/api.md.
+
+Requests refuse unknown fields. Responses ignore them, so that an older client works with a newer gateway.
+"""
+
+from typing import Annotated, Any, Literal
+
+from msgspec import Meta, Struct
+
+from tenbridge.limits import MAX_K, MAX_TIMEOUT_MS
+from tenbridge.protocol.status import BuildProgress, ReplicaStatus
+
+MissingReason = Literal["unreachable", "timeout", "incomplete", "version_not_ready", "overloaded", "refused"]
+
+
+class RequestBody(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """Base of all request bodies and NDJSON lines."""
+
+
+class SearchRequest(RequestBody):
+    """`min_coverage` can only raise the consortium's minimum. `exact` scans every vector."""
+
+    query: str
+    k: Annotated[int, Meta(ge=1, le=MAX_K)] = 10
+    min_coverage: Annotated[float, Meta(ge=0, le=1)] | None = None
+    min_version: Annotated[int, Meta(ge=0)] | None = None
+    timeout_ms: Annotated[float, Meta(gt=0, le=MAX_TIMEOUT_MS)] | None = None
+    exact: bool = False
+    purpose: Annotated[str, Meta(max_length=1024)] | None = None
+
+
+class Hit(Struct, frozen=True, omit_defaults=True, gc=False):
+    """Only hits of the caller's own site carry `text`."""
+
+    site: str
+    id: str
+    score: float
+    metadata: dict[str, Any]
+    text: str | None = None
+
+
+class Coverage(Struct, frozen=True, gc=False):
+    """The member sites whose every shard answered."""
+
+    fraction: float
+    covered_site_count: int
+    site_count: int
+
+
+class MissingSite(Struct, frozen=True, gc=False):
+    site: str
+    reason: MissingReason
+
+
+class SearchResponse(Struct, frozen=True):
+    """All `hits` are scored under `model_version`, and ordered by score descending, then site, then id."""
+
+    model_version: int
+    hits: list[Hit]
+    coverage: Coverage
+    missing_sites: list[MissingSite]
+    took_ms: float
+
+
+class DocumentLine(RequestBody):
+    """One line of `POST /v1/documents`."""
+
+    id: str
+    text: str
+    metadata: dict[str, Any] | None = None
+
+
+class TrainingPairLine(RequestBody):
+    """One line of `POST /v1/training-pairs`."""
+
+    query: str
+    document_id: str
+
+
+class LineError(Struct, frozen=True):
+    """`line` counts from 1. `id` is null when the line has no readable id."""
+
+    line: int
+    id: str | None
+    code: str
+    detail: str
+
+
+class BulkResponse(Struct, frozen=True):
+    """Every non-blank line that is not in `errors` is saved."""
+
+    acknowledged: int
+    errors: list[LineError]
+
+
+class PutDocumentRequest(RequestBody):
+    text: str
+    metadata: dict[str, Any] | None = None
+
+
+class PutDocumentResponse(Struct, frozen=True):
+    id: str
+    revision: int
+
+
+class DocumentResponse(Struct, frozen=True):
+    id: str
+    text: str
+    metadata: dict[str, Any]
+    revision: int
+
+
+class DeletionRequest(RequestBody):
+    ids: list[str]
+
+
+class DeletionResponse(Struct, frozen=True):
+    """`acknowledged` counts the ids of the request, unknown ones included."""
+
+    acknowledged: int
+
+
+class NodeSummary(Struct, frozen=True, kw_only=True):
+    """`replicas` is empty for a node that is not `reachable`."""
+
+    name: str
+    reachable: bool
+    replicas: list[ReplicaStatus]
+
+
+class StatusResponse(Struct, frozen=True, kw_only=True):
+    """`active_version` is null when it cannot be confirmed, `document_count` when no node answers.
+
+    `problems` says in words why `healthy` is false.
+    """
+
+    site: str
+    active_version: int | None
+    index_versions: list[int]
+    document_count: int | None
+    healthy: bool
+    builds: list[BuildProgress]
+    problems: list[str]
+    nodes: list[NodeSummary]
+
+
+class ReadinessResponse(Struct, frozen=True):
+    ready: bool
