@@ -1,0 +1,79 @@
+"""Errors as RFC 9457 problem details."""
+
+import logging
+from http import HTTPStatus
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from tenbridge.errors import (
+    AuthenticationError,
+    InvalidRequestError,
+    NotFoundError,
+    RequestTooLargeError,
+    TenbridgeError,
+)
+
+logger = logging.getLogger(__name__)
+
+PROBLEM_MEDIA_TYPE = "application/problem+json"
+DEFAULT_RETRY_AFTER_S = 1
+
+
+class Problem(msgspec.Struct, frozen=True):
+    """An error response. `code` is stable, and some codes add further members."""
+
+    type: str
+    title: str
+    status: int
+    code: str
+    detail: str
+
+
+class MethodNotAllowedError(InvalidRequestError):
+    code = "method_not_allowed"
+    http_status = 405
+
+
+def create_problem_response(error: TenbridgeError) -> web.Response:
+    """The fields of `error` become members of the problem; `retry_after_s` also sets Retry-After."""
+    status = HTTPStatus(error.http_status)
+    problem = Problem("about:blank", status.phrase, status.value, error.code, error.detail)
+    response = web.Response(
+        body=msgspec.json.encode(error.fields | msgspec.structs.asdict(problem)),
+        status=status.value,
+        content_type=PROBLEM_MEDIA_TYPE,
+    )
+    if error.retryable:
+        response.headers["Retry-After"] = str(error.fields.get("retry_after_s", DEFAULT_RETRY_AFTER_S))
+    if isinstance(error, AuthenticationError):
+        response.headers["WWW-Authenticate"] = "Bearer"
+    return response
+
+
+@web.middleware
+async def problem_middleware(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """Report every failure of routing or of a handler as a problem."""
+    try:
+        return await handler(request)
+    except TenbridgeError as error:
+        return create_problem_response(error)
+    except web.HTTPNotFound:
+        return create_problem_response(NotFoundError(f"path={request.path!r} matches no route"))
+    except web.HTTPMethodNotAllowed as error:
+        detail = f"method={request.method} is not allowed for path={request.path!r}"
+        response = create_problem_response(MethodNotAllowedError(detail))
+        response.headers["Allow"] = error.headers["Allow"]
+        return response
+    except web.HTTPRequestEntityTooLarge:
+        detail = f"request body exceeds the limit of {request.client_max_size} bytes"
+        return create_problem_response(RequestTooLargeError(detail))
+    except web.RequestPayloadError:
+        detail = "request body does not match its Content-Length, Content-Encoding or Transfer-Encoding"
+        return create_problem_response(InvalidRequestError(detail))
+    except (web.HTTPException, ConnectionResetError):
+        raise
+    except Exception:
+        logger.exception("handler failed: route=%s", request.match_info.route.resource)
+        return create_problem_response(TenbridgeError("unexpected error; the server log has the details"))

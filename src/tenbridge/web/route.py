@@ -1,0 +1,29 @@
+"""The description of one HTTP route."""
+
+from collections.abc import Collection
+from dataclasses import dataclass
+from typing import Any
+
+from aiohttp.typedefs import Handler
+
+from tenbridge.web.json import JSON_MEDIA_TYPE
+
+
+@dataclass(frozen=True)
+class Route:
+    """Drives routing, authorization and the OpenAPI document.
+
+    Empty `roles` make the route public. The types only document the route: `handler` decodes and encodes.
+    """
+
+    method: str
+    path: str
+    handler: Handler
+    summary: str
+    roles: Collection[str]
+    request_type: Any = None
+    response_type: Any = None
+    status: int = 200
+    request_media_type: str = JSON_MEDIA_TYPE
+    response_media_type: str = JSON_MEDIA_TYPE
+    accepts_idempotency_key: bool = False
