@@ -1,0 +1,123 @@
+"""What every server process needs: an event loop, JSON logs, signals and background tasks."""
+
+import asyncio
+import gc
+import logging
+import resource
+import signal
+import sys
+from collections.abc import Awaitable, Callable, Coroutine
+from datetime import UTC, datetime
+from typing import Any
+
+import msgspec
+import uvloop
+
+from tenbridge.errors import ConfigurationError, TenbridgeError
+
+logger = logging.getLogger(__name__)
+
+
+class JsonFormatter(logging.Formatter):
+    def __init__(self, process_name: str) -> None:
+        super().__init__()
+        self._process_name = process_name
+
+    def format(self, record: logging.LogRecord) -> str:
+        line = {
+            "time": datetime.fromtimestamp(record.created, UTC),
+            "level": record.levelname.lower(),
+            "process": self._process_name,
+            "logger": record.name,
+            "message": record.getMessage(),
+        }
+        if hasattr(record, "request_id"):
+            line["request_id"] = record.request_id
+        if record.exc_info:
+            line["exception"] = self.formatException(record.exc_info)
+        return msgspec.json.encode(line).decode()
+
+
+def configure_logging(process_name: str) -> None:
+    handler = logging.StreamHandler()
+    handler.setFormatter(JsonFormatter(process_name))
+    logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
+
+
+def run_service(name: str, serve: Callable[[asyncio.Event], Awaitable[None]]) -> None:
+    """Run `serve` until it returns. SIGTERM and SIGINT set the event that it receives."""
+
+    async def run_until_stopped() -> None:
+        stop_requested = asyncio.Event()
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
+        await serve(stop_requested)
+
+    configure_logging(name)
+    _, max_open_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_open_files, max_open_files))
+    # A full collection over the imported modules would pause the event loop for tens of milliseconds.
+    gc.freeze()
+    gc.set_threshold(10_000, 20, 20)
+    try:
+        uvloop.run(run_until_stopped())
+    except ConfigurationError as error:
+        logger.error("%s", error)
+        sys.exit(2)
+
+
+class TaskSet:
+    """Background tasks whose failures are logged."""
+
+    def __init__(self) -> None:
+        self._tasks: set[asyncio.Task[Any]] = set()
+
+    def spawn(self, coroutine: Coroutine[Any, Any, Any], name: str) -> asyncio.Task[Any]:
+        task = asyncio.create_task(coroutine, name=name)
+        self._tasks.add(task)
+        task.add_done_callback(self._finish_task)
+        return task
+
+    def repeat(
+        self,
+        function: Callable[[], Awaitable[object]],
+        interval_s: float,
+        name: str,
+        wake_event: asyncio.Event | None = None,
+    ) -> asyncio.Task[Any]:
+        """Call `function` again `interval_s` after it ends, or as soon as `wake_event` is set."""
+        event = wake_event or asyncio.Event()
+
+        async def run_repeatedly() -> None:
+            last_failure = ""
+            while True:
+                event.clear()
+                try:
+                    await function()
+                    last_failure = ""
+                except Exception as error:
+                    if repr(error) != last_failure:
+                        _log_failure(name, error)
+                    last_failure = repr(error)
+                timer = asyncio.get_running_loop().call_later(interval_s, event.set)
+                await event.wait()
+                timer.cancel()
+
+        return self.spawn(run_repeatedly(), name)
+
+    async def close(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    def _finish_task(self, task: asyncio.Task[Any]) -> None:
+        self._tasks.discard(task)
+        if not task.cancelled() and (error := task.exception()) is not None:
+            _log_failure(task.get_name(), error)
+
+
+def _log_failure(task_name: str, error: BaseException) -> None:
+    if isinstance(error, TenbridgeError | TimeoutError):
+        logger.warning("task=%r failed: %r", task_name, error)
+    else:
+        logger.error("task=%r failed", task_name, exc_info=error)

@@ -1,0 +1,122 @@
+"""Weights files, named by their SHA-256 digest."""
+
+import asyncio
+import hashlib
+import logging
+import re
+import time
+from collections.abc import Collection, Sequence
+from pathlib import Path
+
+from tenbridge.errors import (
+    CorruptionError,
+    InvalidRequestError,
+    NotFoundError,
+    TenbridgeError,
+    UnavailableError,
+)
+from tenbridge.files import write_atomically
+from tenbridge.limits import TRANSFER_CHUNK_BYTES
+from tenbridge.protocol.method import Identity, Method
+from tenbridge.protocol.versions import ModelChunk, ReadModelRequest
+from tenbridge.transport.peer import Peer
+
+logger = logging.getLogger(__name__)
+
+ModelSource = tuple[Peer, Method[ReadModelRequest, ModelChunk]]
+
+MAX_MODEL_BYTES = 4 * 1024**3
+CHUNK_TIMEOUT_S = 10.0
+FIRST_CHUNK_TIMEOUT_S = 3.0
+CHUNKS_IN_FLIGHT = 8
+
+
+class ModelStore:
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        self._verified_digests: set[str] = set()
+        self._downloads: dict[str, asyncio.Task[None]] = {}
+        directory.mkdir(parents=True, exist_ok=True)
+        for path in directory.glob("*.tmp"):
+            path.unlink()
+
+    def get_path(self, sha256: str) -> Path:
+        if not re.fullmatch("[0-9a-f]{64}", sha256):
+            raise InvalidRequestError(f"sha256={sha256[:80]!r} is not 64 hexadecimal digits")
+        return self._directory / f"{sha256}.safetensors"
+
+    def contains(self, sha256: str) -> bool:
+        return self.get_path(sha256).exists()
+
+    def add(self, content: bytes, expected_sha256: str | None = None) -> str:
+        """Store `content` durably and return its digest. Blocks."""
+        sha256 = hashlib.sha256(content).hexdigest()
+        if expected_sha256 not in (None, sha256):
+            raise CorruptionError(f"weights have sha256={sha256}, expected {expected_sha256}")
+        write_atomically(self.get_path(sha256), content)
+        self._verified_digests.add(sha256)
+        return sha256
+
+    async def fetch(self, sha256: str, sources: Sequence[ModelSource]) -> Path:
+        """Return the path of the verified file, downloading it from the first source that has it."""
+        if sha256 not in self._verified_digests or not self.contains(sha256):
+            download = self._downloads.get(sha256)
+            if download is None or download.done():
+                download = self._downloads[sha256] = asyncio.create_task(self._obtain_file(sha256, sources))
+                download.add_done_callback(lambda task: task.cancelled() or task.exception())
+            await asyncio.shield(download)
+        return self.get_path(sha256)
+
+    async def read_chunk(self, caller: Identity, request: ReadModelRequest) -> ModelChunk:
+        try:
+            with self.get_path(request.sha256).open("rb", buffering=0) as file:
+                total_bytes = file.seek(0, 2)
+                file.seek(request.offset)
+                return ModelChunk(total_bytes, file.read(TRANSFER_CHUNK_BYTES))
+        except FileNotFoundError as error:
+            raise NotFoundError(f"no weights with sha256={request.sha256}") from error
+
+    def remove_except(self, digests: Collection[str], min_age_s: float) -> None:
+        for path in self._directory.glob("*.safetensors"):
+            if path.stem not in digests and time.time() - path.stat().st_mtime >= min_age_s:
+                path.unlink()
+
+    def _verify_file(self, sha256: str) -> bool:
+        path = self.get_path(sha256)
+        if not path.exists():
+            return False
+        with path.open("rb") as file:
+            is_intact = hashlib.file_digest(file, "sha256").hexdigest() == sha256
+        if is_intact:
+            self._verified_digests.add(sha256)
+        else:
+            logger.warning("removing the corrupt weights file %s", path.name)
+            path.unlink()
+        return is_intact
+
+    async def _obtain_file(self, sha256: str, sources: Sequence[ModelSource]) -> None:
+        if await asyncio.to_thread(self._verify_file, sha256):
+            return
+        failures = []
+        for source in sources:
+            try:
+                chunks = await _download_chunks(sha256, source)
+                await asyncio.to_thread(lambda chunks: self.add(b"".join(chunks), sha256), chunks)
+                return
+            except TenbridgeError as error:
+                failures.append(f"{source[0].name}: {error.code}")
+        raise UnavailableError(f"no source delivered the weights with sha256={sha256}: {failures}")
+
+
+async def _download_chunks(sha256: str, source: ModelSource) -> list[bytes]:
+    peer, method = source
+    first = await peer.call(method, ReadModelRequest(sha256, 0), FIRST_CHUNK_TIMEOUT_S)
+    if first.total_bytes > MAX_MODEL_BYTES:
+        raise CorruptionError(f"total_bytes={first.total_bytes} exceeds the limit of {MAX_MODEL_BYTES}")
+    chunks = [first.content]
+    offsets = range(TRANSFER_CHUNK_BYTES, first.total_bytes, TRANSFER_CHUNK_BYTES)
+    for start in range(0, len(offsets), CHUNKS_IN_FLIGHT):
+        requests = [ReadModelRequest(sha256, offset) for offset in offsets[start : start + CHUNKS_IN_FLIGHT]]
+        replies = await asyncio.gather(*(peer.call(method, request, CHUNK_TIMEOUT_S) for request in requests))
+        chunks += [reply.content for reply in replies]
+    return chunks

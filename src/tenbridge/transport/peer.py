@@ -1,0 +1,249 @@
+"""Outgoing calls to one process."""
+
+import asyncio
+import itertools
+import random
+import ssl
+from collections.abc import Callable
+from typing import Any
+
+import msgspec
+
+from tenbridge.clock import read_clock
+from tenbridge.config import split_address
+from tenbridge.errors import (
+    AuthenticationError,
+    CorruptionError,
+    DeadlineExceededError,
+    OverloadedError,
+    RequestTooLargeError,
+    TenbridgeError,
+    UnreachableError,
+)
+from tenbridge.limits import MAX_FRAME_BYTES
+from tenbridge.protocol.method import Identity, Method, ReplyT, RequestT
+from tenbridge.security.tls import TrustStore
+from tenbridge.transport.connection import HANDSHAKE_TIMEOUT_S, Connection
+from tenbridge.transport.frames import CANCEL, ERROR, HEADER, NOTIFICATION, REPLY, REQUEST, decode_error
+
+MIN_RECONNECT_DELAY_S = 0.05
+MAX_RECONNECT_DELAY_S = 0.5
+MAX_UNSENT_CALLS = 1_024
+# Bounds the kernel's SYN backoff, so that a healed partition is noticed promptly.
+SYN_TIMEOUT_S = 3.0
+
+_encode = msgspec.msgpack.Encoder().encode
+
+
+class ClientConnection(Connection):
+    def __init__(self, trust_store: TrustStore, channel: "Channel") -> None:
+        super().__init__(trust_store)
+        self.closed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._channel = channel
+        self._peer = channel.peer
+
+    def accept_identity(self, identity: Identity) -> None:
+        if identity != self._peer.identity:
+            raise AuthenticationError(f"expected {self._peer.identity}, found {identity}")
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        super().connection_lost(exc)
+        if not self.closed.done():
+            self.closed.set_result(None)
+
+    def handle_frame(
+        self, kind: int, method_code: int, call_id: int, timeout_s: float, clock: float, body: bytes
+    ) -> None:
+        if kind != REPLY and kind != ERROR:
+            raise CorruptionError(f"frame kind={kind} is not a reply")
+        peer = self._peer
+        peer.last_receive_time = now = read_clock()
+        call = self._channel.calls.pop(call_id, None)
+        if call is None:
+            return
+        method, callback = call
+        # Queueing only adds to a sample, so the estimate follows low samples fast and high ones slowly.
+        excess_s = now - clock - peer.round_trip_s
+        if not peer.round_trip_s:
+            peer.round_trip_s = min(max(excess_s, 1e-6), 0.1)
+        elif excess_s < 0:
+            peer.round_trip_s += 0.5 * max(excess_s, -peer.round_trip_s)
+        elif excess_s > 0:
+            peer.round_trip_s += 0.05 * min(excess_s, 0.02)
+        try:
+            result = method.decode_reply(body) if kind == REPLY else decode_error(body)
+        except (ValueError, RecursionError) as error:
+            result = CorruptionError(f"malformed reply to method={method.name} from {peer.name}: {error}")
+        callback(result)
+
+
+class Channel:
+    """A connection that is opened on first use and then kept open."""
+
+    def __init__(self, peer: "Peer", trust_store: TrustStore, context: ssl.SSLContext) -> None:
+        self.peer = peer
+        self.connection: ClientConnection | None = None
+        self.calls: dict[int, tuple[Method[Any, Any], Callable[[Any], None]]] = {}
+        self.unsent_frames: dict[int, tuple[bytes, bytes]] = {}
+        self.has_failed = False
+        self._trust_store = trust_store
+        self._context = context
+        self._task: asyncio.Task[None] | None = None
+
+    def start(self) -> None:
+        if self._task is None:
+            self._task = asyncio.create_task(self._maintain_connection(), name=f"connect {self.peer.name}")
+
+    def close(self) -> None:
+        if self._task is not None:
+            self._task.cancel()
+        if self.connection is not None:
+            self.connection.close()
+
+    def fail_call(self, call_id: int, error: TenbridgeError) -> None:
+        if (call := self.calls.pop(call_id, None)) is not None:
+            call[1](error)
+
+    async def _open_connection(self) -> ClientConnection:
+        loop = asyncio.get_running_loop()
+        async with asyncio.timeout(SYN_TIMEOUT_S):
+            transport, _ = await loop.create_connection(asyncio.Protocol, *split_address(self.peer.address))
+        connection = ClientConnection(self._trust_store, self)
+        tls_transport = await loop.start_tls(
+            transport, connection, self._context, ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S
+        )
+        if tls_transport is None or transport.is_closing():
+            raise ConnectionResetError("closed during the handshake")
+        connection.connection_made(tls_transport)
+        if not connection.is_open:
+            raise ConnectionRefusedError("the certificate was refused")
+        return connection
+
+    async def _maintain_connection(self) -> None:
+        loop = asyncio.get_running_loop()
+        delay_s = MIN_RECONNECT_DELAY_S
+        while True:
+            try:
+                self.connection = await self._open_connection()
+            except (OSError, RuntimeError) as error:
+                reason = str(error) or type(error).__name__
+            else:
+                connect_time = read_clock()
+                while self.unsent_frames:
+                    self.connection.send_frame(*self.unsent_frames.pop(next(iter(self.unsent_frames))))
+                await self.connection.closed
+                self.connection = None
+                reason = "the connection was closed"
+                if read_clock() - connect_time > MAX_RECONNECT_DELAY_S:
+                    delay_s = MIN_RECONNECT_DELAY_S
+                if self.peer.on_disconnect is not None:
+                    self.peer.on_disconnect(self.peer.name)
+            self.has_failed = True
+            self.unsent_frames.clear()
+            failure = UnreachableError(f"{self.peer.name} at {self.peer.address} is unreachable: {reason}")
+            for call_id in self.calls:
+                loop.call_soon(self.fail_call, call_id, failure)
+            await asyncio.sleep(delay_s * random.uniform(0.5, 1))
+            delay_s = min(2 * delay_s, MAX_RECONNECT_DELAY_S)
+
+
+class Peer:
+    """Calls wait for the first connection attempt. After a failure they fail at once until it reconnects."""
+
+    def __init__(
+        self, identity: Identity, address: str, trust_store: TrustStore, context: ssl.SSLContext
+    ) -> None:
+        self.identity = identity
+        self.name = identity.name
+        self.address = address
+        self.last_receive_time = 0.0
+        self.round_trip_s = 0.0
+        self.on_disconnect: Callable[[str], None] | None = None
+        # Indexed by `Method.bulk`, which is also the lowest bit of a call id.
+        self._channels = (Channel(self, trust_store, context), Channel(self, trust_store, context))
+        self._call_ids = itertools.count(2, 2)
+
+    @property
+    def is_connected(self) -> bool:
+        return self._channels[0].connection is not None
+
+    def connect(self) -> None:
+        self._channels[0].start()
+
+    def close(self) -> None:
+        for channel in self._channels:
+            channel.close()
+
+    def start_call(
+        self,
+        method: Method[RequestT, ReplyT],
+        body: bytes,
+        timeout_s: float,
+        callback: Callable[[ReplyT | TenbridgeError], None],
+    ) -> int:
+        """Send the encoded request. `callback` runs once, never synchronously, unless the call is cancelled.
+
+        No timer is set: the caller must call `cancel_call` when it stops waiting.
+        """
+        channel = self._channels[method.bulk]
+        call_id = (next(self._call_ids) & 0xFFFFFFFF) | method.bulk
+        channel.calls[call_id] = (method, callback)
+        header = HEADER.pack(len(body), REQUEST, method.code, call_id, max(timeout_s, 0), read_clock())
+        connection = channel.connection
+        error: TenbridgeError
+        if len(body) > MAX_FRAME_BYTES:
+            error = RequestTooLargeError(f"request of {len(body)} bytes exceeds {MAX_FRAME_BYTES} bytes")
+        elif connection is not None and not connection.is_congested:
+            connection.send_frame(header, body)
+            return call_id
+        elif connection is not None or len(channel.unsent_frames) >= MAX_UNSENT_CALLS:
+            error = OverloadedError(f"the send queue to {self.name} is full")
+        elif channel.has_failed:
+            error = UnreachableError(f"{self.name} at {self.address} is unreachable")
+        else:
+            channel.start()
+            channel.unsent_frames[call_id] = (header, body)
+            return call_id
+        asyncio.get_running_loop().call_soon(channel.fail_call, call_id, error)
+        return call_id
+
+    def cancel_call(self, call_id: int) -> None:
+        channel = self._channels[call_id & 1]
+        if channel.calls.pop(call_id, None) is None:
+            return
+        if channel.connection is None:
+            channel.unsent_frames.pop(call_id, None)
+        else:
+            channel.connection.send_frame(HEADER.pack(0, CANCEL, 0, call_id, 0, 0), b"")
+
+    async def call(self, method: Method[RequestT, ReplyT], request: RequestT, timeout_s: float) -> ReplyT:
+        """If this raises or is cancelled, the request may still have been executed."""
+        loop = asyncio.get_running_loop()
+        future: asyncio.Future[ReplyT | TenbridgeError | None] = loop.create_future()
+
+        def set_result(result: ReplyT | TenbridgeError | None) -> None:
+            if not future.done():
+                future.set_result(result)
+
+        call_id = self.start_call(method, _encode(request), timeout_s, set_result)
+        timer = loop.call_later(timeout_s, set_result, None)
+        try:
+            result = await future
+        finally:
+            timer.cancel()
+            self.cancel_call(call_id)
+        if result is None:
+            raise DeadlineExceededError(f"{self.name} did not answer {method.name} in {timeout_s:.3g} s")
+        if isinstance(result, TenbridgeError):
+            raise result
+        return result
+
+    def notify(self, method: Method[RequestT, Any], request: RequestT) -> None:
+        """Send a request that has no reply. It is dropped while disconnected or congested."""
+        channel = self._channels[method.bulk]
+        connection = channel.connection
+        if connection is None:
+            channel.start()
+        elif not connection.is_congested:
+            body = _encode(request)
+            connection.send_frame(HEADER.pack(len(body), NOTIFICATION, method.code, 0, 0, read_clock()), body)

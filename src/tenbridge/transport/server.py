@@ -1,0 +1,175 @@
+"""Incoming calls: authorisation, dispatch, deadlines and cancellation."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+import msgspec
+
+from tenbridge.clock import read_clock
+from tenbridge.errors import (
+    CorruptionError,
+    DeadlineExceededError,
+    InvalidRequestError,
+    OverloadedError,
+    PermissionDeniedError,
+    TenbridgeError,
+    UnavailableError,
+)
+from tenbridge.protocol.method import Identity, Method, classify_caller
+from tenbridge.security.tls import TrustStore
+from tenbridge.transport.connection import Connection
+from tenbridge.transport.frames import CANCEL, ERROR, HEADER, NOTIFICATION, REPLY, REQUEST, encode_error
+
+logger = logging.getLogger(__name__)
+
+MAX_CALLS_PER_CONNECTION = 4_096
+
+_encode = msgspec.msgpack.Encoder().encode
+
+
+class IncomingCall:
+    """A request that awaits `reply` or `fail`. Both do nothing once the call has ended."""
+
+    __slots__ = ("_call_id", "_clock_offset", "_connection", "caller", "deadline", "on_cancel")
+
+    def __init__(
+        self, connection: "ServerConnection", call_id: int, deadline: float, clock_offset: float
+    ) -> None:
+        self._connection = connection
+        self._call_id = call_id
+        self._clock_offset = clock_offset
+        self.caller = connection.caller
+        self.deadline = deadline
+        self.on_cancel: Callable[[], None] | None = None
+
+    @property
+    def is_abandoned(self) -> bool:
+        return self._call_id not in self._connection.calls or read_clock() > self.deadline
+
+    def reply(self, message: object) -> None:
+        self._finish_call(REPLY, _encode(message))
+
+    def fail(self, error: TenbridgeError) -> None:
+        self._finish_call(ERROR, encode_error(error))
+
+    def _finish_call(self, kind: int, body: bytes) -> None:
+        self.on_cancel = None
+        if self._connection.calls.pop(self._call_id, None) is not None:
+            clock = read_clock() + self._clock_offset
+            self._connection.send_frame(HEADER.pack(len(body), kind, 0, self._call_id, 0, clock), body)
+
+    def report_cancellation(self) -> None:
+        on_cancel, self.on_cancel = self.on_cancel, None
+        if on_cancel is not None:
+            on_cancel()
+
+
+CallHandler = Callable[[IncomingCall, Any], None]
+
+
+class Dispatcher:
+    """The methods that one process serves."""
+
+    def __init__(self, identity: Identity) -> None:
+        self.identity = identity
+        self.handlers: dict[int, tuple[Method[Any, Any], CallHandler]] = {}
+        self.connections: set[ServerConnection] = set()
+        self.on_sender_clock: Callable[[str, float], None] | None = None
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    def add_callback(self, method: Method[Any, Any], handler: CallHandler) -> None:
+        if method.code in self.handlers:
+            raise ValueError(f"method={method.name!r} has the code of a registered method")
+        self.handlers[method.code] = (method, handler)
+
+    def add_coroutine(
+        self, method: Method[Any, Any], handler: Callable[[Identity, Any], Awaitable[Any]]
+    ) -> None:
+        async def run_handler(call: IncomingCall, request: Any) -> None:
+            try:
+                async with asyncio.timeout(call.deadline - read_clock()):
+                    call.reply(await handler(call.caller, request))
+            except Exception as error:
+                call.fail(translate_error(method, error))
+
+        def start_handler(call: IncomingCall, request: Any) -> None:
+            task = asyncio.create_task(run_handler(call, request), name=method.name)
+            self._tasks.add(task)
+            task.add_done_callback(self._tasks.discard)
+            call.on_cancel = task.cancel  # type: ignore[assignment]
+
+        self.add_callback(method, start_handler)
+
+
+def translate_error(method: Method[Any, Any], error: Exception) -> TenbridgeError:
+    """An unexpected error stays in the local log: its text could hold data of this site."""
+    if isinstance(error, TenbridgeError):
+        return error
+    if isinstance(error, TimeoutError):
+        return DeadlineExceededError(f"method={method.name} did not finish before its deadline")
+    logger.error("method=%s failed", method.name, exc_info=error)
+    return UnavailableError(f"method={method.name} failed with {type(error).__name__}")
+
+
+class ServerConnection(Connection):
+    caller: Identity
+
+    def __init__(self, trust_store: TrustStore, dispatcher: Dispatcher) -> None:
+        super().__init__(trust_store)
+        self.calls: dict[int, IncomingCall] = {}
+        self._dispatcher = dispatcher
+        self._permitted: dict[int, tuple[Method[Any, Any], CallHandler]] = {}
+
+    def accept_identity(self, identity: Identity) -> None:
+        self.caller = identity
+        self._sender = f"{identity.site}/{identity.name}"
+        self._dispatcher.connections.add(self)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        super().connection_lost(exc)
+        self._dispatcher.connections.discard(self)
+        while self.calls:
+            self.calls.popitem()[1].report_cancellation()
+
+    def handle_frame(
+        self, kind: int, method_code: int, call_id: int, timeout_s: float, clock: float, body: bytes
+    ) -> None:
+        if kind == CANCEL:
+            if (cancelled_call := self.calls.pop(call_id, None)) is not None:
+                cancelled_call.report_cancellation()
+            return
+        if kind not in (REQUEST, NOTIFICATION) or not timeout_s >= 0:
+            raise CorruptionError(f"frame kind={kind} with timeout_s={timeout_s} is not a request")
+        if self._dispatcher.on_sender_clock is not None:
+            self._dispatcher.on_sender_clock(self._sender, clock)
+        now = read_clock()
+        call = IncomingCall(self, call_id, now + timeout_s, clock - now)
+        if kind == REQUEST:
+            self.calls[call_id] = call
+        try:
+            method, handler = self._permitted.get(method_code) or self._authorize_method(method_code)
+            if self.is_congested or len(self.calls) > MAX_CALLS_PER_CONNECTION:
+                raise OverloadedError(f"the connection has call_count={len(self.calls)} or unread replies")
+            request = method.decode_request(body)
+        except TenbridgeError as error:
+            call.fail(error)
+            return
+        except (ValueError, RecursionError) as error:
+            call.fail(InvalidRequestError(f"malformed request: {error}"))
+            return
+        try:
+            handler(call, request)
+        except Exception as error:
+            call.fail(translate_error(method, error))
+
+    def _authorize_method(self, method_code: int) -> tuple[Method[Any, Any], CallHandler]:
+        entry = self._dispatcher.handlers.get(method_code)
+        if entry is None or classify_caller(self.caller, self._dispatcher.identity) not in entry[0].callers:
+            name = method_code if entry is None else entry[0].name
+            raise PermissionDeniedError(
+                f"role={self.caller.role} of site={self.caller.site} may not call method={name}"
+            )
+        self._permitted[method_code] = entry
+        return entry

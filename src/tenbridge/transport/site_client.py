@@ -1,0 +1,92 @@
+"""Idempotent calls to a site, with failover between its nodes."""
+
+import asyncio
+import random
+from collections.abc import Sequence
+
+import msgspec
+
+from tenbridge.clock import read_clock
+from tenbridge.config import SiteEntry
+from tenbridge.errors import DeadlineExceededError, OverloadedError, TenbridgeError, UnreachableError
+from tenbridge.protocol.method import Method, ReplyT, RequestT
+from tenbridge.transport.peer import Peer
+
+# A node that stays silent this long keeps its attempt, and the next node is asked as well.
+SILENCE_TIMEOUT_S = 0.5
+MIN_RETRY_DELAY_S = 0.02
+MAX_RETRY_DELAY_S = 0.2
+
+
+class SiteClient:
+    def __init__(self, entry: SiteEntry, peers: Sequence[Peer]) -> None:
+        self.entry = entry
+        self.peers = list(peers)
+        # Each list starts with the node that answered last.
+        self._any_order = {
+            shard: [peer for peer, node in zip(peers, entry.nodes, strict=True) if shard in node.shards]
+            for shard in range(entry.shard_count)
+        }
+        self._leader_order = {shard: list(order) for shard, order in self._any_order.items()}
+        self._site_order = random.sample(self.peers, len(self.peers))
+
+    async def call_any(
+        self, method: Method[RequestT, ReplyT], request: RequestT, timeout_s: float, shard: int | None = None
+    ) -> ReplyT:
+        """Return the first reply of any node, or of any node of `shard`."""
+        order = self._site_order if shard is None else self._any_order[shard]
+        return await _call_with_failover(order, method, request, timeout_s)
+
+    async def call_leader(
+        self, shard: int, method: Method[RequestT, ReplyT], request: RequestT, timeout_s: float
+    ) -> ReplyT:
+        """Return the reply of the shard's leader, waiting through an election."""
+        return await _call_with_failover(self._leader_order[shard], method, request, timeout_s)
+
+
+async def _call_with_failover(
+    order: list[Peer], method: Method[RequestT, ReplyT], request: RequestT, timeout_s: float
+) -> ReplyT:
+    deadline = read_clock() + timeout_s
+    body = msgspec.msgpack.encode(request)
+    results: asyncio.Queue[tuple[Peer, ReplyT | TenbridgeError]] = asyncio.Queue()
+    attempts: dict[Peer, int] = {}
+    candidates = list(order)
+    retry_delay_s = MIN_RETRY_DELAY_S
+    last_error: TenbridgeError | None = None
+
+    def start_attempt(peer: Peer) -> None:
+        attempts[peer] = peer.start_call(
+            method, body, deadline - read_clock(), lambda result: results.put_nowait((peer, result))
+        )
+
+    try:
+        while (remaining_s := deadline - read_clock()) > 0:
+            if candidates:
+                start_attempt(candidates.pop(0))
+                wait_s = SILENCE_TIMEOUT_S
+            else:
+                wait_s, retry_delay_s = retry_delay_s, min(2 * retry_delay_s, MAX_RETRY_DELAY_S)
+            try:
+                async with asyncio.timeout(min(wait_s, remaining_s)):
+                    peer, result = await results.get()
+            except TimeoutError:
+                candidates = candidates or [peer for peer in order if peer not in attempts]
+                continue
+            del attempts[peer]
+            if not isinstance(result, TenbridgeError):
+                order.remove(peer)
+                order.insert(0, peer)
+                return result
+            if not result.retryable or isinstance(result, OverloadedError):
+                raise result
+            if last_error is None or not isinstance(result, UnreachableError):
+                last_error = result
+            leader = result.fields.get("leader")
+            candidates.sort(key=lambda candidate: candidate.name != leader)
+    finally:
+        for peer, call_id in attempts.items():
+            peer.cancel_call(call_id)
+    if attempts or last_error is None:
+        raise DeadlineExceededError(f"no node completed method={method.name} in timeout_s={timeout_s:.3g}")
+    raise last_error
