@@ -1,0 +1,1 @@
+"""Benchmarks of Tenbridge. See docs/benchmarks.md."""
