@@ -34,6 +34,9 @@ class Settings(Section, kw_only=True):
     lease_duration_s: Annotated[float, Meta(ge=2, le=25)] = 2.5
     max_hedges: Annotated[int, Meta(ge=0, le=2)] = 2
     encoder_buckets: Annotated[int, Meta(ge=256, le=1 << 20)] = 1 << 16
+    # Documents per second per node and model; 0 is no limit. It only slows embedding, so it is off. Set it
+    # to rehearse a migration at the speed of a production encoder (journal/hashed-encoder.md).
+    encoder_max_documents_per_s: Annotated[float, Meta(ge=0)] = 0
 
 
 class NodeEntry(Section, kw_only=True):
