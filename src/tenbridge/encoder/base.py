@@ -1,0 +1,46 @@
+"""The interface that keeps the rest of the system independent of the model."""
+
+from collections.abc import Sequence
+from typing import Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tenbridge.errors import InvalidRequestError
+
+
+class InvalidModelError(InvalidRequestError):
+    """A model file, or the values offered for one, cannot be used."""
+
+    code = "invalid_model"
+
+
+class Encoder(Protocol):
+    """An immutable dual encoder. All methods are thread-safe and do their heavy work outside the GIL."""
+
+    dimension: int
+    configuration: dict[str, str]
+    is_fast: bool
+    """Whether a few queries may be encoded inside the event loop."""
+    statistics_size: int
+    """The length of the result of `count_statistics`; 0 if the encoder needs no statistics."""
+
+    def encode_queries(self, texts: Sequence[str]) -> NDArray[np.float32]:
+        """Return one finite unit row per text."""
+
+    def encode_documents(self, texts: Sequence[str]) -> NDArray[np.float32]:
+        """Return one finite unit row per text."""
+
+    def get_parameters(self) -> NDArray[np.float32]:
+        """Return a flat copy of the trainable parameters."""
+
+    def train(self, pairs: Sequence[tuple[str, str]], seed: int) -> NDArray[np.float32]:
+        """Return the flat, clipped parameter update learned from (query, document text) pairs."""
+
+    def count_statistics(self, texts: Sequence[str]) -> NDArray[np.uint32]:
+        """Return corpus statistics that can be summed over sites."""
+
+    def serialize(
+        self, parameters: NDArray[np.float32] | None = None, statistics: NDArray[np.uint32] | None = None
+    ) -> bytes:
+        """Return a deterministic, self-contained safetensors file. An omitted argument keeps its values."""

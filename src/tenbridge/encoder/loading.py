@@ -1,0 +1,34 @@
+"""Creates and opens model files of every encoder type."""
+
+import os
+from pathlib import Path
+
+from tenbridge.config import Settings
+from tenbridge.encoder import hashed
+from tenbridge.encoder.base import Encoder, InvalidModelError
+from tenbridge.encoder.model_file import ModelFile, map_model_file
+from tenbridge.encoder.throttle import ThrottledEncoder
+
+
+def load_encoder(path: str | os.PathLike[str], max_documents_per_s: float = 0) -> Encoder:
+    """Open a model file. A positive `max_documents_per_s` throttles `encode_documents`.
+
+    Raises InvalidModelError for unusable content, and OSError if the file cannot be read.
+    """
+    try:
+        encoder = _open_encoder(map_model_file(Path(path)))
+    except InvalidModelError as error:
+        raise InvalidModelError(f"model file {Path(path).name}: {error}") from error
+    return ThrottledEncoder(encoder, max_documents_per_s) if max_documents_per_s else encoder
+
+
+def create_initial_model(settings: Settings) -> bytes:
+    """Return the file of model version 1. Equal settings give equal bytes."""
+    return hashed.create_hashed_encoder(settings.encoder_buckets).serialize()
+
+
+def _open_encoder(model: ModelFile) -> Encoder:
+    encoder_type = model.configuration.get("type")
+    if encoder_type == hashed.ENCODER_TYPE:
+        return hashed.open_hashed_encoder(model)
+    raise InvalidModelError(f"encoder type={encoder_type!r} is unknown")

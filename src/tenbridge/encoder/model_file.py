@@ -1,0 +1,103 @@
+"""The model file: safetensors, with the encoder's configuration as JSON in one metadata entry."""
+
+import mmap
+from collections.abc import Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+import safetensors
+import safetensors.numpy
+from numpy.typing import DTypeLike, NDArray
+
+from tenbridge.encoder.base import InvalidModelError
+
+_CONFIGURATION_KEY = "tenbridge"
+_HEADER_LENGTH_BYTES = 8
+_CACHE_LINE_BYTES = 64
+_DTYPES: dict[str, DTypeLike] = {"F16": np.float16, "F32": np.float32, "U8": np.uint8}
+
+
+@dataclass(frozen=True)
+class ModelFile:
+    configuration: dict[str, str]
+    tensors: Mapping[str, NDArray[Any]]
+
+    def get_tensor(self, name: str, dtype: DTypeLike, rank: int) -> NDArray[Any]:
+        tensor = self.tensors.get(name)
+        if tensor is None:
+            raise InvalidModelError(f"tensor {name!r} is missing")
+        if tensor.dtype != dtype or tensor.ndim != rank:
+            raise InvalidModelError(
+                f"tensor {name!r} has dtype={tensor.dtype} and shape={tensor.shape}, "
+                f"expected dtype={np.dtype(dtype)} and rank={rank}"
+            )
+        return tensor
+
+    def serialize(self) -> bytes:
+        _check_finite(self.tensors)
+        # The library writes several metadata entries in random order, which would change the digest.
+        metadata = {_CONFIGURATION_KEY: msgspec.json.encode(self.configuration, order="sorted").decode()}
+        content = memoryview(safetensors.numpy.save(dict(self.tensors), metadata))
+        # The format allows trailing spaces in the header. They align mapped rows with cache lines.
+        data_offset = _read_data_offset(content)
+        padding = b" " * (-data_offset % _CACHE_LINE_BYTES)
+        header = bytes(content[_HEADER_LENGTH_BYTES:data_offset]) + padding
+        return b"".join([len(header).to_bytes(_HEADER_LENGTH_BYTES, "little"), header, content[data_offset:]])
+
+
+def map_model_file(path: Path) -> ModelFile:
+    """Validate the file and map it read-only, so that all processes of a machine share its pages."""
+    try:
+        with safetensors.safe_open(path, framework="numpy") as validated_file:
+            metadata = validated_file.metadata() or {}
+        configuration = msgspec.json.decode(metadata[_CONFIGURATION_KEY], type=dict[str, str])
+    except safetensors.SafetensorError as error:
+        raise InvalidModelError(f"not a valid safetensors file: {error}") from error
+    except (KeyError, msgspec.DecodeError) as error:
+        raise InvalidModelError(
+            f"not a Tenbridge model: metadata entry {_CONFIGURATION_KEY!r} is missing or malformed"
+        ) from error
+
+    # The library's NumPy interface copies every tensor, so the views are taken from the header's offsets.
+    with path.open("rb") as file:
+        content = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+    data_offset = _read_data_offset(content)
+    header = msgspec.json.decode(content[_HEADER_LENGTH_BYTES:data_offset])
+    del header["__metadata__"]
+    tensors = {}
+    for name, entry in header.items():
+        if entry["dtype"] not in _DTYPES:
+            raise InvalidModelError(
+                f"tensor {name!r} has dtype={entry['dtype']}, expected one of {[*_DTYPES]}"
+            )
+        start, stop = (data_offset + offset for offset in entry["data_offsets"])
+        tensors[name] = np.frombuffer(content[start:stop], _DTYPES[entry["dtype"]]).reshape(entry["shape"])
+    _check_finite(tensors)
+    return ModelFile(configuration, tensors)
+
+
+def check_vector_size(name: str, vector: NDArray[Any], expected_size: int) -> None:
+    if vector.shape != (expected_size,):
+        raise InvalidModelError(f"{name} has shape={vector.shape}, expected ({expected_size},)")
+
+
+def _read_data_offset(content: memoryview) -> int:
+    return _HEADER_LENGTH_BYTES + int.from_bytes(content[:_HEADER_LENGTH_BYTES], "little")
+
+
+def _check_finite(tensors: Mapping[str, NDArray[Any]]) -> None:
+    for name, tensor in tensors.items():
+        if not _is_finite(tensor):
+            raise InvalidModelError(f"tensor {name!r} contains NaN or infinity")
+
+
+def _is_finite(tensor: NDArray[Any]) -> bool:
+    if tensor.dtype != np.float16:
+        return bool(np.isfinite(tensor).all())
+    # np.isfinite is slow for float16. Compare with the bit patterns of +infinity and -infinity instead.
+    return bool(
+        tensor.view(np.int16).max(initial=0) < 0x7C00 and tensor.view(np.uint16).max(initial=0) < 0xFC00
+    )
