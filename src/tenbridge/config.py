@@ -28,6 +28,8 @@ class Settings(Section, kw_only=True):
     min_coverage: Annotated[float, Meta(gt=0, le=1)] = 0.9
     round_interval_s: Seconds = 21_600
     round_timeout_s: Seconds = 1_800
+    min_round_participants: Annotated[int, Meta(ge=1)] = 1
+    release_gate_tolerance: Annotated[float, Meta(ge=0, le=1)] = 0.1
     rollout_timeout_s: Seconds = 19_800
     reembed_rate_limit: Annotated[float, Meta(ge=0)] = 0
     recall_target: Annotated[float, Meta(gt=0, le=1)] = 0.95
@@ -96,6 +98,8 @@ class ProcessConfig(Section, kw_only=True):
 class NodeConfig(ProcessConfig, kw_only=True):
     site: Name
     listen_address: Address
+    train: bool = True
+    excluded_terms: tuple[str, ...] = ()
 
 
 class GatewayConfig(ProcessConfig, kw_only=True):
