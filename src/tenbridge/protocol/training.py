@@ -1,0 +1,154 @@
+"""Federated rounds. The coordinator asks each site to run one step per phase; docs/training.md lists them."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from tenbridge.protocol.method import Caller, Empty, Method
+
+
+class Statement(Struct, frozen=True, tag=True):
+    """A site's claim about a round. It travels signed, because the coordinator relays it to other sites."""
+
+    round: int
+    site: str
+
+
+class KeyAdvertisement(Statement, frozen=True):
+    """The site has trained on `base_sha256`. Both keys are X25519 public keys for this round only."""
+
+    base_sha256: str
+    encryption_key: bytes
+    mask_key: bytes
+    self_seed_digest: bytes
+
+
+AbstentionReason = Literal["opted out of training", "no training pairs", "non-finite update"]
+
+
+class Abstention(Statement, frozen=True):
+    reason: AbstentionReason
+
+
+class UpdateHeader(Statement, frozen=True):
+    """`transcript_digest` covers the participants' keys and the sites that the update was masked with."""
+
+    base_sha256: str
+    transcript_digest: bytes
+    payload_sha256: str
+
+
+class SurvivorConfirmation(Statement, frozen=True):
+    """`transcript_digest` covers that of the update headers, and the survivor list."""
+
+    transcript_digest: bytes
+
+
+class SignedStatement(Struct, frozen=True, tag=True):
+    """A MessagePack `Statement`, signed with the key of a node's DER `certificate`."""
+
+    certificate: bytes
+    payload: bytes
+    signature: bytes
+
+
+class TrainStep(Struct, frozen=True, tag=True):
+    """Result: a signed `KeyAdvertisement` or `Abstention`. The site discards the round after `timeout_s`."""
+
+    base_sha256: str
+    site_count: int
+    timeout_s: float
+
+
+class ShareStep(Struct, frozen=True, tag=True):
+    """`announcements` holds the results of all `TrainStep`s. Result: `EncryptedShares` by recipient."""
+
+    announcements: list[SignedStatement]
+    threshold: int
+
+
+class MaskStep(Struct, frozen=True, tag=True):
+    """`encrypted_shares` is keyed by sender. Result: a signed `UpdateHeader`."""
+
+    encrypted_shares: dict[str, bytes]
+
+
+class ConfirmStep(Struct, frozen=True, tag=True):
+    """`headers` lists the updates in the sum, whose sites are the survivors. Result: a signed confirmation."""
+
+    headers: list[SignedStatement]
+
+
+class UnmaskStep(Struct, frozen=True, tag=True):
+    """Result: `RevealedShares`."""
+
+    confirmations: list[SignedStatement]
+
+
+class EvaluateStep(Struct, frozen=True, tag=True):
+    """Result: `EvaluationReport`."""
+
+    candidate_sha256: str
+
+
+class EncryptedShares(Struct, frozen=True, tag=True):
+    by_recipient: dict[str, bytes]
+
+
+class RevealedShares(Struct, frozen=True, tag=True):
+    """One share per site: of its self-mask seed if it survived, of its mask-key seed if it dropped out."""
+
+    by_owner: dict[str, bytes]
+
+
+class ScoreTotals(Struct, frozen=True):
+    """Sums over `query_count` reciprocal ranks, under the base model and under the candidate."""
+
+    query_count: int = 0
+    base_sum: float = 0.0
+    candidate_sum: float = 0.0
+    squared_difference_sum: float = 0.0
+
+
+class EvaluationReport(Struct, frozen=True, tag=True):
+    is_finite: bool
+    held_out: ScoreTotals = ScoreTotals()
+    identifier_probes: ScoreTotals = ScoreTotals()
+
+
+Step = TrainStep | ShareStep | MaskStep | ConfirmStep | UnmaskStep | EvaluateStep
+StepResult = SignedStatement | EncryptedShares | RevealedShares | EvaluationReport
+
+
+class StepRequest(Struct, frozen=True):
+    """Starts `step`, or joins it when it is a resend, and waits up to `wait_s` for its result."""
+
+    round: int
+    step: Step
+    wait_s: float
+
+
+class StepReply(Struct, frozen=True):
+    """`result` is None while the step is running."""
+
+    result: StepResult | None
+
+
+class ReadUpdateRequest(Struct, frozen=True):
+    round: int
+    offset: int
+
+
+class UpdateChunk(Struct, frozen=True):
+    content: bytes
+
+
+class EndRoundRequest(Struct, frozen=True):
+    round: int
+
+
+RUN_ROUND_STEP = Method("run_round_step", StepRequest, StepReply, Caller.COORDINATOR)
+READ_MASKED_UPDATE = Method(
+    "read_masked_update", ReadUpdateRequest, UpdateChunk, Caller.COORDINATOR, bulk=True
+)
+END_ROUND = Method("end_round", EndRoundRequest, Empty, Caller.COORDINATOR)

@@ -1,0 +1,235 @@
+"""The coordinator's side of a round, without I/O: phases, deadlines, dropouts and quorums.
+
+For each `Phase` in order, the driver calls `start_phase`, sends `create_step(site)` to the `awaited_sites`,
+records what happens, and calls `poll` until that returns True.
+"""
+
+import enum
+from collections import Counter, defaultdict
+from itertools import islice
+from typing import TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tenbridge.errors import CorruptionError, TenbridgeError
+from tenbridge.protocol.training import (
+    Abstention,
+    ConfirmStep,
+    EncryptedShares,
+    EvaluateStep,
+    EvaluationReport,
+    KeyAdvertisement,
+    MaskStep,
+    RevealedShares,
+    ShareStep,
+    SignedStatement,
+    Statement,
+    Step,
+    StepResult,
+    SurvivorConfirmation,
+    TrainStep,
+    UnmaskStep,
+)
+from tenbridge.training.aggregation import MaskedSum, recover_masks
+from tenbridge.training.errors import RoundFailedError, RoundProtocolError, StepFailedError
+from tenbridge.training.masking import SEED_BYTES
+from tenbridge.training.payload import PayloadLayout
+from tenbridge.training.quorum import QuorumPolicy
+from tenbridge.training.statements import StatementVerifier
+
+ResultT = TypeVar("ResultT", bound=StepResult)
+
+MAX_SILENCE_S = 10.0
+MAX_STEP_FAILURES = 4
+
+
+class Phase(enum.Enum):
+    """The value is the share of the round's timeout by which the phase ends; unused time carries over."""
+
+    TRAIN = 0.50
+    SHARE = 0.56
+    MASK = 0.72
+    CONFIRM = 0.76
+    UNMASK = 0.80
+    EVALUATE = 0.93
+
+    def __str__(self) -> str:
+        return self.name.lower()
+
+
+class CoordinatorRound:
+    """In the mask phase, add a site's update to `masked_sum` before recording its header as the result.
+    Before the evaluate phase, set `candidate_sha256`.
+    """
+
+    def __init__(
+        self,
+        base_sha256: str,
+        layout: PayloadLayout,
+        policy: QuorumPolicy,
+        verifier: StatementVerifier,
+        timeout_s: float,
+        start_time: float,
+    ) -> None:
+        self.number = verifier.round_number
+        self.phase = Phase.TRAIN
+        self.silence_timeout_s = min(MAX_SILENCE_S, timeout_s / 4)
+        self.masked_sum = MaskedSum(base_sha256, layout, verifier)
+        self.candidate_sha256 = ""
+        self.absence_reasons: dict[str, str] = {}
+        self._train_step = TrainStep(base_sha256, layout.site_count, timeout_s)
+        self._policy = policy
+        self._verifier = verifier
+        self._start_time = start_time
+        self._results: dict[Phase, dict[str, StepResult]] = {phase: {} for phase in Phase}
+        self._participants: dict[str, KeyAdvertisement] = {}
+        self._abstaining_sites: set[str] = set()
+        self._survivor_headers: dict[str, SignedStatement] = {}
+        self._progress_times: dict[str, float] = {}
+        self._failure_counts: Counter[str] = Counter()
+
+    @property
+    def awaited_sites(self) -> list[str]:
+        return list(self._progress_times)
+
+    @property
+    def contributors(self) -> tuple[str, ...]:
+        return tuple(self._survivor_headers)
+
+    @property
+    def threshold(self) -> int:
+        return self._policy.compute_threshold(self._abstaining_sites)
+
+    def get_deadline(self, phase: Phase) -> float:
+        return self._start_time + phase.value * self._train_step.timeout_s
+
+    def start_phase(self, phase: Phase, now: float) -> None:
+        if phase is Phase.CONFIRM:
+            self._survivor_headers = self.masked_sum.close()
+        self.phase = phase
+        self._progress_times = {
+            site: now for site in self._policy.members if site not in self.absence_reasons
+        }
+        self._failure_counts.clear()
+
+    def create_step(self, site: str) -> Step:
+        match self.phase:
+            case Phase.TRAIN:
+                return self._train_step
+            case Phase.SHARE:
+                return ShareStep(
+                    list(self._get_results(Phase.TRAIN, SignedStatement).values()), self.threshold
+                )
+            case Phase.MASK:
+                sent_shares = self._get_results(Phase.SHARE, EncryptedShares)
+                return MaskStep({sender: shares.by_recipient[site] for sender, shares in sent_shares.items()})
+            case Phase.CONFIRM:
+                return ConfirmStep(list(self._survivor_headers.values()))
+            case Phase.UNMASK:
+                return UnmaskStep(list(self._get_results(Phase.CONFIRM, SignedStatement).values()))
+            case Phase.EVALUATE:
+                return EvaluateStep(self.candidate_sha256)
+
+    def record_progress(self, site: str, now: float) -> None:
+        """The site is still working on its step, so it gets time until the phase's deadline."""
+        if site in self._progress_times:
+            self._progress_times[site] = now
+
+    def record_failure(self, site: str, error: TenbridgeError) -> None:
+        """Drop the site if a resend cannot help. Transport errors only count as silence."""
+        self._failure_counts[site] += isinstance(error, StepFailedError)
+        if not error.retryable or self._failure_counts[site] >= MAX_STEP_FAILURES:
+            self._drop_site(site, error.detail)
+
+    def record_result(self, phase: Phase, site: str, result: StepResult) -> None:
+        """A site's first result in a phase wins. Later ones, and those of dropped sites, are ignored."""
+        if phase is not self.phase or site not in self._progress_times:
+            return
+        try:
+            self._accept_result(site, result)
+        except RoundProtocolError as error:
+            self._drop_site(site, error.detail)
+        else:
+            self._results[phase][site] = result
+            del self._progress_times[site]
+
+    def poll(self, now: float) -> bool:
+        """Drop silent and late sites, and return whether the phase is complete.
+
+        Raises RoundFailedError as soon as too few sites remain.
+        """
+        for site, progress_time in list(self._progress_times.items()):
+            if now - progress_time >= self.silence_timeout_s:
+                self._drop_site(site, f"unreachable for {self.silence_timeout_s:g} s in phase={self.phase}")
+            elif now >= self.get_deadline(self.phase):
+                self._drop_site(site, f"missed the deadline of phase={self.phase}")
+        required_count = self.threshold
+        if self.phase in (Phase.TRAIN, Phase.SHARE, Phase.MASK):
+            required_count = self._policy.compute_required_contributors(self.threshold)
+        remaining_count = len(self._policy.members) - len(self.absence_reasons)
+        if remaining_count < required_count:
+            raise RoundFailedError(
+                f"round={self.number} needs {required_count} sites in phase={self.phase}, but at most "
+                f"{remaining_count} remain ({self._describe_absences()})"
+            )
+        return not self._progress_times
+
+    def compute_aggregate(self) -> tuple[NDArray[np.float32], NDArray[np.uint32]]:
+        """After the unmask phase, return the mean update and the summed statistics. Takes seconds of CPU."""
+        revealed = dict(islice(self._get_results(Phase.UNMASK, RevealedShares).items(), self.threshold))
+        try:
+            masks = recover_masks(self._participants, self._results[Phase.SHARE], self.contributors, revealed)
+            return self.masked_sum.unmask(masks)
+        except CorruptionError as error:
+            raise RoundFailedError(f"round={self.number} could not be unmasked: {error.detail}") from error
+
+    def get_reports(self) -> list[EvaluationReport]:
+        return list(self._get_results(Phase.EVALUATE, EvaluationReport).values())
+
+    def _get_results(self, phase: Phase, result_type: type[ResultT]) -> dict[str, ResultT]:
+        return {
+            site: result for site, result in self._results[phase].items() if isinstance(result, result_type)
+        }
+
+    def _accept_result(self, site: str, result: StepResult) -> None:
+        """Refuse a result that would make other sites fail if it were relayed to them."""
+        match self.phase, result:
+            case Phase.TRAIN, SignedStatement() as signed:
+                self._accept_announcement(site, self._verifier.open_statement(signed, Statement))
+                return
+            case Phase.SHARE, EncryptedShares(by_recipient=shares):
+                is_valid = shares.keys() == self._participants.keys()
+            case Phase.CONFIRM, SignedStatement() as signed:
+                is_valid = self._verifier.open_statement(signed, SurvivorConfirmation).site == site
+            case Phase.UNMASK, RevealedShares(by_owner=shares):
+                share_sizes = {owner: len(share) for owner, share in shares.items()}
+                is_valid = share_sizes == dict.fromkeys(self._results[Phase.SHARE], SEED_BYTES)
+            case (Phase.MASK, SignedStatement()) | (Phase.EVALUATE, EvaluationReport()):
+                is_valid = True
+            case _:
+                is_valid = False
+        if not is_valid:
+            raise RoundProtocolError(f"sent an invalid {type(result).__name__} in phase={self.phase}")
+
+    def _accept_announcement(self, site: str, statement: Statement) -> None:
+        base_sha256 = self._train_step.base_sha256
+        match statement:
+            case KeyAdvertisement() if (statement.site, statement.base_sha256) == (site, base_sha256):
+                self._participants[site] = statement
+            case Abstention() if statement.site == site:
+                self._abstaining_sites.add(site)
+                self.absence_reasons[site] = statement.reason
+            case _:
+                raise RoundProtocolError(f"announced neither an abstention nor keys for sha256={base_sha256}")
+
+    def _drop_site(self, site: str, reason: str) -> None:
+        if self._progress_times.pop(site, None) is not None:
+            self.absence_reasons[site] = reason
+
+    def _describe_absences(self) -> str:
+        sites_by_reason = defaultdict(list)
+        for site, reason in sorted(self.absence_reasons.items()):
+            sites_by_reason[reason].append(site)
+        descriptions = [f"{', '.join(sites)}: {reason}" for reason, sites in sites_by_reason.items()]
+        return "; ".join(descriptions) or f"min_round_participants={self._policy.min_participants}"

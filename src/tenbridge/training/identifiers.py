@@ -1,0 +1,54 @@
+"""Removes identifiers from text before it can influence a published model."""
+
+import re
+import unicodedata
+from collections.abc import Iterable
+
+# Lookbehinds and possessive quantifiers keep every alternative linear in the length of the text.
+_IDENTIFIER = re.compile(
+    r"""
+      (?<![\w.%+'-]) [\w.%+'-]++ @ [\w.-]++                           # e-mail address
+    | (?<![a-z\d]) [a-z]{2}\d{2} (?:[\s-]?[a-z\d]{4}){3,7} [\s-]?[a-z\d]{0,3} (?![a-z\d])  # IBAN
+    | (?<![a-z\d]) [a-z]*+ \d (?:[\W_]{0,3}\d){5,} [a-z\d]*+          # six or more digits, in any grouping
+    | (?<![a-z\d-]) (?:[a-z-]*+\d){6} [a-z\d-]*+ (?:[\W_]{1,3}\d++)*+  # a code with six or more digits
+    """,
+    re.IGNORECASE | re.VERBOSE,
+)
+
+# Thai, Japanese and Chinese are written without spaces, so each of their characters is a token.
+_UNSPACED = "\u0e00-\u0e7f\u3040-\u30ff\u3400-\u9fff"
+_TOKEN = re.compile(rf"[{_UNSPACED}]|[^\W_{_UNSPACED}]+")
+
+
+class IdentifierFilter:
+    """Removes account, card and phone numbers, IBANs, e-mail addresses and `excluded_terms`.
+
+    A term matches whole tokens, regardless of letter case and of the punctuation between them.
+    """
+
+    def __init__(self, excluded_terms: Iterable[str] = ()) -> None:
+        self._terms = {
+            tuple(token.casefold() for token in _TOKEN.findall(unicodedata.normalize("NFKC", term)))
+            for term in excluded_terms
+        } - {()}
+        self._term_lengths = sorted({len(term) for term in self._terms}, reverse=True)
+
+    def remove_identifiers(self, text: str) -> str:
+        text = unicodedata.normalize("NFKC", text)
+        # Terms go last: removing a word from an e-mail address would hide the rest from `_IDENTIFIER`.
+        text = _IDENTIFIER.sub(" ", text)
+        return (self._remove_terms(text) if self._terms else text).strip()
+
+    def _remove_terms(self, text: str) -> str:
+        matches = list(_TOKEN.finditer(text))
+        tokens = tuple(match[0].casefold() for match in matches)
+        kept_parts = []
+        kept_start = 0
+        for index, match in enumerate(matches):
+            for length in self._term_lengths:
+                candidate = tokens[index : index + length]
+                if candidate in self._terms:
+                    kept_parts.append(text[kept_start : match.start()])
+                    kept_start = max(kept_start, matches[index + len(candidate) - 1].end())
+                    break
+        return " ".join([*kept_parts, text[kept_start:]])

@@ -1,0 +1,95 @@
+"""Signs and verifies the statements that the coordinator relays between sites."""
+
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+
+from tenbridge.errors import ConfigurationError, TenbridgeError
+from tenbridge.protocol.method import Identity
+from tenbridge.protocol.training import (
+    Abstention,
+    KeyAdvertisement,
+    SignedStatement,
+    Statement,
+    SurvivorConfirmation,
+    UpdateHeader,
+)
+from tenbridge.training.errors import RoundProtocolError
+
+StatementT = TypeVar("StatementT", bound=Statement)
+
+# The node's key also signs TLS handshakes; the prefix keeps the two uses apart.
+_SIGNATURE_PREFIX = b"tenbridge round statement\0"
+_ALGORITHM = ec.ECDSA(hashes.SHA256())
+_DECODER = msgspec.msgpack.Decoder(KeyAdvertisement | Abstention | UpdateHeader | SurvivorConfirmation)
+
+
+class StatementSigner:
+    def __init__(self, certificate_der: bytes, private_key: ec.EllipticCurvePrivateKey) -> None:
+        self._certificate_der = certificate_der
+        self._private_key = private_key
+
+    def sign_statement(self, statement: Statement) -> SignedStatement:
+        payload = msgspec.msgpack.encode(statement)
+        signature = self._private_key.sign(_SIGNATURE_PREFIX + payload, _ALGORITHM)
+        return SignedStatement(self._certificate_der, payload, signature)
+
+
+def load_signer(certificate_file: Path, key_file: Path) -> StatementSigner:
+    certificate = x509.load_pem_x509_certificate(certificate_file.read_bytes())
+    private_key = serialization.load_pem_private_key(key_file.read_bytes(), password=None)
+    if not isinstance(private_key, ec.EllipticCurvePrivateKey):
+        raise ConfigurationError(f"key_file={key_file} must hold an ECDSA key")
+    return StatementSigner(certificate.public_bytes(serialization.Encoding.DER), private_key)
+
+
+class StatementVerifier:
+    """Accepts a statement only for `round_number`, and only from a node of the site that it names."""
+
+    def __init__(self, round_number: int, verify_certificate: Callable[[bytes], Identity]) -> None:
+        self.round_number = round_number
+        self._verify_certificate = verify_certificate
+        self._signers: dict[bytes, tuple[Identity, ec.EllipticCurvePublicKey]] = {}
+
+    def open_statement(self, signed: SignedStatement, statement_type: type[StatementT]) -> StatementT:
+        try:
+            identity, public_key = self._get_signer(signed.certificate)
+            public_key.verify(signed.signature, _SIGNATURE_PREFIX + signed.payload, _ALGORITHM)
+            statement = _DECODER.decode(signed.payload)
+        except (InvalidSignature, TenbridgeError, ValueError) as error:
+            raise RoundProtocolError(f"a signed statement is invalid: {error!r}") from error
+        if not isinstance(statement, statement_type):
+            raise RoundProtocolError(f"expected {statement_type.__name__}, got {type(statement).__name__}")
+        if (identity.role, identity.site, self.round_number) != ("node", statement.site, statement.round):
+            raise RoundProtocolError(
+                f"{identity.name} signed a statement for site={statement.site} and round={statement.round} "
+                f"during round={self.round_number}"
+            )
+        return statement
+
+    def open_statements(
+        self, signed_statements: Iterable[SignedStatement], statement_type: type[StatementT]
+    ) -> dict[str, StatementT]:
+        """Return the statements ordered by site. A site may appear only once."""
+        statements: dict[str, StatementT] = {}
+        for signed in signed_statements:
+            statement = self.open_statement(signed, statement_type)
+            if statement.site in statements:
+                raise RoundProtocolError(f"site={statement.site} is listed twice")
+            statements[statement.site] = statement
+        return dict(sorted(statements.items()))
+
+    def _get_signer(self, certificate_der: bytes) -> tuple[Identity, ec.EllipticCurvePublicKey]:
+        if certificate_der not in self._signers:
+            identity = self._verify_certificate(certificate_der)
+            public_key = x509.load_der_x509_certificate(certificate_der).public_key()
+            if not isinstance(public_key, ec.EllipticCurvePublicKey):
+                raise ValueError(f"the certificate of {identity.name} holds no ECDSA key")
+            self._signers[certificate_der] = identity, public_key
+        return self._signers[certificate_der]
