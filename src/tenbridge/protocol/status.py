@@ -41,6 +41,7 @@ class NodeStatus(Struct, frozen=True, kw_only=True):
     record: Signed | None
     stored_version_count: int
     replicas: list[ReplicaStatus]
+    loaded_versions: list[int]
     indexed_versions: list[int]
     vector_rates: dict[int, float]
     gateway_models: dict[str, list[str]]

@@ -48,7 +48,7 @@ class TrustStore:
             raise ConfigurationError(f"certificate_file={config.certificate_file}: {error}") from error
         if identity.name != config.name:
             raise ConfigurationError(
-                f"certificate_file={config.certificate_file} names {identity.name!r}, not name={config.name!r}"
+                f"certificate_file={config.certificate_file} is for {identity.name!r}, not {config.name!r}"
             )
         return identity
 

@@ -25,3 +25,6 @@ class RowSnapshot:
         stop = self.row_count if stop is None else min(stop, self.row_count)
         bits = np.unpackbits(self.liveness[start >> 3 : (stop + 7) >> 3], bitorder="little")
         return np.flatnonzero(bits[start & 7 :][: max(stop - start, 0)]) + start
+
+    def is_live(self, row: int) -> bool:
+        return row < self.row_count and bool(self.liveness[row >> 3] >> (row & 7) & 1)

@@ -1,0 +1,121 @@
+"""Puts, deletes, training pairs and reads by id."""
+
+import asyncio
+from concurrent.futures import ThreadPoolExecutor
+
+import msgspec
+import numpy as np
+
+from tenbridge.clock import read_clock
+from tenbridge.encoder.base import Encoder
+from tenbridge.errors import OverloadedError, VersionNotReadyError
+from tenbridge.node.control import SiteControl
+from tenbridge.node.shards import LocalShards, ShardReplica
+from tenbridge.node.slots import VersionSlots
+from tenbridge.protocol.documents import (
+    ADD_TRAINING_PAIRS,
+    DELETE_DOCUMENTS,
+    GET_DOCUMENT,
+    PUT_DOCUMENTS,
+    AddPairsReply,
+    AddPairsRequest,
+    DeleteRequest,
+    GetReply,
+    GetRequest,
+    PutReply,
+    PutRequest,
+)
+from tenbridge.protocol.method import Empty, Identity
+from tenbridge.service import TaskSet
+from tenbridge.storage.commands import AddPairsCommand, AdvanceKeyEpochCommand, DeleteCommand, PutCommand
+from tenbridge.transport.network import Network
+
+# A key is remembered for its own epoch and the next, so for at least this long.
+KEY_EPOCH_S = 3_600.0
+MAX_EMBEDDING_CHARACTERS = 128 * 1024 * 1024
+# Below this, a fast encoder finishes sooner than a thread could start.
+MAX_INLINE_CHARACTERS = 4_096
+EMBEDDING_THREAD_COUNT = 3
+
+_encode = msgspec.msgpack.Encoder().encode
+
+
+def _embed_texts(encoders: dict[str, Encoder], texts: list[str]) -> dict[str, bytes]:
+    return {
+        sha256: encoder.encode_documents(texts).astype(np.float16).tobytes()
+        for sha256, encoder in encoders.items()
+    }
+
+
+class DocumentService:
+    def __init__(
+        self, network: Network, shards: LocalShards, slots: VersionSlots, control: SiteControl, tasks: TaskSet
+    ) -> None:
+        self._shards = shards
+        self._slots = slots
+        self._control = control
+        self._executor = ThreadPoolExecutor(EMBEDDING_THREAD_COUNT, "embed")
+        self._embedding_characters = 0
+        self._epoch_start_times: dict[int, tuple[int, float]] = {}
+        network.register(PUT_DOCUMENTS, self._put_documents)
+        network.register(DELETE_DOCUMENTS, self._delete_documents)
+        network.register(ADD_TRAINING_PAIRS, self._add_pairs)
+        network.register(GET_DOCUMENT, self._get_document)
+        tasks.repeat(self._advance_key_epochs, 60.0, "expire idempotency keys")
+
+    async def _put_documents(self, caller: Identity, request: PutRequest) -> PutReply:
+        replica = self._shards.get_replica(request.shard)
+        replica.require_leadership()
+        await self._control.update_shard_record(replica)
+        vectors = await self._embed_documents(replica, [document.text for document in request.documents])
+        ids = [document.id.encode() for document in request.documents]
+        command = PutCommand(request.key, ids, list(map(_encode, request.documents)), vectors)
+        return PutReply(await replica.commit_command(command) + 1)
+
+    async def _embed_documents(self, replica: ShardReplica, texts: list[str]) -> dict[str, bytes]:
+        """A write does not wait for the building model's weights: the backfill covers such rows."""
+        if replica.record is None:
+            raise VersionNotReadyError("the site has not yet received its first model")
+        active, building = replica.record.active, replica.record.building
+        encoders = {active.sha256: self._slots.get_encoder(active.sha256)}
+        if building is not None and building.sha256 in self._slots.encoders:
+            encoders[building.sha256] = self._slots.encoders[building.sha256]
+        character_count = sum(map(len, texts))
+        if character_count <= MAX_INLINE_CHARACTERS and all(encoder.is_fast for encoder in encoders.values()):
+            return _embed_texts(encoders, texts)
+        if self._embedding_characters > MAX_EMBEDDING_CHARACTERS:
+            raise OverloadedError(f"{self._embedding_characters} characters are waiting to be embedded")
+        self._embedding_characters += character_count
+        try:
+            return await asyncio.get_running_loop().run_in_executor(
+                self._executor, _embed_texts, encoders, texts
+            )
+        finally:
+            self._embedding_characters -= character_count
+
+    async def _delete_documents(self, caller: Identity, request: DeleteRequest) -> Empty:
+        command = DeleteCommand(request.key, [document_id.encode() for document_id in request.ids])
+        await self._shards.get_replica(request.shard).commit_command(command, barrier=True)
+        return Empty()
+
+    async def _add_pairs(self, caller: Identity, request: AddPairsRequest) -> AddPairsReply:
+        command = AddPairsCommand(request.key, request.pairs)
+        return AddPairsReply(await self._shards.get_replica(request.shard).commit_command(command))
+
+    async def _get_document(self, caller: Identity, request: GetRequest) -> GetReply:
+        replica = self._shards.get_replica(request.shard)
+        await replica.log.confirm_read()
+        row = replica.state.store.find_row(request.id)
+        if row is None:
+            return GetReply(None, 0)
+        return GetReply(replica.open_reader().read_documents([row])[0], row + 1)
+
+    async def _advance_key_epochs(self) -> None:
+        """Epochs are timed from when this process first saw them, so no clock step can shorten one."""
+        for shard, replica in self._shards.replicas.items():
+            epoch = replica.state.control.key_epoch
+            seen_epoch, start_time = self._epoch_start_times.get(shard, (0, 0.0))
+            if epoch != seen_epoch:
+                self._epoch_start_times[shard] = (epoch, read_clock())
+            elif replica.log.is_leader and read_clock() - start_time > KEY_EPOCH_S:
+                await replica.commit_command(AdvanceKeyEpochCommand(epoch + 1))

@@ -1,0 +1,91 @@
+"""Throttled embedding of a shard's stored rows by the worker."""
+
+import asyncio
+import shutil
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tenbridge.clock import read_clock
+from tenbridge.errors import UnavailableError, VersionNotReadyError
+from tenbridge.index.version_index import VersionIndex
+from tenbridge.node.jobs import EmbedJob
+from tenbridge.node.models import NodeModels
+from tenbridge.node.shards import LocalShards, ShardReplica
+from tenbridge.node.worker_client import WorkerClient
+from tenbridge.transport.network import Network
+
+# The rows of one job are read in one event-loop turn.
+MAX_JOB_ROWS = 256
+MAX_THROTTLED_JOB_S = 0.25
+JOBS_IN_FLIGHT = 3
+# A build never takes the last of the disk from the log and the document store.
+RESERVED_DISK_BYTES = 256 * 1024 * 1024
+
+
+class RowEmbedder:
+    def __init__(
+        self,
+        network: Network,
+        shards: LocalShards,
+        models: NodeModels,
+        worker: WorkerClient,
+        directory: Path,
+        site_rate_limit: float,
+    ) -> None:
+        self.embedded_row_count = 0
+        self._other_peers = [
+            peer
+            for peer in network.get_site(network.identity.site).peers
+            if peer.identity != network.identity
+        ]
+        self._shards = shards
+        self._models = models
+        self._worker = worker
+        self._directory = directory
+        self._site_rate_limit = site_rate_limit
+        self._job_slots = asyncio.Semaphore(JOBS_IN_FLIGHT)
+        self._next_start_time = 0.0
+
+    def check_disk_space(self, required_bytes: int = 0) -> None:
+        free_bytes = shutil.disk_usage(self._directory).free
+        if free_bytes < required_bytes + RESERVED_DISK_BYTES:
+            raise UnavailableError(
+                f"the build needs {required_bytes + RESERVED_DISK_BYTES} bytes of disk; {free_bytes} are free"
+            )
+
+    def require_index(self, sha256: str) -> VersionIndex:
+        index = self._shards.get_index(sha256)
+        if index is None:
+            raise VersionNotReadyError(f"this node has no index for sha256={sha256}")
+        return index
+
+    async def embed_rows(self, replica: ShardReplica, sha256: str, rows: NDArray[np.int64]) -> None:
+        """Embed and store those of `rows` that are still live when their turn comes."""
+        model_path = str(await self._models.fetch(sha256))
+        while len(rows):
+            async with self._job_slots:
+                row_count = await self._wait_for_quota(len(rows))
+                job_rows, rows = rows[:row_count], rows[row_count:]
+                job_rows = job_rows[replica.rows.liveness[job_rows >> 3] >> (job_rows & 7) & 1 == 1]
+                self.require_index(sha256)
+                if not len(job_rows):
+                    continue
+                job = EmbedJob(model_path, replica.open_reader().read_records(job_rows.tolist()))
+                vectors = np.frombuffer(await self._worker.run(job, bytes), np.float16)
+            self.require_index(sha256).write_vectors(
+                replica.shard, job_rows, vectors.reshape(len(job_rows), -1)
+            )
+            self.embedded_row_count += len(job_rows)
+
+    async def _wait_for_quota(self, row_count: int) -> int:
+        """Return how many of `row_count` rows may be embedded now. Live nodes share the site's limit."""
+        row_count = min(row_count, MAX_JOB_ROWS)
+        if not self._site_rate_limit:
+            return row_count
+        rate = self._site_rate_limit / (1 + sum(peer.is_connected for peer in self._other_peers))
+        row_count = min(row_count, max(1, int(rate * MAX_THROTTLED_JOB_S)))
+        self._next_start_time = max(self._next_start_time, read_clock()) + row_count / rate
+        await asyncio.sleep(self._next_start_time - read_clock())
+        return row_count

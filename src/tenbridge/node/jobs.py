@@ -1,0 +1,30 @@
+"""The jobs that a node gives to its worker, and the framing of the pipe between them."""
+
+import struct
+
+import msgspec
+
+# Body length, job id.
+JOB_HEADER = struct.Struct("<IQ")
+
+
+class EmbedJob(msgspec.Struct, frozen=True, tag=True):
+    """`records` are encoded `Document`s. The result is their float16 vectors."""
+
+    model_path: str
+    records: list[bytes]
+
+
+class BuildJob(msgspec.Struct, frozen=True, tag=True):
+    """`index_job` is an encoded `IndexJob`; `sample_queries` calibrate it."""
+
+    model_path: str
+    index_job: bytes
+    sample_queries: list[str]
+
+
+class JobReply(msgspec.Struct, frozen=True):
+    """Either an encoded result or an encoded error."""
+
+    result: bytes = b""
+    error: bytes = b""

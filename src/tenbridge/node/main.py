@@ -1,0 +1,74 @@
+"""Wires a node process together."""
+
+import asyncio
+import fcntl
+import logging
+from functools import partial
+from pathlib import Path
+
+from tenbridge.config import Consortium, NodeConfig, load_config
+from tenbridge.errors import ConfigurationError
+from tenbridge.node.backfill import Backfill
+from tenbridge.node.control import SiteControl
+from tenbridge.node.documents import DocumentService
+from tenbridge.node.embedding import RowEmbedder
+from tenbridge.node.indexing import IndexMaintenance
+from tenbridge.node.models import NodeModels
+from tenbridge.node.samples import SiteSampler
+from tenbridge.node.search_service import SearchService
+from tenbridge.node.shards import LocalShards
+from tenbridge.node.slots import VersionSlots
+from tenbridge.node.status import StatusService
+from tenbridge.node.training_service import TrainingService
+from tenbridge.node.worker_client import WorkerClient
+from tenbridge.rollout.signing import Verifier
+from tenbridge.service import TaskSet, run_service
+from tenbridge.transport.network import Network
+
+logger = logging.getLogger(__name__)
+
+
+def run(config_path: Path) -> None:
+    config = load_config(config_path, NodeConfig)
+    consortium = load_config(config.consortium_file, Consortium)
+    if config.name not in [node.name for node in consortium.get_site(config.site).nodes]:
+        raise ConfigurationError(f"name={config.name!r} is not a node of site={config.site!r}")
+    config.data_directory.mkdir(parents=True, exist_ok=True)
+    with (config.data_directory / "lock").open("w") as lock_file:
+        try:
+            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError as error:
+            raise ConfigurationError(f"data_directory={config.data_directory} is in use") from error
+        run_service(config.name, partial(_serve, config, consortium))
+
+
+async def _serve(config: NodeConfig, consortium: Consortium, stop_requested: asyncio.Event) -> None:
+    directory, settings = config.data_directory, consortium.settings
+    tasks = TaskSet()
+    network = Network(config, consortium)
+    shards = LocalShards(network, consortium.get_site(config.site), directory, settings.lease_duration_s)
+    models = NodeModels(network, consortium, directory / "models")
+    slots = VersionSlots(shards, models, directory / "indexes", settings)
+    await slots.start(tasks)
+    worker = WorkerClient(config.name, tasks)
+    sampler = SiteSampler(network, shards)
+    control = SiteControl(network, shards, models, Verifier(consortium.signing_public_key), tasks)
+    embedder = RowEmbedder(network, shards, models, worker, directory, settings.reembed_rate_limit)
+    backfill = Backfill(network, shards, embedder, tasks)
+    IndexMaintenance(shards, models, sampler, worker, tasks)
+    DocumentService(network, shards, slots, control, tasks)
+    StatusService(network, shards, slots, backfill)
+    SearchService(network, consortium, shards, control)
+    TrainingService(network, config, consortium, sampler, worker, models)
+
+    replication = tasks.spawn(shards.host.run(), "replication")
+    replication.add_done_callback(lambda _: stop_requested.set())
+    try:
+        await network.listen(config.listen_address)
+        logger.info("listening on %s with shards %s", config.listen_address, sorted(shards.replicas))
+        await stop_requested.wait()
+        if replication.done():
+            raise SystemExit(1)
+    finally:
+        network.close()
+        await tasks.close()

@@ -1,0 +1,138 @@
+"""The shard replicas and indexes that one node hosts."""
+
+import asyncio
+import logging
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from tenbridge.config import SiteEntry
+from tenbridge.errors import NotLeaderError, TenbridgeError, UnavailableError
+from tenbridge.index.version_index import VersionIndex
+from tenbridge.protocol.site import REPLICATE
+from tenbridge.protocol.versions import RolloutRecord, Signed
+from tenbridge.replication.host import Replica, ReplicationHost
+from tenbridge.storage.commands import Command, encode_command
+from tenbridge.storage.document_store import DocumentReader
+from tenbridge.storage.rows import RowSnapshot
+from tenbridge.storage.shard_state import ShardState
+from tenbridge.transport.network import Network
+
+logger = logging.getLogger(__name__)
+
+
+class ShardReplica:
+    __slots__ = ("log", "members", "shard", "state")
+
+    def __init__(self, shard: int, members: list[str], state: ShardState, log: Replica) -> None:
+        self.shard = shard
+        self.members = members
+        self.state = state
+        self.log = log
+
+    @property
+    def rows(self) -> RowSnapshot:
+        return self.state.store.rows
+
+    @property
+    def record(self) -> RolloutRecord | None:
+        return self.state.record
+
+    @property
+    def fenced_below(self) -> int:
+        return self.state.control.fenced_below
+
+    def open_reader(self) -> DocumentReader:
+        return self.state.store.open_reader()
+
+    def require_leadership(self) -> None:
+        if not self.log.is_leader:
+            raise NotLeaderError(f"this node does not lead shard={self.shard}", leader=self.log.leader)
+
+    async def commit_command(self, command: Command, *, barrier: bool = False) -> Any:
+        """Return the command's result once a majority has fsynced it and this replica has applied it."""
+        result = await self.log.propose(encode_command(command), barrier=barrier)
+        if isinstance(result, TenbridgeError):
+            raise result
+        return result
+
+
+class LocalShards:
+    """`record` is the newest record that this node knows its site's shard 0 has committed."""
+
+    def __init__(self, network: Network, site: SiteEntry, directory: Path, lease_duration_s: float) -> None:
+        self.record: RolloutRecord | None = None
+        self.signed_record: Signed | None = None
+        self.indexes: dict[str, VersionIndex] = {}
+        self._change_events: list[asyncio.Event] = []
+
+        name = network.identity.name
+        groups: dict[int, tuple[list[str], ShardState]] = {}
+        for shard in range(site.shard_count):
+            members = [node.name for node in site.get_replica_nodes(shard)]
+            if name in members:
+                state = ShardState(directory / "documents" / f"shard-{shard}", is_replicated=len(members) > 1)
+                state.on_vectors = partial(self._store_vectors, shard)
+                state.on_control_change = partial(self._handle_control_change, state)
+                self._handle_control_change(state)
+                groups[shard] = (members, state)
+
+        self.host = ReplicationHost(
+            name,
+            directory / "log",
+            groups,
+            lambda peer_name, payload: network.get_peer(peer_name).notify(REPLICATE, payload),
+            lease_duration_s,
+        )
+        self.replicas = {
+            shard: ShardReplica(shard, members, state, self.host.replicas[shard])
+            for shard, (members, state) in groups.items()
+        }
+        network.register_callback(REPLICATE, lambda call, data: self.host.receive(call.caller.name, data))
+        network.watch_sender_clocks(self.host.observe_clock)
+        for peer in network.get_site(site.name).peers:
+            if peer.name != name:
+                peer.on_disconnect = self.host.report_disconnect
+                peer.connect()
+
+    def get_replica(self, shard: int) -> ShardReplica:
+        if shard not in self.replicas:
+            raise UnavailableError(f"this node does not host shard={shard}")
+        return self.replicas[shard]
+
+    def get_index(self, sha256: str) -> VersionIndex | None:
+        return self.indexes.get(sha256)
+
+    def create_change_event(self) -> asyncio.Event:
+        """Return an event that is set when the record, a shard's control state or an index slot changes."""
+        self._change_events.append(asyncio.Event())
+        return self._change_events[-1]
+
+    def report_change(self) -> None:
+        for event in self._change_events:
+            event.set()
+
+    def learn_record(self, signed: Signed, record: RolloutRecord) -> None:
+        """Take note of a record that the site's shard 0 has committed."""
+        if record.supersedes(self.record):
+            self.signed_record, self.record = signed, record
+            self.report_change()
+
+    def _handle_control_change(self, state: ShardState) -> None:
+        if state.control.record is not None and state.record is not None:
+            self.learn_record(state.control.record, state.record)
+        self.report_change()
+
+    def _store_vectors(self, shard: int, first_row: int, row_count: int, vectors: dict[str, bytes]) -> None:
+        """A vector that is not stored here counts as missing, and the backfill copies it from a peer."""
+        rows = np.arange(first_row, first_row + row_count)
+        for sha256, content in vectors.items():
+            if (index := self.indexes.get(sha256)) is not None:
+                try:
+                    index.write_vectors(
+                        shard, rows, np.frombuffer(content, np.float16).reshape(row_count, -1)
+                    )
+                except OSError as error:
+                    logger.warning("could not store vectors of shard=%d: %s", shard, error)

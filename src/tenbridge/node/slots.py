@@ -1,0 +1,77 @@
+"""Keeps a node's open indexes and loaded encoders equal to the site's rollout record."""
+
+import asyncio
+import shutil
+from pathlib import Path
+
+from tenbridge.config import Settings
+from tenbridge.encoder.base import Encoder
+from tenbridge.encoder.loading import load_encoder
+from tenbridge.errors import VersionNotReadyError
+from tenbridge.index.version_index import VersionIndex
+from tenbridge.node.models import NodeModels
+from tenbridge.node.shards import LocalShards
+from tenbridge.service import TaskSet
+
+SLOT_COUNT = 2
+
+
+class VersionSlots:
+    """The retired index stays on disk until its slot is needed, so that a rollback can reuse it."""
+
+    def __init__(self, shards: LocalShards, models: NodeModels, directory: Path, settings: Settings) -> None:
+        self.directory = directory
+        self.encoders: dict[str, Encoder] = {}
+        self._shards = shards
+        self._models = models
+        self._settings = settings
+        directory.mkdir(parents=True, exist_ok=True)
+
+    async def start(self, tasks: TaskSet) -> None:
+        """Open the indexes before the log is replayed, so that they receive the vectors in its entries."""
+        await self._update_indexes()
+        tasks.repeat(self._update_indexes, 2.0, "update index slots", self._shards.create_change_event())
+        tasks.repeat(self._update_encoders, 0.5, "load encoders", self._shards.create_change_event())
+
+    def get_encoder(self, sha256: str) -> Encoder:
+        if sha256 not in self.encoders:
+            raise VersionNotReadyError(f"this node has not yet loaded the model with sha256={sha256}")
+        return self.encoders[sha256]
+
+    def _get_dimensions(self) -> dict[str, int]:
+        """Map the digest of each slot's model to its dimension, the active one first."""
+        record = self._shards.record
+        return {} if record is None else {model.sha256: model.dimension for model in record.models}
+
+    async def _update_indexes(self) -> None:
+        dimensions = self._get_dimensions()
+        indexes = self._shards.indexes
+        if not dimensions:
+            return
+        for sha256 in indexes.keys() - dimensions.keys():
+            indexes.pop(sha256).close()
+        retired_paths = [path for path in self.directory.iterdir() if path.name not in dimensions]
+        retired_paths.sort(key=lambda path: path.stat().st_mtime, reverse=True)
+        for path in retired_paths[SLOT_COUNT - len(dimensions) :]:
+            await asyncio.to_thread(shutil.rmtree, path)
+        for sha256, dimension in dimensions.items():
+            if sha256 not in indexes:
+                indexes[sha256] = await asyncio.to_thread(
+                    VersionIndex,
+                    self.directory / sha256,
+                    dimension,
+                    list(self._shards.replicas),
+                    self._settings.recall_target,
+                )
+                self._shards.report_change()
+
+    async def _update_encoders(self) -> None:
+        digests = self._get_dimensions()
+        for sha256 in self.encoders.keys() - digests.keys():
+            del self.encoders[sha256]
+        for sha256 in digests:
+            if sha256 not in self.encoders:
+                self.encoders[sha256] = await asyncio.to_thread(
+                    load_encoder, await self._models.fetch(sha256)
+                )
+                self._shards.report_change()

@@ -1,0 +1,126 @@
+"""Reports the status of this node, and of its site by asking all nodes."""
+
+import asyncio
+from collections import deque
+
+from tenbridge.clock import read_clock
+from tenbridge.errors import TenbridgeError
+from tenbridge.node.backfill import Backfill
+from tenbridge.node.shards import LocalShards, ShardReplica
+from tenbridge.node.slots import VersionSlots
+from tenbridge.protocol.method import Empty, Identity
+from tenbridge.protocol.status import (
+    GATEWAY_TIMEOUT_S,
+    GET_NODE_STATUS,
+    GET_SITE_PROGRESS,
+    GET_SITE_STATUS,
+    SEND_GATEWAY_HEARTBEAT,
+    GatewayHeartbeat,
+    HeartbeatReply,
+    NodeStatus,
+    ReplicaStatus,
+    SiteProgress,
+    SiteStatus,
+)
+from tenbridge.rollout.readiness import summarize_site
+from tenbridge.transport.network import IncomingCall, Network, Peer
+
+NODE_TIMEOUT_S = 0.8
+RATE_SAMPLE_INTERVAL_S = 1.0
+RATE_SAMPLE_COUNT = 30
+
+
+class StatusService:
+    def __init__(
+        self, network: Network, shards: LocalShards, slots: VersionSlots, backfill: Backfill
+    ) -> None:
+        self._name = network.identity.name
+        self._site = network.get_site(network.identity.site)
+        self._shards = shards
+        self._slots = slots
+        self._backfill = backfill
+        self._gateways: dict[str, tuple[float, list[str]]] = {}
+        self._progress_samples: dict[int, deque[tuple[float, int]]] = {}
+        network.register_callback(GET_NODE_STATUS, lambda call, _: call.reply(self._get_node_status()))
+        network.register_callback(SEND_GATEWAY_HEARTBEAT, self._handle_heartbeat)
+        network.register(GET_SITE_STATUS, self._get_site_status)
+        network.register(GET_SITE_PROGRESS, self._get_site_progress)
+
+    def _handle_heartbeat(self, call: IncomingCall, heartbeat: GatewayHeartbeat) -> None:
+        self._gateways[call.caller.name] = (read_clock(), heartbeat.loaded_digests)
+        call.reply(HeartbeatReply(self._shards.signed_record))
+
+    async def _get_site_progress(self, caller: Identity, request: Empty) -> SiteProgress:
+        return (await self._get_site_status(caller, request)).progress
+
+    async def _get_site_status(self, caller: Identity, request: Empty) -> SiteStatus:
+        reports = await asyncio.gather(*map(self._request_node_status, self._site.peers))
+        return summarize_site(self._site.entry, [report for report in reports if report is not None])
+
+    async def _request_node_status(self, peer: Peer) -> NodeStatus | None:
+        if peer.name == self._name:
+            return self._get_node_status()
+        try:
+            return await peer.call(GET_NODE_STATUS, Empty(), NODE_TIMEOUT_S)
+        except TenbridgeError:
+            return None
+
+    def _get_node_status(self) -> NodeStatus:
+        shards = self._shards
+        models = shards.record.models if shards.record else ()
+        replicas = list(map(self._get_replica_status, shards.replicas.values()))
+        snapshots = {item.shard: shards.replicas[item.shard].rows for item in replicas if item.caught_up}
+        self._progress_samples = {
+            model.version: self._progress_samples.get(model.version, deque(maxlen=RATE_SAMPLE_COUNT))
+            for model in models
+        }
+        witness = shards.replicas.get(0)
+        return NodeStatus(
+            name=self._name,
+            record=shards.signed_record,
+            stored_version_count=len(witness.state.control.witness.manifests) if witness else 0,
+            replicas=replicas,
+            loaded_versions=[model.version for model in models if model.sha256 in self._slots.encoders],
+            indexed_versions=[
+                model.version
+                for model in models
+                if (index := shards.get_index(model.sha256)) is not None and index.is_indexed(snapshots)
+            ],
+            vector_rates={model.version: self._measure_rate(model.version, replicas) for model in models},
+            gateway_models={
+                name: digests
+                for name, (heartbeat_time, digests) in self._gateways.items()
+                if read_clock() - heartbeat_time < GATEWAY_TIMEOUT_S
+            },
+            problems=[self._backfill.problem] if self._backfill.problem else [],
+        )
+
+    def _get_replica_status(self, replica: ShardReplica) -> ReplicaStatus:
+        status = replica.log.get_status()
+        return ReplicaStatus(
+            shard=replica.shard,
+            is_leader=status.is_leader,
+            caught_up=status.caught_up,
+            awaited_peers=list(status.awaited_peers),
+            applied_index=status.applied_index,
+            document_count=replica.rows.live_count,
+            missing_vector_counts={
+                model.version: 0
+                if index.is_complete(replica.shard, replica.rows)
+                else index.count_missing_rows(replica.shard, replica.rows)
+                for model in (replica.record.models if replica.record else ())
+                if (index := self._shards.get_index(model.sha256)) is not None
+            },
+        )
+
+    def _measure_rate(self, version: int, replicas: list[ReplicaStatus]) -> float:
+        """Return the recent decrease of the missing vectors per second."""
+        now = read_clock()
+        missing_count = sum(item.missing_vector_counts.get(version, item.document_count) for item in replicas)
+        samples = self._progress_samples[version]
+        if samples and missing_count > samples[-1][1]:
+            samples.clear()
+        if not samples or now - samples[-1][0] >= RATE_SAMPLE_INTERVAL_S:
+            samples.append((now, missing_count))
+        start_time, start_count = samples[0]
+        return (start_count - missing_count) / (now - start_time) if now > start_time else 0.0

@@ -1,0 +1,104 @@
+"""Derives a site's health and readiness from the reports of its nodes. No I/O."""
+
+from collections.abc import Sequence
+
+from tenbridge.config import SiteEntry
+from tenbridge.protocol.status import BuildProgress, NodeStatus, ReplicaStatus, SiteProgress, SiteStatus
+from tenbridge.protocol.versions import ModelReference, RolloutRecord
+from tenbridge.rollout.signing import decode_signed
+
+
+def summarize_site(site: SiteEntry, nodes: Sequence[NodeStatus]) -> SiteStatus:
+    """`nodes` holds the reports of the nodes that answered."""
+    signed_record, record = None, None
+    for node in nodes:
+        if node.record and (node_record := decode_signed(node.record, RolloutRecord)).supersedes(record):
+            signed_record, record = node.record, node_record
+    builds = [_assess_build(site, nodes, model) for model in (record.models if record else ())]
+    newest_replicas: dict[int, ReplicaStatus] = {}
+    for replica in sorted((item for node in nodes for item in node.replicas), key=lambda r: r.applied_index):
+        newest_replicas[replica.shard] = replica
+    problems = _list_problems(site, nodes, record)
+    return SiteStatus(
+        progress=SiteProgress(
+            site=site.name,
+            record=signed_record,
+            builds=builds,
+            stored_version_count=max(node.stored_version_count for node in nodes),
+        ),
+        document_count=sum(replica.document_count for replica in newest_replicas.values()),
+        healthy=not problems,
+        problems=problems + [f"{node.name}: {problem}" for node in nodes for problem in node.problems],
+        nodes=list(nodes),
+    )
+
+
+def _list_problems(site: SiteEntry, nodes: Sequence[NodeStatus], record: RolloutRecord | None) -> list[str]:
+    answered_names = {node.name for node in nodes}
+    problems = [f"{node.name} does not answer" for node in site.nodes if node.name not in answered_names]
+    if record is None:
+        return [*problems, "the site has not yet received a model from the coordinator"]
+    version = record.active.version
+    for node in nodes:
+        if version not in node.loaded_versions:
+            problems.append(f"{node.name} has not loaded version {version}")
+        shards_by_problem: dict[str, list[int]] = {}
+        for replica in node.replicas:
+            if replica.awaited_peers:
+                problem = f"waits for {', '.join(replica.awaited_peers)} before it recovers"
+            elif not replica.caught_up:
+                problem = "is catching up on"
+            elif replica.missing_vector_counts.get(version) != 0:
+                problem = f"lacks vectors of version {version} in"
+            else:
+                continue
+            shards_by_problem.setdefault(problem, []).append(replica.shard)
+        problems += [f"{node.name} {text} shards {shards}" for text, shards in shards_by_problem.items()]
+    return problems
+
+
+def _assess_build(site: SiteEntry, nodes: Sequence[NodeStatus], model: ModelReference) -> BuildProgress:
+    """A build is ready when it is complete on every replica that can serve, and on a majority per shard."""
+    blockers: list[str] = []
+    live_replica_counts = [0] * site.shard_count
+    total_rows = missing_rows = 0
+    remaining_times: list[float | None] = []
+    for node in nodes:
+        replicas = [replica for replica in node.replicas if replica.caught_up]
+        counts = [item.missing_vector_counts.get(model.version, item.document_count) for item in replicas]
+        for replica in replicas:
+            live_replica_counts[replica.shard] += 1
+            total_rows += replica.document_count
+        missing_rows += sum(counts)
+        if any(counts):
+            blockers.append(f"{node.name} lacks {sum(counts)} vectors")
+            blockers += [f"{node.name}: {problem}" for problem in node.problems]
+            rate = node.vector_rates.get(model.version, 0)
+            remaining_times.append(sum(counts) / rate if rate > 0 else None)
+        elif replicas and (
+            model.version not in node.loaded_versions
+            or any(model.version not in replica.missing_vector_counts for replica in replicas)
+        ):
+            blockers.append(f"{node.name} is loading the model")
+        elif replicas and model.version not in node.indexed_versions:
+            blockers.append(f"{node.name} is indexing the vectors")
+    if minority_shards := [
+        shard
+        for shard, live_count in enumerate(live_replica_counts)
+        if live_count <= len(site.get_replica_nodes(shard)) // 2
+    ]:
+        blockers.append(f"shards {minority_shards} have no majority of live replicas")
+    gateways = {name for node in nodes for name in node.gateway_models}
+    loaded_gateways = {
+        name for node in nodes for name, digests in node.gateway_models.items() if model.sha256 in digests
+    }
+    blockers += [f"{name} is loading the model" for name in sorted(gateways - loaded_gateways)]
+    known_times = [seconds for seconds in remaining_times if seconds is not None]
+    return BuildProgress(
+        version=model.version,
+        sha256=model.sha256,
+        ready=not blockers,
+        fraction=1 - missing_rows / total_rows if total_rows else float(not blockers),
+        estimated_remaining_s=max(known_times, default=None if remaining_times or minority_shards else 0.0),
+        blockers=blockers,
+    )

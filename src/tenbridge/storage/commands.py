@@ -1,0 +1,68 @@
+"""The entries of a shard's log. Tags and field order are part of the on-disk format."""
+
+import msgspec
+
+from tenbridge.protocol.documents import TrainingPair
+from tenbridge.protocol.versions import Reservation, Signed, StoreModelRequest
+
+
+class BaseCommand(msgspec.Struct, array_like=True):
+    pass
+
+
+class PutCommand(BaseCommand, tag=1):
+    """`records` are encoded `Document`s. `vectors` maps a model digest to their float16 vectors."""
+
+    key: bytes
+    ids: list[bytes]
+    records: list[bytes]
+    vectors: dict[str, bytes]
+
+
+class DeleteCommand(BaseCommand, tag=2):
+    key: bytes
+    ids: list[bytes]
+
+
+class AddPairsCommand(BaseCommand, tag=3):
+    key: bytes
+    pairs: list[TrainingPair]
+
+
+class AdvanceKeyEpochCommand(BaseCommand, tag=4):
+    """Forgets the idempotency keys of all epochs before `epoch - 1`."""
+
+    epoch: int
+
+
+class FenceCommand(BaseCommand, tag=5):
+    """From here on, a lease is not enough to answer a search under a version below `version`."""
+
+    version: int
+
+
+class AdoptRecordCommand(BaseCommand, tag=6):
+    record: Signed
+
+
+class ReserveCommand(BaseCommand, tag=7):
+    reservation: Reservation
+
+
+class StoreManifestCommand(BaseCommand, tag=8):
+    request: StoreModelRequest
+
+
+Command = (
+    PutCommand
+    | DeleteCommand
+    | AddPairsCommand
+    | AdvanceKeyEpochCommand
+    | FenceCommand
+    | AdoptRecordCommand
+    | ReserveCommand
+    | StoreManifestCommand
+)
+
+encode_command = msgspec.msgpack.Encoder().encode
+decode_command = msgspec.msgpack.Decoder(Command).decode

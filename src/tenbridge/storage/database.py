@@ -1,0 +1,112 @@
+"""Opening, copying and replacing one replica's RocksDB database."""
+
+import shutil
+from collections.abc import Iterator
+from functools import cache
+from pathlib import Path
+
+from rocksdict import (
+    AccessType,
+    BlockBasedOptions,
+    Cache,
+    Checkpoint,
+    DBCompressionType,
+    Options,
+    Rdict,
+    WriteOptions,
+)
+
+from tenbridge.errors import CorruptionError
+from tenbridge.files import sync_path
+
+BLOCK_CACHE_BYTES = 64 * 1024 * 1024
+WRITE_BUFFER_BYTES = 32 * 1024 * 1024
+
+
+@cache
+def _create_options() -> Options:
+    table_options = BlockBasedOptions()
+    table_options.set_bloom_filter(10, False)
+    table_options.set_block_cache(Cache(BLOCK_CACHE_BYTES))
+    options = Options(raw_mode=True)
+    options.create_if_missing(True)
+    options.set_block_based_table_factory(table_options)
+    options.set_compression_type(DBCompressionType.lz4())
+    options.set_write_buffer_size(WRITE_BUFFER_BYTES)
+    options.set_max_write_buffer_number(4)
+    options.set_max_background_jobs(4)
+    options.set_max_file_opening_threads(1)
+    options.set_keep_log_file_num(2)
+    options.set_max_log_file_size(1024 * 1024)
+    options.set_stats_dump_period_sec(0)
+    options.set_max_manifest_file_size(4 * 1024 * 1024)
+    # RocksDB throttles a writer by sleeping, which here would stop the node's event loop.
+    options.set_level_zero_slowdown_writes_trigger(200)
+    options.set_level_zero_stop_writes_trigger(400)
+    return options
+
+
+def open_database(directory: Path, *, read_only: bool = False) -> Rdict:
+    """The shard's log is the write-ahead log: a crash returns the database to its last flush."""
+    access_type = AccessType.read_only() if read_only else AccessType.read_write()
+    try:
+        database = Rdict(str(directory), _create_options(), access_type=access_type)
+    except Exception as error:
+        # rocksdict raises plain Exception; only RocksDB's message tells damage from a full disk or a lock.
+        if str(error).startswith("Corruption") or "No such file" in str(error):
+            raise CorruptionError(f"database {directory}: {error}") from error
+        raise OSError(f"database {directory}: {error}") from error
+    write_options = WriteOptions()
+    write_options.disable_wal = True  # type: ignore[method-assign,assignment]
+    database.set_write_options(write_options)
+    return database
+
+
+def copy_database(database: Rdict, directory: Path) -> None:
+    # The checkpoint also flushes, but holds the GIL; this flush releases it and leaves little to do.
+    database.flush()
+    Checkpoint(database).create_checkpoint(str(directory))
+
+
+def scan_prefix(database: Rdict, prefix: bytes, start: bytes = b"") -> Iterator[tuple[bytes, bytes]]:
+    iterator = database.iter()
+    iterator.seek(prefix + start)
+    while iterator.valid() and (key := iterator.key()).startswith(prefix):
+        yield key[len(prefix) :], iterator.value()
+        iterator.next()
+    try:
+        iterator.status()
+    except Exception as error:
+        raise CorruptionError(f"database {database.path()}: {error}") from error
+
+
+class DatabaseDirectory:
+    """Numbered generations of a database; the highest is current.
+
+    A replacement gets a new path because a reader may keep the previous database, and its lock, open.
+    """
+
+    def __init__(self, directory: Path) -> None:
+        directory.mkdir(parents=True, exist_ok=True)
+        self._directory = directory
+        self._generation = max((int(path.name) for path in directory.glob("[0-9]*")), default=0)
+
+    @property
+    def current_path(self) -> Path:
+        return self._directory / str(self._generation)
+
+    def replace_current(self, source: Path) -> None:
+        self._generation += 1
+        source.rename(self.current_path)
+        sync_path(self._directory)
+
+    def quarantine_current(self) -> Path:
+        """Keep the damaged files for the operator, and start an empty generation."""
+        destination = self.current_path.rename(self._directory / f"corrupt-{self._generation}")
+        self._generation += 1
+        return destination
+
+    def remove_old_generations(self) -> None:
+        for path in self._directory.glob("[0-9]*"):
+            if int(path.name) < self._generation:
+                shutil.rmtree(path, ignore_errors=True)

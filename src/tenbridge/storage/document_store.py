@@ -1,0 +1,181 @@
+"""A shard's documents, training pairs and idempotency keys in RocksDB.
+
+Changes collect in one batch, which `commit` writes atomically together with the applied log position.
+"""
+
+import hashlib
+import struct
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+from rocksdict import Rdict, WriteBatch
+
+from tenbridge.errors import ConfigurationError
+from tenbridge.protocol.documents import Document, TrainingPair
+from tenbridge.storage.database import copy_database, open_database, scan_prefix
+from tenbridge.storage.row_table import RowTable
+
+T = TypeVar("T")
+
+FORMAT_VERSION = 1
+
+_IDS = b"c"  # first row of a put -> ids of its rows
+_ROW_BY_ID = b"d"  # id -> live row
+_RESULT = b"k"  # key epoch, idempotency key -> result
+_VALUE = b"m"  # name -> small value
+_PAIR = b"p"  # hash of id, hash of query -> TrainingPair
+_RECORD = b"r"  # live row -> Document
+_DEAD_ROWS = b"x"  # log index -> rows that the entry removed
+
+_pack_number = struct.Struct(">Q").pack
+_encode = msgspec.msgpack.Encoder().encode
+_decode_document = msgspec.msgpack.Decoder(Document).decode
+_decode_pair = msgspec.msgpack.Decoder(TrainingPair).decode
+
+
+def _hash_key(key: bytes) -> bytes:
+    return hashlib.blake2b(key, digest_size=16).digest()
+
+
+def _read_value(database: Rdict, name: str, value_type: type[T], default: T) -> T:
+    value = database.get(_VALUE + name.encode())
+    return default if value is None else msgspec.msgpack.decode(value, type=value_type)
+
+
+def _read_position(database: Rdict) -> tuple[int, int]:
+    return _read_value(database, "position", tuple[int, int], (0, 0))
+
+
+class DocumentReader:
+    """Reads the rows that were live when it was opened."""
+
+    __slots__ = ("_snapshot",)
+
+    def __init__(self, database: Rdict) -> None:
+        self._snapshot = database.snapshot()
+
+    def read_records(self, rows: Sequence[int]) -> list[bytes]:
+        snapshot = self._snapshot
+        return [snapshot[_RECORD + _pack_number(row)] for row in rows]
+
+    def read_documents(self, rows: Sequence[int]) -> list[Document]:
+        return list(map(_decode_document, self.read_records(rows)))
+
+
+class DocumentStore:
+    def __init__(self, directory: Path) -> None:
+        self._database = open_database(directory)
+        self._batch = WriteBatch(raw_mode=True)
+        format_version = self.read_value("format", int, FORMAT_VERSION)
+        if format_version != FORMAT_VERSION:
+            raise ConfigurationError(f"{directory} has format={format_version}, expected {FORMAT_VERSION}")
+        self.write_value("format", FORMAT_VERSION)
+        self.applied_index, self.applied_term = _read_position(self._database)
+        self._table = RowTable()
+        for _, ids in scan_prefix(self._database, _IDS):
+            self._table.append_rows(msgspec.msgpack.decode(ids))
+        self._table.remove_rows([row for _, rows in self.scan_dead_rows(0) for row in rows])
+        self.rows = self._table.create_snapshot()
+        self._new_ids: Sequence[bytes] = ()
+        self._dead_rows: list[int] = []
+
+    def commit(self, index: int, term: int) -> None:
+        if self._dead_rows:
+            self._batch.put(_DEAD_ROWS + _pack_number(index), _encode(self._dead_rows))
+        self.write_value("position", (index, term))
+        self._database.write(self._batch)
+        self._batch = WriteBatch(raw_mode=True)
+        self.applied_index, self.applied_term = index, term
+        if self._new_ids or self._dead_rows:
+            self._table.append_rows(self._new_ids)
+            self._table.remove_rows(self._dead_rows)
+            self.rows = self._table.create_snapshot()
+            self._new_ids, self._dead_rows = (), []
+
+    def put_documents(self, ids: Sequence[bytes], records: Sequence[bytes]) -> int:
+        """Assign consecutive rows and return the first. Of equal ids, the last wins."""
+        first_row = self._table.row_count
+        put = self._batch.put
+        id_keys = [_ROW_BY_ID + document_id for document_id in ids]
+        live_rows = dict(zip(id_keys, self._get_values(id_keys), strict=True))
+        for row, (id_key, record) in enumerate(zip(id_keys, records, strict=True), first_row):
+            if (old_row := live_rows[id_key]) is not None:
+                self._remove_row(old_row)
+            live_rows[id_key] = packed_row = _pack_number(row)
+            put(id_key, packed_row)
+            put(_RECORD + packed_row, record)
+        put(_IDS + _pack_number(first_row), _encode(ids))
+        self._new_ids = ids
+        return first_row
+
+    def delete_documents(self, ids: Sequence[bytes]) -> None:
+        """Also deletes the documents' training pairs."""
+        for document_id in dict.fromkeys(ids):
+            if (row := self._database.get(_ROW_BY_ID + document_id)) is not None:
+                self._remove_row(row)
+                self._batch.delete(_ROW_BY_ID + document_id)
+                prefix = _PAIR + _hash_key(document_id)
+                for key, _ in scan_prefix(self._database, prefix):
+                    self._batch.delete(prefix + key)
+
+    def add_pairs(self, pairs: Sequence[TrainingPair]) -> list[int]:
+        """Return the indexes of the pairs whose document does not exist."""
+        unknown_indexes = []
+        for index, pair in enumerate(pairs):
+            if self.find_row(pair.document_id) is None:
+                unknown_indexes.append(index)
+            else:
+                key = _PAIR + _hash_key(pair.document_id.encode()) + _hash_key(pair.query.encode())
+                self._batch.put(key, _encode(pair))
+        return unknown_indexes
+
+    def find_row(self, document_id: str) -> int | None:
+        row = self._database.get(_ROW_BY_ID + document_id.encode())
+        return None if row is None else int.from_bytes(row)
+
+    def scan_pairs(self, start_key: bytes) -> Iterator[tuple[bytes, TrainingPair]]:
+        """Keys are hashes, so any key range is a uniform sample of documents."""
+        return ((key, _decode_pair(value)) for key, value in scan_prefix(self._database, _PAIR, start_key))
+
+    def scan_dead_rows(self, start_index: int) -> Iterator[tuple[int, list[int]]]:
+        """Yield each log index from `start_index` on that removed rows, with those rows."""
+        for key, rows in scan_prefix(self._database, _DEAD_ROWS, _pack_number(start_index)):
+            yield int.from_bytes(key), msgspec.msgpack.decode(rows)
+
+    def open_reader(self) -> DocumentReader:
+        return DocumentReader(self._database)
+
+    def read_result(self, key_epoch: int, key: bytes) -> list[Any] | None:
+        """Return `[result]` if `key` was applied in this epoch or the previous one."""
+        keys = [_RESULT + _pack_number(epoch) + key for epoch in (key_epoch, key_epoch - 1)]
+        value = next(filter(None, self._get_values(keys)), None)
+        return None if value is None else [msgspec.msgpack.decode(value)]
+
+    def write_result(self, key_epoch: int, key: bytes, result: object) -> None:
+        self._batch.put(_RESULT + _pack_number(key_epoch) + key, _encode(result))
+
+    def delete_results_before(self, key_epoch: int) -> None:
+        self._batch.delete_range(_RESULT, _RESULT + _pack_number(key_epoch))
+
+    def read_value(self, name: str, value_type: type[T], default: T) -> T:
+        return _read_value(self._database, name, value_type, default)
+
+    def write_value(self, name: str, value: object) -> None:
+        self._batch.put(_VALUE + name.encode(), _encode(value))
+
+    def flush(self) -> None:
+        self._database.flush()
+
+    def create_snapshot(self, directory: Path) -> tuple[int, int]:
+        """Copy the database by hard links, and return the log position of the copy."""
+        copy_database(self._database, directory)
+        return _read_position(open_database(directory, read_only=True))
+
+    def _get_values(self, keys: list[Any]) -> list[bytes | None]:
+        return self._database.get(keys)  # type: ignore[return-value]
+
+    def _remove_row(self, packed_row: bytes) -> None:
+        self._batch.delete(_RECORD + packed_row)
+        self._dead_rows.append(int.from_bytes(packed_row))

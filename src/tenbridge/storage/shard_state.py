@@ -1,0 +1,129 @@
+"""The deterministic state machine that a shard's log drives."""
+
+import logging
+import threading
+from collections.abc import Callable
+from pathlib import Path
+
+import msgspec
+
+from tenbridge.errors import ConflictError, CorruptionError, TenbridgeError, VersionNotReadyError
+from tenbridge.protocol.versions import RolloutRecord, Signed
+from tenbridge.rollout.signing import decode_signed
+from tenbridge.rollout.witness import WitnessState
+from tenbridge.storage.commands import (
+    AddPairsCommand,
+    AdoptRecordCommand,
+    AdvanceKeyEpochCommand,
+    Command,
+    DeleteCommand,
+    FenceCommand,
+    PutCommand,
+    ReserveCommand,
+    StoreManifestCommand,
+    decode_command,
+)
+from tenbridge.storage.database import DatabaseDirectory
+from tenbridge.storage.document_store import DocumentStore
+
+logger = logging.getLogger(__name__)
+
+
+class ControlState(msgspec.Struct):
+    """All of a shard's state besides documents. `fenced_below` and `witness` are used by shard 0 only."""
+
+    key_epoch: int = 1
+    record: Signed | None = None
+    fenced_below: int = 0
+    witness: WitnessState = msgspec.field(default_factory=WitnessState)
+
+
+class ShardState:
+    """Implements `replication.host.StateMachine`. A refused command yields a TenbridgeError as its result."""
+
+    control: ControlState
+    record: RolloutRecord | None
+
+    def __init__(self, directory: Path, *, is_replicated: bool) -> None:
+        self.on_vectors: Callable[[int, int, dict[str, bytes]], None] = lambda first_row, count, vectors: None
+        self.on_control_change: Callable[[], None] = lambda: None
+        self._directory = DatabaseDirectory(directory)
+        try:
+            self._open_store()
+        except CorruptionError as error:
+            if not is_replicated:
+                raise
+            destination = self._directory.quarantine_current()
+            logger.error("%s; moved it to %s and will copy the shard from its peers", error, destination)
+            self._open_store()
+
+    def apply_entry(self, index: int, term: int, payload: bytes) -> object:
+        result: object = None
+        command = decode_command(payload) if payload else None
+        is_control_change = False
+        if isinstance(command, PutCommand | DeleteCommand | AddPairsCommand):
+            result = self._apply_once(command)
+        elif command is not None:
+            result = self._apply_control(command)
+            self.store.write_value("control", self.control)
+            is_control_change = True
+        self.store.commit(index, term)
+        self.applied_index, self.applied_term = index, term
+        if is_control_change:
+            self.on_control_change()
+        return result
+
+    def flush(self) -> None:
+        self.store.flush()
+
+    def create_snapshot(self, directory: Path) -> tuple[int, int]:
+        return self.store.create_snapshot(directory)
+
+    def install_snapshot(self, directory: Path) -> None:
+        self._directory.replace_current(directory)
+        self._open_store()
+        self.on_control_change()
+
+    def _open_store(self) -> None:
+        self.store = DocumentStore(self._directory.current_path)
+        self.applied_index, self.applied_term = self.store.applied_index, self.store.applied_term
+        self.control = self.store.read_value("control", ControlState, ControlState())
+        self.record = decode_signed(self.control.record, RolloutRecord) if self.control.record else None
+        threading.Thread(target=self._directory.remove_old_generations).start()
+
+    def _apply_once(self, command: PutCommand | DeleteCommand | AddPairsCommand) -> object:
+        if (earlier := self.store.read_result(self.control.key_epoch, command.key)) is not None:
+            return earlier[0]
+        result: int | list[int] | None = None
+        if isinstance(command, PutCommand):
+            if self.record is None or self.record.active.sha256 not in command.vectors:
+                return VersionNotReadyError("the active version changed while the documents were embedded")
+            result = self.store.put_documents(command.ids, command.records)
+            self.on_vectors(result, len(command.ids), command.vectors)
+        elif isinstance(command, DeleteCommand):
+            self.store.delete_documents(command.ids)
+        else:
+            result = self.store.add_pairs(command.pairs)
+        self.store.write_result(self.control.key_epoch, command.key, result)
+        return result
+
+    def _apply_control(self, command: Command) -> object | TenbridgeError:
+        control = self.control
+        match command:
+            case AdvanceKeyEpochCommand(epoch) if epoch == control.key_epoch + 1:
+                control.key_epoch = epoch
+                self.store.delete_results_before(epoch - 1)
+            case FenceCommand(version):
+                control.fenced_below = max(control.fenced_below, version)
+            case AdoptRecordCommand(signed):
+                record = decode_signed(signed, RolloutRecord)
+                if record.supersedes(self.record):
+                    control.record, self.record = signed, record
+            case ReserveCommand(reservation):
+                return control.witness.reserve_number(reservation)
+            case StoreManifestCommand(request):
+                try:
+                    control.witness.store_manifest(request)
+                except ConflictError as error:
+                    return error
+        return None
