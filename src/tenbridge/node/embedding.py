@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tenbridge.clock import read_clock
+from tenbridge.config import Settings
 from tenbridge.errors import UnavailableError, VersionNotReadyError
 from tenbridge.index.version_index import VersionIndex
 from tenbridge.node.jobs import EmbedJob
@@ -32,7 +33,7 @@ class RowEmbedder:
         models: NodeModels,
         worker: WorkerClient,
         directory: Path,
-        site_rate_limit: float,
+        settings: Settings,
     ) -> None:
         self.embedded_row_count = 0
         self._other_peers = [
@@ -44,7 +45,8 @@ class RowEmbedder:
         self._models = models
         self._worker = worker
         self._directory = directory
-        self._site_rate_limit = site_rate_limit
+        self._site_rate_limit = settings.reembed_rate_limit
+        self._encoder_rate_limit = settings.encoder_max_documents_per_s
         self._job_slots = asyncio.Semaphore(JOBS_IN_FLIGHT)
         self._next_start_time = 0.0
 
@@ -72,7 +74,8 @@ class RowEmbedder:
                 self.require_index(sha256)
                 if not len(job_rows):
                     continue
-                job = EmbedJob(model_path, replica.open_reader().read_records(job_rows.tolist()))
+                records = replica.open_reader().read_records(job_rows.tolist())
+                job = EmbedJob(model_path, self._encoder_rate_limit, records)
                 vectors = np.frombuffer(await self._worker.run(job, bytes), np.float16)
             self.require_index(sha256).write_vectors(
                 replica.shard, job_rows, vectors.reshape(len(job_rows), -1)

@@ -53,7 +53,7 @@ async def _serve(config: NodeConfig, consortium: Consortium, stop_requested: asy
     worker = WorkerClient(config.name, tasks)
     sampler = SiteSampler(network, shards)
     control = SiteControl(network, shards, models, Verifier(consortium.signing_public_key), tasks)
-    embedder = RowEmbedder(network, shards, models, worker, directory, settings.reembed_rate_limit)
+    embedder = RowEmbedder(network, shards, models, worker, directory, settings)
     backfill = Backfill(network, shards, embedder, tasks)
     IndexMaintenance(shards, models, sampler, worker, tasks)
     DocumentService(network, shards, slots, control, tasks)

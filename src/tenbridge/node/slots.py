@@ -71,7 +71,7 @@ class VersionSlots:
             del self.encoders[sha256]
         for sha256 in digests:
             if sha256 not in self.encoders:
-                self.encoders[sha256] = await asyncio.to_thread(
-                    load_encoder, await self._models.fetch(sha256)
-                )
+                path = await self._models.fetch(sha256)
+                rate_limit = self._settings.encoder_max_documents_per_s
+                self.encoders[sha256] = await asyncio.to_thread(load_encoder, path, rate_limit)
                 self._shards.report_change()

@@ -6,7 +6,6 @@ import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from functools import lru_cache
-from pathlib import Path
 from typing import BinaryIO
 
 import msgspec
@@ -31,14 +30,15 @@ _decode_document = msgspec.msgpack.Decoder(Document).decode
 
 
 @lru_cache(maxsize=2)
-def _get_encoder(model_path: str) -> Encoder:
-    return load_encoder(Path(model_path))
+def _get_encoder(model_path: str, max_documents_per_s: float = 0) -> Encoder:
+    return load_encoder(model_path, max_documents_per_s)
 
 
 def _run_job(job: Job) -> object:
     if isinstance(job, EmbedJob):
         texts = [_decode_document(record).text for record in job.records]
-        return _get_encoder(job.model_path).encode_documents(texts).astype(np.float16).tobytes()
+        encoder = _get_encoder(job.model_path, job.max_documents_per_s)
+        return encoder.encode_documents(texts).astype(np.float16).tobytes()
     if isinstance(job, BuildJob):
         sample_queries = _get_encoder(job.model_path).encode_queries(job.sample_queries)
         run_index_job(msgspec.msgpack.decode(job.index_job, type=IndexJob), sample_queries)
