@@ -74,7 +74,7 @@ class MaskStep(Struct, frozen=True, tag=True):
 
 
 class ConfirmStep(Struct, frozen=True, tag=True):
-    """`headers` lists the updates in the sum, whose sites are the survivors. Result: a signed confirmation."""
+    """`headers` lists the survivors' updates, which are in the sum. Result: a signed confirmation."""
 
     headers: list[SignedStatement]
 

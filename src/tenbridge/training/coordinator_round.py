@@ -171,7 +171,7 @@ class CoordinatorRound:
         if remaining_count < required_count:
             raise RoundFailedError(
                 f"round={self.number} needs {required_count} sites in phase={self.phase}, but at most "
-                f"{remaining_count} remain ({self._describe_absences()})"
+                f"{remaining_count} remain ({self.describe_absences()})"
             )
         return not self._progress_times
 
@@ -186,6 +186,13 @@ class CoordinatorRound:
 
     def get_reports(self) -> list[EvaluationReport]:
         return list(self._get_results(Phase.EVALUATE, EvaluationReport).values())
+
+    def describe_absences(self) -> str:
+        sites_by_reason = defaultdict(list)
+        for site, reason in sorted(self.absence_reasons.items()):
+            sites_by_reason[reason].append(site)
+        descriptions = [f"{', '.join(sites)}: {reason}" for reason, sites in sites_by_reason.items()]
+        return "; ".join(descriptions) or f"min_round_participants={self._policy.min_participants}"
 
     def _get_results(self, phase: Phase, result_type: type[ResultT]) -> dict[str, ResultT]:
         return {
@@ -226,10 +233,3 @@ class CoordinatorRound:
     def _drop_site(self, site: str, reason: str) -> None:
         if self._progress_times.pop(site, None) is not None:
             self.absence_reasons[site] = reason
-
-    def _describe_absences(self) -> str:
-        sites_by_reason = defaultdict(list)
-        for site, reason in sorted(self.absence_reasons.items()):
-            sites_by_reason[reason].append(site)
-        descriptions = [f"{', '.join(sites)}: {reason}" for reason, sites in sites_by_reason.items()]
-        return "; ".join(descriptions) or f"min_round_participants={self._policy.min_participants}"

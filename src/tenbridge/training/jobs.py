@@ -17,15 +17,15 @@ from tenbridge.training.masking import Mask, apply_masks
 from tenbridge.training.payload import PayloadLayout
 from tenbridge.training.samples import SiteSample, split_pairs
 
-SAMPLE_FILE = "sample.msgpack"
 MASKED_UPDATE_FILE = "masked-update.bin"
+_SAMPLE_FILE = "sample.msgpack"
 _FILTERED_SAMPLE_FILE = "filtered-sample.msgpack"
 _UPDATE_FILE = "update.bin"
 _LAYOUT_FILE = "layout.msgpack"
 
 
 class TrainJob(Struct, frozen=True, tag=True):
-    """Trains on the `SiteSample` in `SAMPLE_FILE`, and leaves the files that the other two jobs read."""
+    """Trains on the file of `write_sample`, and leaves the files that the other two jobs read."""
 
     directory: str
     base_path: str
@@ -58,6 +58,10 @@ class EvaluateJob(Struct, frozen=True, tag=True):
 TrainingJob = TrainJob | MaskJob | EvaluateJob
 
 
+def write_sample(directory: Path, sample: SiteSample) -> None:
+    (directory / _SAMPLE_FILE).write_bytes(msgspec.msgpack.encode(sample))
+
+
 def run_training_job(job: TrainingJob) -> Struct:
     match job:
         case TrainJob():
@@ -69,7 +73,7 @@ def run_training_job(job: TrainingJob) -> Struct:
 
 
 def _train_update(job: TrainJob, directory: Path) -> TrainResult:
-    sample = _read_sample(directory / SAMPLE_FILE).remove_identifiers(job.excluded_terms)
+    sample = _read_sample(directory / _SAMPLE_FILE).remove_identifiers(job.excluded_terms)
     training_pairs, _ = split_pairs(sample.pairs)
     if not training_pairs:
         return TrainResult("no training pairs")

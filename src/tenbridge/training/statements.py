@@ -10,7 +10,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
-from tenbridge.errors import ConfigurationError, TenbridgeError
+from tenbridge.errors import TenbridgeError
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.training import (
     Abstention,
@@ -20,6 +20,7 @@ from tenbridge.protocol.training import (
     SurvivorConfirmation,
     UpdateHeader,
 )
+from tenbridge.security.certificates import decode_private_key
 from tenbridge.training.errors import RoundProtocolError
 
 StatementT = TypeVar("StatementT", bound=Statement)
@@ -43,9 +44,7 @@ class StatementSigner:
 
 def load_signer(certificate_file: Path, key_file: Path) -> StatementSigner:
     certificate = x509.load_pem_x509_certificate(certificate_file.read_bytes())
-    private_key = serialization.load_pem_private_key(key_file.read_bytes(), password=None)
-    if not isinstance(private_key, ec.EllipticCurvePrivateKey):
-        raise ConfigurationError(f"key_file={key_file} must hold an ECDSA key")
+    private_key = decode_private_key(key_file.read_bytes())
     return StatementSigner(certificate.public_bytes(serialization.Encoding.DER), private_key)
 
 

@@ -1,0 +1,199 @@
+"""Runs a site's steps of federated rounds. The protocol rules are in `training.site_round`."""
+
+import asyncio
+import logging
+import secrets
+import shutil
+from pathlib import Path
+
+import msgspec
+
+from tenbridge.config import Consortium, NodeConfig
+from tenbridge.errors import NotFoundError, TenbridgeError
+from tenbridge.limits import TRANSFER_CHUNK_BYTES
+from tenbridge.node.models import NodeModels
+from tenbridge.node.samples import SiteSampler
+from tenbridge.node.worker_client import WorkerClient
+from tenbridge.protocol.method import Empty, Identity
+from tenbridge.protocol.training import (
+    END_ROUND,
+    READ_MASKED_UPDATE,
+    RUN_ROUND_STEP,
+    ConfirmStep,
+    EndRoundRequest,
+    EvaluateStep,
+    EvaluationReport,
+    MaskStep,
+    ReadUpdateRequest,
+    ShareStep,
+    SignedStatement,
+    Step,
+    StepReply,
+    StepRequest,
+    StepResult,
+    TrainStep,
+    UnmaskStep,
+    UpdateChunk,
+)
+from tenbridge.service import TaskSet
+from tenbridge.training import jobs
+from tenbridge.training.errors import RoundProtocolError, StepFailedError
+from tenbridge.training.quorum import QuorumPolicy
+from tenbridge.training.samples import SiteSample
+from tenbridge.training.site_round import SiteRound
+from tenbridge.training.statements import StatementVerifier, load_signer
+from tenbridge.transport.network import Network
+
+logger = logging.getLogger(__name__)
+
+MAX_SAMPLE_PAIRS = 16_384
+MAX_SAMPLE_TEXTS = 2_048
+
+
+class _ActiveRound(msgspec.Struct, frozen=True):
+    state: SiteRound
+    directory: Path
+    expiry_timer: asyncio.TimerHandle
+    step_tasks: dict[type[Step], asyncio.Task[StepResult]] = {}
+
+
+class TrainingService:
+    """Takes part in one round at a time. A newer round replaces it, and an ended round cannot restart."""
+
+    def __init__(
+        self,
+        network: Network,
+        config: NodeConfig,
+        consortium: Consortium,
+        sampler: SiteSampler,
+        worker: WorkerClient,
+        models: NodeModels,
+    ) -> None:
+        self._config = config
+        self._sampler = sampler
+        self._worker = worker
+        self._models = models
+        self._trust_store = network.trust_store
+        self._signer = load_signer(config.certificate_file, config.key_file)
+        self._policy = QuorumPolicy(
+            tuple(site.name for site in consortium.sites), consortium.settings.min_round_participants
+        )
+        self._tasks = TaskSet()
+        self._active: _ActiveRound | None = None
+        self._highest_round = -1
+        self._scratch_directory = config.data_directory / "training"
+        shutil.rmtree(self._scratch_directory, ignore_errors=True)
+        network.register(RUN_ROUND_STEP, self._handle_step)
+        network.register(READ_MASKED_UPDATE, self._handle_read)
+        network.register(END_ROUND, self._handle_end)
+
+    async def _handle_step(self, caller: Identity, request: StepRequest) -> StepReply:
+        step = request.step
+        if isinstance(step, TrainStep) and request.round > self._highest_round:
+            self._start_round(request.round, step)
+        active = self._get_round(request.round)
+        active.state.accept_step(step)
+        task = active.step_tasks.get(type(step))
+        if task is None:
+            name = f"{type(step).__name__} of round {request.round}"
+            task = active.step_tasks[type(step)] = self._tasks.spawn(self._run_step(active, step), name)
+        await asyncio.wait([task], timeout=request.wait_s)
+        if not task.done() or task.cancelled():
+            return StepReply(None)
+        if task.exception() is not None:
+            active.step_tasks.pop(type(step), None)
+        return StepReply(task.result())
+
+    async def _handle_read(self, caller: Identity, request: ReadUpdateRequest) -> UpdateChunk:
+        path = self._get_round(request.round).directory / jobs.MASKED_UPDATE_FILE
+        return UpdateChunk(await asyncio.to_thread(_read_chunk, path, request.offset))
+
+    async def _handle_end(self, caller: Identity, request: EndRoundRequest) -> Empty:
+        if request.round >= self._highest_round:
+            self._highest_round = request.round
+            self._discard_round()
+        return Empty()
+
+    def _get_round(self, round_number: int) -> _ActiveRound:
+        if self._active is None or self._active.state.number != round_number:
+            raise NotFoundError(f"{self._config.name} has ended round={round_number} or was restarted")
+        return self._active
+
+    def _start_round(self, round_number: int, step: TrainStep) -> None:
+        self._discard_round()
+        directory = self._scratch_directory / f"round-{round_number}"
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        verifier = StatementVerifier(round_number, self._trust_store.verify_certificate)
+        state = SiteRound(self._config.site, step, self._policy, self._signer, verifier, secrets.token_bytes)
+        expiry_timer = asyncio.get_running_loop().call_later(step.timeout_s, self._discard_round)
+        self._active = _ActiveRound(state, directory, expiry_timer)
+        self._highest_round = round_number
+
+    def _discard_round(self) -> None:
+        active, self._active = self._active, None
+        if active is None:
+            return
+        active.expiry_timer.cancel()
+        for task in active.step_tasks.values():
+            task.cancel()
+        # This includes an earlier round's directory, if a cancelled job wrote to it during its removal.
+        for directory in self._scratch_directory.iterdir():
+            self._tasks.spawn(asyncio.to_thread(shutil.rmtree, directory, True), "remove round files")
+
+    async def _run_step(self, active: _ActiveRound, step: Step) -> StepResult:
+        try:
+            match step:
+                case TrainStep():
+                    return await self._train_update(active, step)
+                case ShareStep():
+                    return await asyncio.to_thread(active.state.share_seeds, step)
+                case MaskStep():
+                    return await self._mask_update(active, step)
+                case ConfirmStep():
+                    return await asyncio.to_thread(active.state.confirm_survivors, step)
+                case UnmaskStep():
+                    return await asyncio.to_thread(active.state.reveal_shares, step)
+                case EvaluateStep():
+                    return await self._evaluate_candidate(active, step)
+        except RoundProtocolError:
+            raise
+        except Exception as error:
+            # Only the error's class leaves the site: its text could name the site's data.
+            cause = f"{type(step).__name__} failed with {type(error).__name__}"
+            logger.warning("%s: %s", cause, error, exc_info=not isinstance(error, TenbridgeError))
+            raise StepFailedError(cause) from error
+
+    async def _train_update(self, active: _ActiveRound, step: TrainStep) -> SignedStatement:
+        if not self._config.train:
+            return active.state.abstain("opted out of training")
+        pairs = await self._sampler.collect_pairs(MAX_SAMPLE_PAIRS)
+        if not pairs:
+            return active.state.abstain("no training pairs")
+        sample = SiteSample(pairs, await self._sampler.collect_texts(MAX_SAMPLE_TEXTS))
+        await asyncio.to_thread(jobs.write_sample, active.directory, sample)
+        job = jobs.TrainJob(
+            str(active.directory),
+            str(await self._models.fetch(step.base_sha256)),
+            step.site_count,
+            self._config.excluded_terms,
+            seed=secrets.randbits(63),
+        )
+        reason = (await self._worker.run(job, jobs.TrainResult)).abstention_reason
+        return active.state.advertise_keys() if reason is None else active.state.abstain(reason)
+
+    async def _mask_update(self, active: _ActiveRound, step: MaskStep) -> SignedStatement:
+        masks = await asyncio.to_thread(active.state.derive_masks, step)
+        result = await self._worker.run(jobs.MaskJob(str(active.directory), masks), jobs.MaskResult)
+        return active.state.sign_update(result.payload_sha256)
+
+    async def _evaluate_candidate(self, active: _ActiveRound, step: EvaluateStep) -> EvaluationReport:
+        base_path = await self._models.fetch(active.state.base_sha256)
+        candidate_path = await self._models.fetch(step.candidate_sha256)
+        job = jobs.EvaluateJob(str(active.directory), str(base_path), str(candidate_path))
+        return await self._worker.run(job, EvaluationReport)
+
+
+def _read_chunk(path: Path, offset: int) -> bytes:
+    with path.open("rb") as file:
+        file.seek(offset)
+        return file.read(TRANSFER_CHUNK_BYTES)
