@@ -1,0 +1,110 @@
+#include "ranking.h"
+
+#include <stdatomic.h>
+
+#include "hit_block.h"
+
+typedef struct {
+    const char *bytes;
+    uint16_t length;
+} Id;
+
+/* Offsets outside `id_bytes` yield an empty id rather than an out-of-bounds read. */
+static Id get_id(const Hit *hit) {
+    uint64_t start = hit->shard->id_offsets[hit->row], stop = hit->shard->id_offsets[hit->row + 1];
+    if (start > stop || stop > hit->shard->id_byte_count) return (Id){"", 0};
+    return (Id){hit->shard->id_bytes + start, stop - start};
+}
+
+static inline bool is_ranked_before(const Hit *left, const Hit *right) {
+    if (left->score != right->score) return left->score > right->score;
+    Id left_id = get_id(left), right_id = get_id(right);
+    return compare_ids(left_id.bytes, left_id.length, right_id.bytes, right_id.length) < 0;
+}
+
+static void replace_root(Hit *heap, size_t count, Hit hit) {
+    size_t index = 0;
+    for (size_t child = 1; child < count; index = child, child = 2 * child + 1) {
+        if (child + 1 < count && is_ranked_before(&heap[child], &heap[child + 1])) child++;
+        if (!is_ranked_before(&hit, &heap[child])) break;
+        heap[index] = heap[child];
+    }
+    heap[index] = hit;
+}
+
+static void offer_hit(Ranking *ranking, Hit hit) {
+    Hit *heap = ranking->hits;
+    if (ranking->count < ranking->limit) {
+        size_t index = ranking->count++;
+        for (; index && is_ranked_before(&heap[(index - 1) / 2], &hit); index = (index - 1) / 2)
+            heap[index] = heap[(index - 1) / 2];
+        heap[index] = hit;
+    } else if (is_ranked_before(&hit, &heap[0])) {
+        replace_root(heap, ranking->count, hit);
+    }
+    if (ranking->count == ranking->limit) ranking->threshold = heap[0].score;
+}
+
+void rank_batch(RowBatch *batch, Ranking *rankings, size_t ranking_count) {
+    float scores[ROW_BATCH_SIZE];
+    for (Ranking *ranking = rankings; batch->count && ranking < rankings + ranking_count; ranking++) {
+        kernels->score_vectors(ranking->query, batch->vectors, batch->count, batch->shards[0]->dimension, scores);
+        /* Presence is read after the vector, so the score of a partly erased vector is never used. */
+        atomic_thread_fence(memory_order_acquire);
+        for (size_t i = 0; i < batch->count; i++) {
+            Hit hit = {scores[i], batch->rows[i], batch->shards[i]};
+            if (hit.score >= ranking->threshold && hit.shard->presence[hit.row >> 3] >> (hit.row & 7) & 1)
+                offer_hit(ranking, hit);
+        }
+    }
+    batch->count = 0;
+}
+
+void rank_row_range(const Shard *shard, size_t start, size_t stop, Ranking *rankings, size_t ranking_count) {
+    RowBatch batch;
+    batch.count = 0;
+    if (stop > shard->row_count) stop = shard->row_count;
+    for (size_t base = start & ~(size_t)63; base < stop; base += 64) {
+        uint64_t bits = 0;
+        if (stop - base >= 64) {
+            memcpy(&bits, shard->liveness + base / 8, sizeof bits);
+        } else {
+            memcpy(&bits, shard->liveness + base / 8, (stop - base + 7) / 8);
+            bits &= (UINT64_C(1) << (stop - base)) - 1;
+        }
+        if (base < start) bits &= UINT64_MAX << (start - base);
+        for (; bits; bits &= bits - 1)
+            if (append_row(&batch, shard, base + __builtin_ctzll(bits))) rank_batch(&batch, rankings, ranking_count);
+    }
+    rank_batch(&batch, rankings, ranking_count);
+}
+
+size_t finish_rankings(Ranking *rankings, size_t ranking_count) {
+    size_t size = sizeof(uint32_t) * (1 + ranking_count);
+    for (Ranking *ranking = rankings; ranking < rankings + ranking_count; ranking++) {
+        Hit *hits = ranking->hits;
+        for (size_t i = 0; i < ranking->count; i++) __builtin_prefetch(hits[i].shard->id_offsets + hits[i].row);
+        for (size_t count = ranking->count; count > 1; count--) {
+            Hit worst = hits[0];
+            replace_root(hits, count - 1, hits[count - 1]);
+            hits[count - 1] = worst;
+        }
+        for (size_t i = 0; i < ranking->count; i++) {
+            Id id = get_id(&hits[i]);
+            __builtin_prefetch(id.bytes);
+            size += sizeof(HitHeader) + id.length;
+        }
+    }
+    return size;
+}
+
+void write_hit_block(const Ranking *rankings, size_t ranking_count, char *output) {
+    output = write_count(output, ranking_count);
+    for (const Ranking *ranking = rankings; ranking < rankings + ranking_count; ranking++) {
+        output = write_count(output, ranking->count);
+        for (const Hit *hit = ranking->hits; hit < ranking->hits + ranking->count; hit++) {
+            Id id = get_id(hit);
+            output = write_hit(output, (HitHeader){hit->score, hit->row, hit->shard->number, id.length}, id.bytes);
+        }
+    }
+}

@@ -1,0 +1,64 @@
+/* Exact scoring of rows and selection of the best hits. Nothing here needs the GIL. */
+#pragma once
+
+#include "kernels.h"
+
+/* One shard's vector column together with one row snapshot. */
+typedef struct {
+    uint16_t number;
+    size_t dimension, row_count, id_byte_count;
+    const Float16 *vectors;
+    const uint8_t *liveness;
+    const volatile uint8_t *presence; /* The event loop clears a bit before it erases the vector. */
+    const uint64_t *id_offsets;
+    const char *id_bytes;
+} Shard;
+
+typedef struct {
+    float score;
+    uint32_t row;
+    const Shard *shard;
+} Hit;
+
+/* The best `limit` hits of one query so far, in a heap whose root is the worst. */
+typedef struct {
+    const float *query;
+    Hit *hits;
+    size_t count, limit;
+    float threshold; /* A lower score cannot enter. */
+} Ranking;
+
+enum { ROW_BATCH_SIZE = 64 };
+
+/* Rows to score together; at 128 dimensions their vectors fit in the L1 cache. */
+typedef struct {
+    size_t count;
+    const Shard *shards[ROW_BATCH_SIZE];
+    uint32_t rows[ROW_BATCH_SIZE];
+    const Float16 *vectors[ROW_BATCH_SIZE];
+} RowBatch;
+
+static inline bool is_live(const Shard *shard, size_t row) {
+    return row < shard->row_count && shard->liveness[row >> 3] >> (row & 7) & 1;
+}
+
+/* Appends a row and prefetches its vector. Returns whether the batch is now full. */
+static inline bool append_row(RowBatch *batch, const Shard *shard, uint32_t row) {
+    const Float16 *vector = shard->vectors + row * shard->dimension;
+    for (size_t d = 0; d < shard->dimension; d += 64 / sizeof *vector) __builtin_prefetch(vector + d);
+    batch->shards[batch->count] = shard;
+    batch->rows[batch->count] = row;
+    batch->vectors[batch->count] = vector;
+    return ++batch->count == ROW_BATCH_SIZE;
+}
+
+/* Offers every row of `batch` to every ranking, and empties the batch. */
+void rank_batch(RowBatch *batch, Ranking *rankings, size_t ranking_count);
+
+/* Offers every live row in [start, stop) to every ranking. */
+void rank_row_range(const Shard *shard, size_t start, size_t stop, Ranking *rankings, size_t ranking_count);
+
+/* Sorts the hits, best first, and returns the size of their hit block. */
+size_t finish_rankings(Ranking *rankings, size_t ranking_count);
+
+void write_hit_block(const Ranking *rankings, size_t ranking_count, char *output);

@@ -1,0 +1,182 @@
+"""The float16 vectors of one shard under one model, addressed by row.
+
+Two sparse files hold the vectors and one checksum per row. Neither is synced: a row whose checksum
+does not match at open is absent, and the node obtains it again from a peer or the encoder.
+"""
+
+import mmap
+import os
+from collections.abc import Iterator
+from itertools import pairwise
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tenbridge._native import scan
+from tenbridge.errors import InvalidRequestError
+from tenbridge.index.bitmaps import Bitmap, clear_bits, count_set_bits, find_set_bits, get_bits, set_bits
+from tenbridge.storage.rows import RowSnapshot
+
+MAX_ROW_COUNT = 1 << 31
+_MIN_CAPACITY = 1 << 13
+_VERIFICATION_ROWS = 1 << 16
+_CHECKSUM_BYTES = 4
+_FLOAT16_EXPONENT_MASK = 0x7C00
+
+
+def get_vector_path(directory: Path, shard: int) -> Path:
+    return directory / f"shard-{shard}.vectors"
+
+
+def map_vectors(path: Path, dimension: int) -> NDArray[np.float16]:
+    """Map a column read-only. The mapping stays valid for as long as the array is referenced."""
+    with path.open("rb") as file:
+        mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+    row_count = len(mapping) // (2 * dimension)
+    return np.frombuffer(mapping, np.float16, row_count * dimension).reshape(row_count, dimension)
+
+
+class VectorColumn:
+    """One thread calls the methods, except `get_view`, which any thread may call."""
+
+    def __init__(self, directory: Path, shard: int, dimension: int) -> None:
+        self._shard = shard
+        self._dimension = dimension
+        self._row_bytes = 2 * dimension
+        self._path = get_vector_path(directory, shard)
+        checksum_path = self._path.with_suffix(".checksums")
+        self._vector_file = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600)
+        self._checksum_file = os.open(checksum_path, os.O_RDWR | os.O_CREAT, 0o600)
+        self._presence: Bitmap = np.zeros(0, np.uint8)
+        # A running search may still read a bitmap that growth has replaced, so erasure clears them all.
+        self._presence_history: list[Bitmap] = []
+        self._complete_snapshot: RowSnapshot | None = None
+        self._cached_view: tuple[RowSnapshot, NDArray[np.float16], scan.ShardView] | None = None
+        self._reserve_rows(max(-(-self._path.stat().st_size // self._row_bytes), 1))
+        self._verify_rows(np.fromfile(checksum_path, np.uint32)[: len(self._vectors)])
+
+    def write_vectors(self, rows: NDArray[np.int64], vectors: NDArray[np.float16]) -> None:
+        """Store the vectors of those `rows` that have none yet."""
+        if vectors.shape != (len(rows), self._dimension) or vectors.dtype != np.float16:
+            raise InvalidRequestError(
+                f"vectors has shape={vectors.shape} and dtype={vectors.dtype}; "
+                f"expected shape={(len(rows), self._dimension)} and dtype=float16"
+            )
+        if len(rows) == 0:
+            return
+        if rows.min() < 0 or rows.max() >= MAX_ROW_COUNT:
+            raise InvalidRequestError(f"rows={rows.min()}..{rows.max()} is outside 0..{MAX_ROW_COUNT - 1}")
+        if (vectors.view(np.uint16) & _FLOAT16_EXPONENT_MASK).max() == _FLOAT16_EXPONENT_MASK:
+            raise InvalidRequestError(f"vectors for shard={self._shard} has a component that is not finite")
+        self._reserve_rows(int(rows.max()) + 1)
+        is_new = ~get_bits(self._presence, rows)
+        rows, vectors = rows[is_new], np.ascontiguousarray(vectors[is_new])
+        for first_row, run in _split_runs(rows):
+            checksums = scan.compute_checksums(vectors[run], self._row_bytes, first_row)
+            _write_fully(self._checksum_file, checksums, first_row * _CHECKSUM_BYTES)
+            _write_fully(self._vector_file, vectors[run].tobytes(), first_row * self._row_bytes)
+        set_bits(self._presence, rows)
+
+    def read_vectors(self, rows: NDArray[np.int64]) -> tuple[NDArray[np.int64], NDArray[np.float16]]:
+        rows = self._select_present_rows(rows)
+        return rows, self._vectors[rows]
+
+    def erase_vectors(self, rows: NDArray[np.int64]) -> None:
+        rows = self._select_present_rows(rows)
+        for presence in self._presence_history:
+            clear_bits(presence, rows)
+        self._complete_snapshot = None
+        self._zero_rows(rows)
+
+    def find_missing_rows(self, snapshot: RowSnapshot, start: int, stop: int) -> NDArray[np.int64]:
+        return find_set_bits(self._compute_missing_bitmap(snapshot), start, min(stop, snapshot.row_count))
+
+    def count_missing_rows(self, snapshot: RowSnapshot) -> int:
+        return count_set_bits(self._compute_missing_bitmap(snapshot), 0, snapshot.row_count)
+
+    def is_complete(self, snapshot: RowSnapshot) -> bool:
+        if snapshot is not self._complete_snapshot and self.count_missing_rows(snapshot) == 0:
+            self._complete_snapshot = snapshot
+        return snapshot is self._complete_snapshot
+
+    def get_view(self, snapshot: RowSnapshot) -> scan.ShardView:
+        """Return the native view of this column under `snapshot`."""
+        cached = self._cached_view
+        vectors = self._vectors
+        if cached is None or cached[0] is not snapshot or cached[1] is not vectors:
+            view = scan.ShardView(
+                self._shard,
+                self._dimension,
+                min(snapshot.row_count, len(vectors)),
+                vectors,
+                self._presence,
+                snapshot.liveness,
+                snapshot.id_offsets,
+                snapshot.id_bytes,
+            )
+            cached = self._cached_view = (snapshot, vectors, view)
+        return cached[2]
+
+    def close(self) -> None:
+        """Close the files. Running searches keep their mappings."""
+        for descriptor in (self._vector_file, self._checksum_file):
+            if descriptor >= 0:
+                os.close(descriptor)
+        self._vector_file = self._checksum_file = -1
+
+    def _reserve_rows(self, row_count: int) -> None:
+        if row_count <= 8 * len(self._presence):
+            return
+        capacity = max(_MIN_CAPACITY, 1 << (row_count - 1).bit_length())
+        os.ftruncate(self._vector_file, capacity * self._row_bytes)
+        vectors = map_vectors(self._path, self._dimension)
+        # `get_view` reads the vectors first, so the bitmap must grow first.
+        self._presence = np.pad(self._presence, (0, capacity // 8 - len(self._presence)))
+        self._presence_history.append(self._presence)
+        self._vectors = vectors
+
+    def _verify_rows(self, checksums: NDArray[np.uint32]) -> None:
+        for start in range(0, len(checksums), _VERIFICATION_ROWS):
+            stored = checksums[start : start + _VERIFICATION_ROWS]
+            if not stored.any():
+                continue
+            computed = scan.compute_checksums(
+                self._vectors[start : start + len(stored)], self._row_bytes, start
+            )
+            is_valid = np.frombuffer(computed, np.uint32) == stored
+            bits = np.packbits(is_valid, bitorder="little")
+            self._presence[start >> 3 :][: len(bits)] = bits
+            self._zero_rows(np.flatnonzero(~is_valid & (stored != 0)) + start)
+
+    def _select_present_rows(self, rows: NDArray[np.int64]) -> NDArray[np.int64]:
+        rows = rows[(rows >= 0) & (rows < len(self._vectors))]
+        return rows[get_bits(self._presence, rows)]
+
+    def _zero_rows(self, rows: NDArray[np.int64]) -> None:
+        for first_row, run in _split_runs(rows):
+            for descriptor, size in (
+                (self._vector_file, self._row_bytes),
+                (self._checksum_file, _CHECKSUM_BYTES),
+            ):
+                _write_fully(descriptor, bytes((run.stop - run.start) * size), first_row * size)
+
+    def _compute_missing_bitmap(self, snapshot: RowSnapshot) -> Bitmap:
+        missing = snapshot.liveness[: (snapshot.row_count + 7) >> 3].copy()
+        presence = self._presence[: len(missing)]
+        missing[: len(presence)] &= ~presence
+        return missing
+
+
+def _split_runs(rows: NDArray[np.int64]) -> Iterator[tuple[int, slice]]:
+    """Yield the first row and the slice of `rows` for each run of consecutive rows."""
+    if len(rows):
+        boundaries = np.flatnonzero(rows[1:] != rows[:-1] + 1) + 1
+        for start, stop in pairwise([0, *boundaries.tolist(), len(rows)]):
+            yield int(rows[start]), slice(start, stop)
+
+
+def _write_fully(descriptor: int, content: bytes, offset: int) -> None:
+    written = 0
+    while written < len(content):
+        written += os.pwrite(descriptor, content[written:], offset + written)

@@ -1,0 +1,40 @@
+"""Hit blocks: per query, hits of (score, shard, row, id) ordered by score descending, then by id.
+
+The format is defined in `_native/hit_block.h`. Every function validates its input and raises
+CorruptionError for a malformed block or a non-finite score.
+"""
+
+from collections.abc import Callable, Sequence
+from typing import TypeVar, TypeVarTuple
+
+from tenbridge._native import hits
+from tenbridge.errors import CorruptionError
+
+Arguments = TypeVarTuple("Arguments")
+Result = TypeVar("Result")
+
+
+def merge_hit_blocks(blocks: Sequence[bytes], limits: Sequence[int]) -> bytes:
+    """Merge blocks of disjoint shards, keeping `limits[i]` hits for query i."""
+    return _call_parser(hits.merge_blocks, blocks, limits)
+
+
+def select_hits(blocks: Sequence[bytes], limits: Sequence[int]) -> list[list[tuple[int, str, float]]]:
+    """Return each query's best (block index, id, score). Ties are ordered by block index, then by id."""
+    return _call_parser(hits.select_hits, blocks, limits)
+
+
+def list_hit_rows(block: bytes) -> list[tuple[int, int]]:
+    """Return the distinct (shard, row) pairs in order of first appearance."""
+    return list(dict.fromkeys(_call_parser(hits.list_rows, block)))
+
+
+def check_hit_block(block: bytes, query_count: int) -> None:
+    _call_parser(hits.check_block, block, query_count)
+
+
+def _call_parser(function: Callable[[*Arguments], Result], *arguments: *Arguments) -> Result:
+    try:
+        return function(*arguments)
+    except ValueError as error:
+        raise CorruptionError(str(error)) from error

@@ -1,0 +1,122 @@
+import numpy as np
+import pytest
+
+from tenbridge.errors import InvalidRequestError
+from tests.index.support import IndexedShards, create_vectors
+
+
+@pytest.mark.parametrize("dimension", [1, 7, 48, 128, 1024])
+def test_exact_search_matches_reference(tmp_path, instruction_set, dimension):
+    node = IndexedShards(tmp_path, dimension)
+    node.add_vectors(create_vectors(1000, dimension, 1))
+    node.delete_share(0.3)
+    for limit in (1, 10, 1000):
+        assert node.measure_recall(create_vectors(5, dimension, 2), limit, exact=True) == 1
+
+
+@pytest.mark.parametrize("exact", [True, False])
+def test_identical_documents_are_ordered_by_id(tmp_path, instruction_set, exact):
+    node = IndexedShards(tmp_path, 40)
+    vector = create_vectors(1, 40, 1)
+    node.add_vectors(np.repeat(vector, 500, axis=0))
+    expected_ids = sorted(document_id for ids in node.ids.values() for document_id in ids)[:20]
+    assert [document_id for document_id, _ in node.search(vector, 20, exact)[0]] == expected_ids
+
+
+@pytest.mark.parametrize("dimension", [33, 128])
+def test_segments_reach_recall_target_through_writes_deletes_and_restart(tmp_path, dimension):
+    node = IndexedShards(tmp_path, dimension)
+    queries = create_vectors(100, dimension, 2, noise=1.5)
+    node.add_vectors(create_vectors(30_000, dimension, 1))
+    assert not node.index.is_indexed(node.get_snapshots())
+    assert node.run_jobs()
+    assert node.index.is_indexed(node.get_snapshots())
+    assert node.measure_recall(queries) >= 0.95
+    node.add_vectors(create_vectors(6600, dimension, 3, topic_seed=9))
+    assert node.run_jobs()
+    node.add_vectors(create_vectors(100, dimension, 4))
+    node.delete_share(0.15)
+    assert node.measure_recall(queries) >= 0.95
+    expected = node.search(queries, 10)
+    node.reopen_index()
+    assert not node.run_jobs()
+    assert node.search(queries, 10) == expected
+
+
+def test_purge_rebuilds_segments_with_dead_rows_until_none_is_left(tmp_path):
+    node = IndexedShards(tmp_path, 16)
+    node.add_vectors(create_vectors(9000, 16, 1))
+    node.run_jobs()
+    node.is_live[3][5] = False
+    assert not node.run_jobs()
+    assert len(node.run_jobs(purge=True)) == 1
+    node.delete_share(1)
+    assert node.run_jobs(purge=True)
+    assert node.search(create_vectors(1, 16, 2), 10) == [[]]
+    node.add_vectors(create_vectors(9000, 16, 3))
+    assert node.measure_recall(create_vectors(20, 16, 2)) >= 0.95
+
+
+def test_corrupt_segment_is_discarded_and_rebuilt(tmp_path):
+    node = IndexedShards(tmp_path, 16)
+    node.add_vectors(create_vectors(9000, 16, 1))
+    node.run_jobs()
+    for path in tmp_path.glob("*.segment"):
+        content = bytearray(path.read_bytes())
+        content[len(content) // 2] ^= 1
+        path.write_bytes(content)
+    node.reopen_index()
+    assert not list(tmp_path.glob("*.segment"))
+    assert node.measure_recall(create_vectors(5, 16, 2)) == 1
+    assert node.run_jobs()
+
+
+def test_corrupt_and_truncated_rows_are_missing_until_rewritten(tmp_path):
+    node = IndexedShards(tmp_path, 16, shards=(0,))
+    node.add_vectors(create_vectors(100, 16, 1))
+    with (tmp_path / "shard-0.vectors").open("r+b") as file:
+        file.seek(7 * 32)
+        file.write(b"corrupt")
+        file.truncate(98 * 32 + 5)
+    node.reopen_index()
+    snapshot = node.get_snapshots()[0]
+    missing = node.index.find_missing_rows(0, snapshot, 0, 1000)
+    assert missing.tolist() == [7, 98, 99]
+    assert node.index.find_missing_rows(0, snapshot, 8, 99).tolist() == [98]
+    assert node.index.count_missing_rows(0, snapshot) == 3
+    assert not node.index.is_complete(0, snapshot)
+    node.index.write_vectors(0, missing, node.vectors[0][missing])
+    assert node.index.is_complete(0, snapshot)
+
+
+def test_row_keeps_its_first_vector_and_zero_vector_is_present(tmp_path):
+    node = IndexedShards(tmp_path, 4, shards=(0,))
+    node.index.write_vectors(0, np.array([2, 50_000]), np.zeros((2, 4), np.float16))
+    node.index.write_vectors(0, np.array([2, 3]), np.ones((2, 4), np.float16))
+    node.reopen_index()
+    rows, vectors = node.index.read_vectors(0, np.array([1, 2, 3, 50_000, 10**9]))
+    assert rows.tolist() == [2, 3, 50_000]
+    assert vectors[:, 0].tolist() == [0, 1, 0]
+
+
+def test_erased_vector_is_zero_on_disk_and_absent_under_an_older_snapshot(tmp_path):
+    node = IndexedShards(tmp_path, 16, shards=(0,))
+    node.add_vectors(create_vectors(5, 16, 1))
+    node.index.erase_vectors(0, np.array([2]))
+    assert (tmp_path / "shard-0.vectors").read_bytes()[64:96] == bytes(32)
+    hits = node.search(create_vectors(1, 16, 2), 10)[0]
+    assert set(dict(hits)) == set(node.ids[0]) - {node.ids[0][2]}
+
+
+def test_invalid_vectors_and_queries_are_refused(tmp_path):
+    node = IndexedShards(tmp_path, 4)
+    with pytest.raises(InvalidRequestError, match="not finite"):
+        node.index.write_vectors(0, np.array([0]), np.full((1, 4), np.nan, np.float16))
+    with pytest.raises(InvalidRequestError, match=r"shape=\(1, 5\)"):
+        node.index.write_vectors(0, np.array([0]), np.zeros((1, 5), np.float16))
+    with pytest.raises(InvalidRequestError, match="not finite"):
+        node.search(np.full((1, 4), np.inf, np.float32), 10)
+    with pytest.raises(InvalidRequestError, match="queries has"):
+        node.search(np.zeros((1, 5), np.float32), 10)
+    with pytest.raises(InvalidRequestError, match="limit=0"):
+        node.search(np.zeros((1, 4), np.float32), 0)
