@@ -2,7 +2,7 @@
 
 import zlib
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 import msgspec
 import numpy as np
@@ -47,7 +47,7 @@ class Segment:
         content = msgspec.msgpack.decode(file_content[4:], type=SegmentContent)
         self.start, self.stop, self.stored_count = content.start, content.stop, content.stored_count
         self._rerank_depth = content.rerank_depth
-        self._index: Any = faiss.deserialize_index(np.frombuffer(content.serialized_index, np.uint8))
+        self._index = cast(Any, faiss.deserialize_index(np.frombuffer(content.serialized_index, np.uint8)))
         self.scanned_count: int = self.stored_count * self._index.nprobe // self._index.nlist
         self._cached_parameters: tuple[RowSnapshot, Any] | None = None
 
