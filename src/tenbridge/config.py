@@ -13,6 +13,7 @@ from tenbridge.validation import convert_value
 Seconds = Annotated[float, Meta(gt=0, le=1e9)]
 Name = Annotated[str, Meta(pattern=r"^[a-z0-9][a-z0-9-]{0,62}$")]
 Address = Annotated[str, Meta(pattern=r"^.+:[0-9]{1,5}$")]
+TokenRole = Literal["analyst", "loader", "admin"]
 
 # The organisation in the coordinators' certificates. No site may use this name.
 OPERATOR = "consortium"
@@ -81,7 +82,7 @@ class Consortium(Section, kw_only=True):
 
 class TokenEntry(Section, kw_only=True):
     name: str
-    role: Literal["analyst", "loader", "admin"]
+    role: TokenRole
     sha256: str
 
 
