@@ -1,1 +1,6 @@
-"""The Python SDK."""
+"""The Python SDK, described in docs/sdk.md."""
+
+from tenbridge.client.coordinator import AsyncCoordinatorClient, CoordinatorClient
+from tenbridge.client.gateway import AsyncClient, Client
+
+__all__ = ["AsyncClient", "AsyncCoordinatorClient", "Client", "CoordinatorClient"]

@@ -1,0 +1,85 @@
+"""Splits an iterable of any length into NDJSON request bodies, holding one body at a time."""
+
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass, field
+from typing import Any
+
+import msgspec
+
+from tenbridge.errors import InvalidRequestError, LimitExceededError
+from tenbridge.limits import MAX_BODY_BYTES
+from tenbridge.protocol.api import BulkResponse, LineError
+
+DEFAULT_BATCH_SIZE = 2_000
+# A small body makes a retry cheap and keeps the gateway's memory use low.
+_TARGET_BODY_BYTES = 4 * 1024 * 1024
+
+
+@dataclass
+class Batch:
+    """An item that cannot be sent becomes a blank line and an error, so later lines keep their numbers."""
+
+    offset: int
+    lines: list[bytes] = field(default_factory=list)
+    errors: list[LineError] = field(default_factory=list)
+
+    def encode_body(self) -> bytes:
+        return b"\n".join(self.lines)
+
+    def merge_response(self, response: BulkResponse) -> BulkResponse:
+        """Add the local errors, and number all errors by position in the whole input."""
+        errors = sorted([*self.errors, *response.errors], key=lambda error: error.line)
+        return BulkResponse(
+            response.acknowledged,
+            [msgspec.structs.replace(error, line=self.offset + error.line) for error in errors],
+        )
+
+
+def encode_json(value: object) -> bytes:
+    try:
+        return msgspec.json.encode(value, enc_hook=_convert_mapping)
+    except (TypeError, ValueError, RecursionError) as error:
+        raise InvalidRequestError(f"the value cannot be encoded as JSON: {error}") from error
+
+
+def check_bulk_arguments(items: Iterable[object], batch_size: int) -> None:
+    """Iterating over one string or one mapping would silently treat its characters or keys as items."""
+    if isinstance(items, str | bytes | Mapping):
+        raise InvalidRequestError(f"expected an iterable of items, got one {type(items).__name__}")
+    if batch_size < 1:
+        raise InvalidRequestError(f"batch_size={batch_size} must be at least 1")
+
+
+def split_batches(items: Iterable[object], batch_size: int) -> Iterator[Batch]:
+    check_bulk_arguments(items, batch_size)
+    batch, body_size = Batch(offset=0), 0
+    for item in items:
+        line, refusal = b"", None
+        try:
+            line = _encode_line(item)
+        except InvalidRequestError as error:
+            refusal = error
+        if batch.lines and (len(batch.lines) == batch_size or body_size + len(line) > _TARGET_BODY_BYTES):
+            yield batch
+            batch, body_size = Batch(offset=batch.offset + len(batch.lines)), 0
+        batch.lines.append(line)
+        body_size += len(line) + 1
+        if refusal is not None:
+            batch.errors.append(LineError(len(batch.lines), None, refusal.code, refusal.detail))
+    if batch.lines:
+        yield batch
+
+
+def _encode_line(item: object) -> bytes:
+    line = item.rstrip(b"\r\n") if isinstance(item, bytes) else encode_json(item)
+    if len(line) > MAX_BODY_BYTES:
+        raise LimitExceededError(f"the line exceeds the request body limit of {MAX_BODY_BYTES} bytes")
+    if b"\n" in line:
+        raise InvalidRequestError("an item of type bytes must be one line of JSON")
+    return line
+
+
+def _convert_mapping(value: object) -> dict[Any, Any]:
+    if isinstance(value, Mapping):
+        return dict(value)
+    raise TypeError(f"type={type(value).__name__} is not supported")

@@ -1,0 +1,144 @@
+"""Base classes that perform the steps of operations, synchronously or asynchronously."""
+
+import asyncio
+import os
+import ssl
+import time
+from collections.abc import Callable, Coroutine, Sequence
+from functools import cached_property, wraps
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar
+
+import httpx
+
+from tenbridge.client.session import Operation, Session, Sleep
+from tenbridge.errors import ConfigurationError, DeadlineExceededError, TenbridgeError, UnreachableError
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+class BaseClient:
+    def __init__(
+        self,
+        url: str | Sequence[str],
+        token: str,
+        ca_file: str | os.PathLike[str] | None = None,
+        *,
+        timeout_s: float = 60,
+        read_retry_timeout_s: float = 5,
+        write_retry_timeout_s: float = 120,
+    ) -> None:
+        """`url` is one server or a list of equivalent ones. `ca_file` replaces the system's trust roots.
+
+        `timeout_s` limits the silence within one attempt. A call tries every server once, and then
+        repeats that until its retry timeout has passed.
+        """
+        urls = [url] if isinstance(url, str) else url
+        self._session = Session(urls, token, timeout_s, read_retry_timeout_s, write_retry_timeout_s)
+        try:
+            self._ssl_context = ssl.create_default_context(cafile=ca_file)
+        except OSError as error:
+            raise ConfigurationError(f"ca_file={ca_file}: {error}") from error
+
+
+class SyncDriver(BaseClient):
+    """Threads may share one client."""
+
+    @cached_property
+    def _http(self) -> httpx.Client:
+        return httpx.Client(verify=self._ssl_context, trust_env=False)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._http.close()
+
+    def _run_operation(self, operation: Operation[T]) -> T:
+        result: object = None
+        while True:
+            try:
+                step = operation.send(result)
+            except StopIteration as completion:
+                value: T = completion.value
+                return value
+            if isinstance(step, Sleep):
+                time.sleep(step.duration_s)
+                continue
+            try:
+                result = self._http.send(step)
+            except httpx.RequestError as error:
+                result = _translate_error(step, error)
+
+
+class AsyncDriver(BaseClient):
+    """The tasks of one event loop may share one client. A cancelled write may still be applied."""
+
+    @cached_property
+    def _http(self) -> httpx.AsyncClient:
+        return httpx.AsyncClient(verify=self._ssl_context, trust_env=False)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        await self._http.aclose()
+
+    aclose = close
+
+    async def _run_operation(self, operation: Operation[T]) -> T:
+        result: object = None
+        while True:
+            try:
+                step = operation.send(result)
+            except StopIteration as completion:
+                value: T = completion.value
+                return value
+            if isinstance(step, Sleep):
+                await asyncio.sleep(step.duration_s)
+                continue
+            try:
+                result = await self._http.send(step)
+            except httpx.RequestError as error:
+                result = _translate_error(step, error)
+
+
+def create_sync_method(
+    operation: Callable[Concatenate[Session, P], Operation[T]],
+) -> Callable[Concatenate[SyncDriver, P], T]:
+    @wraps(operation)
+    def run_method(client: SyncDriver, /, *args: P.args, **kwargs: P.kwargs) -> T:
+        return client._run_operation(operation(client._session, *args, **kwargs))
+
+    return run_method
+
+
+def create_async_method(
+    operation: Callable[Concatenate[Session, P], Operation[T]],
+) -> Callable[Concatenate[AsyncDriver, P], Coroutine[Any, Any, T]]:
+    @wraps(operation)
+    async def run_method(client: AsyncDriver, /, *args: P.args, **kwargs: P.kwargs) -> T:
+        return await client._run_operation(operation(client._session, *args, **kwargs))
+
+    return run_method
+
+
+def _translate_error(request: httpx.Request, error: httpx.RequestError) -> TenbridgeError:
+    detail = f"server={request.url.netloc.decode()}: {str(error) or type(error).__name__}"
+    translated: TenbridgeError
+    if "CERTIFICATE_VERIFY_FAILED" in detail:
+        translated = ConfigurationError(f"{detail}; check ca_file and the host name", request_sent=False)
+    elif isinstance(error, httpx.ConnectError | httpx.ConnectTimeout | httpx.PoolTimeout):
+        translated = UnreachableError(detail, request_sent=False)
+    elif isinstance(error, httpx.TimeoutException):
+        translated = DeadlineExceededError(detail)
+    else:
+        translated = UnreachableError(detail)
+    translated.__cause__ = error
+    return translated

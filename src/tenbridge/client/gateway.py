@@ -1,0 +1,203 @@
+"""Clients of a site's gateways."""
+
+import secrets
+from collections.abc import Callable, Iterable, Mapping
+from itertools import islice
+from typing import Any
+from urllib.parse import quote
+
+from tenbridge.client.batching import DEFAULT_BATCH_SIZE, check_bulk_arguments, encode_json, split_batches
+from tenbridge.client.drivers import AsyncDriver, SyncDriver, create_async_method, create_sync_method
+from tenbridge.client.session import Call, Operation, Session
+from tenbridge.errors import InvalidRequestError, TenbridgeError
+from tenbridge.protocol.api import (
+    BulkResponse,
+    DeletionRequest,
+    DeletionResponse,
+    DocumentLine,
+    DocumentResponse,
+    LineError,
+    PutDocumentRequest,
+    PutDocumentResponse,
+    SearchRequest,
+    SearchResponse,
+    StatusResponse,
+    TrainingPairLine,
+)
+
+BatchCallback = Callable[[BulkResponse], None]
+
+_JSON = "application/json"
+_NDJSON = "application/x-ndjson"
+_DEFAULT_SEARCH_TIMEOUT_MS = 1_000
+# A gateway that is silent this long after the search's own timeout has stalled.
+_SEARCH_TIMEOUT_MARGIN_S = 4
+
+
+def search(
+    session: Session,
+    /,
+    query: str,
+    k: int = 10,
+    *,
+    min_coverage: float | None = None,
+    min_version: int | None = None,
+    timeout_ms: float | None = None,
+    exact: bool = False,
+    purpose: str | None = None,
+) -> Operation[SearchResponse]:
+    """Return the top `k` of all sites, under a version no older than any that this client has seen.
+
+    Check `missing_sites`: those sites were not searched. Too many raise InsufficientCoverageError.
+    """
+    min_version = _get_newest_version(min_version, session.min_version)
+    request = SearchRequest(
+        query,
+        k,
+        min_coverage=min_coverage,
+        min_version=min_version,
+        timeout_ms=timeout_ms,
+        exact=exact,
+        purpose=purpose,
+    )
+    default_timeout_s = session.timeout_s if exact else _DEFAULT_SEARCH_TIMEOUT_MS / 1000
+    timeout_s = (max(timeout_ms, 0) / 1000 if timeout_ms else default_timeout_s) + _SEARCH_TIMEOUT_MARGIN_S
+    call = Call("POST", "/v1/search", "read", encode_json(request), {"Content-Type": _JSON}, timeout_s)
+    response = yield from session.fetch_json(call, SearchResponse)
+    session.min_version = _get_newest_version(response.model_version, session.min_version)
+    return response
+
+
+def put_documents(
+    session: Session,
+    /,
+    documents: Iterable[Mapping[str, Any] | DocumentLine | bytes],
+    *,
+    batch_size: int = DEFAULT_BATCH_SIZE,
+    on_batch: BatchCallback | None = None,
+) -> Operation[BulkResponse]:
+    """Save `{"id", "text", "metadata"?}` items in order. A `bytes` item is one line of JSON.
+
+    Rejected items are listed in `errors`, where `line` is the position in `documents`, from 1. All others
+    are saved. If a batch fails, the error's `fields["completed_count"]` counts the items before it.
+    """
+    return _send_lines(session, "/v1/documents", documents, batch_size, on_batch)
+
+
+def put_training_pairs(
+    session: Session,
+    /,
+    pairs: Iterable[Mapping[str, Any] | TrainingPairLine | bytes],
+    *,
+    batch_size: int = DEFAULT_BATCH_SIZE,
+    on_batch: BatchCallback | None = None,
+) -> Operation[BulkResponse]:
+    """Save `{"query", "document_id"}` items for training. Errors are reported as by `put_documents`."""
+    return _send_lines(session, "/v1/training-pairs", pairs, batch_size, on_batch)
+
+
+def put_document(
+    session: Session, /, document_id: str, text: str, metadata: dict[str, Any] | None = None
+) -> Operation[PutDocumentResponse]:
+    """Create or replace one document."""
+    body = encode_json(PutDocumentRequest(text, metadata))
+    return session.fetch_json(
+        _create_write("PUT", _get_document_path(document_id), body), PutDocumentResponse
+    )
+
+
+def get_document(session: Session, /, document_id: str) -> Operation[DocumentResponse]:
+    """Return a document of the client's own site, or raise NotFoundError."""
+    return session.fetch_json(Call("GET", _get_document_path(document_id)), DocumentResponse)
+
+
+def delete_document(session: Session, /, document_id: str) -> Operation[None]:
+    """Return once no replica can return the document any more. An unknown id is not an error."""
+    yield from session.fetch_content(_create_write("DELETE", _get_document_path(document_id)))
+
+
+def delete_documents(
+    session: Session, /, document_ids: Iterable[str], *, batch_size: int = DEFAULT_BATCH_SIZE
+) -> Operation[DeletionResponse]:
+    """Delete many documents, with the guarantee of `delete_document`."""
+    check_bulk_arguments(document_ids, batch_size)
+    remaining_ids = iter(document_ids)
+    acknowledged = 0
+    while batch := list(islice(remaining_ids, batch_size)):
+        call = _create_write("POST", "/v1/deletions", encode_json(DeletionRequest(batch)))
+        acknowledged += (yield from session.fetch_json(call, DeletionResponse)).acknowledged
+    return DeletionResponse(acknowledged)
+
+
+def get_status(session: Session, /) -> Operation[StatusResponse]:
+    """Return the versions, builds and health of the client's own site."""
+    return session.fetch_json(Call("GET", "/v1/status"), StatusResponse)
+
+
+def _send_lines(
+    session: Session, path: str, items: Iterable[object], batch_size: int, on_batch: BatchCallback | None
+) -> Operation[BulkResponse]:
+    acknowledged = 0
+    errors: list[LineError] = []
+    for batch in split_batches(items, batch_size):
+        response = BulkResponse(0, [])
+        try:
+            if any(batch.lines):
+                call = _create_write("POST", path, batch.encode_body(), _NDJSON)
+                response = yield from session.fetch_json(call, BulkResponse)
+        except TenbridgeError as error:
+            error.fields["completed_count"] = batch.offset
+            raise
+        response = batch.merge_response(response)
+        acknowledged += response.acknowledged
+        errors += response.errors
+        if on_batch is not None:
+            on_batch(response)
+    return BulkResponse(acknowledged, errors)
+
+
+def _create_write(method: str, path: str, body: bytes | None = None, content_type: str = _JSON) -> Call:
+    """All attempts of the call, at whichever gateway, carry the same idempotency key."""
+    headers = {"Content-Type": content_type, "Idempotency-Key": secrets.token_hex(16)}
+    return Call(method, path, "write", body, headers)
+
+
+def _get_document_path(document_id: str) -> str:
+    if not document_id:
+        raise InvalidRequestError(f"id={document_id!r} must not be empty")
+    try:
+        encoded_id = quote(document_id, safe="")
+    except (TypeError, UnicodeEncodeError) as error:
+        raise InvalidRequestError(f"id={document_id!r} must be a string of valid Unicode") from error
+    # HTTP libraries remove the path segments "." and "..", but not their escaped forms.
+    return f"/v1/documents/{encoded_id.replace('.', '%2E')}"
+
+
+def _get_newest_version(*versions: int | None) -> int | None:
+    return max((version for version in versions if version is not None), default=None)
+
+
+class Client(SyncDriver):
+    """Searches the consortium and writes to one site, through that site's gateways."""
+
+    search = create_sync_method(search)
+    put_documents = create_sync_method(put_documents)
+    put_training_pairs = create_sync_method(put_training_pairs)
+    put_document = create_sync_method(put_document)
+    get_document = create_sync_method(get_document)
+    delete_document = create_sync_method(delete_document)
+    delete_documents = create_sync_method(delete_documents)
+    get_status = create_sync_method(get_status)
+
+
+class AsyncClient(AsyncDriver):
+    """`Client` for asyncio."""
+
+    search = create_async_method(search)
+    put_documents = create_async_method(put_documents)
+    put_training_pairs = create_async_method(put_training_pairs)
+    put_document = create_async_method(put_document)
+    get_document = create_async_method(get_document)
+    delete_document = create_async_method(delete_document)
+    delete_documents = create_async_method(delete_documents)
+    get_status = create_async_method(get_status)

@@ -1,0 +1,173 @@
+"""Failover, retries and error decoding, without I/O.
+
+An operation is a generator that yields steps and receives their results. The drivers in `drivers.py`
+perform the steps, so the synchronous and asynchronous clients share every decision.
+"""
+
+import random
+import time
+from collections.abc import Generator, Sequence
+from dataclasses import dataclass, field
+from http import HTTPStatus
+from typing import Any, Literal, NamedTuple, TypeVar
+
+import httpx
+import msgspec
+
+from tenbridge.errors import (
+    ConfigurationError,
+    CorruptionError,
+    NotLeaderError,
+    OverloadedError,
+    TenbridgeError,
+    UnavailableError,
+    UnreachableError,
+    restore_error,
+)
+
+T = TypeVar("T")
+
+# Servers remember an idempotency key for at least an hour. A later retry could apply a write twice.
+MAX_RETRY_TIMEOUT_S = 1_800
+
+_CONNECT_TIMEOUT_S = 5.0
+_INITIAL_BACKOFF_S = 0.1
+_MAX_BACKOFF_S = 2.0
+_MAX_REDIRECTS = 3
+_PROBLEM_MEMBERS = ("type", "title", "status", "code", "detail")
+
+
+class Sleep(NamedTuple):
+    duration_s: float
+
+
+# The result of a request step is an httpx.Response, or the TenbridgeError of a transport failure.
+Operation = Generator[httpx.Request | Sleep, Any, T]
+
+
+@dataclass(frozen=True)
+class Call:
+    """`kind` decides the retries. A "write" is idempotent; a "command" must not run twice."""
+
+    method: str
+    path: str
+    kind: Literal["read", "write", "command"] = "read"
+    body: bytes | None = None
+    headers: dict[str, str] = field(default_factory=dict)
+    timeout_s: float | None = None
+
+
+class Session:
+    """The state that one client keeps between calls."""
+
+    def __init__(
+        self,
+        urls: Sequence[str],
+        token: str,
+        timeout_s: float,
+        read_retry_timeout_s: float,
+        write_retry_timeout_s: float,
+    ) -> None:
+        if not urls:
+            raise ConfigurationError("url=[] must list at least one server")
+        if not (token and token.isascii() and token.isprintable() and " " not in token):
+            raise ConfigurationError("token must be non-empty printable ASCII without whitespace")
+        if write_retry_timeout_s > MAX_RETRY_TIMEOUT_S:
+            raise ConfigurationError(
+                f"write_retry_timeout_s={write_retry_timeout_s} exceeds the limit of {MAX_RETRY_TIMEOUT_S}"
+            )
+        self.timeout_s = timeout_s
+        self.min_version: int | None = None
+        self._urls = [_check_url(url) for url in urls]
+        self._preferred_index = 0
+        self._authorization = {"Authorization": f"Bearer {token}"}
+        self._read_retry_timeout_s = read_retry_timeout_s
+        self._write_retry_timeout_s = write_retry_timeout_s
+
+    def fetch_json(self, call: Call, response_type: type[T]) -> Operation[T]:
+        content = yield from self.fetch_content(call)
+        try:
+            return msgspec.json.decode(content, type=response_type)
+        except msgspec.DecodeError as error:
+            raise CorruptionError(f"{call.method} {call.path}: unexpected response: {error}") from error
+
+    def fetch_content(self, call: Call) -> Operation[bytes]:
+        """Try every server, starting with the last that answered; then back off and repeat."""
+        retry_timeout_s = self._read_retry_timeout_s if call.kind == "read" else self._write_retry_timeout_s
+        deadline = time.monotonic() + retry_timeout_s
+        backoff_s = _INITIAL_BACKOFF_S
+        while True:
+            errors = []
+            first_index = self._preferred_index
+            for offset in range(len(self._urls)):
+                index = (first_index + offset) % len(self._urls)
+                result = yield from self._send_request(self._urls[index] + call.path, call)
+                if isinstance(result, bytes):
+                    self._preferred_index = index
+                    return result
+                if not _allows_retry(call, result):
+                    raise result
+                errors.append(result)
+            # A server's own refusal explains more than another server's refused connection.
+            error = min(errors, key=lambda error: (not error.retryable, isinstance(error, UnreachableError)))
+            retry_after_s = max(error.fields.get("retry_after_s", 0) for error in errors)
+            delay_s = retry_after_s + random.uniform(0.5, 1) * backoff_s
+            if not error.retryable or time.monotonic() + delay_s > deadline:
+                raise error
+            yield Sleep(delay_s)
+            backoff_s = min(2 * backoff_s, _MAX_BACKOFF_S)
+
+    def _send_request(self, url: str, call: Call) -> Operation[bytes | TenbridgeError]:
+        timeout_s = call.timeout_s or self.timeout_s
+        timeout = httpx.Timeout(timeout_s, connect=min(timeout_s, _CONNECT_TIMEOUT_S))
+        for _ in range(_MAX_REDIRECTS + 1):
+            request = httpx.Request(
+                call.method,
+                url,
+                content=call.body,
+                headers=self._authorization | call.headers,
+                extensions={"timeout": timeout.as_dict()},
+            )
+            response: httpx.Response | TenbridgeError = yield request
+            if isinstance(response, TenbridgeError):
+                return response
+            if response.status_code != HTTPStatus.TEMPORARY_REDIRECT:
+                return response.content if response.is_success else _decode_problem(response)
+            url = _check_url(str(request.url.join(response.headers.get("Location", ""))))
+        return NotLeaderError(f"url={url} was reached after more than {_MAX_REDIRECTS} redirects")
+
+
+def _allows_retry(call: Call, error: TenbridgeError) -> bool:
+    if error.fields.get("request_sent") is False:
+        return True
+    if call.kind == "command":
+        return isinstance(error, NotLeaderError | OverloadedError)
+    return error.retryable
+
+
+def _decode_problem(response: httpx.Response) -> TenbridgeError:
+    try:
+        problem = msgspec.json.decode(response.content, type=dict[str, Any])
+    except msgspec.DecodeError:
+        problem = {}
+    fields = {name: value for name, value in problem.items() if name not in _PROBLEM_MEMBERS}
+    if (retry_after := response.headers.get("Retry-After", "")).isdecimal():
+        fields["retry_after_s"] = int(retry_after)
+    detail = problem.get("detail") or f"host={response.url.host} answered status={response.status_code}"
+    error = restore_error(str(problem.get("code")), str(detail), fields)
+    if type(error) is not TenbridgeError:
+        return error
+    # The code is newer than this client, or a proxy answered: only the status tells whether to retry.
+    error.fields |= {"code": problem.get("code"), "status": response.status_code}
+    is_temporary = response.status_code == HTTPStatus.TOO_MANY_REQUESTS or 502 <= response.status_code <= 504
+    return UnavailableError(error.detail, **error.fields) if is_temporary else error
+
+
+def _check_url(url: str) -> str:
+    try:
+        parsed_url = httpx.URL(url)
+    except httpx.InvalidURL as error:
+        raise ConfigurationError(f"url={url!r}: {error}") from error
+    if parsed_url.scheme != "https" or not parsed_url.host:
+        raise ConfigurationError(f"url={url!r} must have the form https://HOST:PORT")
+    return url.rstrip("/")

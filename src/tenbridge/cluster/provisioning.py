@@ -1,0 +1,217 @@
+"""Provisioning across organisations. Only public entries and the consortium file pass between them.
+
+1. Each site and the operator provision their own directory and hand over `entry.toml`.
+2. The operator assembles the entries into the consortium file and sends it to every member.
+3. Each organisation installs that file in its kits, which checks that its own entry is unchanged.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
+from pathlib import Path
+from typing import Any, get_args
+
+import msgspec
+from cryptography import x509
+from cryptography.x509.oid import NameOID
+
+from tenbridge.cluster.descriptions import (
+    OperatorDescription,
+    OrganisationDescription,
+    ProcessDescription,
+    SiteDescription,
+)
+from tenbridge.cluster.organisation import (
+    CA_FILE,
+    CERTIFICATE_FILE,
+    CONFIG_FILE,
+    CONSORTIUM_FILE,
+    KEY_FILE,
+    PUBLIC_MODE,
+    SIGNING_KEY_FILE,
+    OrganisationDirectory,
+)
+from tenbridge.cluster.placement import place_shards
+from tenbridge.cluster.services import create_unit_file
+from tenbridge.config import (
+    OPERATOR,
+    Consortium,
+    CoordinatorConfig,
+    CoordinatorEntry,
+    EtcdConfig,
+    GatewayConfig,
+    NodeConfig,
+    NodeEntry,
+    Settings,
+    SiteEntry,
+    TokenRole,
+    encode_config,
+    load_config,
+)
+from tenbridge.errors import ConfigurationError
+from tenbridge.files import write_atomically
+from tenbridge.security.certificates import get_subject_attribute
+
+OPERATOR_TOKEN_ROLE: TokenRole = "admin"
+
+
+def provision_site(
+    site: SiteDescription, directory: OrganisationDirectory, consortium_file: Path = Path(CONSORTIUM_FILE)
+) -> SiteEntry:
+    """Create a site's authority, tokens and kits. `consortium_file` is relative to each kit."""
+    _check_distinct_processes(site.processes)
+    placement = place_shards(site.shard_count, site.replica_count, len(site.nodes))
+    entry = SiteEntry(
+        name=site.name,
+        ca_certificate=directory.ensure_authority(site.name),
+        shard_count=site.shard_count,
+        nodes=tuple(
+            NodeEntry(name=node.name, address=node.address, shards=shards)
+            for node, shards in zip(site.nodes, placement, strict=True)
+        ),
+    )
+    if directory.entry_file.exists():
+        _check_same_placement(load_config(directory.entry_file, SiteEntry), entry)
+    tokens = directory.ensure_tokens(get_args(TokenRole))
+    for process in site.processes:
+        common = _get_common_fields(site, process, consortium_file)
+        address = process.get_listen_address(process.address)
+        config = (
+            NodeConfig(**common, site=site.name, listen_address=address)
+            if process.role == "node"
+            else GatewayConfig(**common, site=site.name, https_address=address, tokens=tokens)
+        )
+        directory.ensure_kit(process, {CONFIG_FILE: encode_config(config), **create_unit_file(site, process)})
+    directory.write_entry(entry)
+    return entry
+
+
+def provision_operator(
+    operator: OperatorDescription,
+    directory: OrganisationDirectory,
+    consortium_file: Path = Path(CONSORTIUM_FILE),
+) -> Consortium:
+    """Create the operator's authority, signing key, token and kits. Its entry lists no sites yet."""
+    _check_distinct_processes(operator.processes)
+    entry = Consortium(
+        ca_certificate=directory.ensure_authority(OPERATOR),
+        signing_public_key=directory.ensure_signing_key(),
+        coordinators=tuple(
+            CoordinatorEntry(name=coordinator.name, address=coordinator.address, url=coordinator.url)
+            for coordinator in operator.coordinators
+        ),
+        sites=(),
+    )
+    tokens = directory.ensure_tokens([OPERATOR_TOKEN_ROLE])
+    etcd = EtcdConfig(
+        urls=tuple(member.url for member in operator.etcd),
+        ca_file=Path(CA_FILE),
+        certificate_file=Path(CERTIFICATE_FILE),
+        key_file=Path(KEY_FILE),
+    )
+    for member in operator.etcd:
+        directory.ensure_kit(member, create_unit_file(operator, member))
+    for coordinator in operator.coordinators:
+        config = CoordinatorConfig(
+            **_get_common_fields(operator, coordinator, consortium_file),
+            listen_address=coordinator.get_listen_address(coordinator.address),
+            https_address=coordinator.get_listen_address(coordinator.https_address),
+            signing_key_file=Path(SIGNING_KEY_FILE),
+            tokens=tokens,
+            etcd=etcd if operator.etcd else None,
+        )
+        files = {
+            CONFIG_FILE: encode_config(config),
+            SIGNING_KEY_FILE: directory.signing_key_file.read_bytes(),
+        }
+        directory.ensure_kit(coordinator, files | create_unit_file(operator, coordinator))
+    directory.write_entry(entry)
+    return entry
+
+
+def assemble_consortium(operator: Consortium, sites: Sequence[SiteEntry], settings: Settings) -> Consortium:
+    """Check the members' entries and join them."""
+    _check_distinct("site", [OPERATOR, *(site.name for site in sites)])
+    _check_distinct_processes([*operator.coordinators, *(node for site in sites for node in site.nodes)])
+    for site in sites:
+        _check_site_entry(site)
+    ordered_sites = tuple(sorted(sites, key=lambda site: site.name))
+    return msgspec.structs.replace(operator, sites=ordered_sites, settings=settings)
+
+
+def install_consortium(directory: OrganisationDirectory, consortium: Consortium) -> list[Path]:
+    """Write the consortium file into the organisation's kits, and return those kits.
+
+    An altered entry could add a foreign node to a site's shard groups, so it is refused.
+    """
+    organisation = directory.authority.organisation
+    if organisation == OPERATOR:
+        own_entry = load_config(directory.entry_file, Consortium)
+        is_unchanged = assemble_consortium(own_entry, consortium.sites, consortium.settings) == consortium
+    else:
+        _check_distinct("site", [site.name for site in consortium.sites])
+        is_unchanged = consortium.get_site(organisation) == load_config(directory.entry_file, SiteEntry)
+    if not is_unchanged:
+        raise ConfigurationError(
+            f"the consortium file's entry for {organisation!r} differs from {directory.entry_file}"
+        )
+    kits = sorted(path.parent for path in directory.kits_directory.glob(f"*/{CONFIG_FILE}"))
+    for kit in kits:
+        write_atomically(kit / CONSORTIUM_FILE, encode_config(consortium), PUBLIC_MODE)
+    return kits
+
+
+def override_settings(settings: Settings, overrides: Mapping[str, object]) -> Settings:
+    """Return `settings` with `overrides`, whose values may be the strings of a command line."""
+    known_keys = Settings.__struct_fields__
+    for key, value in overrides.items():
+        if key not in known_keys:
+            raise ConfigurationError(f"{key}={value!r}: unknown setting; expected {', '.join(known_keys)}")
+        try:
+            settings = msgspec.convert(msgspec.to_builtins(settings) | {key: value}, Settings, strict=False)
+        except msgspec.ValidationError as error:
+            raise ConfigurationError(f"{key}={value}: {str(error).partition(' - at ')[0]}") from error
+    return settings
+
+
+def _get_common_fields(
+    organisation: OrganisationDescription, process: ProcessDescription, consortium_file: Path
+) -> dict[str, Any]:
+    return {
+        "name": process.name,
+        "consortium_file": consortium_file,
+        "certificate_file": Path(CERTIFICATE_FILE),
+        "key_file": Path(KEY_FILE),
+        "data_directory": organisation.data_directory / process.name,
+    }
+
+
+def _check_site_entry(site: SiteEntry) -> None:
+    try:
+        authority = x509.load_pem_x509_certificate(site.ca_certificate.encode())
+    except ValueError as error:
+        raise ConfigurationError(f"site={site.name!r}: ca_certificate is not a PEM certificate") from error
+    if (organisation := get_subject_attribute(authority, NameOID.ORGANIZATION_NAME)) != site.name:
+        raise ConfigurationError(f"site={site.name!r}: ca_certificate belongs to {organisation!r}")
+    shards = sorted({shard for node in site.nodes for shard in node.shards})
+    if shards != list(range(site.shard_count)):
+        raise ConfigurationError(f"site={site.name!r}: shards={shards} with shard_count={site.shard_count}")
+
+
+def _check_same_placement(previous: SiteEntry, entry: SiteEntry) -> None:
+    previous_shards, shards = ({node.name: node.shards for node in site.nodes} for site in (previous, entry))
+    if shards != previous_shards:
+        raise ConfigurationError(
+            f"site={entry.name!r} was provisioned with shards={previous_shards}, but the description gives "
+            f"shards={shards}; shards cannot move between node names"
+        )
+
+
+def _check_distinct_processes(processes: Sequence[ProcessDescription | NodeEntry | CoordinatorEntry]) -> None:
+    _check_distinct("process name", (process.name for process in processes))
+    _check_distinct("address", (process.address for process in processes))
+
+
+def _check_distinct(field: str, values: Iterable[str]) -> None:
+    for value, count in Counter(values).items():
+        if count > 1:
+            raise ConfigurationError(f"{field}={value!r} occurs {count} times")

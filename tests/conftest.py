@@ -1,0 +1,23 @@
+"""Fixtures shared by all test packages."""
+
+import os
+from contextlib import ExitStack
+from itertools import count
+
+import pytest
+
+from tenbridge.cluster.services import PROCESS_ENVIRONMENT
+from tests.support import LocalCluster
+
+# Parallel test workers would otherwise each start one BLAS thread per core.
+os.environ.update(PROCESS_ENVIRONMENT)
+
+
+@pytest.fixture
+def start_cluster(tmp_path):
+    """Return a function that starts a `LocalCluster`, which is stopped when the test ends."""
+    indexes = count()
+    with ExitStack() as clusters:
+        yield lambda **options: clusters.enter_context(
+            LocalCluster(tmp_path / f"cluster-{next(indexes)}", **options)
+        )
