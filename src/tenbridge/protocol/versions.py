@@ -35,6 +35,7 @@ class RolloutRecord(Struct, frozen=True, kw_only=True, tag=True):
     """Decides both index slots at every site.
 
     `retirement_complete` states that `retirement_quorum` sites have retired every version below `active`.
+    `retirement_margin` enlarges that quorum while gateways may still use an earlier membership.
     """
 
     sequence: int
@@ -43,6 +44,7 @@ class RolloutRecord(Struct, frozen=True, kw_only=True, tag=True):
     members: tuple[str, ...]
     required: int
     retirement_complete: bool
+    retirement_margin: int = 0
 
     @property
     def models(self) -> tuple[ModelReference, ...]:
@@ -50,7 +52,7 @@ class RolloutRecord(Struct, frozen=True, kw_only=True, tag=True):
 
     @property
     def retirement_quorum(self) -> int:
-        return len(self.members) - self.required + 1
+        return len(self.members) - self.required + 1 + self.retirement_margin
 
     def supersedes(self, other: "RolloutRecord | None") -> bool:
         """The active version is compared first, so no record can move it backward."""

@@ -28,7 +28,7 @@ def get_token(request: web.Request) -> TokenEntry:
 
 async def read_body(request: web.Request, max_bytes: int = MAX_BODY_BYTES) -> bytes:
     """Read the body. `max_bytes` is inclusive; a larger Content-Length is refused before anything is read."""
-    chunks = []
+    chunks: list[bytes] = []
     declared_bytes = request.content_length or 0
     received_bytes = 0
     while max(declared_bytes, received_bytes) <= max_bytes:

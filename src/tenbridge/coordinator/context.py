@@ -1,0 +1,33 @@
+"""What a coordinator process owns for its whole life, across its terms as leader."""
+
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import cached_property
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from tenbridge.config import Consortium
+from tenbridge.rollout.signing import Verifier
+from tenbridge.storage.models import ModelStore
+from tenbridge.transport.network import Network
+
+
+@dataclass(frozen=True)
+class CoordinatorContext:
+    """`read_time` gives Unix seconds, since deadlines are persisted and shared between machines."""
+
+    name: str
+    consortium: Consortium
+    network: Network
+    models: ModelStore
+    signing_key: Ed25519PrivateKey
+    read_time: Callable[[], float] = time.time
+
+    @cached_property
+    def sites(self) -> list[str]:
+        return sorted(site.name for site in self.consortium.sites)
+
+    @cached_property
+    def verifier(self) -> Verifier:
+        return Verifier(self.consortium.signing_public_key)

@@ -1,0 +1,66 @@
+"""The leader's copy of the registry, and the layout of the registry's keys."""
+
+from collections.abc import Mapping, Sequence
+
+import msgspec
+
+from tenbridge.protocol.coordinator_api import RoundInfo
+from tenbridge.protocol.versions import Manifest, Signed
+from tenbridge.registry.leadership import Lease
+from tenbridge.rollout.signing import decode_signed
+from tenbridge.rollout.state import Checkpoint
+
+_decode = msgspec.msgpack.decode
+
+
+class History:
+    """Every change is committed to the registry first, and only then visible here.
+
+    `request_results` maps the digest of an idempotency key to the round or version that it created.
+    `schedule_time` is the time from which `round_interval_s` is counted.
+    """
+
+    def __init__(self, lease: Lease, entries: Mapping[str, bytes]) -> None:
+        self.lease = lease
+        self.signed_manifests: dict[int, Signed] = {}
+        self.manifests: dict[int, Manifest] = {}
+        self.rounds: dict[int, RoundInfo] = {}
+        self.request_results: dict[str, int] = {}
+        self.checkpoint: Checkpoint | None = None
+        self.schedule_time: float | None = None
+        self._load_entries(entries)
+
+    async def commit(
+        self,
+        *,
+        manifests: Sequence[Signed] = (),
+        rounds: Sequence[RoundInfo] = (),
+        checkpoint: Checkpoint | None = None,
+        schedule_time: float | None = None,
+        request_key: str | None = None,
+        request_result: int | None = None,
+    ) -> None:
+        """Write everything that is given in one fenced transaction."""
+        values: dict[str, object] = {"checkpoint": checkpoint, "schedule": schedule_time}
+        values |= {f"models/{decode_signed(each, Manifest).model.version}": each for each in manifests}
+        values |= {f"rounds/{each.round}": each for each in rounds}
+        if request_key is not None:
+            values[f"requests/{request_key}"] = request_result
+        entries = {key: msgspec.msgpack.encode(value) for key, value in values.items() if value is not None}
+        await self.lease.commit(entries)
+        self._load_entries(entries)
+
+    def _load_entries(self, entries: Mapping[str, bytes]) -> None:
+        for key, value in entries.items():
+            match key.split("/"):
+                case ["models", version]:
+                    signed = self.signed_manifests[int(version)] = _decode(value, type=Signed)
+                    self.manifests[int(version)] = decode_signed(signed, Manifest)
+                case ["rounds", number]:
+                    self.rounds[int(number)] = _decode(value, type=RoundInfo)
+                case ["requests", request_key]:
+                    self.request_results[request_key] = _decode(value, type=int)
+                case ["checkpoint"]:
+                    self.checkpoint = _decode(value, type=Checkpoint)
+                case ["schedule"]:
+                    self.schedule_time = _decode(value, type=float)

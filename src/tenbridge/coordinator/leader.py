@@ -1,0 +1,185 @@
+"""One term of leadership: the operations behind the HTTP API."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from tenbridge.coordinator.context import CoordinatorContext
+from tenbridge.coordinator.history import History
+from tenbridge.coordinator.rollout_driver import RolloutDriver
+from tenbridge.coordinator.rounds import RoundScheduler
+from tenbridge.coordinator.witnesses import Witnesses
+from tenbridge.errors import ConflictError, NotFoundError, OverloadedError, TenbridgeError
+from tenbridge.protocol.coordinator_api import (
+    CoordinatorStatus,
+    ModelInfo,
+    ModelList,
+    RoundInfo,
+    SiteRolloutStatus,
+)
+from tenbridge.protocol.versions import Manifest
+from tenbridge.rollout.progress import estimate_remaining_time, list_blockers
+from tenbridge.rollout.signing import sign_message
+from tenbridge.rollout.state import RolloutState
+from tenbridge.service import TaskSet
+
+SCHEDULE_CHECK_INTERVAL_S = 0.25
+CLEANUP_INTERVAL_S = 600.0
+MAX_PENDING_COMMANDS = 16
+
+
+class Leader:
+    def __init__(
+        self,
+        context: CoordinatorContext,
+        history: History,
+        witnesses: Witnesses,
+        state: RolloutState,
+        tasks: TaskSet,
+    ) -> None:
+        self.history = history
+        self.rollout = RolloutDriver(context, history, witnesses, state)
+        self.rounds = RoundScheduler(context, history, witnesses, tasks, self.rollout.request_step)
+        self._context = context
+        self._witnesses = witnesses
+        self._tasks = tasks
+        self._command_lock = asyncio.Lock()
+        self._pending_command_count = 0
+
+    async def start(self) -> None:
+        await self.rollout.advance()
+        self.rollout.start(self._tasks)
+        self._tasks.repeat(self._start_scheduled_round, SCHEDULE_CHECK_INTERVAL_S, "schedule rounds")
+        self._tasks.repeat(self._remove_unused_weights, CLEANUP_INTERVAL_S, "remove unused weights")
+
+    def reaches_witness_quorum(self) -> bool:
+        reports = self.rollout.state.reports
+        return self._witnesses.is_quorum([site for site, report in reports.items() if report.is_reachable])
+
+    async def start_round(self, request_key: str | None = None) -> int:
+        return await self._run_command(lambda: self.rounds.start_round(request_key), request_key)
+
+    async def roll_back(self, version: int, request_key: str | None = None) -> int:
+        target = self._get_manifest(version)
+        if target.rejection_reason is not None:
+            raise ConflictError(f"version={version} was rejected: {target.rejection_reason}")
+        await self.fetch_weights(version)
+        draft = Manifest(model=target.model, encoder=target.encoder, rollback_of=version)
+        return await self.publish_model(draft, request_key)
+
+    async def publish_model(self, draft: Manifest, request_key: str | None = None) -> int:
+        """Commit `draft` under the next version number, cancelling the running round and rollout."""
+
+        async def publish() -> int:
+            await self.rounds.cancel_round("cancelled by a rollback or an uploaded model")
+            version = await self._witnesses.reserve_next_number("version")
+            manifest = replace(draft, model=replace(draft.model, version=version))
+            signed = sign_message(self._context.signing_key, manifest)
+            await self._witnesses.store_at_quorum(signed)
+            await self.history.commit(manifests=[signed], request_key=request_key, request_result=version)
+            await self.rollout.advance()
+            return version
+
+        return await self._run_command(publish, request_key)
+
+    async def fetch_weights(self, version: int) -> Path:
+        return await self._witnesses.fetch_weights(version, self._get_manifest(version).model.sha256)
+
+    def get_round(self, number: int) -> RoundInfo:
+        if number not in self.history.rounds:
+            raise NotFoundError(f"round={number} does not exist")
+        return self.history.rounds[number]
+
+    async def list_models(self) -> ModelList:
+        active_version = await self.rollout.confirm_active_version()
+        states = self.rollout.state.get_model_states(active_version)
+        models = [
+            ModelInfo(
+                version=version,
+                sha256=manifest.model.sha256,
+                state=states[version],
+                round=manifest.round,
+                dimension=manifest.model.dimension,
+                encoder=manifest.encoder,
+                contributors=manifest.contributors,
+                private_updates=manifest.private_updates,
+                rollback_of=manifest.rollback_of,
+                evaluation=manifest.evaluation,
+                rejection_reason=manifest.rejection_reason,
+            )
+            for version, manifest in sorted(self.history.manifests.items())
+        ]
+        return ModelList(active_version, models)
+
+    async def get_status(self) -> CoordinatorStatus:
+        active_version = await self.rollout.confirm_active_version()
+        state = self.rollout.state
+        now = self._context.read_time()
+        return CoordinatorStatus(
+            leader=self._context.name,
+            epoch=state.epoch,
+            active_version=active_version,
+            building_version=state.record.building.version if state.record.building else None,
+            record=state.record,
+            estimated_remaining_s=estimate_remaining_time(state, now),
+            blockers=list_blockers(state, now),
+            sites=[self._describe_site(site, now) for site in state.sites],
+            running_round=self.rounds.get_running_round(),
+            next_round_time=self.rounds.get_next_round_time(),
+        )
+
+    def _describe_site(self, site: str, now: float) -> SiteRolloutStatus:
+        report = self.rollout.state.reports.get(site)
+        if report is None:
+            return SiteRolloutStatus(site=site, reachable=False, report_age_s=None, builds=[])
+        return SiteRolloutStatus(
+            site=site,
+            reachable=report.is_fresh(now),
+            report_age_s=now - report.time,
+            builds=list(report.builds),
+        )
+
+    def _get_manifest(self, version: int) -> Manifest:
+        if version not in self.history.manifests:
+            raise NotFoundError(f"version={version} does not exist")
+        return self.history.manifests[version]
+
+    async def _start_scheduled_round(self) -> None:
+        is_due = self._context.read_time() >= self.rounds.get_next_round_time()
+        if is_due and self.rounds.get_running_round() is None and not self._pending_command_count:
+            await self.start_round()
+
+    async def _remove_unused_weights(self) -> None:
+        """Remove the candidates of failed rounds. Younger files may be about to get a manifest."""
+        digests = {manifest.model.sha256 for manifest in self.history.manifests.values()}
+        min_age_s = self._context.consortium.settings.round_timeout_s + CLEANUP_INTERVAL_S
+        self._context.models.remove_except(digests, min_age_s)
+
+    async def _run_command(self, command: Callable[[], Awaitable[int]], request_key: str | None) -> int:
+        """Run commands one at a time, each to its end even if its client disconnects."""
+
+        async def run_in_order() -> int | TenbridgeError:
+            try:
+                async with self._command_lock:
+                    if request_key is not None and request_key in self.history.request_results:
+                        return self.history.request_results[request_key]
+                    return await command()
+            except TenbridgeError as error:
+                return error
+            finally:
+                self._pending_command_count -= 1
+
+        if self._pending_command_count >= MAX_PENDING_COMMANDS:
+            raise OverloadedError(f"{MAX_PENDING_COMMANDS} commands are already waiting")
+        self.history.lease.check()
+        self._pending_command_count += 1
+        task = self._tasks.spawn(run_in_order(), "command")
+        await asyncio.wait([task])
+        if task.cancelled():
+            raise self.history.lease.revoke("the term ended")
+        result: int | TenbridgeError = task.result()
+        if isinstance(result, TenbridgeError):
+            raise result
+        return result

@@ -1,0 +1,94 @@
+"""Entry point of the coordinator process."""
+
+import asyncio
+from contextlib import AsyncExitStack
+from pathlib import Path
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.serialization import load_pem_private_key, load_pem_public_key
+from prometheus_client import CollectorRegistry, ProcessCollector
+
+from tenbridge.config import Consortium, CoordinatorConfig, load_config
+from tenbridge.coordinator.api import CoordinatorApi
+from tenbridge.coordinator.context import CoordinatorContext
+from tenbridge.coordinator.metrics import CoordinatorCollector
+from tenbridge.coordinator.proxy import LeaderProxy
+from tenbridge.coordinator.service import CoordinatorService
+from tenbridge.errors import ConfigurationError
+from tenbridge.protocol.versions import READ_COORDINATOR_MODEL
+from tenbridge.registry.base import Registry
+from tenbridge.registry.etcd import EtcdRegistry
+from tenbridge.registry.sqlite import SqliteRegistry
+from tenbridge.security.tokens import TokenVerifier
+from tenbridge.service import run_service
+from tenbridge.storage.models import ModelStore
+from tenbridge.transport.network import Network
+from tenbridge.web.routes import create_application, create_metrics_route
+from tenbridge.web.server import start_https_server
+
+
+def run(config_path: Path) -> None:
+    config = load_config(config_path, CoordinatorConfig)
+    consortium = load_config(config.consortium_file, Consortium)
+    run_service(config.name, lambda stop_requested: serve(config, consortium, stop_requested))
+
+
+async def serve(config: CoordinatorConfig, consortium: Consortium, stop_requested: asyncio.Event) -> None:
+    signing_key = _load_signing_key(config.signing_key_file, consortium)
+    async with AsyncExitStack() as resources:
+        registry = _open_registry(config, consortium)
+        resources.push_async_callback(registry.close)
+
+        model_directory = config.data_directory / "models"
+        models = ModelStore(model_directory)
+        network = Network(config, consortium)
+        resources.callback(network.close)
+        network.register(READ_COORDINATOR_MODEL, models.read_chunk)
+        await network.listen(config.listen_address)
+
+        context = CoordinatorContext(config.name, consortium, network, models, signing_key)
+        service = CoordinatorService(context, registry)
+        proxy = LeaderProxy(consortium, service.election)
+        resources.push_async_callback(proxy.close)
+
+        metrics = CollectorRegistry()
+        metrics.register(CoordinatorCollector(service))
+        ProcessCollector(registry=metrics)
+        routes = [
+            *CoordinatorApi(service, proxy, model_directory).create_routes(),
+            create_metrics_route(metrics),
+        ]
+        application = create_application(routes, TokenVerifier(config.tokens), "Tenbridge coordinator")
+        server = await start_https_server(
+            application, config.https_address, config.certificate_file, config.key_file
+        )
+        resources.push_async_callback(server.cleanup)
+
+        async with asyncio.TaskGroup() as group:
+            service_task = group.create_task(service.run())
+            await stop_requested.wait()
+            service_task.cancel()
+
+
+def _open_registry(config: CoordinatorConfig, consortium: Consortium) -> Registry:
+    if config.etcd is not None:
+        return EtcdRegistry(config.etcd)
+    if len(consortium.coordinators) > 1:
+        raise ConfigurationError(
+            f"the consortium lists {len(consortium.coordinators)} coordinators, which need a shared "
+            "registry: set the [etcd] table"
+        )
+    return SqliteRegistry(config.data_directory / "registry.sqlite")
+
+
+def _load_signing_key(path: Path, consortium: Consortium) -> Ed25519PrivateKey:
+    try:
+        key = load_pem_private_key(path.read_bytes(), password=None)
+        expected_public_key = load_pem_public_key(consortium.signing_public_key.encode())
+    except (OSError, ValueError, TypeError) as error:
+        raise ConfigurationError(
+            f"cannot load signing_key_file={path} or signing_public_key: {error}"
+        ) from error
+    if not isinstance(key, Ed25519PrivateKey) or key.public_key() != expected_public_key:
+        raise ConfigurationError(f"signing_key_file={path} is not the Ed25519 key of signing_public_key")
+    return key

@@ -1,0 +1,173 @@
+"""Drives the rollout state machine. Each site has its own tasks, so a dead site delays no other."""
+
+import asyncio
+import contextlib
+import logging
+from functools import partial
+
+from tenbridge.coordinator.context import CoordinatorContext
+from tenbridge.coordinator.history import History
+from tenbridge.coordinator.witnesses import Witnesses
+from tenbridge.errors import TenbridgeError
+from tenbridge.protocol.method import Empty
+from tenbridge.protocol.status import GET_SITE_PROGRESS
+from tenbridge.protocol.versions import ADOPT_RECORD, RolloutRecord
+from tenbridge.rollout.progress import FAST_POLL_INTERVAL_S, SLOW_POLL_INTERVAL_S, select_poll_interval
+from tenbridge.rollout.signing import sign_message
+from tenbridge.rollout.state import RolloutState, SiteReport
+from tenbridge.service import TaskSet
+
+logger = logging.getLogger(__name__)
+
+POLL_TIMEOUT_S = 3.0
+# A site may wait for a read lease to expire before it has retired a version.
+ADOPTION_TIMEOUT_S = 30.0
+CONFIRMATION_TIMEOUT_S = 2.0
+CONFIRMATION_RETRY_S = 0.05
+
+
+class RolloutDriver:
+    def __init__(
+        self, context: CoordinatorContext, history: History, witnesses: Witnesses, state: RolloutState
+    ) -> None:
+        self.state = state
+        self._context = context
+        self._history = history
+        self._witnesses = witnesses
+        self._step_lock = asyncio.Lock()
+        self._step_event = asyncio.Event()
+        self._poll_events = {site: asyncio.Event() for site in context.sites}
+        self._offer_events = {site: asyncio.Event() for site in context.sites}
+
+    def start(self, tasks: TaskSet) -> None:
+        tasks.repeat(self.advance, SLOW_POLL_INTERVAL_S, "advance the rollout", self._step_event)
+        tasks.repeat(self._fetch_served_weights, SLOW_POLL_INTERVAL_S, "fetch weights")
+        for site in self._context.sites:
+            tasks.repeat(partial(self._poll_and_wait, site), 0, f"poll {site}")
+            offer_record = partial(self._offer_record, site)
+            tasks.repeat(offer_record, SLOW_POLL_INTERVAL_S, f"update {site}", self._offer_events[site])
+            tasks.repeat(partial(self._repair_witness, site), SLOW_POLL_INTERVAL_S, f"repair {site}")
+
+    async def advance(self) -> None:
+        """Commit and announce every record that the reports and manifests allow."""
+        async with self._step_lock:
+            while not self.state.is_deposed:
+                checkpoint = self.state.plan_checkpoint(self._context.read_time())
+                if checkpoint is None:
+                    return
+                await self._history.commit(checkpoint=checkpoint)
+                self.state.apply_checkpoint(checkpoint)
+                self._witnesses.members = checkpoint.record.members
+                _log_record(checkpoint.record)
+                for event in self._offer_events.values():
+                    event.set()
+            raise self._history.lease.revoke("a site holds the record of a later leader")
+
+    def request_step(self) -> None:
+        self._step_event.set()
+
+    async def confirm_active_version(self) -> int | None:
+        """Return a version that is released while no newer one was when this call began, or None (P5)."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(CONFIRMATION_TIMEOUT_S):
+                while True:
+                    record = self.state.record
+                    if record.retirement_complete and await self._is_newest(record):
+                        return record.active.version
+                    await asyncio.sleep(CONFIRMATION_RETRY_S)
+        return None
+
+    async def _is_newest(self, record: RolloutRecord) -> bool:
+        if self.state.may_miss_activation:
+            is_newest = await self._confirm_at_sites(record)
+        else:
+            await self._history.lease.confirm()
+            is_newest = True
+        return is_newest and self.state.record.active == record.active
+
+    async def _confirm_at_sites(self, record: RolloutRecord) -> bool:
+        versions: dict[str, int] = {}
+
+        async def read_version(site: str) -> None:
+            if (report := await self._poll_site(site)) is not None:
+                versions[site] = report.record.active.version if report.record else 0
+
+        polls = [asyncio.create_task(read_version(site)) for site in self._context.sites]
+        try:
+            for poll in asyncio.as_completed(polls):
+                await poll
+                if self.state.confirms_active_version(versions, record):
+                    return True
+            return False
+        finally:
+            for poll in polls:
+                poll.cancel()
+
+    async def _poll_and_wait(self, site: str) -> None:
+        self._poll_events[site].clear()
+        report = await self._poll_site(site)
+        now = self._context.read_time()
+        interval_s = select_poll_interval(self.state, site, now) if report else FAST_POLL_INTERVAL_S
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(interval_s):
+                await self._poll_events[site].wait()
+
+    async def _poll_site(self, site: str) -> SiteReport | None:
+        request_time = self._context.read_time()
+        stored_versions = set(self._witnesses.stored_versions.get(site, ()))
+        try:
+            client = self._context.network.get_site(site)
+            progress = await client.call_any(GET_SITE_PROGRESS, Empty(), POLL_TIMEOUT_S)
+            record = self._context.verifier.open_record(progress.record) if progress.record else None
+        except TenbridgeError as error:
+            if site in self.state.reports and self.state.reports[site].is_reachable:
+                logger.warning("site=%s stopped reporting: %s", site, error)
+            self.state.observe_failure(site)
+            return None
+        if progress.stored_version_count < len(stored_versions):
+            self._witnesses.stored_versions.pop(site, None)
+        report = SiteReport(
+            time=request_time,
+            record=record,
+            builds=progress.builds,
+            holds_all_versions=stored_versions >= self._history.manifests.keys(),
+        )
+        self.state.observe_report(site, report)
+        self._step_event.set()
+        return report
+
+    async def _offer_record(self, site: str) -> None:
+        record = self.state.record
+        report = self.state.reports.get(site)
+        if report is None or record.supersedes(report.record):
+            signed = sign_message(self._context.signing_key, record)
+            await self._context.network.get_site(site).call_leader(
+                0, ADOPT_RECORD, signed, ADOPTION_TIMEOUT_S
+            )
+            self._poll_events[site].set()
+
+    async def _repair_witness(self, site: str) -> None:
+        """Send `site` the numbers and committed versions that it lacks, newest first."""
+        witnesses = self._witnesses
+        if site not in witnesses.stored_versions:
+            await witnesses.restore_numbers(site, await witnesses.read_site(site))
+        missing_versions = self._history.manifests.keys() - witnesses.stored_versions.get(site, set())
+        for version in sorted(missing_versions, reverse=True):
+            await witnesses.fetch_weights(version, self._history.manifests[version].model.sha256)
+            await witnesses.store_at_site(site, self._history.signed_manifests[version])
+
+    async def _fetch_served_weights(self) -> None:
+        """Late sites download the record's models from the coordinators."""
+        for model in self.state.record.models:
+            await self._witnesses.fetch_weights(model.version, model.sha256)
+
+
+def _log_record(record: RolloutRecord) -> None:
+    logger.info(
+        "rollout record: active=%d building=%s retirement_complete=%s members=%d required=%d",
+        record.active.version,
+        record.building and record.building.version,
+        record.retirement_complete,
+        len(record.members),
+        record.required,
+    )

@@ -1,0 +1,185 @@
+"""Starts, times and ends training rounds. The round's protocol is in `round_driver`."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from tenbridge.coordinator.context import CoordinatorContext
+from tenbridge.coordinator.history import History
+from tenbridge.coordinator.round_driver import execute_round
+from tenbridge.coordinator.witnesses import Witnesses
+from tenbridge.errors import ConflictError, TenbridgeError
+from tenbridge.protocol.coordinator_api import RoundInfo
+from tenbridge.protocol.versions import Manifest, ModelReference, Signed
+from tenbridge.rollout.signing import sign_message
+from tenbridge.rollout.state import select_newest_model
+from tenbridge.service import TaskSet
+
+logger = logging.getLogger(__name__)
+
+# The rest of `round_timeout_s` is left for storing the model at the sites.
+TRAINING_TIME_SHARE = 0.9
+
+
+def describe_committed_round(info: RoundInfo, manifest: Manifest, end_time: float | None) -> RoundInfo:
+    return replace(
+        info,
+        state="committed",
+        contributors=manifest.contributors,
+        model_version=manifest.model.version,
+        phase=None,
+        phase_deadline=None,
+        end_time=end_time,
+        failure_reason=None,
+    )
+
+
+def describe_failed_round(info: RoundInfo, reason: str, end_time: float | None) -> RoundInfo:
+    return replace(info, state="failed", phase_deadline=None, end_time=end_time, failure_reason=reason)
+
+
+class Round:
+    """One attempt. `run` ends it in the registry; if leadership is lost, the next leader does."""
+
+    def __init__(
+        self,
+        context: CoordinatorContext,
+        history: History,
+        witnesses: Witnesses,
+        info: RoundInfo,
+        base: Manifest,
+    ) -> None:
+        self._context = context
+        self._history = history
+        self._witnesses = witnesses
+        self._info = info
+        self._base = base
+        self._timeout: asyncio.Timeout | None = None
+        self._cancellation_reason: str | None = None
+        self._is_publishing = False
+
+    def cancel(self, reason: str) -> None:
+        """Make `run` fail the round, unless its model is already on its way to the witnesses."""
+        if not self._is_publishing:
+            self._cancellation_reason = reason
+            if self._timeout is not None and not self._timeout.expired():
+                self._timeout.reschedule(0)
+
+    async def run(self) -> None:
+        timeout_s = self._context.consortium.settings.round_timeout_s
+        try:
+            async with asyncio.timeout(0 if self._cancellation_reason else timeout_s) as self._timeout:
+                try:
+                    manifest, signed = await self._produce_model()
+                finally:
+                    self._timeout = None
+        except TimeoutError:
+            await self._fail(self._cancellation_reason or f"exceeded round_timeout_s={timeout_s}")
+        except TenbridgeError as error:
+            await self._fail(error.detail)
+        except Exception as error:
+            logger.exception("round=%d raised an unexpected error", self._info.round)
+            await self._fail(f"unexpected {type(error).__name__}; the coordinator's log has the details")
+        else:
+            info = describe_committed_round(self._info, manifest, self._context.read_time())
+            await self._history.commit(manifests=[signed], rounds=[info])
+            logger.info("round=%d committed version=%d", info.round, manifest.model.version)
+
+    async def _produce_model(self) -> tuple[Manifest, Signed]:
+        context = self._context
+        settings = context.consortium.settings
+        await self._witnesses.fetch_weights(self._base.model.version, self._base.model.sha256)
+        outcome = await execute_round(
+            round_number=self._info.round,
+            base=self._base,
+            members=[site for site in self._witnesses.members if site in context.sites],
+            network=context.network,
+            models=context.models,
+            settings=replace(settings, round_timeout_s=settings.round_timeout_s * TRAINING_TIME_SHARE),
+            record_phase=self._record_phase,
+        )
+        await self._record_phase("publishing", settings.round_timeout_s)
+        self._is_publishing = True
+        version = await self._witnesses.reserve_next_number("version")
+        manifest = Manifest(
+            model=ModelReference(version, outcome.sha256, outcome.dimension),
+            encoder=outcome.encoder,
+            round=self._info.round,
+            contributors=tuple(outcome.contributors),
+            private_updates=outcome.private_updates,
+            evaluation=outcome.evaluation,
+            rejection_reason=outcome.rejection_reason,
+        )
+        signed = sign_message(context.signing_key, manifest)
+        await self._witnesses.store_at_quorum(signed)
+        return manifest, signed
+
+    async def _record_phase(self, phase: str, timeout_s: float) -> None:
+        phase_deadline = self._context.read_time() + timeout_s
+        self._info = replace(
+            self._info, phase=phase, phase_deadline=min(phase_deadline, self._info.deadline or phase_deadline)
+        )
+        await self._history.commit(rounds=[self._info])
+
+    async def _fail(self, reason: str) -> None:
+        info = describe_failed_round(self._info, reason, self._context.read_time())
+        await self._history.commit(rounds=[info])
+        logger.warning("round=%d failed: %s", info.round, reason)
+
+
+class RoundScheduler:
+    """Runs one round at a time. Calls of `start_round` and `cancel_round` must not overlap."""
+
+    def __init__(
+        self,
+        context: CoordinatorContext,
+        history: History,
+        witnesses: Witnesses,
+        tasks: TaskSet,
+        on_round_end: Callable[[], None],
+    ) -> None:
+        self._context = context
+        self._history = history
+        self._witnesses = witnesses
+        self._tasks = tasks
+        self._on_round_end = on_round_end
+        self._latest: tuple[Round, asyncio.Task[None]] | None = None
+
+    def get_running_round(self) -> RoundInfo | None:
+        info = self._history.rounds.get(max(self._history.rounds, default=0))
+        return info if info is not None and info.state == "running" else None
+
+    def get_next_round_time(self) -> float:
+        return (self._history.schedule_time or 0.0) + self._context.consortium.settings.round_interval_s
+
+    async def start_round(self, request_key: str | None) -> int:
+        if (running := self.get_running_round()) is not None:
+            raise ConflictError(f"round={running.round} is still running", round=running.round)
+        number = await self._witnesses.reserve_next_number("round")
+        base = select_newest_model(self._history.manifests)
+        now = self._context.read_time()
+        info = RoundInfo(
+            round=number,
+            state="running",
+            base_version=base.model.version,
+            phase="starting",
+            start_time=now,
+            deadline=now + self._context.consortium.settings.round_timeout_s,
+        )
+        await self._history.commit(
+            rounds=[info], schedule_time=now, request_key=request_key, request_result=number
+        )
+        attempt = Round(self._context, self._history, self._witnesses, info, base)
+        task = self._tasks.spawn(attempt.run(), f"round {number}")
+        task.add_done_callback(lambda _: self._on_round_end())
+        self._latest = attempt, task
+        return number
+
+    async def cancel_round(self, reason: str) -> None:
+        """Return once no round is running."""
+        if self._latest is not None:
+            attempt, task = self._latest
+            attempt.cancel(reason)
+            await asyncio.wait([task])

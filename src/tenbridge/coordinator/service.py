@@ -1,0 +1,102 @@
+"""Alternates between following the leader and being it."""
+
+import asyncio
+import logging
+
+from tenbridge.coordinator.context import CoordinatorContext
+from tenbridge.coordinator.history import History
+from tenbridge.coordinator.leader import Leader
+from tenbridge.coordinator.takeover import take_over
+from tenbridge.coordinator.witnesses import Witnesses
+from tenbridge.errors import NotLeaderError, TenbridgeError, UnavailableError
+from tenbridge.registry.base import Registry
+from tenbridge.registry.leadership import TAKEOVER_TIMEOUT_S, Election, LeadershipLostError, Lease
+from tenbridge.service import TaskSet
+
+logger = logging.getLogger(__name__)
+
+RETRY_DELAY_S = 0.2
+# A leader that reaches no majority of sites for this long lets another coordinator try.
+ISOLATION_TIMEOUT_S = 15.0
+# How long a request waits for a takeover before it is refused.
+LEADER_WAIT_S = 3.0
+LEADER_POLL_INTERVAL_S = 0.05
+
+
+class CoordinatorService:
+    """`leader` is set while this process leads and has repaired the registry."""
+
+    def __init__(self, context: CoordinatorContext, registry: Registry) -> None:
+        self.context = context
+        self.election = Election(registry, context.name)
+        self.leader: Leader | None = None
+        self._takeover_failure = ""
+
+    async def run(self) -> None:
+        """Run until cancelled."""
+        delay_s = 0.0
+        while True:
+            lease = await self.election.acquire_lease(delay_s)
+            tasks = TaskSet()
+            renewal = tasks.spawn(lease.renew_until_lost(), "renew the lease")
+            term = tasks.spawn(self._lead(lease, tasks), "lead")
+            try:
+                await asyncio.wait([renewal, term], return_when=asyncio.FIRST_COMPLETED)
+                has_resigned = term.done() and term.exception() is None
+                delay_s = 2 * TAKEOVER_TIMEOUT_S if has_resigned else RETRY_DELAY_S
+            finally:
+                self.leader = None
+                lease.revoke("the term ended")
+                await tasks.close()
+
+    async def get_leader(self) -> Leader:
+        """Return this process's leader, with the registry confirmed intact since the call began.
+
+        Raises NotLeaderError naming the coordinator to ask instead, or UnavailableError.
+        """
+        try:
+            async with asyncio.timeout(LEADER_WAIT_S):
+                while self.election.leader in (None, self.context.name):
+                    if (leader := self.leader) is not None:
+                        try:
+                            await leader.history.lease.confirm()
+                            return leader
+                        except LeadershipLostError as error:
+                            self._takeover_failure = error.detail
+                    await asyncio.sleep(LEADER_POLL_INTERVAL_S)
+        except TimeoutError:
+            reason = self._takeover_failure or "the registry or a majority of sites has not answered"
+            raise UnavailableError(f"no coordinator is ready to lead: {reason}") from None
+        raise NotLeaderError(f"the leader is {self.election.leader}", leader=self.election.leader)
+
+    async def _lead(self, lease: Lease, tasks: TaskSet) -> None:
+        """Lead, and return only to resign."""
+        loop = asyncio.get_running_loop()
+        history = History(lease, await lease.read_entries())
+        witnesses = Witnesses(self.context, lease, tasks)
+        has_successor = len(self.context.consortium.coordinators) > 1
+        contact_time = loop.time()
+        while not has_successor or loop.time() - contact_time < ISOLATION_TIMEOUT_S:
+            if self.leader is None:
+                self.leader = await self._attempt_takeover(history, witnesses, tasks)
+                contact_time = loop.time() if self.leader else contact_time
+            elif self.leader.reaches_witness_quorum():
+                contact_time = loop.time()
+            await asyncio.sleep(RETRY_DELAY_S)
+        logger.warning("resigning: no majority of sites has answered for %.0f s", ISOLATION_TIMEOUT_S)
+
+    async def _attempt_takeover(
+        self, history: History, witnesses: Witnesses, tasks: TaskSet
+    ) -> Leader | None:
+        try:
+            state = await take_over(self.context, history, witnesses)
+        except TenbridgeError as error:
+            if error.detail != self._takeover_failure:
+                logger.warning("the takeover failed and will be repeated: %s", error)
+            self._takeover_failure = error.detail
+            return None
+        leader = Leader(self.context, history, witnesses, state, tasks)
+        await leader.start()
+        self._takeover_failure = ""
+        logger.info("leading with epoch=%d", witnesses.epoch)
+        return leader

@@ -1,0 +1,115 @@
+"""What a new leader does before it acts or answers: fence its predecessors and repair the registry."""
+
+import asyncio
+import logging
+
+from tenbridge.coordinator.context import CoordinatorContext
+from tenbridge.coordinator.history import History
+from tenbridge.coordinator.rounds import describe_committed_round, describe_failed_round
+from tenbridge.coordinator.witnesses import Witnesses
+from tenbridge.encoder.loading import create_initial_model, load_encoder
+from tenbridge.protocol.coordinator_api import RoundInfo
+from tenbridge.protocol.versions import Manifest, ModelReference, Reservation, RolloutRecord, WitnessReport
+from tenbridge.registry.base import MAX_WRITES_PER_TRANSACTION
+from tenbridge.rollout.recovery import recover_checkpoint, select_newest_record, select_recovered_manifests
+from tenbridge.rollout.signing import sign_message
+from tenbridge.rollout.state import RolloutState, get_epoch
+
+logger = logging.getLogger(__name__)
+
+
+async def take_over(context: CoordinatorContext, history: History, witnesses: Witnesses) -> RolloutState:
+    """Raises UnavailableError without a majority of sites; it can then be called again."""
+    reports, record = await _read_witnesses(context, history, witnesses)
+    await _recover_manifests(context, history, witnesses, reports)
+    if not history.manifests:
+        await _publish_initial_model(context, history, witnesses)
+    now = context.read_time()
+    await _recover_rounds(history, witnesses.highest_numbers["round"], now)
+    if history.schedule_time is None:
+        await history.commit(schedule_time=now)
+    settings = context.consortium.settings
+    checkpoint = recover_checkpoint(
+        history.checkpoint, record, history.manifests, context.sites, settings.min_coverage, now
+    )
+    return RolloutState(witnesses.epoch, context.sites, settings, history.manifests, checkpoint)
+
+
+async def _read_witnesses(
+    context: CoordinatorContext, history: History, witnesses: Witnesses
+) -> tuple[dict[str, WitnessReport], RolloutRecord | None]:
+    """Reserve an epoch and read a majority, again if the newest record names other members."""
+    record = history.checkpoint.record if history.checkpoint else None
+    witnesses.observe_number("version", max(history.manifests, default=0))
+    witnesses.observe_number("round", max(history.rounds, default=0))
+    while True:
+        if record is not None:
+            witnesses.members = record.members
+            witnesses.observe_number("epoch", get_epoch(record))
+        witnesses.epoch = await witnesses.reserve_next_number("epoch")
+        reports = await witnesses.read_quorum()
+        for report in reports.values():
+            for kind, number in report.highest_numbers.items():
+                witnesses.observe_number(kind, number)
+        site_records = [context.verifier.open_record(each.record) for each in reports.values() if each.record]
+        record = select_newest_record([record, *site_records])
+        if record is None or (record.members == witnesses.members and get_epoch(record) < witnesses.epoch):
+            return reports, record
+
+
+async def _recover_manifests(
+    context: CoordinatorContext, history: History, witnesses: Witnesses, reports: dict[str, WitnessReport]
+) -> None:
+    # Each distinct manifest is verified once, however many sites hold it.
+    opened = {signed: history.manifests[version] for version, signed in history.signed_manifests.items()}
+    for signed in {signed for report in reports.values() for signed in report.manifests} - opened.keys():
+        opened[signed] = context.verifier.open_manifest(signed)
+    signed_by_version = {manifest.model.version: signed for signed, manifest in opened.items()}
+    site_manifests = {
+        site: {opened[signed].model.version: opened[signed] for signed in report.manifests}
+        for site, report in reports.items()
+    }
+    failed_rounds = {number for number, info in history.rounds.items() if info.state == "failed"}
+    recovered = select_recovered_manifests(
+        history.manifests, failed_rounds, site_manifests, len(context.sites)
+    )
+    versions = [manifest.model.version for manifest in recovered]
+    for version in versions:
+        if not witnesses.is_quorum([site for site in reports if version in site_manifests[site]]):
+            await witnesses.store_at_quorum(signed_by_version[version])
+    for start in range(0, len(versions), MAX_WRITES_PER_TRANSACTION):
+        batch = versions[start : start + MAX_WRITES_PER_TRANSACTION]
+        await history.commit(manifests=[signed_by_version[version] for version in batch])
+    if versions:
+        logger.info("recovered %d versions from the sites, up to version=%d", len(versions), versions[-1])
+
+
+async def _publish_initial_model(context: CoordinatorContext, history: History, witnesses: Witnesses) -> None:
+    content = await asyncio.to_thread(create_initial_model, context.consortium.settings)
+    sha256 = await asyncio.to_thread(context.models.add, content)
+    encoder = await asyncio.to_thread(load_encoder, context.models.get_path(sha256))
+    # The digest is the nonce, so a leader that repeats an interrupted start with the same model gets 1 again.
+    is_first = await witnesses.reserve_number(Reservation("version", 1, bytes.fromhex(sha256)))
+    version = 1 if is_first else await witnesses.reserve_next_number("version")
+    manifest = Manifest(
+        model=ModelReference(version, sha256, encoder.dimension), encoder=encoder.configuration
+    )
+    signed = sign_message(context.signing_key, manifest)
+    await witnesses.store_at_quorum(signed)
+    await history.commit(manifests=[signed])
+
+
+async def _recover_rounds(history: History, highest_round: int, now: float) -> None:
+    """End every round that was ever started: it is committed if its manifest exists, and failed otherwise."""
+    manifests = {manifest.round: manifest for manifest in history.manifests.values() if manifest.round}
+    changed_rounds = []
+    for number in range(1, max([highest_round, *manifests]) + 1):
+        info = history.rounds.get(number) or RoundInfo(round=number, state="running")
+        end_time = None if info.start_time is None else now
+        if number in manifests and info.state != "committed":
+            changed_rounds.append(describe_committed_round(info, manifests[number], end_time))
+        elif info.state == "running":
+            reason = "the coordinator or its registry failed before the round's model was stored"
+            changed_rounds.append(describe_failed_round(info, reason, end_time))
+    for start in range(0, len(changed_rounds), MAX_WRITES_PER_TRANSACTION):
+        await history.commit(rounds=changed_rounds[start : start + MAX_WRITES_PER_TRANSACTION])

@@ -1,0 +1,174 @@
+"""Calls to the sites in their role as witnesses of numbers and manifests."""
+
+import asyncio
+import secrets
+from collections.abc import Awaitable, Callable, Collection, Sequence
+from pathlib import Path
+from typing import TypeVar
+
+from tenbridge.coordinator.context import CoordinatorContext
+from tenbridge.errors import ConflictError, TenbridgeError, UnavailableError
+from tenbridge.protocol.method import Empty
+from tenbridge.protocol.versions import (
+    READ_COORDINATOR_MODEL,
+    READ_MODEL,
+    READ_WITNESS,
+    RESERVE_NUMBER,
+    STORE_MODEL,
+    Manifest,
+    NumberKind,
+    Reservation,
+    Signed,
+    StoreModelRequest,
+    WitnessReport,
+)
+from tenbridge.registry.leadership import Lease
+from tenbridge.rollout.quorums import is_witness_quorum
+from tenbridge.rollout.signing import decode_signed
+from tenbridge.service import TaskSet
+from tenbridge.storage.models import ModelSource
+
+T = TypeVar("T")
+
+CALL_TIMEOUT_S = 5.0
+# A site downloads the weights before it answers.
+STORE_TIMEOUT_S = 120.0
+# How long a takeover waits for the remaining sites once a majority has answered.
+READ_GRACE_S = 0.5
+MAX_RESERVATION_ATTEMPTS = 5
+
+
+class NumberTakenError(UnavailableError):
+    code = "number_taken"
+
+
+class Witnesses:
+    """One leader's view of the witnesses.
+
+    `stored_versions` has an entry for each site that has reserved this leader's epoch and was read since.
+    """
+
+    def __init__(self, context: CoordinatorContext, lease: Lease, tasks: TaskSet) -> None:
+        self.epoch = 0
+        self.members: Sequence[str] = ()
+        self.highest_numbers: dict[NumberKind, int] = {"epoch": 0, "round": 0, "version": 0}
+        self.stored_versions: dict[str, set[int]] = {}
+        self._context = context
+        self._lease = lease
+        self._tasks = tasks
+        self._nonce = secrets.token_bytes(16)
+
+    def is_quorum(self, sites: Collection[str]) -> bool:
+        return is_witness_quorum(sites, self._context.sites, self.members)
+
+    def observe_number(self, kind: NumberKind, number: int) -> None:
+        self.highest_numbers[kind] = max(self.highest_numbers[kind], number)
+
+    async def reserve_next_number(self, kind: NumberKind) -> int:
+        """Return a number that nobody else has or will get. Calls for one `kind` must not overlap."""
+        for _ in range(MAX_RESERVATION_ATTEMPTS):
+            reservation = Reservation(kind, self.highest_numbers[kind] + 1, self._nonce)
+            if await self.reserve_number(reservation):
+                return reservation.number
+        raise UnavailableError(f"another coordinator keeps reserving numbers of kind={kind}")
+
+    async def reserve_number(self, reservation: Reservation) -> bool:
+        """Return True once a majority has accepted, or False as soon as one site refuses."""
+
+        async def reserve_at_site(site: str) -> None:
+            client = self._context.network.get_site(site)
+            reply = await client.call_leader(0, RESERVE_NUMBER, reservation, CALL_TIMEOUT_S)
+            if not reply.accepted:
+                self.observe_number(reservation.kind, reply.highest_number)
+                raise NumberTakenError(f"{reservation.kind}={reservation.number} is taken at site={site}")
+
+        try:
+            await self._call_quorum(f"reserve {reservation.kind}={reservation.number}", reserve_at_site)
+        except NumberTakenError:
+            return False
+        self.observe_number(reservation.kind, reservation.number)
+        return True
+
+    async def read_quorum(self) -> dict[str, WitnessReport]:
+        return await self._call_quorum("read the version history", self.read_site, READ_GRACE_S)
+
+    async def read_site(self, site: str) -> WitnessReport:
+        """Fence earlier leaders at `site`, and then read it."""
+        client = self._context.network.get_site(site)
+        reservation = Reservation("epoch", self.epoch, self._nonce)
+        reply = await client.call_leader(0, RESERVE_NUMBER, reservation, CALL_TIMEOUT_S)
+        if reply.highest_number > self.epoch:
+            raise self._lease.revoke(f"site={site} has reserved epoch={reply.highest_number} > {self.epoch}")
+        report = await client.call_leader(0, READ_WITNESS, Empty(), CALL_TIMEOUT_S)
+        manifests = [decode_signed(signed, Manifest) for signed in report.manifests]
+        self.stored_versions[site] = {manifest.model.version for manifest in manifests}
+        return report
+
+    async def restore_numbers(self, site: str, report: WitnessReport) -> None:
+        """Bring the numbers of a new, late or restored site up to those that have been used."""
+        client = self._context.network.get_site(site)
+        for kind, number in list(self.highest_numbers.items()):
+            if kind != "epoch" and report.highest_numbers[kind] < number:
+                reservation = Reservation(kind, number, self._nonce)
+                await client.call_leader(0, RESERVE_NUMBER, reservation, CALL_TIMEOUT_S)
+
+    async def store_at_quorum(self, signed: Signed) -> None:
+        """Return once the version is committed. After an error it may still become committed."""
+        model = decode_signed(signed, Manifest).model
+        await self.fetch_weights(model.version, model.sha256)
+        await self._call_quorum(
+            f"store version={model.version}", lambda site: self.store_at_site(site, signed)
+        )
+
+    async def store_at_site(self, site: str, signed: Signed) -> None:
+        client = self._context.network.get_site(site)
+        try:
+            await client.call_leader(0, STORE_MODEL, StoreModelRequest(self.epoch, signed), STORE_TIMEOUT_S)
+        except ConflictError:
+            self.stored_versions.pop(site, None)
+            raise
+        if site in self.stored_versions:
+            self.stored_versions[site].add(decode_signed(signed, Manifest).model.version)
+
+    async def fetch_weights(self, version: int, sha256: str) -> Path:
+        """Return the local weights file, copying it from a site or another coordinator if needed."""
+        network = self._context.network
+        sources: list[ModelSource] = [
+            (network.get_peer(coordinator.name), READ_COORDINATOR_MODEL)
+            for coordinator in self._context.consortium.coordinators
+            if coordinator.name != self._context.name
+        ]
+        holders = sorted(
+            self._context.sites, key=lambda site: version not in self.stored_versions.get(site, ())
+        )
+        site_sources: list[ModelSource] = [
+            (peer, READ_MODEL) for site in holders for peer in network.get_site(site).peers
+        ]
+        # Sites come first: after a failover, the coordinator that had the file is the one that failed.
+        return await self._context.models.fetch(sha256, site_sources + sources)
+
+    async def _call_quorum(
+        self, purpose: str, call_site: Callable[[str], Awaitable[T]], grace_s: float = 0.0
+    ) -> dict[str, T]:
+        """Call every site, and return once a majority has answered. The remaining calls continue."""
+        replies: dict[str, T] = {}
+        errors: dict[str, TenbridgeError] = {}
+
+        async def record_outcome(site: str) -> None:
+            try:
+                replies[site] = await call_site(site)
+            except TenbridgeError as error:
+                errors[site] = error
+
+        pending = {self._tasks.spawn(record_outcome(site), purpose) for site in self._context.sites}
+        while not self.is_quorum(replies):
+            for error in errors.values():
+                if isinstance(error, NumberTakenError):
+                    raise error
+            if not pending or not self.is_quorum(set(self._context.sites) - set(errors)):
+                reasons = ", ".join(f"{site}: {error.code}" for site, error in sorted(errors.items()))
+                raise UnavailableError(f"cannot {purpose} at a majority of sites ({reasons})")
+            _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+        if pending and grace_s:
+            await asyncio.wait(pending, timeout=grace_s)
+        return dict(replies)

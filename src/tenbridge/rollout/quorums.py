@@ -1,0 +1,42 @@
+"""Quorum arithmetic, and membership changes that preserve it."""
+
+import math
+from collections.abc import Collection, Sequence
+from fractions import Fraction
+
+from msgspec.structs import replace
+
+from tenbridge.protocol.versions import RolloutRecord
+
+
+def compute_required(site_count: int, min_coverage: float) -> int:
+    """Return `ceil(site_count * min_coverage)` for the decimal that was configured, not its binary value."""
+    return max(1, math.ceil(site_count * Fraction(repr(min_coverage))))
+
+
+def compute_activation_quorum(record: RolloutRecord) -> int:
+    """Return the number of ready sites that activate a version after `rollout_timeout_s`."""
+    quorum = max(record.required, record.retirement_quorum)
+    return quorum + 1 if quorum + 1 < len(record.members) else quorum
+
+
+def is_witness_quorum(voters: Collection[str], sites: Sequence[str], members: Sequence[str]) -> bool:
+    """Whether `voters` hold a majority of the configured `sites` and of the `members` among them.
+
+    The second majority keeps newly added sites, which know no history, from outvoting those that do.
+    """
+    groups = (sites, [site for site in members if site in sites])
+    return all(2 * sum(site in voters for site in group) > len(group) for group in groups if group)
+
+
+def change_membership(record: RolloutRecord, members: Sequence[str], min_coverage: float) -> RolloutRecord:
+    """Return `record` with other `members`, and a retirement quorum that also blocks the former ones.
+
+    A gateway that has not seen the change still counts coverage by an earlier record. Each such coverage
+    quorum contains at least `overlap` of the new members, so the next retirement must leave fewer than
+    `overlap` sites serving the old version.
+    """
+    required = compute_required(len(members), min_coverage)
+    removed_count = len(set(record.members) - set(members))
+    overlap = max(1, min(required, record.required - record.retirement_margin - removed_count))
+    return replace(record, members=tuple(members), required=required, retirement_margin=required - overlap)

@@ -1,0 +1,213 @@
+"""The rollout state machine: site reports in, the next record out. No I/O, and time is a parameter.
+
+The driver commits a planned checkpoint to the registry before it applies it or shows its record to anyone.
+"""
+
+from collections.abc import Mapping, Sequence
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from tenbridge.config import Settings
+from tenbridge.protocol.coordinator_api import ModelState
+from tenbridge.protocol.status import BuildProgress
+from tenbridge.protocol.versions import Manifest, ModelReference, RolloutRecord
+from tenbridge.rollout.quorums import change_membership, compute_activation_quorum, compute_required
+
+REPORT_FRESHNESS_S = 5.0
+# A sequence is `epoch << EPOCH_SHIFT` plus a counter, so it increases even when the registry is lost.
+EPOCH_SHIFT = 32
+
+
+def get_epoch(record: RolloutRecord) -> int:
+    return record.sequence >> EPOCH_SHIFT
+
+
+def select_newest_model(manifests: Mapping[int, Manifest]) -> Manifest:
+    """Return the next model to build, which is also the base for training."""
+    versions = sorted(manifests, reverse=True)
+    return next(manifests[version] for version in versions if manifests[version].rejection_reason is None)
+
+
+class Checkpoint(Struct, frozen=True):
+    """The durable part of the state."""
+
+    record: RolloutRecord
+    build_start_time: float
+    skipped_versions: tuple[int, ...] = ()
+
+
+class SiteReport(Struct, frozen=True, kw_only=True):
+    """`time` is when the report was requested. `is_reachable` turns false when a later request fails."""
+
+    time: float
+    record: RolloutRecord | None
+    builds: Sequence[BuildProgress]
+    holds_all_versions: bool
+    is_reachable: bool = True
+
+    def is_fresh(self, now: float) -> bool:
+        return self.is_reachable and 0 <= now - self.time <= REPORT_FRESHNESS_S
+
+    def get_build(self, model: ModelReference) -> BuildProgress | None:
+        for build in self.builds:
+            if build.version == model.version and build.sha256 == model.sha256:
+                return build
+        return None
+
+
+class RolloutState:
+    """`manifests` is a live view of the committed versions; `sites` is the membership to converge to."""
+
+    def __init__(
+        self,
+        epoch: int,
+        sites: Sequence[str],
+        settings: Settings,
+        manifests: Mapping[int, Manifest],
+        checkpoint: Checkpoint,
+    ) -> None:
+        self.epoch = epoch
+        self.sites = sites
+        self.settings = settings
+        self.manifests = manifests
+        self.checkpoint = checkpoint
+        self.reports: dict[str, SiteReport] = {}
+        self._required = compute_required(len(sites), settings.min_coverage)
+        self._newest_inherited_version = select_newest_model(manifests).model.version
+
+    @property
+    def record(self) -> RolloutRecord:
+        return self.checkpoint.record
+
+    @property
+    def may_miss_activation(self) -> bool:
+        """Whether an earlier leader may have activated a newer version in a registry that was then lost."""
+        return self.record.active.version < self._newest_inherited_version
+
+    @property
+    def is_deposed(self) -> bool:
+        return any(
+            report.record and get_epoch(report.record) > self.epoch for report in self.reports.values()
+        )
+
+    def observe_report(self, site: str, report: SiteReport) -> None:
+        self.reports[site] = report
+
+    def observe_failure(self, site: str) -> None:
+        if site in self.reports:
+            self.reports[site] = replace(self.reports[site], is_reachable=False)
+
+    def is_ready(self, site: str, model: ModelReference, now: float) -> bool:
+        report = self.reports.get(site)
+        build = report.get_build(model) if report and report.is_fresh(now) else None
+        return build is not None and build.ready
+
+    def has_retired(self, site: str) -> bool:
+        """Whether `site` has retired every version below the active one."""
+        report = self.reports.get(site)
+        return bool(report and report.record and report.record.active.version >= self.record.active.version)
+
+    def confirms_active_version(self, site_versions: Mapping[str, int], record: RolloutRecord) -> bool:
+        """Whether too many sites still had `record.active` or less for any newer retirement quorum."""
+        versions = [site_versions[site] for site in record.members if site in site_versions]
+        return sum(version <= record.active.version for version in versions) >= record.required
+
+    def get_model_states(self, active_version: int | None) -> dict[int, ModelState]:
+        """Only `active_version`, the confirmed one, is reported as active."""
+        record = self.record
+        newest_version = select_newest_model(self.manifests).model.version
+        skipped_versions = set(self.checkpoint.skipped_versions)
+
+        def get_state(manifest: Manifest) -> ModelState:
+            version = manifest.model.version
+            if manifest.rejection_reason is not None:
+                return "rejected"
+            if version == active_version:
+                return "active"
+            if version < record.active.version:
+                return "skipped" if version in skipped_versions else "retired"
+            if version == record.active.version and record.retirement_complete:
+                return "committed"
+            if manifest.model in record.models:
+                return "building"
+            return "committed" if version == newest_version else "skipped"
+
+        return {version: get_state(manifest) for version, manifest in self.manifests.items()}
+
+    def plan_checkpoint(self, now: float) -> Checkpoint | None:
+        """Return the next checkpoint, or None when nothing changes."""
+        previous = self.checkpoint
+        record = self.record
+        skipped_versions = previous.skipped_versions
+        if (newer_record := self._find_newer_record()) is not None:
+            record = newer_record
+        elif not record.retirement_complete:
+            record = self._complete_retirement()
+        elif (members := self._select_members(now)) is not None:
+            record = change_membership(record, members, self.settings.min_coverage)
+        elif (
+            record.building
+            and not self._is_build_cancelled(record)
+            and self._can_activate(record.building, now)
+        ):
+            passed_versions = range(record.active.version + 1, record.building.version)
+            skipped_versions += tuple(version for version in self.manifests if version in passed_versions)
+            record = replace(record, active=record.building, building=None, retirement_complete=False)
+        if record.building is None or self._is_build_cancelled(record):
+            newest = select_newest_model(self.manifests).model
+            record = replace(record, building=newest if newest.version > record.active.version else None)
+        if record == previous.record and get_epoch(record) == self.epoch:
+            return None
+        sequence = max(previous.record.sequence, self.epoch << EPOCH_SHIFT) + 1
+        is_same_build = record.building == previous.record.building
+        build_start_time = min(previous.build_start_time, now) if is_same_build else now
+        return Checkpoint(replace(record, sequence=sequence), build_start_time, skipped_versions)
+
+    def apply_checkpoint(self, checkpoint: Checkpoint) -> None:
+        self.checkpoint = checkpoint
+
+    def _find_newer_record(self) -> RolloutRecord | None:
+        """Find an activation that only a lost registry and a minority of sites knew of."""
+        records = [
+            report.record
+            for report in self.reports.values()
+            if report.record and report.record.active.version > self.record.active.version
+        ]
+        return max(records, key=lambda record: (record.active.version, record.sequence), default=None)
+
+    def _complete_retirement(self) -> RolloutRecord:
+        record = self.record
+        # A site that was removed from the consortium file can no longer be asked.
+        remaining_members = [site for site in record.members if site in self.sites]
+        quorum = min(record.retirement_quorum, len(remaining_members))
+        if sum(map(self.has_retired, remaining_members)) < quorum:
+            return record
+        return replace(record, retirement_complete=True, retirement_margin=0)
+
+    def _select_members(self, now: float) -> list[str] | None:
+        """Return the next membership, which differs by at most one site, or None if it stays."""
+        members = list(self.record.members)
+        for site in members:
+            if site not in self.sites and len(members) > 1:
+                return [member for member in members if member != site]
+        for site in self.sites:
+            is_candidate = site not in members and self.is_ready(site, self.record.active, now)
+            if is_candidate and self.reports[site].holds_all_versions:
+                return sorted([*members, site])
+        if len(members) == len(self.sites) and self.record.required != self._required:
+            return members
+        return None
+
+    def _is_build_cancelled(self, record: RolloutRecord) -> bool:
+        """A rollback or an upload replaces the running build; a trained model waits for it."""
+        return record.building is not None and any(
+            version > record.building.version and manifest.round is None and manifest.rejection_reason is None
+            for version, manifest in self.manifests.items()
+        )
+
+    def _can_activate(self, building: ModelReference, now: float) -> bool:
+        members = self.record.members
+        is_overdue = now - self.checkpoint.build_start_time >= self.settings.rollout_timeout_s
+        quorum = compute_activation_quorum(self.record) if is_overdue else len(members)
+        return sum(self.is_ready(site, building, now) for site in members) >= quorum
