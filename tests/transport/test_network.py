@@ -1,0 +1,223 @@
+import asyncio
+from contextlib import asynccontextmanager
+
+import pytest
+import uvloop
+from msgspec.structs import replace
+
+from tenbridge.cluster.ports import PortReservation
+from tenbridge.config import OPERATOR, Consortium, NodeEntry, ProcessConfig, SiteEntry
+from tenbridge.errors import (
+    ConfigurationError,
+    DeadlineExceededError,
+    InvalidRequestError,
+    NotFoundError,
+    NotLeaderError,
+    PermissionDeniedError,
+    UnavailableError,
+    UnreachableError,
+)
+from tenbridge.protocol.method import Caller, Method
+from tenbridge.protocol.versions import READ_MODEL
+from tenbridge.security.certificates import (
+    CertificateAuthority,
+    encode_certificate,
+    encode_private_key,
+    generate_private_key,
+)
+from tenbridge.storage.models import ModelStore
+from tenbridge.transport.network import Network
+
+ECHO = Method("echo", bytes, bytes, Caller.OWN_NODE)
+NODE_NAMES = {"a": ["a-0", "a-1", "a-2"], "b": ["b-0"]}
+
+
+class Testbed:
+    __test__ = False
+
+    def __init__(self, directory, ports):
+        self.directory = directory
+        self.networks = []
+        self.authorities = {name: CertificateAuthority.create(name) for name in ("a", "b", OPERATOR)}
+        pems = {name: encode_certificate(ca.certificate).decode() for name, ca in self.authorities.items()}
+        self.addresses = {name: f"127.0.0.1:{ports.pop()}" for names in NODE_NAMES.values() for name in names}
+        sites = tuple(
+            SiteEntry(
+                name=site,
+                ca_certificate=pems[site],
+                shard_count=1,
+                nodes=tuple(
+                    NodeEntry(name=name, address=self.addresses[name], shards=(0,)) for name in names
+                ),
+            )
+            for site, names in NODE_NAMES.items()
+        )
+        self.consortium = Consortium(
+            ca_certificate=pems[OPERATOR], signing_public_key="", coordinators=(), sites=sites
+        )
+
+    def create_network(self, name, consortium=None):
+        key = generate_private_key()
+        certificate = self.authorities[name[0]].issue_certificate(
+            key.public_key(), role="node", name=name, hosts=["127.0.0.1"]
+        )
+        config = ProcessConfig(
+            name=name,
+            consortium_file=self.directory,
+            certificate_file=self.directory / f"{name}.pem",
+            key_file=self.directory / f"{name}.key",
+            data_directory=self.directory,
+        )
+        config.certificate_file.write_bytes(encode_certificate(certificate))
+        config.key_file.write_bytes(encode_private_key(key))
+        self.networks.append(Network(config, consortium or self.consortium))
+        return self.networks[-1]
+
+    async def start_server(self, name, handler, method=ECHO, address=None):
+        network = self.create_network(name)
+        network.register(method, handler)
+        await network.listen(address or self.addresses[name])
+        return network
+
+
+@pytest.fixture
+def run_scenario(tmp_path):
+    @asynccontextmanager
+    async def open_testbed():
+        with PortReservation() as reservation:
+            testbed = Testbed(tmp_path, reservation.allocate_ports(4))
+            try:
+                yield testbed
+            finally:
+                for network in testbed.networks:
+                    network.close()
+
+    async def run_with_testbed(scenario):
+        async with open_testbed() as testbed:
+            await scenario(testbed)
+
+    return lambda scenario: uvloop.run(run_with_testbed(scenario))
+
+
+async def echo_request(caller, request):
+    return caller.name.encode() + request
+
+
+async def wait_forever(caller, request):
+    await asyncio.Event().wait()
+
+
+def test_concurrent_calls_of_any_size_get_their_own_replies(run_scenario):
+    async def scenario(testbed):
+        await testbed.start_server("a-0", echo_request)
+        peer = testbed.create_network("a-1").get_peer("a-0")
+        requests = [bytes([number]) * 4**number for number in range(12)]
+        replies = await asyncio.gather(*(peer.call(ECHO, request, 30) for request in requests))
+        assert replies == [b"a-1" + request for request in requests]
+
+    run_scenario(scenario)
+
+
+def test_errors_cross_the_connection_without_unexpected_text(run_scenario):
+    async def raise_error(caller, request):
+        raise NotFoundError("absent", id=3) if request else KeyError("secret text")
+
+    async def scenario(testbed):
+        await testbed.start_server("a-0", raise_error)
+        peer = testbed.create_network("a-1").get_peer("a-0")
+        with pytest.raises(NotFoundError) as expected:
+            await peer.call(ECHO, b"x", 30)
+        assert expected.value.fields == {"id": 3}
+        with pytest.raises(UnavailableError, match=r"failed with KeyError$"):
+            await peer.call(ECHO, b"", 30)
+        with pytest.raises(InvalidRequestError, match="malformed request"):
+            await peer.call(ECHO, 5, 30)
+
+    run_scenario(scenario)
+
+
+def test_foreign_node_may_not_call_a_site_method(run_scenario):
+    async def scenario(testbed):
+        await testbed.start_server("a-0", echo_request)
+        with pytest.raises(PermissionDeniedError, match="site=b may not call method=echo"):
+            await testbed.create_network("b-0").get_peer("a-0").call(ECHO, b"", 30)
+
+    run_scenario(scenario)
+
+
+def test_server_with_another_identity_is_refused(run_scenario):
+    async def scenario(testbed):
+        await testbed.start_server("b-0", echo_request, address=testbed.addresses["a-0"])
+        with pytest.raises(UnreachableError, match="certificate was refused"):
+            await testbed.create_network("a-1").get_peer("a-0").call(ECHO, b"", 30)
+
+    run_scenario(scenario)
+
+
+def test_authority_is_trusted_for_its_own_site_only(run_scenario):
+    async def scenario(testbed):
+        site_a, site_b = testbed.consortium.sites
+        swapped_sites = (
+            replace(site_a, ca_certificate=site_b.ca_certificate),
+            replace(site_b, ca_certificate=site_a.ca_certificate),
+        )
+        with pytest.raises(ConfigurationError, match="not issued by the organisation it names"):
+            testbed.create_network("a-0", replace(testbed.consortium, sites=swapped_sites))
+
+    run_scenario(scenario)
+
+
+def test_cancellation_reaches_the_handler(run_scenario):
+    async def scenario(testbed):
+        started, cancelled = asyncio.Event(), asyncio.Event()
+
+        async def record_cancellation(caller, request):
+            started.set()
+            try:
+                await wait_forever(caller, request)
+            finally:
+                cancelled.set()
+
+        await testbed.start_server("a-0", record_cancellation)
+        peer = testbed.create_network("a-1").get_peer("a-0")
+        call = asyncio.create_task(peer.call(ECHO, b"", 600))
+        await started.wait()
+        call.cancel()
+        assert await asyncio.wait_for(cancelled.wait(), 30)
+        with pytest.raises(DeadlineExceededError):
+            await peer.call(ECHO, b"", 0.05)
+
+    run_scenario(scenario)
+
+
+def test_site_call_passes_silent_and_following_nodes_and_waits_for_a_late_leader(run_scenario):
+    async def refuse_as_follower(caller, request):
+        raise NotLeaderError("follower", leader="a-2")
+
+    async def scenario(testbed):
+        await testbed.start_server("a-0", wait_forever)
+        await testbed.start_server("a-1", refuse_as_follower)
+        site = testbed.create_network("a-9").get_site("a")
+        call = asyncio.create_task(site.call_leader(0, ECHO, b"!", 60))
+        await asyncio.sleep(1)
+        assert not call.done()
+        await testbed.start_server("a-2", echo_request)
+        assert await call == b"a-9!"
+
+    run_scenario(scenario)
+
+
+def test_corrupt_weights_are_replaced_from_an_intact_source(run_scenario, tmp_path):
+    async def scenario(testbed):
+        content = bytes(range(256)) * 10_000
+        stores = {name: ModelStore(tmp_path / name) for name in NODE_NAMES["a"]}
+        sha256 = stores["a-1"].add(content)
+        for name in ("a-0", "a-2"):
+            stores[name].get_path(sha256).write_bytes(content[::-1])
+        for name in ("a-0", "a-1"):
+            await testbed.start_server(name, stores[name].read_chunk, READ_MODEL)
+        network = testbed.create_network("a-2")
+        sources = [(network.get_peer(name), READ_MODEL) for name in ("a-0", "a-1")]
+        assert (await stores["a-2"].fetch(sha256, sources)).read_bytes() == content
+
+    run_scenario(scenario)
