@@ -1,0 +1,351 @@
+"""One replica of a Raft group as a state machine without I/O, clocks or global randomness.
+
+The driver feeds it messages, timer events and completed writes, each with a clock reading taken after
+the event. After any of them it applies the committed entries and calls `take_completed_barriers`,
+`take_messages` and `take_write`. Messages may be sent at once: the core withholds whatever depends on
+a write until `complete_write`.
+"""
+
+from collections.abc import Sequence
+from random import Random
+
+from tenbridge.errors import LimitExceededError, NotLeaderError, OverloadedError
+from tenbridge.replication.barriers import BarrierQueue
+from tenbridge.replication.election import Election
+from tenbridge.replication.follower import LeaderSession
+from tenbridge.replication.leader import Leadership
+from tenbridge.replication.leases import ReadLease
+from tenbridge.replication.log import LogWrite, ReplicaLog, StoredLog
+from tenbridge.replication.messages import (
+    Append,
+    AppendAck,
+    AppendRejection,
+    CoreMessage,
+    Entry,
+    Outbox,
+    Position,
+    Probe,
+    RecoveryReply,
+    RecoveryRequest,
+    VoteReply,
+    VoteRequest,
+)
+from tenbridge.replication.recovery import NEVER, RecoveryExchange
+from tenbridge.replication.settings import LogLimits, Timing
+
+
+class ReplicaCore:
+    """`stored` and the state machine's `applied` position are durable. `random` differs at every start."""
+
+    def __init__(
+        self,
+        group: int,
+        name: str,
+        members: Sequence[str],
+        stored: StoredLog,
+        applied: Position,
+        timing: Timing,
+        limits: LogLimits,
+        random: Random,
+        now: float,
+    ) -> None:
+        self.group = group
+        self.name = name
+        self.peers = [member for member in members if member != name]
+        self._timing = timing
+        self._limits = limits
+        self.log = ReplicaLog(stored, applied, limits)
+        self.term = max(stored.term, self.log.get_term(self.log.last_index))
+        self._durable_term = self._written_term = self.term
+        self._write_start_time = NEVER
+        incarnation = random.getrandbits(62)
+        self.recovery = RecoveryExchange(group, self.peers, incarnation, timing, now)
+        self.lease = ReadLease(group, self.peers, incarnation, timing.lease_duration_s, now)
+        self.barriers = BarrierQueue(self.lease, timing.barrier_wait_s)
+        self._election = Election(group, name, members, timing, random)
+        self.leadership: Leadership | None = None
+        self._session: LeaderSession | None = None
+        self.leader: str | None = None
+        self._peer_incarnations: dict[str, int] = {}
+        self._heartbeat_deadline = timing.get_next_heartbeat(now)
+        self._is_heartbeat_due = False
+        self._outbox: Outbox = []
+        # The newest vote message for each member, until the current term is durable.
+        self._withheld_votes: dict[str, VoteRequest | VoteReply] = {}
+
+    # Requests of the local node
+
+    def propose(self, payload: bytes, is_barrier: bool) -> int:
+        """Append an entry and return its index. It is lost if the leadership ends before it is applied."""
+        log, limits = self.log, self._limits
+        if len(payload) > limits.max_entry_bytes:
+            raise LimitExceededError(
+                f"payload of {len(payload)} bytes exceeds max_entry_bytes={limits.max_entry_bytes}"
+            )
+        if self.leadership is None:
+            raise self.create_not_leader_error()
+        unapplied_bytes = log.count_bytes(min(log.applied_index, log.durable_index), log.last_index)
+        if unapplied_bytes >= limits.max_unapplied_bytes:
+            raise OverloadedError(
+                f"shard {self.group} has reached max_unapplied_bytes={limits.max_unapplied_bytes}"
+            )
+        if is_barrier and len(self.barriers) >= limits.max_pending_barriers:
+            raise OverloadedError(
+                f"shard {self.group} has reached max_pending_barriers={limits.max_pending_barriers}"
+            )
+        log.append(Entry(self.term, payload))
+        if is_barrier:
+            self.barriers.add(log.last_index)
+        return log.last_index
+
+    def create_not_leader_error(self) -> NotLeaderError:
+        return NotLeaderError(f"node {self.name} is not the leader of shard {self.group}", leader=self.leader)
+
+    def report_disconnect(self, peer: str, now: float) -> None:
+        if peer == self.leader:
+            self._election.expedite(now)
+
+    # Timers
+
+    def get_deadline(self) -> float:
+        """Return the time at which `handle_timer` is due."""
+        return min(
+            self._heartbeat_deadline, self._election.deadline, self.recovery.deadline, self.barriers.deadline
+        )
+
+    def handle_timer(self, now: float) -> None:
+        if now >= self._heartbeat_deadline:
+            self._handle_heartbeat_timer(now)
+        if now >= self.recovery.deadline:
+            self.recovery.send_requests(now, self._outbox)
+            self._finish_recovery_round(now)
+        if now >= self._election.deadline:
+            self.leader = None
+            if self.recovery.borrowed is None:
+                self._start_campaign(True, now)
+            else:
+                self._election.schedule_retry(now)
+
+    def _handle_heartbeat_timer(self, now: float) -> None:
+        delay_s = now - self._heartbeat_deadline
+        self._heartbeat_deadline = self._timing.get_next_heartbeat(now)
+        self._is_heartbeat_due = True
+        if delay_s > self._timing.heartbeat_interval_s:
+            # This process was paused, and the peers' messages are probably waiting in its sockets.
+            self._election.deadline = max(self._election.deadline, now + self._timing.heartbeat_interval_s)
+        elif self.leadership is not None and (
+            not self.leadership.has_quorum(now) or now - self._write_start_time > self._timing.write_timeout_s
+        ):
+            self._become_follower(now)
+
+    # Incoming messages
+
+    def receive(self, sender: str, message: CoreMessage, now: float) -> None:
+        if isinstance(message, Probe):
+            if self.recovery.is_complete:
+                self.lease.receive_probe(sender, message, self._get_probe_index(), now)
+        elif isinstance(message, RecoveryRequest):
+            self._answer_recovery_request(sender, message, now)
+        elif isinstance(message, RecoveryReply):
+            self.recovery.add_reply(sender, message)
+            self._finish_recovery_round(now)
+        elif self.recovery.is_complete:
+            if message.term > self.term:
+                self._enter_term(message.term, now)
+            if isinstance(message, Append):
+                self._receive_append(sender, message, now)
+            elif isinstance(message, VoteRequest):
+                self._answer_vote_request(sender, message, now)
+            elif isinstance(message, VoteReply):
+                self._count_vote(sender, message, now)
+            elif self.leadership is not None and message.term == self.term:
+                if isinstance(message, AppendAck):
+                    self.leadership.receive_ack(sender, message, now)
+                else:
+                    self.leadership.receive_rejection(sender, message, now)
+
+    def _receive_append(self, sender: str, append: Append, now: float) -> None:
+        if append.term < self.term:
+            self._outbox.append((sender, AppendRejection(self.group, self.term, -1, Position(0, 0))))
+            return
+        if self.leadership is not None:
+            raise RuntimeError(
+                f"shard {self.group} has two leaders in term={self.term}: {self.name}, {sender}"
+            )
+        if self._session is None:
+            self._session = LeaderSession(self.group, self.term, sender, self.log, self.lease)
+        self.leader = sender
+        self._election.record_leader_contact(now)
+        self._session.receive_append(append, self._outbox)
+
+    # Recovery
+
+    def _answer_recovery_request(self, sender: str, request: RecoveryRequest, now: float) -> None:
+        if self._peer_incarnations.get(sender) != request.incarnation:
+            self._peer_incarnations[sender] = request.incarnation
+            if self.leadership is not None:
+                self.leadership.reset_follower(sender, now)
+            self.report_disconnect(sender, now)
+            if sender in self.recovery.get_awaited_peers():
+                self._outbox.append((sender, self.recovery.create_request()))
+        commit_position = self.log.get_position(self.log.commit_index)
+        reply = RecoveryReply(
+            self.group, request.nonce, self.term, self._get_durable_position(), commit_position
+        )
+        self._outbox.append((sender, reply))
+
+    def _finish_recovery_round(self, now: float) -> None:
+        was_complete = self.recovery.is_complete
+        if self.recovery.finish_round(self._get_durable_position()) and not was_complete:
+            self.term = max(self.term, self.recovery.highest_term)
+            self._election.abstain()
+            self._election.expedite(now)
+
+    def _get_durable_position(self) -> Position:
+        return self.log.get_position(self.log.durable_index)
+
+    def _get_vote_position(self) -> Position:
+        position = self.log.get_position(self.log.last_index)
+        return max(position, self.recovery.borrowed or position)
+
+    def _get_probe_index(self) -> int:
+        borrowed = self.recovery.borrowed
+        return self.log.last_index if borrowed is None else max(self.log.last_index, borrowed.log_index)
+
+    # Elections
+
+    def _enter_term(self, term: int, now: float) -> None:
+        self.term = term
+        self._session = None
+        self._withheld_votes.clear()
+        self._election.voted_for = None
+        self._become_follower(now)
+
+    def _become_follower(self, now: float) -> None:
+        if self.leadership is not None:
+            self.leadership = None
+            self.barriers.discard_unapplied()
+            self._election.postpone(now)
+        self._election.campaign = None
+        self.leader = None
+
+    def _start_campaign(self, is_pre_vote: bool, now: float) -> None:
+        if not is_pre_vote:
+            self._enter_term(self.term + 1, now)
+        request = self._election.start_campaign(self.term, self._get_vote_position(), is_pre_vote, now)
+        for peer in self.peers:
+            self._withheld_votes[peer] = request
+        self._withheld_votes[self.name] = VoteReply(self.group, self.term, request.ballot, True)
+        self._release_votes(now)
+
+    def _answer_vote_request(self, sender: str, request: VoteRequest, now: float) -> None:
+        is_granted = (
+            request.term == self.term
+            and self.leadership is None
+            and self._election.decide_vote(sender, request, self._get_vote_position(), now)
+        )
+        self._withheld_votes[sender] = VoteReply(self.group, self.term, request.ballot, is_granted)
+        self._release_votes(now)
+
+    def _release_votes(self, now: float) -> None:
+        if self._durable_term < self.term:
+            return
+        own_vote = self._withheld_votes.pop(self.name, None)
+        self._outbox.extend(self._withheld_votes.items())
+        self._withheld_votes.clear()
+        if isinstance(own_vote, VoteReply):
+            self._count_vote(self.name, own_vote, now)
+
+    def _count_vote(self, voter: str, reply: VoteReply, now: float) -> None:
+        campaign = self._election.count_vote(voter, reply)
+        if campaign is None:
+            return
+        if campaign.request.is_pre_vote:
+            self._start_campaign(False, now)
+            return
+        self.leadership = Leadership(
+            self.group, self.term, self.peers, self.log, self._timing, self._limits, now
+        )
+        self.leader = self.name
+        self._election.deadline = NEVER
+
+    # Disk
+
+    @property
+    def has_pending_write(self) -> bool:
+        return self.log.has_unwritten_entries or self._written_term < self.term
+
+    def take_write(self, now: float) -> LogWrite:
+        """Return everything unwritten. Call `complete_write` after its fsync and before the next call."""
+        self._written_term = self.term
+        self._write_start_time = now
+        return self.log.start_write(self.term)
+
+    def complete_write(self, now: float) -> None:
+        self._durable_term = self._written_term
+        self._write_start_time = NEVER
+        self.log.complete_write()
+        if self.leadership is not None:
+            self.leadership.advance_commit_index()
+        if self.recovery.borrowed is not None:
+            self.recovery.release_position(self._get_durable_position())
+        if self._withheld_votes:
+            self._release_votes(now)
+
+    def get_compaction_limit(self, now: float) -> int:
+        """Return the highest index that may be compacted once the state machine has flushed it."""
+        if self.leadership is None:
+            return self.log.durable_index
+        return min(self.log.durable_index, self.leadership.get_compaction_limit(now))
+
+    # Snapshots
+
+    def is_snapshot_needed_by(self, peer: str, now: float) -> bool:
+        if self.leadership is None:
+            return False
+        follower = self.leadership.followers[peer]
+        return follower.needs_snapshot and self.leadership.is_responsive(follower, now)
+
+    def can_install_snapshot(self, leader_term: int, position: Position) -> bool:
+        """Return whether a snapshot from the leader of `leader_term` holds entries that the log lacks."""
+        return (
+            self._session is not None
+            and leader_term == self.term
+            and position.log_index > self.log.commit_index
+            and not self.log.contains(*position)
+        )
+
+    def complete_snapshot(self, position: Position) -> None:
+        """Continue from a snapshot that the state machine has installed durably."""
+        self.log.reset(position)
+        self.recovery.release_position(position)
+
+    # Output
+
+    def get_committed_entry(self) -> Entry | None:
+        """Return the entry after `log.applied_index`, which the driver increments after applying it."""
+        log = self.log
+        return log.get_entry(log.applied_index + 1) if log.applied_index < log.commit_index else None
+
+    def take_completed_barriers(self, now: float) -> Sequence[int]:
+        if not self.barriers.newest_index:
+            return ()
+        return self.barriers.take_completed(self.log.applied_index, self.leadership, now)
+
+    def take_messages(self, now: float) -> Outbox:
+        """Return the messages that are due, batching all events since the last call; renew the lease."""
+        outbox, self._outbox = self._outbox, []
+        is_heartbeat, self._is_heartbeat_due = self._is_heartbeat_due, False
+        if not self.recovery.is_complete:
+            return outbox
+        log = self.log
+        consumed_index = log.applied_index
+        if self.leadership is not None:
+            self.leadership.send_appends(is_heartbeat, self.barriers.newest_index, outbox)
+            consumed_index = min(consumed_index, self.leadership.get_sent_index(now))
+        elif self._session is not None:
+            self._session.send_ack(is_heartbeat, now, outbox)
+        log.evict_payloads(consumed_index)
+        self.lease.send_probes(now, is_heartbeat, self._get_probe_index(), outbox)
+        self.lease.renew(log.applied_index)
+        return outbox

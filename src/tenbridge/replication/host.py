@@ -1,0 +1,229 @@
+"""The asyncio driver of all replicas on one node: one timer, and one payload per peer and loop turn."""
+
+import asyncio
+import contextlib
+import logging
+import random
+from collections import defaultdict
+from collections.abc import Callable, Coroutine, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from tenbridge.clock import read_clock
+from tenbridge.errors import ConfigurationError
+from tenbridge.replication.leases import ClockMonitor
+from tenbridge.replication.messages import (
+    Chunk,
+    ChunkRequest,
+    Message,
+    SnapshotOffer,
+    decode_messages,
+    encode_messages,
+)
+from tenbridge.replication.recovery import NEVER
+from tenbridge.replication.replica import Replica, ReplicationStatus
+from tenbridge.replication.runtime import Result
+from tenbridge.replication.settings import LogLimits, Timing
+from tenbridge.replication.state_machine import StateMachine
+
+__all__ = ["Replica", "ReplicationHost", "ReplicationStatus", "StateMachine"]
+
+_logger = logging.getLogger(__name__)
+
+_APPLY_BUDGET_S = 0.002
+# uvloop rounds timers to milliseconds, and an early timer would find nothing due.
+_TIMER_SLACK_S = 0.001
+# One each for the log, the state machine and two snapshot transfers. Threads start on demand.
+_THREADS_PER_GROUP = 4
+_SNAPSHOT_MESSAGES = (SnapshotOffer, ChunkRequest, Chunk)
+
+
+class ReplicationHost:
+    """`groups` maps each group to its members and local state machine. `send` is one-way and may drop.
+
+    The constructor reads the logs under `directory` and blocks. That directory must be on the same
+    file system as the state machines, which link and rename snapshot files.
+    """
+
+    def __init__(
+        self,
+        node_name: str,
+        directory: Path,
+        groups: Mapping[int, tuple[Sequence[str], StateMachine]],
+        send: Callable[[str, bytes], None],
+        lease_duration_s: float,
+        limits: LogLimits | None = None,
+    ) -> None:
+        self._send_payload = send
+        self._clock_monitor = ClockMonitor(lease_duration_s)
+        self._executor = ThreadPoolExecutor(_THREADS_PER_GROUP * max(len(groups), 1), "replication")
+        self._loop: asyncio.AbstractEventLoop | None = None
+        self._failure: BaseException | None = None
+        self._failed = asyncio.Event()
+        self._tasks: set[asyncio.Task[None]] = set()
+        # An insertion-ordered set, so that groups take turns with the apply budget.
+        self._scheduled_groups: dict[int, None] = {}
+        self._is_turn_scheduled = False
+        self._outgoing: defaultdict[str, list[Message]] = defaultdict(list)
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_deadline = NEVER
+        timing = Timing(lease_duration_s, heartbeat_phase=random.random())
+        self.replicas: dict[int, Replica] = {}
+        for group, (members, state_machine) in groups.items():
+            if node_name not in members or len(set(members)) != len(members):
+                raise ConfigurationError(
+                    f"members={list(members)} of shard {group} must be distinct and include {node_name!r}"
+                )
+            group_directory = directory / f"shard-{group}"
+            self.replicas[group] = Replica(
+                group, node_name, members, state_machine, group_directory, timing, limits or LogLimits(), self
+            )
+
+    async def run(self) -> None:
+        """Replicate until cancelled. Raises the first local failure, after which nothing is acknowledged."""
+        self._loop = asyncio.get_running_loop()
+        try:
+            self._handle_timer()
+            await self._failed.wait()
+        finally:
+            self._stop()
+            await asyncio.gather(*self._tasks, return_exceptions=True)
+            # The state machines must outlive the threads that use them.
+            await asyncio.to_thread(self._executor.shutdown)
+            for replica in self.replicas.values():
+                with contextlib.suppress(OSError):  # Closing retries a write that has already failed.
+                    replica.storage.close()
+        if self._failure is not None:
+            raise self._failure
+
+    def receive(self, sender: str, payload: bytes) -> None:
+        """Handle a payload that the node `sender` has passed to its `send`."""
+        if self._loop is None:
+            return
+        try:
+            messages = decode_messages(payload)
+        except msgspec.DecodeError as error:
+            _logger.warning("dropped a malformed replication payload from %s: %s", sender, error)
+            return
+        now = read_clock()
+        try:
+            for message in messages:
+                replica = self.replicas.get(message.group)
+                if replica is None or sender not in replica.core.peers:
+                    continue
+                if isinstance(message, _SNAPSHOT_MESSAGES):
+                    replica.transfers.receive(sender, message)
+                else:
+                    replica.core.receive(sender, message, now)
+                    self._scheduled_groups[message.group] = None
+        except Exception as error:
+            self._fail(error)
+        self._schedule_turn()
+
+    def report_disconnect(self, peer: str) -> None:
+        """Start elections early in the groups that `peer` leads. A false report deposes no leader."""
+        for group, replica in self.replicas.items():
+            replica.core.report_disconnect(peer, read_clock())
+            self.schedule(group)
+
+    def observe_clock(self, sender: str, clock: float) -> None:
+        """Drop all leases if the local clock may have been frozen. Call it before serving each request."""
+        if self._clock_monitor.detect_freeze(sender, clock, read_clock()):
+            for group, replica in self.replicas.items():
+                replica.core.lease.revoke()
+                self.schedule(group)
+
+    # The `Runtime` of the replicas
+
+    def schedule(self, group: int) -> None:
+        self._scheduled_groups[group] = None
+        self._schedule_turn()
+
+    def send(self, peer: str, message: Message) -> None:
+        self._outgoing[peer].append(message)
+        self._schedule_turn()
+
+    def spawn(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._finish_task)
+
+    async def run_blocking(self, function: Callable[..., Result], *arguments: object) -> Result:
+        return await asyncio.get_running_loop().run_in_executor(self._executor, function, *arguments)
+
+    # Event-loop callbacks
+
+    def _schedule_turn(self) -> None:
+        if not self._is_turn_scheduled and self._loop is not None:
+            self._is_turn_scheduled = True
+            self._loop.call_soon(self._run_turn)
+
+    def _handle_timer(self) -> None:
+        self._timer_deadline = NEVER
+        now = read_clock()
+        try:
+            for group, replica in self.replicas.items():
+                replica.core.handle_timer(now)
+                self._scheduled_groups[group] = None
+        except Exception as error:
+            self._fail(error)
+        self._schedule_turn()
+
+    def _run_turn(self) -> None:
+        self._is_turn_scheduled = False
+        if self._loop is None:
+            return
+        try:
+            self._process_groups(self._loop)
+            outgoing, self._outgoing = self._outgoing, defaultdict(list)
+            for peer, messages in outgoing.items():
+                self._send_payload(peer, encode_messages(messages))
+        except Exception as error:
+            self._fail(error)
+
+    def _process_groups(self, loop: asyncio.AbstractEventLoop) -> None:
+        groups, self._scheduled_groups = self._scheduled_groups, {}
+        apply_deadline = read_clock() + _APPLY_BUDGET_S
+        interrupted_group = None
+        for group in groups:
+            if interrupted_group is not None:
+                if self.replicas[group].has_unapplied_entries:
+                    self.schedule(group)
+            elif not self.replicas[group].apply_entries(apply_deadline):
+                interrupted_group = group
+        if interrupted_group is not None:
+            self.schedule(interrupted_group)
+        now = read_clock()
+        timer_deadline = NEVER
+        for group in groups:
+            replica = self.replicas[group]
+            for peer, message in replica.process_output(now):
+                self._outgoing[peer].append(message)
+            timer_deadline = min(timer_deadline, replica.core.get_deadline())
+        if timer_deadline < self._timer_deadline:
+            if self._timer is not None:
+                self._timer.cancel()
+            self._timer_deadline = timer_deadline
+            self._timer = loop.call_later(max(timer_deadline - now, 0) + _TIMER_SLACK_S, self._handle_timer)
+
+    def _finish_task(self, task: asyncio.Task[None]) -> None:
+        self._tasks.remove(task)
+        if not task.cancelled() and (error := task.exception()) is not None:
+            self._fail(error)
+
+    def _fail(self, error: BaseException) -> None:
+        self._failure = self._failure or error
+        self._failed.set()
+        self._stop()
+
+    def _stop(self) -> None:
+        self._loop = None
+        if self._timer is not None:
+            self._timer.cancel()
+        for task in self._tasks:
+            task.cancel()
+        for replica in self.replicas.values():
+            replica.stop()

@@ -1,0 +1,165 @@
+"""The leader's side of replication: flow control, the commit rule and what followers have reported."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from tenbridge.replication.log import ReplicaLog
+from tenbridge.replication.messages import Append, AppendAck, AppendRejection, Entry, Outbox
+from tenbridge.replication.settings import LogLimits, Timing
+
+
+@dataclass(slots=True)
+class FollowerProgress:
+    """Entries in (`window_start`, `sent_index`] are in flight."""
+
+    sent_index: int
+    window_start: int
+    contact_time: float
+    progress_time: float
+    epoch: int = 0
+    match_index: int = 0
+    applied_index: int = 0
+    sent_commit_index: int = 0
+    is_append_due: bool = True
+    needs_snapshot: bool = False
+    # Upper bounds, on the leader's clock, of when each peer's last probe reached this follower,
+    # as reported at a time when the follower durably held `probe_report_index`.
+    probe_arrival_times: dict[str, float] = field(default_factory=dict)
+    probe_report_index: int = 0
+
+
+class Leadership:
+    """The state of one term as leader. It begins by appending a no-op, which commits earlier terms."""
+
+    def __init__(
+        self,
+        group: int,
+        term: int,
+        peers: Sequence[str],
+        log: ReplicaLog,
+        timing: Timing,
+        limits: LogLimits,
+        now: float,
+    ) -> None:
+        self._group = group
+        self._term = term
+        self._log = log
+        self._timing = timing
+        self._limits = limits
+        self._required_follower_count = (len(peers) + 1) // 2
+        self.followers = {peer: FollowerProgress(log.last_index, log.last_index, now, now) for peer in peers}
+        log.append(Entry(term, b""))
+
+    def reset_follower(self, peer: str, now: float) -> None:
+        """Forget all that `peer` has reported, and ignore the replies of its earlier incarnations."""
+        last_index = self._log.last_index
+        self.followers[peer] = FollowerProgress(
+            last_index, last_index, now, now, self.followers[peer].epoch + 1
+        )
+
+    def receive_ack(self, sender: str, ack: AppendAck, now: float) -> None:
+        follower = self.followers[sender]
+        follower.contact_time = now
+        if ack.epoch != follower.epoch:
+            return
+        follower.applied_index = max(follower.applied_index, ack.applied_index)
+        if ack.probe_ages_s is not None and ack.match_index >= follower.probe_report_index:
+            follower.probe_arrival_times = {peer: now - age_s for peer, age_s in ack.probe_ages_s.items()}
+            follower.probe_report_index = ack.match_index
+        if ack.match_index > follower.match_index:
+            follower.progress_time = now
+            follower.match_index = ack.match_index
+            follower.window_start = max(follower.window_start, ack.match_index)
+            follower.sent_index = max(follower.sent_index, ack.match_index)
+            if ack.match_index >= self._log.base_index:
+                follower.needs_snapshot = False
+            self.advance_commit_index()
+        elif ack.match_index == self._log.last_index:
+            follower.progress_time = now
+
+    def receive_rejection(self, sender: str, rejection: AppendRejection, now: float) -> None:
+        follower = self.followers[sender]
+        follower.contact_time = now
+        if rejection.epoch != follower.epoch or follower.needs_snapshot:
+            return
+        # The rest of the pipeline is rejected too, and must not rewind the follower again.
+        follower.epoch += 1
+        index = max(follower.match_index, self._log.find_possible_match(rejection.hint))
+        follower.sent_index = follower.window_start = index
+        follower.needs_snapshot = index < self._log.base_index
+        follower.is_append_due = True
+
+    def advance_commit_index(self) -> None:
+        """Commit what a majority *including the leader* holds durably.
+
+        A follower that has lost its disk relies on the leader's durable position to cover every entry
+        that its lost acknowledgements helped to commit.
+        """
+        log = self._log
+        index = log.durable_index
+        if self._required_follower_count:
+            match_indexes = sorted([follower.match_index for follower in self.followers.values()])
+            index = min(index, match_indexes[-self._required_follower_count])
+        if index > log.commit_index and log.get_term(index) == self._term:
+            log.commit_index = index
+
+    def send_appends(self, is_heartbeat: bool, barrier_index: int, outbox: Outbox) -> None:
+        """Send each follower at most one message: new entries, a commit notice or a heartbeat."""
+        log = self._log
+        for peer, follower in self.followers.items():
+            previous_index = max(follower.sent_index, log.base_index)
+            entries = self._take_entries(follower) if follower.sent_index < log.last_index else ()
+            commit_index = min(log.commit_index, follower.sent_index)
+            if entries or is_heartbeat or follower.is_append_due or commit_index > follower.sent_commit_index:
+                follower.is_append_due = False
+                follower.sent_commit_index = commit_index
+                append = Append(
+                    self._group,
+                    self._term,
+                    follower.epoch,
+                    previous_index,
+                    log.get_term(previous_index),
+                    log.commit_index,
+                    barrier_index,
+                    entries,
+                )
+                outbox.append((peer, append))
+
+    def _take_entries(self, follower: FollowerProgress) -> list[Entry]:
+        log = self._log
+        entries = []
+        while (
+            log.base_index <= follower.sent_index < log.last_index
+            and log.count_bytes(follower.window_start, follower.sent_index) < self._limits.window_bytes
+            and (entry := log.get_entry(follower.sent_index + 1)) is not None
+        ):
+            entries.append(entry)
+            follower.sent_index += 1
+        return entries
+
+    def is_responsive(self, follower: FollowerProgress, now: float) -> bool:
+        return now - follower.contact_time < self._timing.quorum_timeout_s
+
+    def has_quorum(self, now: float) -> bool:
+        responsive_count = sum([self.is_responsive(follower, now) for follower in self.followers.values()])
+        return responsive_count >= self._required_follower_count
+
+    def get_sent_index(self, now: float) -> int:
+        """Return the index up to which no responsive follower needs a payload any more."""
+        index = self._log.last_index
+        for follower in self.followers.values():
+            if follower.sent_index < index and self.is_responsive(follower, now):
+                index = follower.sent_index
+        return index
+
+    def get_compaction_limit(self, now: float) -> int:
+        """Return the highest index whose compaction sets back no follower that is making progress."""
+        log = self._log
+        limit = log.last_index
+        for follower in self.followers.values():
+            if (
+                now - follower.progress_time < self._timing.catch_up_timeout_s
+                and log.count_bytes(follower.match_index, log.last_index) <= self._limits.max_retained_bytes
+            ):
+                limit = min(limit, follower.match_index)
+        return limit

@@ -1,0 +1,148 @@
+"""Read leases, and the rule that drops them after the local clock was frozen."""
+
+from collections import deque
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from tenbridge.replication.messages import Outbox, Probe
+from tenbridge.replication.settings import CLOCK_GAIN_TOLERANCE_S, MAX_CLOCK_DRIFT
+
+_MAX_TRACKED_PROBES = 64
+
+
+class _AnsweredProbe(NamedTuple):
+    probe_id: int
+    target_index: int
+    expiry: float
+
+
+class ReadLease:
+    """Both sides of the probe protocol for one replica.
+
+    A probe is *answered* when a majority, including this replica, have given their last log index,
+    and *satisfied* when the highest of them is applied. The replica has then applied every entry that
+    was committed when the probe was sent, and its lease lasts until that time plus `duration_s`.
+    """
+
+    def __init__(self, group: int, peers: Sequence[str], incarnation: int, duration_s: float, now: float):
+        self._group = group
+        self._peers = peers
+        self._required_answer_count = (len(peers) + 1) // 2
+        self._duration_s = duration_s
+        # Ids start at the random incarnation, so answers to an earlier process match no probe.
+        self._probe_id = self._answered_id = self._urgent_id = self.satisfied_id = incarnation
+        self._send_times: deque[float] = deque(maxlen=_MAX_TRACKED_PROBES)
+        self._answers: dict[str, tuple[int, int]] = {}
+        self._unsatisfied: deque[_AnsweredProbe] = deque()
+        self._requested_id = incarnation + 1
+        self._peer_probe_ids = dict.fromkeys(peers, 0)
+        self._urgent_peers: list[str] = []
+        self.expiry = float("-inf")
+        # An earlier process may have received a probe until just now.
+        self.probe_arrival_times = dict.fromkeys(peers, now)
+
+    def request_probe(self) -> int:
+        """Return the id of a probe that will be sent after this call, without waiting for a heartbeat."""
+        self._requested_id = self._probe_id + 1
+        return self._requested_id
+
+    def revoke(self) -> None:
+        """Drop the lease and every probe in flight, whose send times cannot be trusted."""
+        self.expiry = float("-inf")
+        self._send_times.clear()
+        self._unsatisfied.clear()
+        self._answered_id = self._probe_id
+        self.request_probe()
+
+    def send_probes(self, now: float, is_heartbeat: bool, last_index: int, outbox: Outbox) -> None:
+        """Send what is due. Requests share one probe, as only one urgent probe is in flight at a time."""
+        recipients: Sequence[str] = self._urgent_peers
+        is_urgent = False
+        if is_heartbeat or (self._requested_id > self._probe_id and self._answered_id >= self._urgent_id):
+            recipients = self._peers
+            self._probe_id += 1
+            self._send_times.append(now)
+            is_urgent = self._requested_id > self.satisfied_id
+            if is_urgent:
+                self._urgent_id = self._probe_id
+            if not self._required_answer_count:
+                self._record_answer(self._probe_id, last_index)
+        for peer in recipients:
+            probe = Probe(self._group, self._probe_id, is_urgent, self._peer_probe_ids[peer], last_index)
+            outbox.append((peer, probe))
+        self._urgent_peers.clear()
+
+    def receive_probe(self, sender: str, probe: Probe, own_last_index: int, now: float) -> None:
+        self.probe_arrival_times[sender] = now
+        self._peer_probe_ids[sender] = probe.probe_id
+        if probe.is_urgent and sender not in self._urgent_peers:
+            self._urgent_peers.append(sender)
+        probe_id = probe.answered_id
+        if probe_id <= self.satisfied_id or not 0 <= self._probe_id - probe_id < len(self._send_times):
+            return
+        self._answers[sender] = (probe_id, probe.last_index)
+        # An answer to a later probe was also given after this one was sent.
+        indexes = sorted([index for answered_id, index in self._answers.values() if answered_id >= probe_id])
+        if len(indexes) >= self._required_answer_count:
+            self._record_answer(probe_id, max(own_last_index, indexes[self._required_answer_count - 1]))
+
+    def _record_answer(self, probe_id: int, target_index: int) -> None:
+        if probe_id < self._answered_id:
+            return
+        self._answered_id = probe_id
+        unsatisfied = self._unsatisfied
+        # A newer probe with no higher target supersedes older ones, whose entries may never commit.
+        while unsatisfied and (
+            unsatisfied[-1].target_index >= target_index or len(unsatisfied) >= _MAX_TRACKED_PROBES
+        ):
+            unsatisfied.pop()
+        send_time = self._send_times[probe_id - self._probe_id - 1]
+        unsatisfied.append(_AnsweredProbe(probe_id, target_index, send_time + self._duration_s))
+
+    def renew(self, applied_index: int) -> None:
+        """Extend the lease by the probes that `applied_index` satisfies."""
+        while self._unsatisfied and self._unsatisfied[0].target_index <= applied_index:
+            self.satisfied_id, _, self.expiry = self._unsatisfied.popleft()
+
+
+@dataclass(slots=True)
+class _ClockOffsets:
+    """Offsets are a sender's clock minus the local clock. Message delay only lowers them."""
+
+    reference: float
+    reference_time: float
+    window_maximum: float
+    window_maximum_time: float
+    window_end: float
+
+
+class ClockMonitor:
+    """Detects that the local clock stood still, from the clocks that requests carry.
+
+    A sender's reference offset is the highest one of its previous window. A window lasts at least one
+    lease, so the reference rises at most once per lease, and at most twice the tolerance goes unnoticed.
+    """
+
+    def __init__(self, lease_duration_s: float) -> None:
+        self._window_s = lease_duration_s
+        self._senders: dict[str, _ClockOffsets] = {}
+
+    def detect_freeze(self, sender: str, sender_clock: float, now: float) -> bool:
+        """Return whether the leases must be dropped. A first request has no reference, so it drops them."""
+        offset = sender_clock - now
+        known = self._senders.get(sender)
+        if (
+            known is None
+            or offset - known.reference + MAX_CLOCK_DRIFT * (now - known.reference_time)
+            > CLOCK_GAIN_TOLERANCE_S
+        ):
+            self._senders[sender] = _ClockOffsets(offset, now, offset, now, now + self._window_s)
+            return True
+        if offset > known.window_maximum:
+            known.window_maximum, known.window_maximum_time = offset, now
+        if now >= known.window_end:
+            self._senders[sender] = _ClockOffsets(
+                known.window_maximum, known.window_maximum_time, offset, now, now + self._window_s
+            )
+        return False

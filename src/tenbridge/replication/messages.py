@@ -1,0 +1,132 @@
+"""Messages between the replicas of a group. All are one-way and may be lost, repeated or reordered."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+
+
+class Position(NamedTuple):
+    """Identifies an entry. The tuple order is Raft's "more up-to-date" order of logs."""
+
+    term: int
+    log_index: int
+
+
+class Entry(msgspec.Struct, array_like=True, gc=False):
+    term: int
+    payload: bytes
+
+
+class GroupMessage(msgspec.Struct, array_like=True, gc=False):
+    group: int
+
+
+class Append(GroupMessage, tag=0):
+    """Entries after (`previous_term`, `previous_index`); without entries, a heartbeat or commit notice.
+
+    Replies echo `epoch`, which the leader increments to invalidate all replies in flight.
+    `barrier_index` is the newest pending barrier, or 0.
+    """
+
+    term: int
+    epoch: int
+    previous_index: int
+    previous_term: int
+    commit_index: int
+    barrier_index: int
+    entries: Sequence[Entry] = ()
+
+
+class AppendAck(GroupMessage, tag=1):
+    """The sender holds the leader's log up to `match_index` durably.
+
+    While a barrier is pending, `probe_ages_s` gives the time since each peer's last probe arrived.
+    """
+
+    term: int
+    epoch: int
+    match_index: int
+    applied_index: int
+    probe_ages_s: dict[str, float] | None = None
+
+
+class AppendRejection(GroupMessage, tag=2):
+    """`hint` is the sender's last entry that may still match the leader's log."""
+
+    term: int
+    epoch: int
+    hint: Position
+
+
+class VoteRequest(GroupMessage, tag=3):
+    """`term` is the candidate's current term; a pre-vote asks about the term after it."""
+
+    term: int
+    ballot: int
+    is_pre_vote: bool
+    position: Position
+
+
+class VoteReply(GroupMessage, tag=4):
+    term: int
+    ballot: int
+    is_granted: bool
+
+
+class Probe(GroupMessage, tag=5):
+    """The sender's newest lease probe, and its answer to the recipient's probe `answered_id`.
+
+    An urgent probe is answered at once, any other with the recipient's next heartbeat.
+    """
+
+    probe_id: int
+    is_urgent: bool
+    answered_id: int
+    last_index: int
+
+
+class RecoveryRequest(GroupMessage, tag=6):
+    incarnation: int
+    nonce: int
+
+
+class RecoveryReply(GroupMessage, tag=7):
+    nonce: int
+    term: int
+    durable_position: Position
+    commit_position: Position
+
+
+class SnapshotOffer(GroupMessage, tag=8):
+    """Repeated by the leader while the recipient needs the snapshot. The recipient requests the chunks."""
+
+    term: int
+    transfer_id: int
+    position: Position
+    file_sizes: dict[str, int]
+
+
+class ChunkRequest(GroupMessage, tag=9):
+    transfer_id: int
+    file_name: str
+    offset: int
+
+
+class Chunk(GroupMessage, tag=10):
+    transfer_id: int
+    file_name: str
+    offset: int
+    checksum: int
+    content: bytes
+
+
+CoreMessage = (
+    Append | AppendAck | AppendRejection | VoteRequest | VoteReply | Probe | RecoveryRequest | RecoveryReply
+)
+SnapshotMessage = SnapshotOffer | ChunkRequest | Chunk
+Message = CoreMessage | SnapshotMessage
+Outbox = list[tuple[str, Message]]
+
+encode_messages = msgspec.msgpack.Encoder().encode
+decode_messages = msgspec.msgpack.Decoder(list[Message]).decode

@@ -1,0 +1,203 @@
+"""The local replica of one group, as the node sees it."""
+
+import asyncio
+import logging
+from collections.abc import Sequence
+from pathlib import Path
+from random import Random
+
+from msgspec import Struct
+
+from tenbridge.clock import read_clock
+from tenbridge.errors import TenbridgeError, UnavailableError
+from tenbridge.replication.catch_up import SnapshotTransfers
+from tenbridge.replication.core import ReplicaCore
+from tenbridge.replication.messages import Outbox, Position
+from tenbridge.replication.runtime import Runtime
+from tenbridge.replication.segments import SegmentedLog
+from tenbridge.replication.settings import LogLimits, Timing
+from tenbridge.replication.state_machine import StateMachine
+from tenbridge.replication.storage import ReplicaStorage
+
+_logger = logging.getLogger(__name__)
+
+
+class ReplicationStatus(Struct, frozen=True, kw_only=True):
+    """`caught_up` means that the replica holds a read lease. `awaited_peers` block its recovery exchange."""
+
+    is_leader: bool
+    leader: str | None
+    term: int
+    applied_index: int
+    caught_up: bool
+    awaited_peers: list[str]
+
+
+class Replica:
+    """Connects a `ReplicaCore` to its disk, its state machine and the callers that wait on it."""
+
+    def __init__(
+        self,
+        group: int,
+        name: str,
+        members: Sequence[str],
+        state_machine: StateMachine,
+        directory: Path,
+        timing: Timing,
+        limits: LogLimits,
+        runtime: Runtime,
+    ) -> None:
+        segments = SegmentedLog(directory / "log", limits.segment_bytes)
+        stored = segments.load()
+        applied = Position(state_machine.applied_term, state_machine.applied_index)
+        if not stored.contains(applied):
+            # The state machine becomes the only local copy of what it has applied.
+            state_machine.flush()
+            if stored.entries:
+                _logger.warning("the log of shard %d lacks applied_index=%d", group, applied.log_index)
+                segments.discard_entries(applied.log_index)
+        self.core = ReplicaCore(group, name, members, stored, applied, timing, limits, Random(), read_clock())
+        self.storage = ReplicaStorage(self.core, segments, state_machine, limits, runtime)
+        self.transfers = SnapshotTransfers(self.core, self.storage, directory / "snapshots", runtime)
+        self._state_machine = state_machine
+        self._runtime = runtime
+        self._lease = self.core.lease
+        self._is_stopped = False
+        # By index: whether the entry is a barrier, and its caller. All are from `_proposal_term`.
+        self._proposals: dict[int, tuple[bool, asyncio.Future[object]]] = {}
+        self._proposal_term = 0
+        self._applied_barriers: dict[int, tuple[object, asyncio.Future[object]]] = {}
+        # The value is the awaited probe id; insertion order is id order.
+        self._reads: dict[asyncio.Future[object], int] = {}
+        self._erasures: set[asyncio.Future[object]] = set()
+
+    @property
+    def is_leader(self) -> bool:
+        return self.core.leadership is not None and not self._is_stopped
+
+    @property
+    def leader(self) -> str | None:
+        return self.core.leader
+
+    def has_lease(self, now: float) -> bool:
+        """Return whether a read may be served alone. `now` is `read_clock()` after the request arrived."""
+        return now < self._lease.expiry
+
+    def get_status(self) -> ReplicationStatus:
+        return ReplicationStatus(
+            is_leader=self.is_leader,
+            leader=self.leader,
+            term=self.core.term,
+            applied_index=self.core.log.applied_index,
+            caught_up=self.has_lease(read_clock()),
+            awaited_peers=self.core.recovery.get_awaited_peers(),
+        )
+
+    async def propose(self, payload: bytes, *, barrier: bool = False) -> object:
+        """Replicate `payload` and return the result of `apply_entry`.
+
+        With `barrier`, return only when no replica can serve a read without the entry. After a
+        cancellation or an `UnavailableError` (which includes `NotLeaderError`) it may still commit.
+        """
+        future = self._create_future()
+        self._fail_orphaned_proposals()
+        self._proposals[self.core.propose(payload, barrier)] = (barrier, future)
+        self._proposal_term = self.core.term
+        return await future
+
+    async def confirm_read(self) -> None:
+        """Return once a probe sent after this call is satisfied: every acknowledged entry is then applied."""
+        future = self._create_future()
+        self._reads[future] = self._lease.request_probe()
+        try:
+            await future
+        finally:
+            self._reads.pop(future, None)
+
+    async def truncate_log(self) -> None:
+        """Flush the state machine, then remove all applied entries from disk.
+
+        A leader first waits for followers that are still receiving those entries or a snapshot.
+        """
+        future = self._create_future()
+        self._erasures.add(future)
+        self._runtime.spawn(self._run_erasure(future))
+        await future
+
+    async def _run_erasure(self, future: asyncio.Future[object]) -> None:
+        await self.storage.erase_applied_entries()
+        self._erasures.remove(future)
+        _resolve_future(future, None)
+
+    def _create_future(self) -> asyncio.Future[object]:
+        if self._is_stopped:
+            raise self._create_stopped_error()
+        self._runtime.schedule(self.core.group)
+        return asyncio.get_running_loop().create_future()
+
+    def _create_stopped_error(self) -> UnavailableError:
+        return UnavailableError(f"the replica of shard {self.core.group} on {self.core.name} has stopped")
+
+    # The remaining methods are for the host.
+
+    @property
+    def has_unapplied_entries(self) -> bool:
+        return self.core.log.applied_index < self.core.log.commit_index
+
+    def apply_entries(self, deadline: float) -> bool:
+        """Apply committed entries until `deadline`. Return False if there was no time to check for more."""
+        core = self.core
+        self._fail_orphaned_proposals()
+        while (entry := core.get_committed_entry()) is not None:
+            index = core.log.applied_index + 1
+            result = self._state_machine.apply_entry(index, entry.term, entry.payload)
+            core.log.applied_index = index
+            if (proposal := self._proposals.pop(index, None)) is not None:
+                is_barrier, future = proposal
+                if is_barrier:
+                    self._applied_barriers[index] = (result, future)
+                else:
+                    _resolve_future(future, result)
+            if read_clock() >= deadline:
+                return False
+        return True
+
+    def _fail_orphaned_proposals(self) -> None:
+        if self._proposals and (self.core.leadership is None or self.core.term != self._proposal_term):
+            for _, future in self._proposals.values():
+                _fail_future(future, self.core.create_not_leader_error())
+            self._proposals.clear()
+
+    def process_output(self, now: float) -> Outbox:
+        """Wake the callers whose wait is over, start disk work, and return the messages to send."""
+        core = self.core
+        self._fail_orphaned_proposals()
+        for index in core.take_completed_barriers(now):
+            result, future = self._applied_barriers.pop(index)
+            _resolve_future(future, result)
+        outbox = core.take_messages(now)
+        for future, probe_id in self._reads.items():
+            if probe_id > self._lease.satisfied_id:
+                break
+            _resolve_future(future, None)
+        self.storage.start_due_work(now)
+        if core.leadership is not None:
+            self.transfers.start_uploads(now)
+        return outbox
+
+    def stop(self) -> None:
+        self._is_stopped = True
+        self._lease.revoke()
+        entry_waiters = (*self._proposals.values(), *self._applied_barriers.values())
+        for future in (*(future for _, future in entry_waiters), *self._reads, *self._erasures):
+            _fail_future(future, self._create_stopped_error())
+
+
+def _resolve_future(future: asyncio.Future[object], result: object) -> None:
+    if not future.done():
+        future.set_result(result)
+
+
+def _fail_future(future: asyncio.Future[object], error: TenbridgeError) -> None:
+    if not future.done():
+        future.set_exception(error)

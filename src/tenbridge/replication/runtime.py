@@ -1,0 +1,22 @@
+"""What the parts of a replica need from their host."""
+
+from collections.abc import Callable, Coroutine
+from typing import Any, Protocol, TypeVar
+
+from tenbridge.replication.messages import Message
+
+Result = TypeVar("Result")
+
+
+class Runtime(Protocol):
+    def schedule(self, group: int) -> None:
+        """Process the output of that group's core in the next event-loop turn."""
+
+    def send(self, peer: str, message: Message) -> None:
+        """Add `message` to the next payload for `peer`."""
+
+    def spawn(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        """Run `coroutine` until the host stops. Its exception stops the host."""
+
+    async def run_blocking(self, function: Callable[..., Result], *arguments: object) -> Result:
+        """Call `function` in one of the host's threads."""

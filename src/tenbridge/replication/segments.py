@@ -1,0 +1,205 @@
+"""The log on disk: append-only segment files of checksummed records. All methods block.
+
+Every entry record names its predecessor's term. On replay a record replaces everything after its
+predecessor, or the whole log if that is absent. So conflicts, snapshots and damaged regions need no
+record type of their own, and no file is ever modified in place.
+"""
+
+import logging
+import os
+import struct
+import zlib
+from array import array
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import BinaryIO, NamedTuple
+
+from tenbridge.errors import CorruptionError
+from tenbridge.files import sync_path
+from tenbridge.replication.log import LogWrite, StoredLog
+from tenbridge.replication.messages import Entry, Position
+from tenbridge.replication.settings import ENTRY_OVERHEAD_BYTES
+
+_logger = logging.getLogger(__name__)
+
+_CHECKSUM = struct.Struct("<I")
+_HEADER = struct.Struct("<IQQQ")  # payload size, index, term, previous term
+# A record with this index holds the replica's current term. Every segment begins with one.
+_TERM_RECORD_INDEX = 0
+# A location is the segment number, shifted by this, plus the record's offset.
+_OFFSET_BITS = 36
+
+
+class _Record(NamedTuple):
+    log_index: int
+    term: int
+    previous_term: int = 0
+    payload: bytes = b""
+
+    def encode(self) -> bytes:
+        header = _HEADER.pack(len(self.payload), self.log_index, self.term, self.previous_term)
+        return _CHECKSUM.pack(zlib.crc32(self.payload, zlib.crc32(header))) + header + self.payload
+
+
+def _read_record(file: BinaryIO, file_size: int) -> _Record | None:
+    """Return the next record, or None if it is absent, incomplete or corrupt."""
+    prefix = file.read(_CHECKSUM.size + _HEADER.size)
+    if len(prefix) < _CHECKSUM.size + _HEADER.size:
+        return None
+    header = prefix[_CHECKSUM.size :]
+    payload_size, index, term, previous_term = _HEADER.unpack(header)
+    if payload_size > file_size:
+        return None
+    payload = file.read(payload_size)
+    if zlib.crc32(payload, zlib.crc32(header)) != _CHECKSUM.unpack_from(prefix)[0]:
+        return None
+    return _Record(index, term, previous_term, payload)
+
+
+class SegmentedLog:
+    """Use from one thread at a time, starting with `load`. After an exception, only `close` is allowed."""
+
+    def __init__(self, directory: Path, segment_bytes: int) -> None:
+        self._directory = directory
+        self._segment_bytes = segment_bytes
+        self._term = 0
+        self._base_index = 0
+        self._locations = array("Q")
+        self._segment_numbers: list[int] = []
+        self._file: BinaryIO | None = None
+
+    def _get_path(self, segment_number: int) -> Path:
+        return self._directory / f"{segment_number:010d}.log"
+
+    def load(self) -> StoredLog:
+        """Replay the segments, ignoring the rest of each after its first invalid record."""
+        self._directory.mkdir(parents=True, exist_ok=True)
+        for path in self._directory.glob("*.tmp"):
+            path.unlink()
+        self._segment_numbers = sorted(int(path.stem) for path in self._directory.glob("*.log"))
+        stored = StoredLog()
+        for segment_number in self._segment_numbers:
+            for location, record in self._scan_segment(segment_number):
+                stored.term = max(stored.term, record.term)
+                if record.log_index != _TERM_RECORD_INDEX:
+                    stored.discard_after(Position(record.previous_term, record.log_index - 1))
+                    del self._locations[len(stored.entries) :]
+                    stored.entries.append((record.term, len(record.payload)))
+                    self._locations.append(location)
+        for directory in (self._directory, self._directory.parent, self._directory.parent.parent):
+            sync_path(directory)
+        self._term = stored.term
+        self._base_index = stored.base.log_index
+        return stored
+
+    def _scan_segment(self, segment_number: int) -> Iterator[tuple[int, _Record]]:
+        path = self._get_path(segment_number)
+        # After a process crash the content may be in the page cache only.
+        sync_path(path)
+        file_size = path.stat().st_size
+        offset = 0
+        with path.open("rb") as file:
+            while (record := _read_record(file, file_size)) is not None:
+                yield segment_number << _OFFSET_BITS | offset, record
+                offset = file.tell()
+        if offset < file_size:
+            _logger.warning("log segment %s is invalid from offset=%d of %d bytes", path, offset, file_size)
+
+    def write(self, write: LogWrite) -> None:
+        """Make `write` durable, with one fsync unless it starts a segment."""
+        records = []
+        if write.term != self._term:
+            self._term = write.term
+            records.append(_Record(_TERM_RECORD_INDEX, write.term))
+        previous_term, previous_index = write.previous
+        if not self._base_index <= previous_index <= self._base_index + len(self._locations):
+            self._base_index = previous_index
+        del self._locations[previous_index - self._base_index :]
+        for index, entry in enumerate(write.entries, previous_index + 1):
+            records.append(_Record(index, entry.term, previous_term, entry.payload))
+            previous_term = entry.term
+        if self._file is None or self._file.tell() >= self._segment_bytes:
+            self._locations.extend(self._start_segment(records))
+        else:
+            self._locations.extend(self._write_records(self._file, self._segment_numbers[-1], records))
+
+    def _start_segment(self, records: Iterable[_Record]) -> list[int]:
+        """Atomically add a segment with the current term and `records`; return the entries' locations."""
+        self.close()
+        segment_number = max(self._segment_numbers, default=0) + 1
+        path = self._get_path(segment_number)
+        temporary_path = path.with_suffix(".tmp")
+        self._file = os.fdopen(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb")
+        self._file.write(_Record(_TERM_RECORD_INDEX, self._term).encode())
+        locations = self._write_records(self._file, segment_number, records)
+        temporary_path.rename(path)
+        sync_path(self._directory)
+        self._segment_numbers.append(segment_number)
+        return locations
+
+    @staticmethod
+    def _write_records(file: BinaryIO, segment_number: int, records: Iterable[_Record]) -> list[int]:
+        locations = []
+        offset = file.tell()
+        for record in records:
+            if record.log_index != _TERM_RECORD_INDEX:
+                locations.append(segment_number << _OFFSET_BITS | offset)
+            offset += file.write(record.encode())
+        file.flush()
+        os.fdatasync(file.fileno())
+        return locations
+
+    def read_entries(self, first_index: int, max_bytes: int) -> list[Entry]:
+        """Return entries from `first_index` until they total `max_bytes` or the log ends."""
+        entries = []
+        for record in self._read_records(first_index):
+            entries.append(Entry(record.term, record.payload))
+            max_bytes -= len(record.payload) + ENTRY_OVERHEAD_BYTES
+            if max_bytes <= 0:
+                break
+        return entries
+
+    def _read_records(self, first_index: int) -> Iterator[_Record]:
+        position = first_index - self._base_index - 1
+        while 0 <= position < len(self._locations):
+            segment_number = self._locations[position] >> _OFFSET_BITS
+            path = self._get_path(segment_number)
+            file_size = path.stat().st_size
+            with path.open("rb") as file:
+                while (
+                    position < len(self._locations)
+                    and self._locations[position] >> _OFFSET_BITS == segment_number
+                ):
+                    file.seek(self._locations[position] - (segment_number << _OFFSET_BITS))
+                    position += 1
+                    record = _read_record(file, file_size)
+                    if record is None or record.log_index != self._base_index + position:
+                        raise CorruptionError(
+                            f"entry index={self._base_index + position} in {path} is corrupt"
+                        )
+                    yield record
+
+    def compact(self, index: int, erase: bool) -> None:
+        """Delete the segments that hold no entry after `index`.
+
+        With `erase`, later entries are first copied to a new segment, so that no earlier one remains.
+        """
+        del self._locations[: max(index - self._base_index, 0)]
+        self._base_index = max(index, self._base_index)
+        if erase or not self._locations:
+            self._locations = array("Q", self._start_segment(self._read_records(self._base_index + 1)))
+        first_needed = self._locations[0] >> _OFFSET_BITS if self._locations else self._segment_numbers[-1]
+        while self._segment_numbers[0] < first_needed:
+            self._get_path(self._segment_numbers.pop(0)).unlink()
+        sync_path(self._directory)
+
+    def discard_entries(self, base_index: int) -> None:
+        """Delete all entries; the state machine durably holds everything up to `base_index`."""
+        del self._locations[:]
+        self._base_index = base_index
+        self.compact(base_index, erase=True)
+
+    def close(self) -> None:
+        file, self._file = self._file, None
+        if file is not None:
+            file.close()
