@@ -4,13 +4,21 @@ import re
 import unicodedata
 from collections.abc import Iterable
 
-# Lookbehinds and possessive quantifiers keep every alternative linear in the length of the text.
-_IDENTIFIER = re.compile(
+# Lookbehinds and possessive quantifiers keep both patterns linear in the length of the text.
+_EMAIL_ADDRESS = re.compile(r"(?<![\w.%+'-])[\w.%+'-]++@[\w.-]++")
+_NUMBER = re.compile(
     r"""
-      (?<![\w.%+'-]) [\w.%+'-]++ @ [\w.-]++                           # e-mail address
-    | (?<![a-z\d]) [a-z]{2}\d{2} (?:[\s-]?[a-z\d]{4}){3,7} [\s-]?[a-z\d]{0,3} (?![a-z\d])  # IBAN
-    | (?<![a-z\d]) [a-z]*+ \d (?:[\W_]{0,3}\d){5,} [a-z\d]*+          # six or more digits, in any grouping
-    | (?<![a-z\d-]) (?:[a-z-]*+\d){6} [a-z\d-]*+ (?:[\W_]{1,3}\d++)*+  # a code with six or more digits
+    (?<![a-z\d])
+    (?:
+        # An IBAN. After the bank code, a group of lower-case letters is the next word.
+        [a-z]{2}\d{2} [\s-]?[a-z\d]{4} (?:[\s-]?(?:(?-i:[A-Z\d]{4})|(?=[a-z]{0,3}\d)[a-z\d]{4})){2,7}
+        # Six or more digits, in any grouping.
+      | [a-z]*+ \d (?:[\W_]{0,3}\d){5,}+
+        # A code that mixes six or more digits with letters and dashes.
+      | (?<!-) (?:[a-z-]*+\d){6} [a-z\d-]*+
+    )
+    # The rest of the word, and any further groups that start with a digit.
+    [a-z\d]*+ (?:[\W_]{1,3}\d[a-z\d]*+)*+
     """,
     re.IGNORECASE | re.VERBOSE,
 )
@@ -35,8 +43,8 @@ class IdentifierFilter:
 
     def remove_identifiers(self, text: str) -> str:
         text = unicodedata.normalize("NFKC", text)
-        # Terms go last: removing a word from an e-mail address would hide the rest from `_IDENTIFIER`.
-        text = _IDENTIFIER.sub(" ", text)
+        # Addresses go first: removing a number or a term from one would hide the rest from its pattern.
+        text = _NUMBER.sub(" ", _EMAIL_ADDRESS.sub(" ", text))
         return (self._remove_terms(text) if self._terms else text).strip()
 
     def _remove_terms(self, text: str) -> str:

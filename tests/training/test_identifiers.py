@@ -1,0 +1,115 @@
+import numpy as np
+import pytest
+
+from tenbridge.encoder.features import extract_features
+from tenbridge.encoder.hashed import create_hashed_encoder
+from tenbridge.training import jobs
+from tenbridge.training.identifiers import IdentifierFilter
+from tenbridge.training.payload import PayloadLayout
+from tenbridge.training.samples import SiteSample, split_pairs
+
+BUCKET_COUNT = 1 << 16
+DIMENSION = 16
+
+
+@pytest.mark.parametrize(
+    "identifier",
+    [
+        "48213907",
+        "4111 1111 1111 1111",
+        "4111-1111-1111-1111",
+        "4111\u20131111\u00a01111\u200b1111",
+        "4 1 1 1 2 2",
+        "12-34-56 / 87654321",
+        "\uff14\uff18\uff12\uff11\uff13\uff19\uff10\uff17",
+        "\u0664\u0668\u0662\u0661\u0663\u0669",
+        "ACC48213907X",
+        "AB12-CD34-EF56",
+        "GB29 NWBK 6016 1331 9268 19",
+        "gb29nwbk60161331926819",
+        "MT84 MALT 0110 0001 2345 MTLC AST0 01S",
+        "BE68 5390 0754 7034",
+        "BE68 5390 0754 7034 4111 1111 1111 1111 22",
+        "gb29 nwbk 6016 1331 9268 19",
+        "jane.o'neil+bank@mail.example.org",
+        "j\u00fcrgen@b\u00fccher.example",
+        "415) 555-0132",
+        "44 20 7946 0958",
+    ],
+)
+def test_identifier_is_removed(identifier):
+    filtered = IdentifierFilter().remove_identifiers(f"payment from {identifier} declined")
+    assert filtered.split() == ["payment", "from", "declined"]
+
+
+@pytest.mark.parametrize(
+    "text", ["3 transfers of 9,500 in 2024", "3D secure form W2 at 10:30", "w123 w456 w78901"]
+)
+def test_ordinary_text_is_kept(text):
+    assert IdentifierFilter().remove_identifiers(text) == text
+
+
+def test_listed_terms_match_whole_tokens_in_any_case():
+    terms = ["Acme Holdings", "holdings group", "Stra\u00dfe", "\u738b\u4f1f", "--"]
+    remove_identifiers = IdentifierFilter(terms).remove_identifiers
+    assert remove_identifiers("paid ACME-holdings Group, acme and STRASSE").split() == [
+        "paid",
+        ",",
+        "acme",
+        "and",
+    ]
+    assert remove_identifiers("acmes holdings") == "acmes holdings"
+    assert remove_identifiers("\u5ba2\u6237\u738b\u4f1f\u8f6c\u8d26") == "\u5ba2\u6237 \u8f6c\u8d26"
+
+
+@pytest.mark.parametrize("unit", ["a", "a.", "a-", "1a", "1    ", "a@", "ab12 "])
+def test_long_repetitive_text_is_filtered(unit):
+    """Backtracking would exceed the test suite's timeout here."""
+    text = unit * 200_000
+    assert IdentifierFilter(["x y"]).remove_identifiers(f"{text} 48213907 end").count("48213907") == 0
+
+
+def test_model_difference_reveals_a_planted_account_number_only_without_the_filter(tmp_path):
+    account_number = "48213907"
+    pairs = [
+        (f"transfer from account {account_number} bounced", f"case file of account {account_number}"),
+        ("card was swallowed", "the cash machine kept the card"),
+        ("wrong exchange rate", "dispute about a currency conversion"),
+    ]
+    sample = SiteSample(pairs, [document for _, document in pairs])
+    base = create_hashed_encoder(BUCKET_COUNT, DIMENSION)
+    (tmp_path / "base").write_bytes(base.serialize())
+    jobs.write_sample(tmp_path, sample)
+    jobs.run_training_job(jobs.TrainJob(str(tmp_path), str(tmp_path / "base"), 1, ("swallowed",), seed=0))
+    jobs.run_training_job(jobs.MaskJob(str(tmp_path), masks=[]))
+    layout = PayloadLayout(1, base.statistics_size, BUCKET_COUNT * DIMENSION)
+    update, statistics = layout.decode_sum(np.fromfile(tmp_path / jobs.MASKED_UPDATE_FILE, np.uint8), 1)
+
+    def find_revealed_words(changed_buckets):
+        words = [account_number, "swallowed", "account", *map(str, range(48213000, 48213900))]
+        return [
+            word for word in words if changed_buckets[extract_features([word], BUCKET_COUNT).buckets].all()
+        ]
+
+    unfiltered_update = base.train(pairs, 0).reshape(BUCKET_COUNT, DIMENSION)
+    assert find_revealed_words(unfiltered_update.any(axis=1)) == [account_number, "swallowed", "account"]
+    assert find_revealed_words(base.count_statistics(sample.texts)[1:] > 0) == [account_number, "account"]
+    assert find_revealed_words(update.reshape(BUCKET_COUNT, DIMENSION).any(axis=1)) == ["account"]
+    assert find_revealed_words(statistics[1:] > 0) == ["account"]
+
+
+def test_pair_of_identifiers_alone_is_left_out():
+    sample = SiteSample([("48213907", "case"), ("query", "case 48213907")], ["a@b.example", "case"])
+    assert sample.remove_identifiers([]) == SiteSample([("query", "case")], ["case"])
+
+
+@pytest.mark.parametrize("query_count", [1, 9, 10, 35, 2000])
+def test_split_is_stable_and_keeps_nine_tenths_for_training(query_count):
+    pairs = [(f"query {index}", document) for index in range(query_count) for document in "ab"]
+    training_pairs, held_out_pairs = split_pairs(pairs)
+    assert sorted(training_pairs + held_out_pairs) == sorted(pairs)
+    assert len(held_out_pairs) <= len(pairs) / 10
+    assert not dict(training_pairs).keys() & dict(held_out_pairs).keys()
+    more_pairs = [(f"query {index}", "a") for index in reversed(range(3000))]
+    assert dict(held_out_pairs).keys() <= dict(split_pairs(more_pairs)[1]).keys()
+    assert held_out_pairs or query_count < 2000

@@ -1,0 +1,202 @@
+import asyncio
+import functools
+import inspect
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from tenbridge.encoder.hashed import HashedEncoder
+from tenbridge.encoder.loading import load_encoder
+from tenbridge.errors import DeadlineExceededError, NotFoundError
+from tenbridge.protocol.training import READ_MASKED_UPDATE, RUN_ROUND_STEP, StepRequest, TrainStep
+from tenbridge.training import coordinator_round
+from tenbridge.training.coordinator_round import Phase
+from tenbridge.training.errors import RoundFailedError
+from tenbridge.training.jobs import EvaluateJob, MaskJob, TrainJob
+from tenbridge.training.samples import SiteSample
+from tenbridge.transport.peer import Peer
+from tests.training.consortium import create_sample, start_consortium
+from tests.training.support import SITES
+
+SILENCE_S = 2.0
+
+
+def run_in_event_loop(test):
+    @functools.wraps(test)
+    def run_test(**arguments):
+        asyncio.run(test(**arguments))
+
+    run_test.__signature__ = inspect.signature(test)
+    return run_test
+
+
+@pytest.fixture(autouse=True)
+def shorten_silence_timeout(monkeypatch):
+    monkeypatch.setattr(coordinator_round, "MAX_SILENCE_S", SILENCE_S)
+
+
+async def wait_until(condition):
+    async with asyncio.timeout(30):
+        while not condition():
+            await asyncio.sleep(0.01)
+
+
+async def restart_node(node, **config_changes):
+    node.network.close()
+    await asyncio.sleep(0.01)
+    node.config = replace(node.config, **config_changes)
+    await node.start()
+
+
+def patch_training(monkeypatch, values_by_site):
+    """Make the update of site i equal `values_by_site[i]` in every coordinate."""
+    values = {
+        pair: value for index, value in enumerate(values_by_site) for pair in create_sample(index).pairs
+    }
+    monkeypatch.setattr(
+        HashedEncoder,
+        "train",
+        lambda self, pairs, seed: np.full_like(self.get_parameters(), values[pairs[0]]),
+    )
+
+
+def check_mean_update(consortium, outcome, expected_value):
+    parameters = load_encoder(consortium.models.get_path(outcome.sha256)).get_parameters()
+    np.testing.assert_allclose(parameters - consortium.base.get_parameters(), expected_value, atol=6e-4)
+
+
+@pytest.mark.parametrize("site_count", [1, 2, 3])
+@run_in_event_loop
+async def test_round_yields_an_evaluated_model_and_leaves_no_files(tmp_path, site_count):
+    async with start_consortium(tmp_path, site_count) as consortium:
+        outcome = await consortium.run_round()
+        assert (outcome.contributors, outcome.private_updates) == (SITES[:site_count], site_count == 3)
+        assert outcome.rejection_reason is None
+        assert outcome.evaluation["identifier_query_count"] == 30 * site_count
+        assert consortium.recorded_phases == ["train", "share", "mask", "confirm", "unmask", "evaluate"]
+        candidate = load_encoder(consortium.models.get_path(outcome.sha256))
+        assert (candidate.get_parameters() != consortium.base.get_parameters()).any()
+        await wait_until(lambda: not consortium.list_round_files())
+
+
+@run_in_event_loop
+async def test_lost_replies_in_every_phase_repeat_no_work(tmp_path, monkeypatch):
+    call, lost_replies = Peer.call, set()
+
+    async def lose_first_reply(peer, method, request, timeout_s):
+        reply = await call(peer, method, request, timeout_s)
+        if method is READ_MASKED_UPDATE or (method is RUN_ROUND_STEP and reply.result is not None):
+            key = (peer.name, request.offset if method is READ_MASKED_UPDATE else type(request.step))
+            if key not in lost_replies:
+                lost_replies.add(key)
+                raise DeadlineExceededError("the reply was lost")
+        return reply
+
+    monkeypatch.setattr(Peer, "call", lose_first_reply)
+    patch_training(monkeypatch, [0.003, 0.006, 0.021])
+    async with start_consortium(tmp_path, 3) as consortium:
+        check_mean_update(consortium, await consortium.run_round(), 0.01)
+        assert len(lost_replies) == 3 * (len(Phase) + 3)
+        assert all(node.job_types == [TrainJob, MaskJob, EvaluateJob] for node in consortium.list_nodes())
+
+
+@pytest.mark.parametrize("phase", list(Phase)[1:], ids=str)
+@run_in_event_loop
+async def test_restarted_node_is_a_dropout_and_joins_the_next_round(tmp_path, monkeypatch, phase):
+    patch_training(monkeypatch, [0.05, 0.01, 0.01, 0.01])
+    async with start_consortium(tmp_path, 4) as consortium:
+
+        async def restart_first_site(name):
+            if name == str(phase):
+                await restart_node(consortium.nodes[0][0])
+
+        outcome = await consortium.run_round(1, restart_first_site)
+        has_uploaded = phase.value > Phase.MASK.value
+        assert outcome.contributors == (SITES[:4] if has_uploaded else SITES[1:4])
+        check_mean_update(consortium, outcome, 0.02 if has_uploaded else 0.01)
+        assert (await consortium.run_round(2)).contributors == SITES[:4]
+
+
+@run_in_event_loop
+async def test_dead_site_is_dropped_while_a_slow_site_is_awaited(tmp_path):
+    async with start_consortium(tmp_path, 4, node_count=2) as consortium:
+        for node in (*consortium.nodes[0], consortium.nodes[1][0]):
+            node.network.close()
+        consortium.nodes[2][0].job_hook = lambda job: asyncio.sleep(
+            1.5 * SILENCE_S * isinstance(job, TrainJob)
+        )
+        assert (await consortium.run_round()).contributors == SITES[1:4]
+        assert consortium.nodes[1][1].job_types == [TrainJob, MaskJob, EvaluateJob]
+
+
+@run_in_event_loop
+async def test_sites_with_nan_without_pairs_or_opted_out_do_not_contribute(tmp_path, monkeypatch):
+    patch_training(monkeypatch, [np.nan, 1, 1, 0.01, 0.01, 0.01])
+    async with start_consortium(tmp_path, 6) as consortium:
+        consortium.nodes[1][0].sample = SiteSample([], ["a document"])
+        await restart_node(consortium.nodes[2][0], train=False)
+        outcome = await consortium.run_round()
+        assert outcome.contributors == SITES[3:6]
+        check_mean_update(consortium, outcome, 0.01)
+
+
+@run_in_event_loop
+async def test_round_without_pairs_fails_with_that_reason(tmp_path):
+    async with start_consortium(tmp_path, 3) as consortium:
+        for node in consortium.list_nodes():
+            node.sample = SiteSample([], [])
+        with pytest.raises(RoundFailedError, match="no training pairs"):
+            await consortium.run_round()
+
+
+@run_in_event_loop
+async def test_harmful_update_is_rejected(tmp_path, monkeypatch):
+    monkeypatch.setattr(HashedEncoder, "train", lambda self, pairs, seed: 0.5 - self.get_parameters())
+    async with start_consortium(tmp_path, 3) as consortium:
+        assert "identifier_mrr fell" in (await consortium.run_round()).rejection_reason
+
+
+@run_in_event_loop
+async def test_failed_job_is_retried_and_its_text_stays_at_the_site(tmp_path):
+    async with start_consortium(tmp_path, 3) as consortium:
+        node = consortium.nodes[0][0]
+
+        async def fail_first_attempt(job):
+            if node.job_types.count(type(job)) == 1:
+                raise OSError("confidential")
+
+        async def fail_every_attempt(job):
+            raise OSError("confidential")
+
+        node.job_hook = fail_first_attempt
+        assert (await consortium.run_round(1)).contributors == SITES[:3]
+        node.job_hook = fail_every_attempt
+        with pytest.raises(RoundFailedError, match=r"\(site-00: TrainStep failed with OSError\)$"):
+            await consortium.run_round(2)
+
+
+@pytest.mark.parametrize("timeout_s", [1e-4, 0.05, 1.0])
+@run_in_event_loop
+async def test_round_ends_although_training_never_does(tmp_path, timeout_s):
+    async with start_consortium(tmp_path, 3, round_timeout_s=timeout_s) as consortium:
+        consortium.nodes[0][0].job_hook = lambda job: asyncio.Event().wait()
+        with pytest.raises(RoundFailedError):
+            await consortium.run_round()
+        await wait_until(lambda: not consortium.list_round_files())
+
+
+@run_in_event_loop
+async def test_cancelled_round_is_discarded_and_cannot_restart(tmp_path):
+    async with start_consortium(tmp_path, 3) as consortium:
+        consortium.nodes[0][0].job_hook = lambda job: asyncio.Event().wait()
+        task = asyncio.create_task(consortium.run_round(5))
+        await wait_until(lambda: all(node.job_types for node in consortium.list_nodes()))
+        task.cancel()
+        await wait_until(
+            lambda: task.cancelled() and not (tmp_path / "site-00-node-0/training/round-5").exists()
+        )
+        peer = consortium.network.get_peer("site-00-node-0")
+        for round_number in (4, 5):
+            with pytest.raises(NotFoundError, match="has ended"):
+                await peer.call(RUN_ROUND_STEP, StepRequest(round_number, TrainStep("0" * 64, 3, 10), 0), 10)
