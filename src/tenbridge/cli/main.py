@@ -5,7 +5,7 @@ import sys
 
 import typer
 
-from tenbridge.cli import cluster, servers
+from tenbridge.cli import cluster, documents, load, models, servers, status
 from tenbridge.cli.output import print_diagnostic
 from tenbridge.errors import TenbridgeError
 
@@ -16,13 +16,24 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
     rich_markup_mode=None,
 )
+for module in (load, documents, status, models, servers):
+    app.add_typer(module.app)
 app.add_typer(cluster.app, name="cluster")
-app.add_typer(servers.app)
+
+
+@app.command("demo")
+def run_demo() -> None:
+    """Run a small consortium through a round, a cutover and two failures."""
+    from tenbridge.cli import demo
+
+    demo.run_demo()
 
 
 def main() -> None:
-    # SIGTERM unwinds like Ctrl-C, so that a command stops the processes it has started.
-    signal.signal(signal.SIGTERM, lambda signal_number, _: sys.exit(128 + signal_number))
+    # These signals unwind like Ctrl-C, so that a command stops the processes it has started.
+    for signal_number in (signal.SIGTERM, signal.SIGHUP):
+        if signal.getsignal(signal_number) == signal.SIG_DFL:
+            signal.signal(signal_number, lambda number, _: sys.exit(128 + number))
     try:
         app(prog_name="tenbridge")
     except (TenbridgeError, OSError) as error:

@@ -1,0 +1,124 @@
+"""Commands that search, read and delete documents."""
+
+import sys
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from tenbridge.cli.connection import Connection, JsonFlag, add_connection_options
+from tenbridge.cli.output import print_json, print_table, print_text
+from tenbridge.errors import InsufficientCoverageError, InvalidRequestError
+
+if TYPE_CHECKING:
+    from tenbridge.protocol.api import Hit, SearchResponse
+
+app = typer.Typer()
+
+_EXCERPT_LENGTH = 90
+
+
+@app.command("search")
+@add_connection_options
+def search_documents(
+    connection: Connection,
+    query: Annotated[list[str], typer.Argument(help="The query text.")],
+    k: Annotated[int, typer.Option("-k", "--k", help="Number of hits.")] = 10,
+    min_coverage: Annotated[float | None, typer.Option(help="Raise the share of sites required.")] = None,
+    min_version: Annotated[int | None, typer.Option(help="Refuse older model versions.")] = None,
+    timeout_ms: Annotated[float | None, typer.Option(help="The search's deadline.")] = None,
+    exact: Annotated[bool, typer.Option("--exact", help="Scan every vector.")] = False,
+    purpose: Annotated[str | None, typer.Option(help="The reason for the search.")] = None,
+    as_json: JsonFlag = False,
+) -> None:
+    """Search all sites."""
+    with connection.open_gateway("analyst") as client:
+        try:
+            response = client.search(
+                " ".join(query),
+                k,
+                min_coverage=min_coverage,
+                min_version=min_version,
+                timeout_ms=timeout_ms,
+                exact=exact,
+                purpose=purpose,
+            )
+        except InsufficientCoverageError as error:
+            missing = ", ".join(
+                f"{site['site']} ({site['reason']})" for site in error.fields["missing_sites"]
+            )
+            raise InsufficientCoverageError(f"{error}; not searched: {missing}") from error
+    if as_json:
+        print_json(response)
+    else:
+        print_search_response(response)
+
+
+@app.command("get")
+@add_connection_options
+def get_document(
+    connection: Connection,
+    document_id: Annotated[str, typer.Argument(metavar="ID")],
+    as_json: JsonFlag = False,
+) -> None:
+    """Print a document of your own site."""
+    with connection.open_gateway("analyst") as client:
+        document = client.get_document(document_id)
+    if as_json:
+        print_json(document)
+    else:
+        print_table(
+            ("id", "revision", "metadata"), [(document.id, document.revision, document.metadata or None)]
+        )
+        print_text(f"\n{document.text}")
+
+
+@app.command("delete")
+@add_connection_options
+def delete_documents(
+    connection: Connection,
+    document_ids: Annotated[list[str] | None, typer.Argument(metavar="[ID]...")] = None,
+    ids_file: Annotated[Path | None, typer.Option(help="A file with one id per line; - is stdin.")] = None,
+    as_json: JsonFlag = False,
+) -> None:
+    """Delete documents of your own site. No later search returns them."""
+    if not document_ids and ids_file is None:
+        raise InvalidRequestError("no document is selected: pass ids or --ids-file")
+    all_ids = [*(document_ids or ()), *(_read_ids(ids_file) if ids_file else ())]
+    with connection.open_gateway("loader") as client:
+        response = client.delete_documents(all_ids)
+    if as_json:
+        print_json(response)
+    else:
+        print_text(f"Deleted or already absent: {response.acknowledged:,}")
+
+
+def print_search_response(response: "SearchResponse") -> None:
+    rows = [
+        (rank, f"{hit.score:.4f}", hit.site, hit.id, _describe_hit(hit))
+        for rank, hit in enumerate(response.hits, start=1)
+    ]
+    if rows:
+        print_table(("rank", "score", "site", "id", "text (own site only)"), rows)
+    else:
+        print_text("No hits at the sites that answered.")
+    coverage = response.coverage
+    print_text(
+        f"Model version {response.model_version}, {coverage.covered_site_count} of {coverage.site_count} "
+        f"sites searched, {response.took_ms:.0f} ms."
+    )
+    for missing in response.missing_sites:
+        print_text(f"NOT SEARCHED: {missing.site} ({missing.reason})")
+
+
+def _describe_hit(hit: "Hit") -> str | None:
+    text = " ".join((hit.text or " ".join(f"{key}={value}" for key, value in hit.metadata.items())).split())
+    return (text if len(text) <= _EXCERPT_LENGTH else f"{text[: _EXCERPT_LENGTH - 3]}...") or None
+
+
+def _read_ids(path: Path) -> list[str]:
+    content = sys.stdin.buffer.read() if str(path) == "-" else path.read_bytes()
+    try:
+        return [line.decode("utf-8-sig") for line in content.splitlines() if line]
+    except UnicodeDecodeError as error:
+        raise InvalidRequestError(f"ids_file={path} is not UTF-8: {error}") from error

@@ -1,0 +1,153 @@
+"""Commands for training rounds and model versions. They call the coordinator."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from tenbridge.cli.connection import Connection, JsonFlag, add_connection_options
+from tenbridge.cli.output import print_diagnostic, print_json, print_table, print_text
+from tenbridge.errors import InvalidRequestError, TenbridgeError
+
+if TYPE_CHECKING:
+    from tenbridge.client import CoordinatorClient
+    from tenbridge.protocol.coordinator_api import ModelInfo
+
+app = typer.Typer()
+
+WaitFlag = Annotated[bool, typer.Option("--wait", help="Return once the new version is active.")]
+WaitTimeout = Annotated[float, typer.Option("--timeout", min=0, help="Seconds to wait for each stage.")]
+
+_WAIT_TIMEOUT_S = 21_600
+_DIGEST_PREFIX_LENGTH = 12
+
+
+@app.command("round")
+@add_connection_options
+def run_round(
+    connection: Connection,
+    number: Annotated[int | None, typer.Argument(min=1, help="Show this round instead.")] = None,
+    wait: WaitFlag = False,
+    timeout_s: WaitTimeout = _WAIT_TIMEOUT_S,
+    as_json: JsonFlag = False,
+) -> None:
+    """Start a training round. A committed round rolls out by itself."""
+    with connection.open_coordinator() as coordinator:
+        if number is None:
+            number = coordinator.start_round()
+            if wait:
+                print_diagnostic(f"Started round {number}.")
+        info = coordinator.wait_for_round(number, timeout_s) if wait else coordinator.get_round(number)
+        if as_json:
+            print_json(info)
+        else:
+            row = (
+                info.round,
+                info.state,
+                info.phase,
+                info.model_version,
+                " ".join(info.contributors) or None,
+            )
+            print_table(("round", "state", "phase", "version", "contributors"), [row])
+        if info.state == "failed":
+            raise TenbridgeError(f"round={number} failed: {info.failure_reason}")
+        if wait and info.model_version is not None:
+            _wait_for_activation(coordinator, info.model_version, timeout_s)
+
+
+@app.command("models")
+@add_connection_options
+def list_models(connection: Connection, as_json: JsonFlag = False) -> None:
+    """List the model versions."""
+    with connection.open_coordinator() as coordinator:
+        listing = coordinator.list_models()
+    if as_json:
+        print_json(listing)
+        return
+    rows = [
+        (
+            model.version,
+            model.state,
+            _describe_origin(model),
+            f"{model.encoder.get('type')}/{model.dimension}",
+            model.sha256[:_DIGEST_PREFIX_LENGTH],
+            model.rejection_reason or " ".join(f"{key}={value:g}" for key, value in model.evaluation.items()),
+        )
+        for model in listing.models
+    ]
+    print_table(("version", "state", "origin", "encoder", "sha256", "evaluation"), rows)
+
+
+@app.command("rollback")
+@add_connection_options
+def roll_back_model(
+    connection: Connection,
+    version: Annotated[int, typer.Argument(min=1, help="The version whose weights to restore.")],
+    wait: WaitFlag = False,
+    timeout_s: WaitTimeout = _WAIT_TIMEOUT_S,
+    as_json: JsonFlag = False,
+) -> None:
+    """Publish an earlier version's weights under a new number."""
+    with connection.open_coordinator() as coordinator:
+        new_version = coordinator.roll_back_model(version)
+        _print_commit(new_version, as_json)
+        if wait:
+            _wait_for_activation(coordinator, new_version, timeout_s)
+
+
+@app.command("publish")
+@add_connection_options
+def publish_model(
+    connection: Connection,
+    file: Annotated[
+        Path | None, typer.Argument(exists=True, dir_okay=False, help="A Tenbridge safetensors file.")
+    ] = None,
+    pretrained: Annotated[
+        str | None, typer.Option(metavar="NAME", help="A sentence-transformers hub id or directory.")
+    ] = None,
+    wait: WaitFlag = False,
+    timeout_s: WaitTimeout = _WAIT_TIMEOUT_S,
+    as_json: JsonFlag = False,
+) -> None:
+    """Publish a model as a new version. Later rounds fine-tune it."""
+    with connection.open_coordinator() as coordinator:
+        new_version = coordinator.publish_model(_read_model(file, pretrained))
+        _print_commit(new_version, as_json)
+        if wait:
+            _wait_for_activation(coordinator, new_version, timeout_s)
+
+
+def _read_model(file: Path | None, pretrained: str | None) -> bytes:
+    if file is not None and pretrained is None:
+        return file.read_bytes()
+    if file is None and pretrained is not None:
+        from tenbridge.encoder.loading import import_pretrained_model
+
+        return import_pretrained_model(pretrained)
+    raise InvalidRequestError(
+        f"pass either FILE or --pretrained, got file={file} and pretrained={pretrained}"
+    )
+
+
+def _print_commit(version: int, as_json: bool) -> None:
+    if as_json:
+        print_json({"model_version": version})
+    else:
+        print_text(f"Version {version} is committed, and its rollout has started.")
+
+
+def _wait_for_activation(coordinator: "CoordinatorClient", version: int, timeout_s: float) -> None:
+    print_diagnostic(
+        f"Waiting until the sites have built version {version}; `tenbridge status` shows progress."
+    )
+    coordinator.wait_for_version(version, timeout_s)
+    print_diagnostic(f"Version {version} is active.")
+
+
+def _describe_origin(model: "ModelInfo") -> str:
+    if model.rollback_of is not None:
+        return f"rollback to {model.rollback_of}"
+    if model.round:
+        privacy = "" if model.private_updates else ", updates not private"
+        return f"round {model.round} ({len(model.contributors)} sites{privacy})"
+    return "initial" if model.version == 1 else "published"
