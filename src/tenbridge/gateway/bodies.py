@@ -1,0 +1,107 @@
+"""Write requests: a bound on the bytes that the gateway holds, and their idempotency keys."""
+
+import asyncio
+import hashlib
+import secrets
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from dataclasses import dataclass
+
+import msgspec
+from aiohttp import web
+
+from tenbridge.errors import InvalidRequestError, OverloadedError
+from tenbridge.limits import MAX_BODY_BYTES
+from tenbridge.web.routes import read_body
+
+# Small writes have their own budget, so that a delete never queues behind bulk loads.
+MAX_SMALL_BODY_BYTES = 1024 * 1024
+SMALL_BUDGET_BYTES = 64 * 1024 * 1024
+LARGE_BUDGET_BYTES = 4 * MAX_BODY_BYTES
+REQUEST_OVERHEAD_BYTES = 8 * 1024
+MAX_WAITING_REQUESTS = 256
+MAX_WAIT_S = 10.0
+READ_TIMEOUT_S = 300.0
+_KEY_BYTES = 16
+
+
+class ByteBudget:
+    def __init__(self, capacity_bytes: int) -> None:
+        self.available_bytes = capacity_bytes
+        self._capacity_bytes = capacity_bytes
+        self._waiting_count = 0
+        self._released = asyncio.Event()
+
+    async def acquire_bytes(self, size: int) -> None:
+        """Wait for room, which is the client's backpressure, or raise OverloadedError."""
+        refusal = f"write requests in progress hold the limit of {self._capacity_bytes} bytes"
+        if size > self.available_bytes:
+            if self._waiting_count >= MAX_WAITING_REQUESTS:
+                raise OverloadedError(refusal)
+            self._waiting_count += 1
+            try:
+                async with asyncio.timeout(MAX_WAIT_S):
+                    while size > self.available_bytes:
+                        await self._released.wait()
+            except TimeoutError as error:
+                raise OverloadedError(refusal) from error
+            finally:
+                self._waiting_count -= 1
+        self.available_bytes -= size
+
+    def release_bytes(self, size: int) -> None:
+        self.available_bytes += size
+        self._released.set()
+        self._released.clear()
+
+
+@dataclass(frozen=True, slots=True)
+class WriteRequest:
+    """`digest` covers the client's Idempotency-Key (or a random one), the method, the path and the body."""
+
+    body: bytes
+    digest: bytes
+
+    def derive_key(self, shard: int, chunk_number: int) -> bytes:
+        """A repeated request is cut into the same chunks, so every gateway derives the same keys for it."""
+        return hashlib.sha256(b"%b/%d/%d" % (self.digest, shard, chunk_number)).digest()[:_KEY_BYTES]
+
+
+class WriteAdmission:
+    def __init__(self) -> None:
+        self._small_budget = ByteBudget(SMALL_BUDGET_BYTES)
+        self._large_budget = ByteBudget(LARGE_BUDGET_BYTES)
+
+    @asynccontextmanager
+    async def read_request(self, request: web.Request, path: str) -> AsyncIterator[WriteRequest]:
+        """Read the body, whose bytes count against a budget until the block ends."""
+        size = _bound_body_size(request)
+        budget = self._small_budget if size <= MAX_SMALL_BODY_BYTES else self._large_budget
+        reserved_bytes = size + REQUEST_OVERHEAD_BYTES
+        await budget.acquire_bytes(reserved_bytes)
+        try:
+            try:
+                async with asyncio.timeout(READ_TIMEOUT_S):
+                    body = await read_body(request)
+            except TimeoutError as error:
+                raise InvalidRequestError(f"the body did not arrive within {READ_TIMEOUT_S:g} s") from error
+            budget.release_bytes(size - len(body))
+            reserved_bytes -= size - len(body)
+            if len(body) > MAX_SMALL_BODY_BYTES:
+                body_hash = await asyncio.to_thread(hashlib.sha256, body)
+            else:
+                body_hash = hashlib.sha256(body)
+            client_key = request.headers.get("Idempotency-Key", "").encode(errors="surrogateescape")
+            parts = (client_key or secrets.token_bytes(_KEY_BYTES), request.method, path, body_hash.digest())
+            yield WriteRequest(body, hashlib.sha256(msgspec.msgpack.encode(parts)).digest())
+        finally:
+            budget.release_bytes(reserved_bytes)
+
+
+def _bound_body_size(request: web.Request) -> int:
+    if not request.body_exists:
+        return 0
+    if request.content_length is None or "Content-Encoding" in request.headers:
+        return MAX_BODY_BYTES
+    # `read_body` refuses a larger Content-Length without reading, and that refusal must not wait.
+    return request.content_length if request.content_length <= MAX_BODY_BYTES else 0

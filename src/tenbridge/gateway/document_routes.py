@@ -1,0 +1,160 @@
+"""The routes that read and write the own site's documents."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+
+import msgspec
+from aiohttp import web
+
+from tenbridge.errors import NotFoundError
+from tenbridge.gateway.bodies import WriteAdmission, WriteRequest
+from tenbridge.gateway.parsing import check_id, create_document, decode_path_id
+from tenbridge.gateway.writes import SLICE_LINES, DocumentWriter
+from tenbridge.protocol.api import (
+    BulkResponse,
+    DeletionRequest,
+    DeletionResponse,
+    DocumentLine,
+    DocumentResponse,
+    PutDocumentRequest,
+    PutDocumentResponse,
+    TrainingPairLine,
+)
+from tenbridge.protocol.documents import GET_DOCUMENT, GetReply, GetRequest, compute_shard
+from tenbridge.transport.network import SiteClient
+from tenbridge.web.json import JSON_MEDIA_TYPE, create_json_response, decode_json
+from tenbridge.web.routes import Route
+
+NDJSON_MEDIA_TYPE = "application/x-ndjson"
+READ_TIMEOUT_S = 5.0
+# The id may hold slashes and line breaks.
+_DOCUMENT_PATH = r"/v1/documents/{id:[\s\S]+}"
+
+
+async def fetch_document(site: SiteClient, document_id: str, timeout_s: float) -> GetReply:
+    shard = compute_shard(document_id, site.entry.shard_count)
+    return await site.call_any(GET_DOCUMENT, GetRequest(shard, document_id), timeout_s, shard)
+
+
+def _read_path_id(request: web.Request) -> str:
+    # The router's own value is decoded in two steps and tolerates invalid UTF-8.
+    return decode_path_id(request.rel_url.raw_path.split("/", 3)[3])
+
+
+class DocumentRoutes:
+    def __init__(self, site: SiteClient, lease_duration_s: float) -> None:
+        self._site = site
+        self._writer = DocumentWriter(site, lease_duration_s)
+        self._admission = WriteAdmission()
+
+    def list_routes(self) -> list[Route]:
+        create_route = self._create_write_route
+        return [
+            create_route(
+                "POST",
+                "/v1/documents",
+                self._put_documents,
+                "Save documents, one per line",
+                DocumentLine,
+                BulkResponse,
+                NDJSON_MEDIA_TYPE,
+            ),
+            create_route(
+                "POST",
+                "/v1/training-pairs",
+                self._add_training_pairs,
+                "Save training pairs, one per line",
+                TrainingPairLine,
+                BulkResponse,
+                NDJSON_MEDIA_TYPE,
+            ),
+            create_route(
+                "PUT",
+                _DOCUMENT_PATH,
+                self._put_document,
+                "Save one document",
+                PutDocumentRequest,
+                PutDocumentResponse,
+            ),
+            create_route(
+                "DELETE", _DOCUMENT_PATH, self._delete_document, "Delete one document", None, DeletionResponse
+            ),
+            create_route(
+                "POST",
+                "/v1/deletions",
+                self._delete_documents,
+                "Delete documents",
+                DeletionRequest,
+                DeletionResponse,
+            ),
+            Route(
+                "GET",
+                _DOCUMENT_PATH,
+                self._get_document,
+                "Read a document of this site",
+                ("analyst", "loader"),
+                response_type=DocumentResponse,
+            ),
+        ]
+
+    def _create_write_route(
+        self,
+        method: str,
+        path: str,
+        apply_write: Callable[[web.Request, WriteRequest], Awaitable[object]],
+        summary: str,
+        request_type: type | None,
+        response_type: type,
+        request_media_type: str = JSON_MEDIA_TYPE,
+    ) -> Route:
+        async def handle_write(request: web.Request) -> web.Response:
+            # Two spellings of one id must lead to the same idempotency key.
+            key_path = f"/v1/documents/{_read_path_id(request)}" if path == _DOCUMENT_PATH else path
+            async with self._admission.read_request(request, key_path) as write:
+                return create_json_response(await apply_write(request, write))
+
+        return Route(
+            method,
+            path,
+            handle_write,
+            summary,
+            ("loader",),
+            request_type,
+            response_type,
+            request_media_type=request_media_type,
+            accepts_idempotency_key=True,
+        )
+
+    async def _put_documents(self, request: web.Request, write: WriteRequest) -> BulkResponse:
+        return await self._writer.put_documents(write)
+
+    async def _add_training_pairs(self, request: web.Request, write: WriteRequest) -> BulkResponse:
+        return await self._writer.add_training_pairs(write)
+
+    async def _put_document(self, request: web.Request, write: WriteRequest) -> PutDocumentResponse:
+        body = decode_json(write.body, PutDocumentRequest)
+        document = create_document(_read_path_id(request), body.text, body.metadata)
+        return PutDocumentResponse(document.id, await self._writer.put_document(write, document))
+
+    async def _delete_document(self, request: web.Request, write: WriteRequest) -> DeletionResponse:
+        await self._writer.delete_documents(write, [_read_path_id(request)])
+        return DeletionResponse(1)
+
+    async def _delete_documents(self, request: web.Request, write: WriteRequest) -> DeletionResponse:
+        ids = decode_json(write.body, DeletionRequest).ids
+        for index, document_id in enumerate(ids):
+            check_id(document_id, f"ids[{index}]")
+            if index % SLICE_LINES == 0:
+                await asyncio.sleep(0)
+        await self._writer.delete_documents(write, ids)
+        return DeletionResponse(len(ids))
+
+    async def _get_document(self, request: web.Request) -> web.Response:
+        document_id = _read_path_id(request)
+        reply = await fetch_document(self._site, document_id, READ_TIMEOUT_S)
+        if reply.document is None:
+            raise NotFoundError(f"id={document_id!r} names no document of this site")
+        metadata = msgspec.json.decode(reply.document.metadata)
+        return create_json_response(
+            DocumentResponse(document_id, reply.document.text, metadata, reply.revision)
+        )

@@ -1,0 +1,68 @@
+"""The gateway process."""
+
+import asyncio
+import logging
+from functools import partial
+from pathlib import Path
+
+from aiohttp import web
+from prometheus_client import CollectorRegistry
+
+from tenbridge.config import Consortium, GatewayConfig, load_config
+from tenbridge.gateway.document_routes import DocumentRoutes
+from tenbridge.gateway.models import ModelSlots
+from tenbridge.gateway.search_route import SearchRoute
+from tenbridge.gateway.status_routes import StatusRoutes
+from tenbridge.rollout.signing import Verifier
+from tenbridge.search.engine import SearchEngine
+from tenbridge.search.metrics import SearchMetrics
+from tenbridge.search.versions import VersionTracker
+from tenbridge.security.tokens import TokenVerifier
+from tenbridge.service import TaskSet, run_service
+from tenbridge.transport.network import Network
+from tenbridge.web.routes import create_application
+from tenbridge.web.server import start_https_server
+
+logger = logging.getLogger(__name__)
+
+
+def create_gateway(
+    config: GatewayConfig, consortium: Consortium, network: Network, tasks: TaskSet
+) -> web.Application:
+    """Start the background work in `tasks`, and return the HTTP application."""
+    site = network.get_site(consortium.get_site(config.site).name)
+    versions = VersionTracker(Verifier(consortium.signing_public_key))
+    registry = CollectorRegistry()
+    metrics = SearchMetrics(registry)
+    engine = SearchEngine(network, consortium, versions, metrics, tasks)
+    engine.routes.connect_entry_nodes()
+    ModelSlots(config.data_directory, site, versions).start(tasks)
+    routes = [
+        *SearchRoute(engine, site, metrics).list_routes(),
+        *DocumentRoutes(site, consortium.settings.lease_duration_s).list_routes(),
+        *StatusRoutes(engine, versions, site, registry).list_routes(),
+    ]
+    return create_application(routes, TokenVerifier(config.tokens), "Tenbridge gateway")
+
+
+async def serve(config: GatewayConfig, stop_requested: asyncio.Event) -> None:
+    consortium = load_config(config.consortium_file, Consortium)
+    network = Network(config, consortium)
+    tasks = TaskSet()
+    try:
+        application = create_gateway(config, consortium, network, tasks)
+        runner = await start_https_server(
+            application, config.https_address, config.certificate_file, config.key_file
+        )
+        logger.info("listening on https_address=%s", config.https_address)
+        await stop_requested.wait()
+        # Requests in progress finish first, while the connections to the nodes are still open.
+        await runner.cleanup()
+    finally:
+        await tasks.close()
+        network.close()
+
+
+def run(config_path: Path) -> None:
+    config = load_config(config_path, GatewayConfig)
+    run_service(config.name, partial(serve, config))

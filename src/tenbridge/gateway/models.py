@@ -1,0 +1,91 @@
+"""The gateway's two model slots, kept current through heartbeats to the site's nodes."""
+
+import asyncio
+import logging
+import random
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+from tenbridge.encoder.loading import load_encoder
+from tenbridge.errors import CorruptionError, UnavailableError
+from tenbridge.files import write_atomically
+from tenbridge.protocol.status import SEND_GATEWAY_HEARTBEAT, GatewayHeartbeat
+from tenbridge.protocol.versions import READ_MODEL, Signed
+from tenbridge.search.versions import VersionTracker
+from tenbridge.service import TaskSet
+from tenbridge.storage.models import ModelStore
+from tenbridge.transport.network import Peer, SiteClient
+
+logger = logging.getLogger(__name__)
+
+HEARTBEAT_INTERVAL_S = 0.5
+HEARTBEAT_TIMEOUT_S = 2.0
+LOAD_RETRY_INTERVAL_S = 0.25
+
+
+class ModelSlots:
+    """The record and its weights stay on disk, so a restarted gateway serves while its own site is down."""
+
+    def __init__(self, directory: Path, site: SiteClient, versions: VersionTracker) -> None:
+        self._store = ModelStore(directory / "models")
+        self._record_path = directory / "record.msgpack"
+        self._site = site
+        self._versions = versions
+        self._saved_record: Signed | None = None
+        self._heartbeat_events = {peer: asyncio.Event() for peer in site.peers}
+        self._restore_record()
+
+    def start(self, tasks: TaskSet) -> None:
+        for peer, event in self._heartbeat_events.items():
+            send_heartbeat = partial(self._send_heartbeat, peer)
+            tasks.repeat(send_heartbeat, HEARTBEAT_INTERVAL_S, f"heartbeat to {peer.name}", event)
+        tasks.repeat(self._load_models, LOAD_RETRY_INTERVAL_S, "load models", self._versions.record_changed)
+
+    def _restore_record(self) -> None:
+        if not self._record_path.exists():
+            return
+        try:
+            signed = msgspec.msgpack.decode(self._record_path.read_bytes(), type=Signed)
+            self._versions.adopt_record(signed)
+            self._saved_record = signed
+        except (msgspec.DecodeError, CorruptionError) as error:
+            logger.warning("ignoring the corrupt file %s: %s", self._record_path, error)
+
+    async def _send_heartbeat(self, peer: Peer) -> None:
+        heartbeat = GatewayHeartbeat(list(self._versions.encoders))
+        reply = await peer.call(SEND_GATEWAY_HEARTBEAT, heartbeat, HEARTBEAT_TIMEOUT_S)
+        if reply.record is not None:
+            record = self._versions.adopt_record(reply.record)
+            self._versions.report_site_version(self._site.entry.name, record.active.version)
+
+    async def _load_models(self) -> None:
+        versions = self._versions
+        record, signed = versions.record, versions.signed_record
+        if record is None:
+            return
+        digests = [model.sha256 for model in record.models]
+        if versions.encoders.keys() - digests:
+            versions.set_encoders({key: each for key, each in versions.encoders.items() if key in digests})
+        if signed != self._saved_record:
+            await asyncio.to_thread(write_atomically, self._record_path, msgspec.msgpack.encode(signed))
+            self._saved_record = signed
+            await asyncio.to_thread(self._store.remove_except, digests, 0)
+        for sha256 in digests:
+            if sha256 not in versions.encoders:
+                await self._load_model(sha256)
+
+    async def _load_model(self, sha256: str) -> None:
+        peers = random.sample(self._site.peers, len(self._site.peers))
+        peers.sort(key=lambda peer: not peer.is_connected)
+        try:
+            path = await self._store.fetch(sha256, [(peer, READ_MODEL) for peer in peers])
+        except UnavailableError as error:
+            # The detail lists the nodes in a random order, which would be logged as a new failure each time.
+            raise UnavailableError(f"no node delivered the weights with sha256={sha256}") from error
+        encoder = await asyncio.to_thread(load_encoder, path)
+        self._versions.set_encoders({**self._versions.encoders, sha256: encoder})
+        logger.info("loaded the model with sha256=%s", sha256)
+        for event in self._heartbeat_events.values():
+            event.set()

@@ -1,0 +1,122 @@
+"""`/v1/status`, `/readyz` and `/metrics`."""
+
+import asyncio
+import contextlib
+
+import msgspec
+from aiohttp import web
+from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_latest
+from prometheus_client.core import CounterMetricFamily
+
+from tenbridge.clock import read_clock
+from tenbridge.errors import TenbridgeError, UnavailableError
+from tenbridge.protocol.api import NodeSummary, ReadinessResponse, StatusResponse
+from tenbridge.protocol.method import Empty
+from tenbridge.protocol.search import GET_SEARCH_COUNTERS, SearchCounters
+from tenbridge.protocol.status import GET_SITE_STATUS, SiteStatus
+from tenbridge.search.engine import SearchEngine
+from tenbridge.search.versions import VersionTracker
+from tenbridge.transport.network import Peer, SiteClient
+from tenbridge.transport.peer import MAX_RECONNECT_DELAY_S
+from tenbridge.web.json import create_json_response
+from tenbridge.web.routes import Route
+
+VERSION_TIMEOUT_S = 1.0
+SITE_STATUS_TIMEOUT_S = 2.5
+COUNTERS_TIMEOUT_S = 0.5
+# A site that is up is connected after one reconnection delay and a handshake. Any other is unreachable.
+CONNECT_WAIT_S = MAX_RECONNECT_DELAY_S + 0.2
+CONNECT_POLL_INTERVAL_S = 0.02
+
+
+class _NodeCounterCollector:
+    """The counters of the nodes that answered one scrape."""
+
+    def __init__(self, counters_by_node: dict[str, SearchCounters]) -> None:
+        self._counters_by_node = counters_by_node
+
+    def collect(self) -> list[CounterMetricFamily]:
+        families = []
+        for field in msgspec.structs.fields(SearchCounters):
+            documentation = f"Total of {field.name.replace('_', ' ')} at a node of this site"
+            family = CounterMetricFamily(f"tenbridge_{field.name}", documentation, labels=["node"])
+            for node, counters in self._counters_by_node.items():
+                family.add_metric([node], getattr(counters, field.name))
+            families.append(family)
+        return families
+
+
+class StatusRoutes:
+    def __init__(
+        self, engine: SearchEngine, versions: VersionTracker, site: SiteClient, registry: CollectorRegistry
+    ) -> None:
+        self._engine = engine
+        self._versions = versions
+        self._site = site
+        self._registry = registry
+
+    def list_routes(self) -> list[Route]:
+        roles = ("analyst", "loader", "admin")
+        return [
+            Route("GET", "/v1/status", self._get_status, "This site's status", roles, None, StatusResponse),
+            Route("GET", "/readyz", self._get_readiness, "Ready for searches", (), None, ReadinessResponse),
+            Route(
+                "GET",
+                "/metrics",
+                self._get_metrics,
+                "Prometheus metrics",
+                (),
+                response_media_type="text/plain",
+            ),
+        ]
+
+    async def _get_status(self, request: web.Request) -> web.Response:
+        active_version, status = await asyncio.gather(
+            self._engine.confirm_active_version(VERSION_TIMEOUT_S), self._fetch_site_status()
+        )
+        builds = status.progress.builds if status else []
+        replicas = {node.name: node.replicas for node in status.nodes} if status else {}
+        return create_json_response(
+            StatusResponse(
+                site=self._site.entry.name,
+                active_version=active_version,
+                index_versions=sorted(build.version for build in builds),
+                document_count=status.document_count if status else None,
+                healthy=status.healthy if status else False,
+                builds=builds,
+                problems=status.problems if status else ["no node of the site answered"],
+                nodes=[
+                    NodeSummary(
+                        name=peer.name, reachable=peer.name in replicas, replicas=replicas.get(peer.name, [])
+                    )
+                    for peer in self._site.peers
+                ],
+            )
+        )
+
+    async def _fetch_site_status(self) -> SiteStatus | None:
+        with contextlib.suppress(TenbridgeError):
+            if any(peer.is_connected for peer in self._site.peers):
+                return await self._site.call_any(GET_SITE_STATUS, Empty(), SITE_STATUS_TIMEOUT_S)
+        return None
+
+    async def _get_readiness(self, request: web.Request) -> web.Response:
+        if self._versions.get_active_encoder() is None:
+            raise UnavailableError("this gateway has not loaded the active model")
+        deadline = read_clock() + CONNECT_WAIT_S
+        while not self._engine.routes.is_every_site_connected() and read_clock() < deadline:
+            await asyncio.sleep(CONNECT_POLL_INTERVAL_S)
+        return create_json_response(ReadinessResponse(ready=True))
+
+    async def _get_metrics(self, request: web.Request) -> web.Response:
+        counters_by_node: dict[str, SearchCounters] = {}
+
+        async def fetch_counters(peer: Peer) -> None:
+            with contextlib.suppress(TenbridgeError):
+                counters_by_node[peer.name] = await peer.call(
+                    GET_SEARCH_COUNTERS, Empty(), COUNTERS_TIMEOUT_S
+                )
+
+        await asyncio.gather(*map(fetch_counters, self._site.peers))
+        body = generate_latest(self._registry) + generate_latest(_NodeCounterCollector(counters_by_node))
+        return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})

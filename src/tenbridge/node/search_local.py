@@ -1,0 +1,247 @@
+"""Searches of the replicas that this node hosts."""
+
+import asyncio
+import logging
+import os
+import random
+import threading
+from collections.abc import Callable, Collection, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from tenbridge.clock import read_clock
+from tenbridge.errors import ConfigurationError, OverloadedError, TenbridgeError
+from tenbridge.index.hits import list_hit_rows
+from tenbridge.index.version_index import VersionIndex
+from tenbridge.node.shards import LocalShards
+from tenbridge.protocol.documents import Document
+from tenbridge.protocol.search import QueryBatch, SearchCounters, ShardRequest, ShardResult
+from tenbridge.search.hedging import classify_error
+from tenbridge.storage.document_store import DocumentReader
+from tenbridge.storage.rows import RowSnapshot
+
+logger = logging.getLogger(__name__)
+
+# Handing a shorter scan to a thread costs more than the event loop gains.
+MAX_INLINE_S = 0.002
+DOCUMENT_READ_S = 10e-6
+DOCUMENTS_PER_READ = 32
+# Keeps a reply far below the frame limit. The gateway fetches the documents that a reply omits.
+MAX_REPLY_DOCUMENT_BYTES = 8 * 1024 * 1024
+MAX_SCAN_THREADS = 16
+MAX_QUEUE_DELAY_S = 0.25
+MAX_EXACT_QUEUE_DELAY_S = 30.0
+
+STALL_VARIABLE = "TENBRIDGE_STALL_FRACTION"
+STALL_S = 0.2
+
+
+def limit_documents(documents: Iterable[Document]) -> list[Document]:
+    """Return the leading documents that fit in one reply."""
+    selected = []
+    total_bytes = 0
+    for document in documents:
+        total_bytes += len(document.text.encode()) + len(document.metadata)
+        if total_bytes > MAX_REPLY_DOCUMENT_BYTES:
+            break
+        selected.append(document)
+    return selected
+
+
+def read_stall_fraction() -> float:
+    """Stall injection measures hedging (journal/search-hedging.md). It only adds latency, so it is off unless
+    a benchmark sets the variable in the node's environment.
+    """
+    value = os.environ.get(STALL_VARIABLE, "0")
+    try:
+        fraction = float(value)
+    except ValueError as error:
+        raise ConfigurationError(f"{STALL_VARIABLE}={value!r} is not a number") from error
+    if not 0 <= fraction <= 1:
+        raise ConfigurationError(f"{STALL_VARIABLE}={value!r} is not between 0 and 1")
+    return fraction
+
+
+class ScanPool:
+    """Threads behind a queue that is bounded by its estimated delay."""
+
+    def __init__(self, thread_count: int, max_queue_delay_s: float) -> None:
+        self._executor = ThreadPoolExecutor(thread_count, "scan")
+        self._max_queued_s = thread_count * max_queue_delay_s
+        self._queued_s = 0.0
+        self._lock = threading.Lock()
+
+    async def run_scan(self, scan: Callable[[], ShardResult], estimated_s: float) -> ShardResult:
+        """Cancellation removes a scan that has not started."""
+        if self._queued_s > self._max_queued_s:
+            raise OverloadedError(f"queued_s={self._queued_s:.3g} exceeds {self._max_queued_s:.3g}")
+        self._add_queued_time(estimated_s)
+        future = self._executor.submit(scan)
+        future.add_done_callback(lambda _: self._add_queued_time(-estimated_s))
+        return await asyncio.wrap_future(future)
+
+    def close(self) -> None:
+        self._executor.shutdown(cancel_futures=True)
+
+    def _add_queued_time(self, seconds: float) -> None:
+        with self._lock:
+            self._queued_s += seconds
+
+
+@dataclass(slots=True)
+class _Plan:
+    """The shards of a request, by what each can do at this moment."""
+
+    index: VersionIndex | None
+    snapshots: dict[int, RowSnapshot] = field(default_factory=dict)
+    readers: dict[int, DocumentReader] = field(default_factory=dict)
+    unconfirmed_shards: list[int] = field(default_factory=list)
+    failures: list[ShardResult] = field(default_factory=list)
+
+
+class LocalSearcher:
+    def __init__(self, shards: LocalShards, counters: SearchCounters) -> None:
+        self._shards = shards
+        self._counters = counters
+        self._stall_fraction = read_stall_fraction()
+        thread_count = min(len(os.sched_getaffinity(0)), MAX_SCAN_THREADS)
+        self._pool = ScanPool(thread_count, MAX_QUEUE_DELAY_S)
+        self._exact_pool = ScanPool(max(thread_count // 4, 1), MAX_EXACT_QUEUE_DELAY_S)
+
+    def draw_stalls(self, shards: Iterable[int]) -> Collection[int]:
+        """Return the shards on which one attempt is delayed. There are none outside benchmarks."""
+        if not self._stall_fraction:
+            return ()
+        stalled_shards = [shard for shard in shards if random.random() < self._stall_fraction]
+        self._counters.injected_stalls += len(stalled_shards)
+        return stalled_shards
+
+    def search_inline(self, request: ShardRequest) -> ShardResult | None:
+        """Return the result of all shards if every one can serve now and the scan is short."""
+        plan = self._plan_search(request, request.shards, is_confirmed=False)
+        if len(plan.snapshots) < len(request.shards) or self._estimate_seconds(request, plan) > MAX_INLINE_S:
+            return None
+        self._count_scans(request, plan)
+        return _scan_shards(request.batch, plan)
+
+    async def search(
+        self, request: ShardRequest, stalled_shards: Collection[int], report: Callable[[ShardResult], None]
+    ) -> None:
+        """Report each shard exactly once, so that a waiting shard does not delay the others."""
+
+        async def search_part(shards: list[int], is_confirmed: bool = False) -> None:
+            plan = self._plan_search(request, shards, is_confirmed)
+            for shard in plan.unconfirmed_shards:
+                group.create_task(search_after_confirmation(shard))
+            for failure in plan.failures:
+                report(failure)
+            if plan.snapshots:
+                report(await self._run_plan(request, plan))
+
+        async def search_after_confirmation(shard: int) -> None:
+            try:
+                await self._shards.replicas[shard].log.confirm_read()
+            except TenbridgeError as error:
+                report(ShardResult([shard], failure=classify_error(error)))
+            else:
+                await search_part([shard], is_confirmed=True)
+
+        async def search_after_stall() -> None:
+            await asyncio.sleep(STALL_S)
+            await search_part(list(stalled_shards))
+
+        async with asyncio.TaskGroup() as group:
+            if stalled_shards:
+                group.create_task(search_after_stall())
+            await search_part([shard for shard in request.shards if shard not in stalled_shards])
+
+    def close(self) -> None:
+        self._pool.close()
+        self._exact_pool.close()
+
+    def _plan_search(self, request: ShardRequest, shards: list[int], is_confirmed: bool) -> _Plan:
+        """The lease is checked after the request arrived and before the liveness bitmap is read (P3)."""
+        batch, local = request.batch, self._shards
+        version = batch.version
+        plan = _Plan(local.get_index(batch.sha256))
+        if local.record is not None and local.record.active.version > version:
+            plan.failures.append(ShardResult(shards, failure="version_not_ready", record=local.signed_record))
+            return plan
+        now = read_clock()
+        for shard in shards:
+            replica = local.replicas[shard]
+            if not is_confirmed:
+                has_lease = replica.log.has_lease(now)
+                if not has_lease and not request.wait_for_lease:
+                    plan.failures.append(ShardResult([shard], failure="incomplete", needs_lease=True))
+                    continue
+                if not has_lease or version < replica.fenced_below:
+                    plan.unconfirmed_shards.append(shard)
+                    continue
+            record, rows = replica.record, replica.rows
+            if not batch.limits:
+                can_serve = record is None or record.active.version <= version
+            else:
+                can_serve = (
+                    record is not None
+                    and any(each.version == version and each.sha256 == batch.sha256 for each in record.models)
+                    and plan.index is not None
+                    and plan.index.is_complete(shard, rows)
+                )
+            if not can_serve:
+                plan.failures.append(ShardResult([shard], failure="version_not_ready"))
+                continue
+            plan.snapshots[shard] = rows
+            if request.with_documents:
+                plan.readers[shard] = replica.open_reader()
+        return plan
+
+    def _estimate_seconds(self, request: ShardRequest, plan: _Plan) -> float:
+        batch = request.batch
+        if plan.index is None or not batch.limits:
+            return 0.0
+        scan_s = plan.index.estimate_search_seconds(plan.snapshots, len(batch.limits), batch.options.exact)
+        return scan_s + DOCUMENT_READ_S * sum(batch.limits) if request.with_documents else scan_s
+
+    def _count_scans(self, request: ShardRequest, plan: _Plan) -> None:
+        scan_count = len(plan.snapshots) * len(request.batch.limits)
+        self._counters.shard_scans += scan_count
+        if request.is_hedge:
+            self._counters.hedged_shard_scans += scan_count
+
+    async def _run_plan(self, request: ShardRequest, plan: _Plan) -> ShardResult:
+        estimated_s = self._estimate_seconds(request, plan)
+        self._count_scans(request, plan)
+        if estimated_s <= MAX_INLINE_S:
+            return _scan_shards(request.batch, plan)
+        pool = self._exact_pool if request.batch.options.exact else self._pool
+        try:
+            return await pool.run_scan(lambda: _scan_shards(request.batch, plan), estimated_s)
+        except OverloadedError:
+            return ShardResult(list(plan.snapshots), failure="overloaded")
+
+
+def _scan_shards(batch: QueryBatch, plan: _Plan) -> ShardResult:
+    """Thread-safe. A local failure becomes a failed result, so that another replica answers."""
+    shards = list(plan.snapshots)
+    if plan.index is None or not batch.limits:
+        return ShardResult(shards)
+    try:
+        queries = np.frombuffer(batch.vectors, np.float32).reshape(len(batch.limits), -1)
+        block = plan.index.search(plan.snapshots, queries, batch.limits, batch.options.exact)
+        documents = limit_documents(_read_hit_documents(block, plan.readers)) if plan.readers else []
+    except Exception:
+        logger.exception("search failed: shards=%s version=%d", shards, batch.version)
+        return ShardResult(shards, failure="incomplete")
+    return ShardResult(shards, block, documents)
+
+
+def _read_hit_documents(block: bytes, readers: dict[int, DocumentReader]) -> Iterable[Document]:
+    rows_by_shard: dict[int, list[int]] = {}
+    for shard, row in list_hit_rows(block):
+        rows_by_shard.setdefault(shard, []).append(row)
+    for shard, rows in rows_by_shard.items():
+        for start in range(0, len(rows), DOCUMENTS_PER_READ):
+            yield from readers[shard].read_documents(rows[start : start + DOCUMENTS_PER_READ])

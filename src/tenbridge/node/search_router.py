@@ -1,0 +1,201 @@
+"""The node's level of the scatter-gather: one batch, hedged over the replicas of every shard."""
+
+import asyncio
+import math
+import random
+from collections.abc import Callable, Collection
+from dataclasses import dataclass
+from functools import partial
+from itertools import chain
+
+import msgspec
+
+from tenbridge.clock import read_clock
+from tenbridge.config import SiteEntry
+from tenbridge.errors import TenbridgeError
+from tenbridge.index.hits import merge_hit_blocks
+from tenbridge.node.search_local import LocalSearcher, limit_documents
+from tenbridge.protocol.search import SEARCH_SHARDS, SearchCounters, ShardRequest, ShardResult
+from tenbridge.search.driver import FanoutTimer, create_peer_target
+from tenbridge.search.hedging import Attempt, AttemptKind, Fanout, classify_error, combine_reasons
+from tenbridge.search.routing import HedgePolicy, Route, Target
+from tenbridge.service import TaskSet
+from tenbridge.transport.network import Network
+
+MIN_SHARD_HEDGE_DELAY_S = 0.01
+RANKING_INTERVAL_S = 0.1
+# The router gives up before the gateway does, so that the site is listed as incomplete, not as timed out.
+DEADLINE_FRACTION = 0.9
+
+_encode = msgspec.msgpack.Encoder().encode
+
+
+class _LocalLink:
+    is_connected = True
+    last_receive_time = math.inf
+    round_trip_s = 0.0
+
+
+class ShardRoutes:
+    """All shards rank the nodes alike: this node, then the fewest peers that host the remaining shards."""
+
+    def __init__(self, network: Network, site: SiteEntry, policy: HedgePolicy) -> None:
+        self.policy = policy
+        self.local_target = Target(network.identity.name, _LocalLink(), lambda: None)
+        self._shards_by_target: dict[Target, set[int]] = {self.local_target: set()}
+        for node in site.nodes:
+            is_local = node.name == network.identity.name
+            target = self.local_target if is_local else create_peer_target(network.get_peer(node.name))
+            self._shards_by_target[target] = set(node.shards)
+        self._routes = [
+            Route([target for target, shards in self._shards_by_target.items() if shard in shards], policy)
+            for shard in range(site.shard_count)
+        ]
+        self._ranking_time = -math.inf
+
+    def get_routes(self, now: float) -> list[Route]:
+        """Ties are drawn again regularly, which spreads this node's requests over equivalent peers."""
+        if now - self._ranking_time >= RANKING_INTERVAL_S:
+            self._ranking_time = now
+            ranking = self._rank_targets()
+            for route in self._routes:
+                route.targets.sort(key=ranking.index)
+        return self._routes
+
+    def _rank_targets(self) -> list[Target]:
+        shards_by_target = self._shards_by_target
+        ranking = [self.local_target]
+        candidates = [target for target in shards_by_target if target is not self.local_target]
+        random.shuffle(candidates)
+        uncovered = set(range(len(self._routes))) - shards_by_target[self.local_target]
+        while uncovered and candidates:
+            best = max(candidates, key=lambda target: len(shards_by_target[target] & uncovered))
+            candidates.remove(best)
+            ranking.append(best)
+            uncovered -= shards_by_target[best]
+        return ranking + candidates
+
+
+@dataclass(frozen=True, slots=True)
+class RouterContext:
+    network: Network
+    routes: ShardRoutes
+    searcher: LocalSearcher
+    counters: SearchCounters
+    tasks: TaskSet
+
+
+class SiteSearch:
+    """Calls `finish` once, unless cancelled, with the merged result of `request.shards` or with a failure.
+
+    `request.shards` must be 0 to n - 1. `stalled_shards` were drawn already for the first local attempt.
+    """
+
+    def __init__(
+        self,
+        context: RouterContext,
+        request: ShardRequest,
+        stalled_shards: Collection[int],
+        deadline: float,
+        finish: Callable[[ShardResult], None],
+    ) -> None:
+        now = read_clock()
+        self._context = context
+        self._request = request
+        self._stalled_shards = stalled_shards
+        self._deadline = now + DEADLINE_FRACTION * (deadline - now)
+        self._finish = finish
+        self._results: list[ShardResult] = []
+        self._local_tasks: dict[Attempt, asyncio.Task[None]] = {}
+        self._timer = FanoutTimer(self._handle_timer)
+        routes = context.routes.get_routes(now)[: len(request.shards)]
+        self._fanout = Fanout(routes, context.routes.policy, self)
+
+    def start(self) -> None:
+        now = read_clock()
+        self._fanout.start(now)
+        self._timer.schedule(min(now + self._context.routes.policy.min_delay_s, self._deadline), now)
+
+    def cancel(self) -> None:
+        self._timer.cancel()
+        self._fanout.cancel()
+
+    def send_attempt(self, attempt: Attempt) -> None:
+        context, kind = self._context, attempt.kind
+        if kind is AttemptKind.HEDGE:
+            context.counters.shard_hedges += len(attempt.units)
+        elif kind is not AttemptKind.FIRST:
+            context.counters.shard_failovers += len(attempt.units)
+        request = ShardRequest(
+            self._request.batch,
+            list(attempt.units),
+            self._request.with_documents,
+            is_hedge=kind is AttemptKind.HEDGE,
+            wait_for_lease=kind is AttemptKind.RETRY,
+        )
+        if attempt.target is context.routes.local_target:
+            is_first = kind is AttemptKind.FIRST
+            stalled_shards = (
+                self._stalled_shards if is_first else context.searcher.draw_stalls(request.shards)
+            )
+            self._local_tasks[attempt] = context.tasks.spawn(
+                context.searcher.search(request, stalled_shards, partial(self._handle_result, attempt)),
+                "search local shards",
+            )
+        else:
+            attempt.call_id = context.network.get_peer(attempt.target.name).start_call(
+                SEARCH_SHARDS,
+                _encode(request),
+                self._deadline - attempt.send_time,
+                partial(self._handle_reply, attempt),
+            )
+
+    def cancel_attempt(self, attempt: Attempt) -> None:
+        if attempt in self._local_tasks:
+            self._local_tasks.pop(attempt).cancel()
+        else:
+            self._context.network.get_peer(attempt.target.name).cancel_call(attempt.call_id)
+
+    def _handle_reply(self, attempt: Attempt, reply: list[ShardResult] | TenbridgeError) -> None:
+        if isinstance(reply, TenbridgeError):
+            reply = [ShardResult(list(attempt.units), failure=classify_error(reply))]
+        for result in reply:
+            self._handle_result(attempt, result)
+
+    def _handle_result(self, attempt: Attempt, result: ShardResult) -> None:
+        fanout = self._fanout
+        if not fanout.pending:
+            return
+        if result.record is not None:
+            self._complete(result)
+            return
+        if result.failure is not None:
+            fanout.record_failure(attempt, result.shards, result.failure, read_clock(), result.needs_lease)
+        elif fanout.record_success(attempt, result.shards, read_clock()):
+            self._results.append(result)
+        if fanout.failures.keys() - fanout.pending.keys():
+            self._fail()
+        elif not fanout.pending:
+            self._complete(self._merge_results())
+
+    def _handle_timer(self, now: float) -> None:
+        if now >= self._deadline or not self._fanout.pending:
+            self._fail()
+        else:
+            self._timer.schedule(min(self._fanout.send_hedges(now), self._deadline), now)
+
+    def _merge_results(self) -> ShardResult:
+        results = self._results
+        if len(results) == 1:
+            return results[0]
+        block = merge_hit_blocks([result.block for result in results], self._request.batch.limits)
+        documents = limit_documents(chain.from_iterable(result.documents for result in results))
+        return ShardResult(self._request.shards, block, documents)
+
+    def _fail(self) -> None:
+        reason = combine_reasons("incomplete", *self._fanout.failures.values())
+        self._complete(ShardResult(self._request.shards, failure=reason))
+
+    def _complete(self, result: ShardResult) -> None:
+        self.cancel()
+        self._finish(result)

@@ -1,0 +1,118 @@
+"""A node's search methods."""
+
+import numpy as np
+
+from tenbridge.config import Consortium
+from tenbridge.errors import InvalidRequestError, OverloadedError
+from tenbridge.node.control import SiteControl
+from tenbridge.node.search_local import LocalSearcher
+from tenbridge.node.search_router import MIN_SHARD_HEDGE_DELAY_S, RouterContext, ShardRoutes, SiteSearch
+from tenbridge.node.shards import LocalShards
+from tenbridge.protocol.method import Empty, Identity
+from tenbridge.protocol.search import (
+    GET_SEARCH_COUNTERS,
+    PING_SEARCH,
+    SEARCH_SHARDS,
+    SEARCH_SITE,
+    QueryBatch,
+    SearchCounters,
+    ShardRequest,
+    ShardResult,
+    SiteReply,
+    SiteRequest,
+)
+from tenbridge.search.routing import create_hedge_policy
+from tenbridge.service import TaskSet
+from tenbridge.transport.network import IncomingCall, Network
+
+# The limit is per calling site, so that one busy site cannot starve the others.
+MAX_ROUTED_BATCHES_PER_SITE = 512
+
+
+class SearchService:
+    def __init__(
+        self, network: Network, consortium: Consortium, shards: LocalShards, control: SiteControl
+    ) -> None:
+        site = consortium.get_site(network.identity.site)
+        self._site_name = site.name
+        self._shards = shards
+        self._control = control
+        self._all_shards = list(range(site.shard_count))
+        self._counters = SearchCounters()
+        self._searcher = LocalSearcher(shards, self._counters)
+        self._tasks = TaskSet()
+        self._routed_calls: dict[str, set[IncomingCall]] = {}
+        self._contexts: dict[bool, RouterContext] = {}
+        for exact in (False, True):
+            policy = create_hedge_policy(consortium.settings.max_hedges, MIN_SHARD_HEDGE_DELAY_S, exact)
+            routes = ShardRoutes(network, site, policy)
+            self._contexts[exact] = RouterContext(
+                network, routes, self._searcher, self._counters, self._tasks
+            )
+        network.register_callback(SEARCH_SITE, self._search_site)
+        network.register(SEARCH_SHARDS, self._search_shards)
+        network.register_callback(PING_SEARCH, lambda call, _: call.reply(Empty()))
+        network.register_callback(GET_SEARCH_COUNTERS, lambda call, _: call.reply(self._counters))
+
+    async def close(self) -> None:
+        await self._tasks.close()
+        self._searcher.close()
+
+    def _search_site(self, call: IncomingCall, site_request: SiteRequest) -> None:
+        batch = site_request.batch
+        self._check_vectors(batch)
+        if site_request.record is not None:
+            self._control.offer_record(site_request.record)
+        # Shard 0 alone decides whether the site has retired a version, so a version probe asks only it.
+        shards = self._all_shards if batch.limits else [0]
+        # Text never leaves the site (P9). The certificate decides this, not the request.
+        with_documents = bool(batch.limits) and call.caller.site == self._site_name
+        request = ShardRequest(batch, shards, with_documents)
+        local_shards = [shard for shard in shards if shard in self._shards.replicas]
+        stalled_shards = self._searcher.draw_stalls(local_shards)
+        if len(local_shards) == len(shards) and not stalled_shards:
+            result = self._searcher.search_inline(request)
+            if result is not None and result.failure is None:
+                self._send_reply(call, result)
+                return
+
+        routed_calls = self._routed_calls.setdefault(call.caller.site, set())
+        if len(routed_calls) >= MAX_ROUTED_BATCHES_PER_SITE:
+            raise OverloadedError(f"site={call.caller.site} has {len(routed_calls)} batches in progress")
+
+        def finish_search(result: ShardResult) -> None:
+            routed_calls.discard(call)
+            self._send_reply(call, result)
+
+        def cancel_search() -> None:
+            routed_calls.discard(call)
+            search.cancel()
+
+        context = self._contexts[batch.options.exact]
+        search = SiteSearch(context, request, stalled_shards, call.deadline, finish_search)
+        routed_calls.add(call)
+        call.on_cancel = cancel_search
+        search.start()
+
+    async def _search_shards(self, caller: Identity, request: ShardRequest) -> list[ShardResult]:
+        if not self._shards.replicas.keys() >= set(request.shards):
+            raise InvalidRequestError(f"this node does not host all of shards={request.shards}")
+        results: list[ShardResult] = []
+        await self._searcher.search(request, self._searcher.draw_stalls(request.shards), results.append)
+        return results
+
+    def _check_vectors(self, batch: QueryBatch) -> None:
+        record = self._shards.record
+        for model in record.models if record is not None else ():
+            if model.sha256 == batch.sha256 and len(batch.vectors) != 4 * model.dimension * len(batch.limits):
+                raise InvalidRequestError(
+                    f"vectors has {len(batch.vectors)} bytes for query_count={len(batch.limits)} "
+                    f"and dimension={model.dimension}"
+                )
+        if not np.isfinite(np.frombuffer(batch.vectors, np.float32, len(batch.vectors) // 4)).all():
+            raise InvalidRequestError("vectors holds a value that is not finite")
+
+    def _send_reply(self, call: IncomingCall, result: ShardResult) -> None:
+        record = self._shards.record
+        active_version = 0 if record is None else record.active.version
+        call.reply(SiteReply(active_version, result.block, result.documents, result.failure, result.record))

@@ -1,0 +1,93 @@
+"""Search messages. The unit of fan-out is a batch of queries under one model version."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from tenbridge.limits import MAX_K
+from tenbridge.protocol.api import MissingReason
+from tenbridge.protocol.documents import Document
+from tenbridge.protocol.method import Caller, Empty, Method
+from tenbridge.protocol.versions import Signed
+
+MAX_BATCH_QUERIES = 64
+
+
+class SearchOptions(Struct, frozen=True, array_like=True, gc=False):
+    """What all queries of a batch have in common. Queries with different options never share a batch."""
+
+    exact: bool = False
+
+
+class QueryBatch(Struct, frozen=True, array_like=True, gc=False):
+    """`vectors` holds one float32 row per element of `limits`, which are the queries' k.
+
+    A batch without queries is a version probe. It succeeds at a site that has not retired `version`.
+    """
+
+    version: int
+    sha256: str
+    vectors: bytes
+    limits: Annotated[list[Annotated[int, Meta(ge=1, le=MAX_K)]], Meta(max_length=MAX_BATCH_QUERIES)]
+    options: SearchOptions
+
+
+class SiteRequest(Struct, frozen=True, array_like=True, gc=False):
+    """`record` is attached until the site reports that `batch.version` is active there."""
+
+    batch: QueryBatch
+    record: Signed | None = None
+
+
+class SiteReply(Struct, frozen=True, array_like=True, gc=False):
+    """The site has retired every version below `active_version`.
+
+    Without a `failure`, every shard answered and `block` is the merged hit block. `record` is set when it
+    supersedes the requested version. `documents` go to the site's own gateways only, and may omit some hits
+    when they are very large.
+    """
+
+    active_version: int
+    block: bytes = b""
+    documents: list[Document] = []
+    failure: MissingReason | None = None
+    record: Signed | None = None
+
+
+class ShardRequest(Struct, frozen=True, array_like=True, gc=False):
+    """A replica without a read lease reports `needs_lease`, unless `wait_for_lease` is set."""
+
+    batch: QueryBatch
+    shards: list[int]
+    with_documents: bool
+    is_hedge: bool = False
+    wait_for_lease: bool = False
+
+
+class ShardResult(Struct, frozen=True, array_like=True, gc=False):
+    """The common outcome of some of a request's shards. The other fields are as in `SiteReply`."""
+
+    shards: list[int]
+    block: bytes = b""
+    documents: list[Document] = []
+    failure: MissingReason | None = None
+    record: Signed | None = None
+    needs_lease: bool = False
+
+
+class SearchCounters(Struct):
+    """A node's totals since its start. A scan is one query on one shard."""
+
+    shard_scans: int = 0
+    hedged_shard_scans: int = 0
+    shard_hedges: int = 0
+    shard_failovers: int = 0
+    injected_stalls: int = 0
+
+
+_GATEWAYS = Caller.OWN_GATEWAY | Caller.FOREIGN_GATEWAY
+SEARCH_SITE = Method("search_site", SiteRequest, SiteReply, _GATEWAYS)
+SEARCH_SHARDS = Method("search_shards", ShardRequest, list[ShardResult], Caller.OWN_NODE)
+# Returns a silent node to the rotation without risking a query on it.
+PING_SEARCH = Method("ping_search", Empty, Empty, _GATEWAYS | Caller.OWN_NODE)
+GET_SEARCH_COUNTERS = Method("get_search_counters", Empty, SearchCounters, Caller.OWN_GATEWAY)

@@ -1,0 +1,62 @@
+"""The event-loop and transport parts that both levels of fan-out share."""
+
+import asyncio
+from collections.abc import Callable
+
+import msgspec
+
+from tenbridge.clock import read_clock
+from tenbridge.protocol.method import Empty
+from tenbridge.protocol.search import PING_SEARCH
+from tenbridge.search.routing import Target
+from tenbridge.transport.peer import Peer
+
+_TIMER_RESOLUTION_S = 0.001
+_LATE_TIMER_S = 0.005
+_PING_TIMEOUT_S = 60.0
+_PING_BODY = msgspec.msgpack.encode(Empty())
+
+
+class FanoutTimer:
+    """The one timer of a batch. `callback` receives the current time."""
+
+    __slots__ = ("_callback", "_handle")
+
+    def __init__(self, callback: Callable[[float], None]) -> None:
+        self._callback = callback
+        self._handle: asyncio.TimerHandle | None = None
+
+    def schedule(self, due_time: float, now: float) -> None:
+        delay_s = max(due_time - now, _TIMER_RESOLUTION_S)
+        self._handle = asyncio.get_running_loop().call_later(delay_s, self._expire, now + delay_s)
+
+    def cancel(self) -> None:
+        if self._handle is not None:
+            self._handle.cancel()
+
+    def _expire(self, due_time: float) -> None:
+        now = read_clock()
+        if now - due_time < _LATE_TIMER_S:
+            self._callback(now)
+            return
+        # This process was the slow one. Let it read the replies that are waiting before it judges its peers.
+        self._handle = asyncio.get_running_loop().call_later(
+            _TIMER_RESOLUTION_S, lambda: self._callback(read_clock())
+        )
+
+
+def create_peer_target(peer: Peer) -> Target:
+    """Return a target that keeps at most one ping outstanding."""
+    is_ping_outstanding = False
+
+    def finish_ping(_result: object) -> None:
+        nonlocal is_ping_outstanding
+        is_ping_outstanding = False
+
+    def send_ping() -> None:
+        nonlocal is_ping_outstanding
+        if not is_ping_outstanding:
+            is_ping_outstanding = True
+            peer.start_call(PING_SEARCH, _PING_BODY, _PING_TIMEOUT_S, finish_ping)
+
+    return Target(peer.name, peer, send_ping)

@@ -1,0 +1,119 @@
+"""Which node to ask, and when a hedge is due and affordable. No I/O: the caller passes the time."""
+
+from collections.abc import Callable, Container, Sequence
+from dataclasses import dataclass
+from typing import Protocol
+
+_LATENCY_SMOOTHING = 0.1
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class HedgePolicy:
+    """The first hedge follows after the round trip plus the larger of `min_delay_s` and `latency_factor`
+    times the typical service time; the second after `second_delay_factor` of that service allowance.
+
+    Each request earns `budget_ratio` hedges, and at most `budget_depth` are saved up. A node that has been
+    silent for `failover_silence_s` is replaced without a charge to the budget.
+    """
+
+    max_hedges: int
+    min_delay_s: float
+    failover_silence_s: float
+    latency_factor: float = 2.0
+    second_delay_factor: float = 0.75
+    budget_ratio: float = 0.1
+    budget_depth: float = 100.0
+
+
+def create_hedge_policy(max_hedges: int, min_delay_s: float, exact: bool) -> HedgePolicy:
+    """An exact scan is too expensive to duplicate unless the first attempt is very late."""
+    if exact:
+        return HedgePolicy(max_hedges=max_hedges, min_delay_s=2.0, failover_silence_s=5.0, budget_depth=10)
+    return HedgePolicy(max_hedges=max_hedges, min_delay_s=min_delay_s, failover_silence_s=0.3)
+
+
+class Link(Protocol):
+    """What routing observes of the connection to a node."""
+
+    @property
+    def is_connected(self) -> bool: ...
+
+    @property
+    def last_receive_time(self) -> float: ...
+
+    @property
+    def round_trip_s(self) -> float: ...
+
+
+class Target:
+    """A node. `wait_start_time` is the send time of the first request after its last message.
+
+    `send_ping` is called while the node is avoided as silent; its answer returns the node to the rotation.
+    """
+
+    __slots__ = ("link", "name", "send_ping", "wait_start_time")
+
+    def __init__(self, name: str, link: Link, send_ping: Callable[[], None]) -> None:
+        self.name = name
+        self.link = link
+        self.send_ping = send_ping
+        self.wait_start_time = 0.0
+
+    def is_silent(self, now: float, threshold_s: float) -> bool:
+        link = self.link
+        return link.last_receive_time < self.wait_start_time <= now - link.round_trip_s - threshold_s
+
+
+class Route:
+    """The interchangeable nodes of one site or one shard, with their hedge budget and typical latency.
+
+    Requests rotate over the first `spread` targets. The others are used when those are unavailable.
+    """
+
+    def __init__(self, targets: Sequence[Target], policy: HedgePolicy, spread: int = 1) -> None:
+        self.targets = list(targets)
+        self.spread = spread
+        self.request_count = 0
+        self.last_success_time = 0.0
+        self._policy = policy
+        self._service_time_s = 0.0
+        self._hedge_tokens = policy.budget_depth
+        self._credited_request_count = 0
+
+    @property
+    def allowance_s(self) -> float:
+        """How much longer than the round trip a healthy node may take."""
+        return max(self._policy.min_delay_s, self._policy.latency_factor * self._service_time_s)
+
+    def select_target(self, now: float, rotation: int, excluded: Container[Target] = ()) -> Target | None:
+        """Return the first responsive target, else a silent one, else a disconnected one."""
+        targets = self.targets
+        start = rotation % self.spread
+        silent = disconnected = None
+        for target in targets[start:] + targets[:start] if start else targets:
+            link = target.link
+            if target in excluded:
+                continue
+            if not link.is_connected:
+                disconnected = disconnected or target
+            elif target.wait_start_time > link.last_receive_time and target.is_silent(now, self.allowance_s):
+                target.send_ping()
+                silent = silent or target
+            else:
+                return target
+        return silent or disconnected
+
+    def record_success(self, now: float, service_time_s: float) -> None:
+        self.last_success_time = now
+        # Clipping keeps a stall from raising the delay of the hedges that are meant to hide it.
+        sample_s = min(service_time_s, 2 * self._service_time_s + self._policy.min_delay_s)
+        self._service_time_s += _LATENCY_SMOOTHING * (sample_s - self._service_time_s)
+
+    def spend_hedge_token(self) -> bool:
+        earned = self._policy.budget_ratio * (self.request_count - self._credited_request_count)
+        self._credited_request_count = self.request_count
+        self._hedge_tokens = min(self._hedge_tokens + earned, self._policy.budget_depth)
+        if self._hedge_tokens < 1:
+            return False
+        self._hedge_tokens -= 1
+        return True

@@ -1,0 +1,234 @@
+"""The gateway's level of the scatter-gather: one batch, the same bytes to one node of every member site."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from functools import partial
+
+import msgspec
+
+from tenbridge.clock import read_clock
+from tenbridge.errors import CorruptionError, TenbridgeError
+from tenbridge.index.hits import check_hit_block, select_hits
+from tenbridge.protocol.api import Coverage, MissingReason, MissingSite
+from tenbridge.protocol.documents import Document
+from tenbridge.protocol.search import SEARCH_SITE, QueryBatch, SiteReply, SiteRequest
+from tenbridge.protocol.versions import RolloutRecord, Signed
+from tenbridge.search.driver import FanoutTimer
+from tenbridge.search.hedging import Attempt, AttemptKind, Fanout, classify_error, combine_reasons
+from tenbridge.search.metrics import SearchMetrics
+from tenbridge.search.sites import SiteRoutes
+from tenbridge.search.versions import VersionTracker
+
+logger = logging.getLogger(__name__)
+
+# A site that answers nothing for this multiple of `failover_silence_s` is unresponsive until it succeeds.
+OVERDUE_FACTOR = 2
+# The share of its timeout that a query spends on unresponsive sites, if they cannot change its success.
+GRACE_FRACTION = 0.1
+
+_encode = msgspec.msgpack.Encoder().encode
+
+
+@dataclass(frozen=True, slots=True)
+class Outcome:
+    """`hits` holds (index into `covered_sites`, id, score) for each query of the batch.
+
+    `documents` are those of the own site's hits, by id.
+    """
+
+    record: RolloutRecord
+    hits: list[list[tuple[int, str, float]]]
+    covered_sites: list[str]
+    documents: dict[str, Document]
+    coverage: Coverage
+    missing_sites: list[MissingSite]
+
+
+@dataclass(frozen=True, slots=True)
+class Waiter:
+    """One query of a batch. `future` gets the outcome and `index`, or None if the version is superseded."""
+
+    index: int
+    required_site_count: int
+    deadline: float
+    future: "asyncio.Future[tuple[Outcome, int] | None]"
+
+
+@dataclass(frozen=True, slots=True)
+class ScatterContext:
+    own_site: str
+    routes: SiteRoutes
+    versions: VersionTracker
+    metrics: SearchMetrics
+
+
+class Scatter:
+    """Answers each waiter when every site is settled, or at the waiter's deadline with what has arrived.
+
+    `report_covered` gets the time at which the minimum coverage was reached, else that of the last success.
+    """
+
+    def __init__(
+        self,
+        context: ScatterContext,
+        record: RolloutRecord,
+        batch: QueryBatch,
+        waiters: Sequence[Waiter],
+        report_covered: Callable[[float], None] | None = None,
+    ) -> None:
+        self._context = context
+        self._record = record
+        self._batch = batch
+        self._waiters = waiters
+        self._report_covered = report_covered
+        self._sites = sorted(record.members)
+        self._body = _encode(SiteRequest(batch))
+        self._body_with_record: bytes | None = None
+        self._replies: dict[int, SiteReply] = {}
+        self._start_time = self._covered_time = read_clock()
+        self._timeout_s = max(waiter.deadline for waiter in waiters) - self._start_time
+        self._timer = FanoutTimer(self._handle_timer)
+        routes = context.routes
+        self._fanout = Fanout(
+            [routes.get_route(site) for site in self._sites],
+            routes.policy,
+            self,
+            routes.advance_rotation(len(batch.limits)),
+        )
+
+    def start(self) -> None:
+        self._fanout.start(self._start_time)
+        self._context.metrics.batches.inc()
+        self._context.metrics.site_requests.inc(len(self._fanout.pending))
+        self._schedule_timer(self._start_time + self._context.routes.policy.min_delay_s, self._start_time)
+
+    def send_attempt(self, attempt: Attempt) -> None:
+        context = self._context
+        body = self._body
+        if context.versions.site_versions.get(self._sites[attempt.units[0]], 0) < self._batch.version:
+            if self._body_with_record is None:
+                self._body_with_record = _encode(SiteRequest(self._batch, context.versions.signed_record))
+            body = self._body_with_record
+        if attempt.kind is not AttemptKind.FIRST:
+            metrics = context.metrics
+            metrics.site_requests.inc()
+            (metrics.site_hedges if attempt.kind is AttemptKind.HEDGE else metrics.site_failovers).inc()
+        attempt.call_id = context.routes.peers[attempt.target.name].start_call(
+            SEARCH_SITE,
+            body,
+            self._start_time + self._timeout_s - attempt.send_time,
+            partial(self._handle_reply, attempt, attempt.units[0]),
+        )
+
+    def cancel_attempt(self, attempt: Attempt) -> None:
+        self._context.routes.peers[attempt.target.name].cancel_call(attempt.call_id)
+
+    def _handle_reply(self, attempt: Attempt, unit: int, reply: SiteReply | TenbridgeError) -> None:
+        now = read_clock()
+        failure: MissingReason | None
+        if isinstance(reply, TenbridgeError):
+            failure = classify_error(reply)
+        else:
+            failure = reply.failure
+            self._context.versions.report_site_version(self._sites[unit], reply.active_version)
+            if reply.record is not None and self._adopt_superseding_record(reply.record):
+                self._resolve_waiters(self._waiters, None)
+                self._stop()
+                return
+            if failure is None and self._fanout.record_success(attempt, (unit,), now):
+                self._replies[unit] = reply
+                if len(self._replies) <= self._record.required:
+                    self._covered_time = now
+        if failure is not None:
+            self._fanout.record_failure(attempt, (unit,), failure, now)
+        if not self._fanout.pending:
+            self._answer_waiters(self._waiters)
+            self._stop()
+
+    def _adopt_superseding_record(self, signed: Signed) -> bool:
+        try:
+            return self._context.versions.adopt_record(signed).active.version > self._batch.version
+        except CorruptionError as error:
+            logger.warning("a site sent an invalid rollout record: %s", error)
+            return False
+
+    def _handle_timer(self, now: float) -> None:
+        routes, fanout = self._context.routes, self._fanout
+        elapsed_s = now - self._start_time
+        is_overdue = elapsed_s >= OVERDUE_FACTOR * routes.policy.failover_silence_s
+        pending_sites = [self._sites[unit] for unit in fanout.pending]
+        if is_overdue:
+            for site in pending_sites:
+                if routes.get_route(site).last_success_time < self._start_time:
+                    routes.overdue_times[site] = now
+        is_stuck = all(map(routes.is_unresponsive, pending_sites))
+        self._answer_waiters([waiter for waiter in self._waiters if self._is_due(waiter, now, is_stuck)])
+        self._waiters = [waiter for waiter in self._waiters if not waiter.future.done()]
+        # Without waiters, the attempts continue a little: a late success ends a site's unresponsive state.
+        if not self._waiters and (is_overdue or elapsed_s >= self._timeout_s or not pending_sites):
+            self._stop()
+        else:
+            self._schedule_timer(fanout.send_hedges(now), now)
+
+    def _is_due(self, waiter: Waiter, now: float, is_stuck: bool) -> bool:
+        if now >= waiter.deadline or not self._fanout.pending:
+            return True
+        depends_on_pending = 0 < waiter.required_site_count - len(self._replies) <= len(self._fanout.pending)
+        grace_s = GRACE_FRACTION * (waiter.deadline - self._start_time)
+        return is_stuck and not depends_on_pending and now >= self._start_time + grace_s
+
+    def _schedule_timer(self, due_time: float, now: float) -> None:
+        self._timer.schedule(min([due_time, *(waiter.deadline for waiter in self._waiters)]), now)
+
+    def _stop(self) -> None:
+        self._timer.cancel()
+        self._fanout.cancel()
+
+    def _answer_waiters(self, waiters: Sequence[Waiter]) -> None:
+        if not waiters:
+            return
+        if self._replies and self._report_covered is not None:
+            self._report_covered(self._covered_time)
+        try:
+            outcome = self._merge_replies()
+        except CorruptionError:
+            self._drop_corrupt_replies()
+            outcome = self._merge_replies()
+        self._resolve_waiters(waiters, outcome)
+
+    @staticmethod
+    def _resolve_waiters(waiters: Sequence[Waiter], outcome: Outcome | None) -> None:
+        for waiter in waiters:
+            if not waiter.future.done():
+                waiter.future.set_result(None if outcome is None else (outcome, waiter.index))
+
+    def _merge_replies(self) -> Outcome:
+        sites, replies, limits = self._sites, self._replies, self._batch.limits
+        units = sorted(replies)
+        covered_sites = [sites[unit] for unit in units]
+        hits = select_hits([replies[unit].block for unit in units], limits) if units and limits else []
+        documents = {}
+        if self._context.own_site in covered_sites:
+            documents = {each.id: each for each in replies[sites.index(self._context.own_site)].documents}
+        reasons = dict(self._fanout.failures)
+        for unit in self._fanout.pending:
+            reasons[unit] = combine_reasons("timeout", reasons.get(unit, "timeout"))
+        return Outcome(
+            self._record,
+            hits,
+            covered_sites,
+            documents,
+            Coverage(len(units) / len(sites), len(units), len(sites)),
+            [MissingSite(sites[unit], reasons[unit]) for unit in sorted(reasons)],
+        )
+
+    def _drop_corrupt_replies(self) -> None:
+        for unit, reply in list(self._replies.items()):
+            try:
+                check_hit_block(reply.block, len(self._batch.limits))
+            except CorruptionError as error:
+                logger.warning("site=%s sent a malformed hit block: %s", self._sites[unit], error)
+                del self._replies[unit]
+                self._fanout.failures[unit] = "incomplete"

@@ -1,0 +1,58 @@
+"""A gateway's routes to the sites."""
+
+import zlib
+
+from tenbridge.config import Consortium
+from tenbridge.protocol.search import SearchOptions
+from tenbridge.search.driver import create_peer_target
+from tenbridge.search.routing import Route, create_hedge_policy
+from tenbridge.transport.network import Network, Peer
+
+MIN_SITE_HEDGE_DELAY_S = 0.02
+# A first attempt and two hedges. More connections to every foreign site would gain nothing.
+FOREIGN_ENTRY_NODE_COUNT = 3
+# A busy gateway moves to the next node with every batch. A quiet one stays, and so meets fewer pauses.
+QUERIES_PER_ROTATION = 16
+
+
+class SiteRoutes:
+    """The routes of one kind of search. Exact searches have their own, because they are much slower."""
+
+    def __init__(self, network: Network, consortium: Consortium, options: SearchOptions) -> None:
+        self.policy = create_hedge_policy(
+            consortium.settings.max_hedges, MIN_SITE_HEDGE_DELAY_S, options.exact
+        )
+        self.peers: dict[str, Peer] = {}
+        # The latest time at which each site left a batch unanswered for long.
+        self.overdue_times: dict[str, float] = {}
+        self._routes: dict[str, Route] = {}
+        self._query_count = 0
+        gateway = network.identity
+        for site in consortium.sites:
+            peers = network.get_site(site.name).peers
+            offset = zlib.crc32(f"{gateway.name}/{site.name}".encode()) % len(peers)
+            peers = peers[offset:] + peers[:offset]
+            spread = len(peers) if site.name == gateway.site else min(len(peers), FOREIGN_ENTRY_NODE_COUNT)
+            self._routes[site.name] = Route([create_peer_target(peer) for peer in peers], self.policy, spread)
+            self.peers.update((peer.name, peer) for peer in peers)
+
+    def get_route(self, site: str) -> Route:
+        """A member that the consortium file does not list yet gets a route without targets."""
+        return self._routes.get(site) or Route((), self.policy)
+
+    def advance_rotation(self, query_count: int) -> int:
+        self._query_count += min(query_count, QUERIES_PER_ROTATION)
+        return self._query_count // QUERIES_PER_ROTATION
+
+    def is_unresponsive(self, site: str) -> bool:
+        return self.overdue_times.get(site, 0.0) > self.get_route(site).last_success_time
+
+    def connect_entry_nodes(self) -> None:
+        for route in self._routes.values():
+            for target in route.targets[: route.spread]:
+                self.peers[target.name].connect()
+
+    def is_every_site_connected(self) -> bool:
+        return all(
+            any(target.link.is_connected for target in route.targets) for route in self._routes.values()
+        )
