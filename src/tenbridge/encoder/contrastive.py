@@ -1,5 +1,6 @@
 """The parts of in-batch contrastive training that do not depend on the model."""
 
+import math
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
@@ -18,25 +19,18 @@ class TrainingBatch(NamedTuple):
     """True at (i, j), i != j, if `documents[j]` is a known positive of `queries[i]`."""
 
 
-def iterate_batches(pairs: Sequence[tuple[str, str]], epoch_count: int, seed: int) -> Iterator[TrainingBatch]:
-    """Yield shuffled batches of nearly equal size; a short last batch would have few negatives."""
+def iterate_batches(pairs: Sequence[tuple[str, str]], seed: int) -> Iterator[TrainingBatch]:
+    """Yield one shuffled epoch. Sizes are balanced, because a short last batch would have few negatives."""
     if not pairs:
         return
     known_pairs = {(query, document) for query, document in pairs}
-    generator = np.random.default_rng(seed)
-    for _ in range(epoch_count):
-        for indices in np.array_split(generator.permutation(len(pairs)), count_batches(len(pairs))):
-            queries = [pairs[index][0] for index in indices]
-            documents = [pairs[index][1] for index in indices]
-            mask = np.array(
-                [[(query, document) in known_pairs for document in documents] for query in queries]
-            )
-            np.fill_diagonal(mask, False)
-            yield TrainingBatch(queries, documents, mask)
-
-
-def count_batches(pair_count: int) -> int:
-    return -(-pair_count // BATCH_SIZE)
+    order = np.random.default_rng(seed).permutation(len(pairs))
+    for indices in np.array_split(order, math.ceil(len(pairs) / BATCH_SIZE)):
+        queries = [pairs[index][0] for index in indices]
+        documents = [pairs[index][1] for index in indices]
+        mask = np.array([[(query, document) in known_pairs for document in documents] for query in queries])
+        np.fill_diagonal(mask, False)
+        yield TrainingBatch(queries, documents, mask)
 
 
 def clip_update(update: NDArray[np.float32], max_norm: float) -> NDArray[np.float32]:

@@ -16,9 +16,11 @@ DEFAULT_DIMENSION = 128
 _FEATURE_VERSION = "1"
 _DIMENSION_MULTIPLE = 16
 _MAX_BUCKET_COUNT = 1 << 20
-# Above the IDF of any uint32 document count, and far too small for a pooled sum to overflow.
+# Above the IDF of any attainable document count, and far too small for a pooled sum to overflow.
 _MAX_IDF = 32.0
 _STATISTICS_BATCH_SIZE = 256
+# The weight of earlier rounds' counts. One round's sample alone underrates rare words such as names.
+_STATISTICS_DECAY = 0.9
 
 
 class HashedEncoder:
@@ -26,7 +28,8 @@ class HashedEncoder:
 
     is_fast = True
 
-    def __init__(self, table: NDArray[np.float16], idf: NDArray[np.float32]) -> None:
+    def __init__(self, table: NDArray[np.float16], idf: NDArray[np.float32], document_count: float) -> None:
+        """`document_count` is the decayed number of documents from which `idf` was computed."""
         bucket_count, dimension = table.shape
         if not 1 <= bucket_count <= _MAX_BUCKET_COUNT or dimension == 0 or dimension % _DIMENSION_MULTIPLE:
             raise InvalidModelError(
@@ -38,7 +41,10 @@ class HashedEncoder:
             raise InvalidModelError(
                 f"tensor 'idf' spans [{idf.min()}, {idf.max()}], expected [0, {_MAX_IDF}]"
             )
+        if document_count < 0:
+            raise InvalidModelError(f"document_count={document_count} is negative")
         self._table = table
+        self._document_count = document_count
         self._idf = idf
         self.dimension: int = dimension
         self.statistics_size: int = 1 + bucket_count
@@ -74,7 +80,7 @@ class HashedEncoder:
     def serialize(
         self, parameters: NDArray[np.float32] | None = None, statistics: NDArray[np.uint32] | None = None
     ) -> bytes:
-        table, idf = self._table, self._idf
+        table, idf, document_count = self._table, self._idf, self._document_count
         if parameters is not None:
             check_vector_size("parameters", parameters, table.size)
             # An overflow gives infinity, which ModelFile.serialize refuses.
@@ -83,8 +89,19 @@ class HashedEncoder:
         if statistics is not None:
             check_vector_size("statistics", statistics, self.statistics_size)
             if statistics[0] > 0:
-                idf = _compute_idf(int(statistics[0]), statistics[1:])
-        return ModelFile(self.configuration, {"table": table, "idf": idf}).serialize()
+                idf, document_count = self._merge_statistics(statistics)
+        count = np.array(document_count, np.float32)
+        return ModelFile(
+            self.configuration, {"table": table, "idf": idf, "document_count": count}
+        ).serialize()
+
+    def _merge_statistics(self, statistics: NDArray[np.uint32]) -> tuple[NDArray[np.float32], float]:
+        """Return the new IDF and document count. IDF is ln((count + 1) / (frequency + 1)) + 1."""
+        previous_frequencies = (self._document_count + 1) * np.exp(1 - self._idf.astype(np.float64)) - 1
+        document_count = _STATISTICS_DECAY * self._document_count + int(statistics[0])
+        frequencies = np.clip(_STATISTICS_DECAY * previous_frequencies + statistics[1:], 0, document_count)
+        idf = np.log((document_count + 1) / (frequencies + 1)) + 1
+        return idf.astype(np.float32), document_count
 
 
 def create_hashed_encoder(
@@ -93,19 +110,17 @@ def create_hashed_encoder(
     """Return an untrained encoder: a random projection with uniform IDF."""
     table = np.random.default_rng(seed).standard_normal((bucket_count, dimension), np.float32)
     table *= dimension**-0.5
-    return HashedEncoder(table.astype(np.float16), np.ones(bucket_count, np.float32))
+    return HashedEncoder(table.astype(np.float16), np.ones(bucket_count, np.float32), 0)
 
 
 def open_hashed_encoder(model: ModelFile) -> HashedEncoder:
-    encoder = HashedEncoder(model.get_tensor("table", np.float16, 2), model.get_tensor("idf", np.float32, 1))
+    encoder = HashedEncoder(
+        model.get_tensor("table", np.float16, 2),
+        model.get_tensor("idf", np.float32, 1),
+        float(model.get_tensor("document_count", np.float32, 0)),
+    )
     if model.configuration != encoder.configuration:
         raise InvalidModelError(f"configuration={model.configuration}, expected {encoder.configuration}")
     # Fill the cache now: the first query may be encoded inside the event loop.
     get_character_classes()
     return encoder
-
-
-def _compute_idf(document_count: int, frequencies: NDArray[np.uint32]) -> NDArray[np.float32]:
-    bounded_frequencies = np.minimum(frequencies.astype(np.float64), document_count)
-    idf: NDArray[np.float64] = np.log((document_count + 1) / (bounded_frequencies + 1)) + 1
-    return idf.astype(np.float32)

@@ -6,30 +6,30 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy import sparse, special
 
-from tenbridge.encoder.contrastive import TrainingBatch, clip_update, count_batches, iterate_batches
+from tenbridge.encoder.contrastive import BATCH_SIZE, TrainingBatch, clip_update, iterate_batches
 from tenbridge.encoder.features import extract_features
 
 TEMPERATURE = 0.1
 LEARNING_RATE = 10.0
 MAX_UPDATE_NORM = 20.0
-MIN_STEP_COUNT = 32
-MAX_EPOCH_COUNT = 8
-BASELINE_SCORE = 0.0
+# Every query also competes with an imaginary negative of this score. It keeps a gradient where a batch has
+# only easy negatives or none, and reduces overfitting (journal/hashed-encoder-training.md).
+BASELINE_SCORE = 0.5
 
 
 def train_table(
     table: NDArray[np.float16], idf: NDArray[np.float32], pairs: Sequence[tuple[str, str]], seed: int
 ) -> NDArray[np.float32]:
-    """Return the flat, clipped update of `table`."""
+    """Return the flat, clipped update of `table` after one epoch."""
     trained_table = table.astype(np.float32)
-    for batch in iterate_batches(pairs, _choose_epoch_count(len(pairs)), seed):
+    for batch in iterate_batches(pairs, seed):
         apply_step(trained_table, idf, batch)
     trained_table -= table
     return clip_update(trained_table.ravel(), MAX_UPDATE_NORM)
 
 
 def apply_step(table: NDArray[np.float32], idf: NDArray[np.float32], batch: TrainingBatch) -> None:
-    """Apply one gradient step of the mean in-batch softmax loss to `table`."""
+    """Apply one gradient step of the in-batch softmax loss to `table`."""
     features = extract_features(batch.queries + batch.documents, len(table))
     rows, columns = np.unique(features.buckets, return_inverse=True)
     inputs = sparse.csr_array(
@@ -53,9 +53,6 @@ def _compute_vector_gradients(vectors: NDArray[np.float32], mask: NDArray[np.boo
     scores = np.where(mask, -np.inf, queries @ documents.T)
     scores = np.pad(scores, ((0, 0), (0, 1)), constant_values=BASELINE_SCORE)
     probabilities = special.softmax(scores / TEMPERATURE, axis=1)[:, :-1]
-    score_gradients = (probabilities - np.eye(len(queries), dtype=np.float32)) / (TEMPERATURE * len(queries))
+    # The divisor is constant: the mean over a batch of a few pairs would make each pair's step overshoot.
+    score_gradients = (probabilities - np.eye(len(queries), dtype=np.float32)) / (TEMPERATURE * BATCH_SIZE)
     return np.concatenate([score_gradients @ documents, score_gradients.T @ queries])
-
-
-def _choose_epoch_count(pair_count: int) -> int:
-    return min(-(-MIN_STEP_COUNT // max(count_batches(pair_count), 1)), MAX_EPOCH_COUNT)

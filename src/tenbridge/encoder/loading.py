@@ -1,6 +1,8 @@
 """Creates and opens model files of every encoder type."""
 
 import os
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from tenbridge.config import Settings
@@ -27,8 +29,29 @@ def create_initial_model(settings: Settings) -> bytes:
     return hashed.create_hashed_encoder(settings.encoder_buckets).serialize()
 
 
+def import_pretrained_model(name: str) -> bytes:
+    """Return the model file of a sentence-transformers model, given its hub id or directory."""
+    with _require_transformer_extra():
+        from tenbridge.encoder.pretrained import convert_pretrained_model
+    return convert_pretrained_model(name)
+
+
 def _open_encoder(model: ModelFile) -> Encoder:
     encoder_type = model.configuration.get("type")
     if encoder_type == hashed.ENCODER_TYPE:
         return hashed.open_hashed_encoder(model)
-    raise InvalidModelError(f"encoder type={encoder_type!r} is unknown")
+    if encoder_type == "transformer":
+        with _require_transformer_extra():
+            from tenbridge.encoder.transformer import TransformerEncoder
+        return TransformerEncoder(model)
+    raise InvalidModelError(f"encoder type={encoder_type!r}, expected 'hashed' or 'transformer'")
+
+
+@contextmanager
+def _require_transformer_extra() -> Iterator[None]:
+    try:
+        yield
+    except ModuleNotFoundError as error:
+        raise InvalidModelError(
+            f"a transformer encoder needs module {error.name!r}: install the `transformer` extra"
+        ) from error

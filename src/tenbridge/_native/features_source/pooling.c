@@ -48,8 +48,8 @@ static void sum_rows_portable(const Model *model, const Tokenizer *features, flo
 }
 
 #ifdef __x86_64__
+/* Pooling is memory-bound: an AVX-512 kernel was no faster (journal/hashed-encoder.md). */
 #define AVX2 __attribute__((target("avx2,fma,f16c")))
-#define AVX512 __attribute__((target("avx512f")))
 
 AVX2 static inline void add_row_avx2(float *restrict sum, const uint16_t *restrict row, float weight, size_t dimension) {
     __m256 weights = _mm256_set1_ps(weight);
@@ -62,24 +62,11 @@ AVX2 static inline void add_row_avx2(float *restrict sum, const uint16_t *restri
 AVX2 static void sum_rows_avx2(const Model *model, const Tokenizer *features, float *sum) {
     sum_rows(add_row_avx2, model, features, sum);
 }
-
-AVX512 static inline void add_row_avx512(float *restrict sum, const uint16_t *restrict row, float weight, size_t dimension) {
-    __m512 weights = _mm512_set1_ps(weight);
-    for (size_t column = 0; column < dimension; column += 16) {
-        __m512 values = _mm512_cvtph_ps(_mm256_loadu_si256((const __m256i *)(row + column)));
-        _mm512_storeu_ps(sum + column, _mm512_fmadd_ps(weights, values, _mm512_loadu_ps(sum + column)));
-    }
-}
-
-AVX512 static void sum_rows_avx512(const Model *model, const Tokenizer *features, float *sum) {
-    sum_rows(add_row_avx512, model, features, sum);
-}
 #endif
 
 size_t find_kernels(Kernel kernels[MAX_KERNEL_COUNT]) {
     size_t count = 0;
 #ifdef __x86_64__
-    if (__builtin_cpu_supports("avx512f")) kernels[count++] = (Kernel){"avx512", sum_rows_avx512};
     /* Every CPU with AVX2 and FMA also has F16C. */
     if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma")) {
         kernels[count++] = (Kernel){"avx2", sum_rows_avx2};

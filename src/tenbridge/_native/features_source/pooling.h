@@ -5,7 +5,7 @@
 #include "tokenizer.h"
 
 #define DIMENSION_MULTIPLE 16
-#define MAX_KERNEL_COUNT 3
+#define MAX_KERNEL_COUNT 2
 
 typedef struct {
     const uint16_t *table;

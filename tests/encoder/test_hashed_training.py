@@ -1,0 +1,86 @@
+import numpy as np
+import pytest
+from scipy.special import log_softmax
+
+from tenbridge.encoder import hashed_training
+from tenbridge.encoder.contrastive import BATCH_SIZE, iterate_batches
+from tests.encoder import reference
+
+
+def create_synonym_pairs(pair_count, seed):
+    letters = np.random.default_rng(seed).choice(list("abcdefghijklmnopqrstuvwxyz"), (pair_count, 2, 7))
+    return [("".join(query), f"report about {''.join(synonym)}") for query, synonym in letters]
+
+
+def compute_accuracy(encoder, pairs):
+    queries, documents = zip(*pairs, strict=True)
+    scores = encoder.encode_queries(queries) @ encoder.encode_documents(documents).T
+    return np.mean(scores.argmax(axis=1) == np.arange(len(pairs)))
+
+
+def test_step_follows_the_numerical_gradient():
+    generator = np.random.default_rng(0)
+    table = generator.normal(0, 0.25, (64, 16))
+    idf = generator.uniform(1, 3, 64).astype(np.float32)
+    pairs = [("stolen card", "theft"), ("stolen card", "lost wallet"), ("wire", "transfer"), ("loan", "debt")]
+    batch = next(iterate_batches(pairs, 0))
+
+    def compute_loss(values):
+        vectors = np.array(
+            [reference.encode_text(text, idf, values) for text in batch.queries + batch.documents]
+        )
+        scores = np.where(batch.mask, -np.inf, vectors[:4] @ vectors[4:].T)
+        scores = np.column_stack([scores, np.full(4, hashed_training.BASELINE_SCORE)])
+        return -log_softmax(scores / hashed_training.TEMPERATURE, axis=1).diagonal().sum() / BATCH_SIZE
+
+    trained_table = table.astype(np.float32)
+    hashed_training.apply_step(trained_table, idf, batch)
+    gradient = (table - trained_table) / hashed_training.LEARNING_RATE
+    direction = generator.normal(size=table.shape)
+    expected = (compute_loss(table + 1e-5 * direction) - compute_loss(table - 1e-5 * direction)) / 2e-5
+    assert np.sum(gradient * direction) == pytest.approx(expected, rel=1e-3)
+
+
+def test_batches_cover_each_pair_and_mask_known_positives():
+    pairs = [(f"query {index % 10}", f"document {index % 7}") for index in range(33)]
+    batches = list(iterate_batches(pairs, 0))
+    assert [len(batch.queries) for batch in batches] == [17, 16]
+    batch_pairs = [pair for batch in batches for pair in zip(batch.queries, batch.documents, strict=True)]
+    assert sorted(batch_pairs) == sorted(pairs)
+    for queries, documents, mask in batches:
+        for row, column in np.ndindex(mask.shape):
+            assert mask[row, column] == (row != column and (queries[row], documents[column]) in pairs)
+
+
+def test_small_sites_learn_disjoint_synonyms_in_two_rounds(encoder, load_content):
+    sites = [create_synonym_pairs(20, seed) for seed in range(3)]
+    all_pairs = [pair for pairs in sites for pair in pairs]
+    assert compute_accuracy(encoder, all_pairs) < 0.2
+    for seed in range(2):
+        update = np.mean([encoder.train(pairs, seed) for pairs in sites], axis=0)
+        encoder = load_content(encoder.serialize(encoder.get_parameters() + update))
+    assert compute_accuracy(encoder, all_pairs) > 0.9
+
+
+def test_single_pair_is_learned_without_negatives(encoder, load_content):
+    update = encoder.train([("smurfing", "structured deposits")], 0)
+    trained = load_content(encoder.serialize(encoder.get_parameters() + update))
+    assert (
+        trained.encode_queries(["smurfing"])[0] @ trained.encode_documents(["structured deposits"])[0] > 0.5
+    )
+
+
+def test_update_is_clipped_reproducible_and_leaves_the_encoder_unchanged(encoder):
+    content = encoder.serialize()
+    pairs = create_synonym_pairs(2000, 0)
+    update = encoder.train(pairs, 1)
+    assert (update.dtype, update.shape) == (np.float32, encoder.get_parameters().shape)
+    assert np.linalg.norm(update) == pytest.approx(hashed_training.MAX_UPDATE_NORM, rel=1e-3)
+    np.testing.assert_array_equal(update, encoder.train(pairs, 1))
+    assert not np.array_equal(update, encoder.train(pairs, 2))
+    assert encoder.serialize() == content
+
+
+@pytest.mark.parametrize("pairs", [[], [("", "")], [("?", "text")], [("query", "!")]])
+def test_pairs_without_features_give_a_zero_update(encoder, pairs):
+    assert not encoder.train(pairs, 0).any()

@@ -1,0 +1,117 @@
+"""Runs on a tiny random network built here, so no download is needed."""
+
+import string
+
+import numpy as np
+import pytest
+
+from tenbridge.encoder.base import InvalidModelError
+from tenbridge.encoder.loading import import_pretrained_model
+from tenbridge.encoder.model_file import ModelFile, map_model_file
+
+sentence_transformers = pytest.importorskip("sentence_transformers", reason="needs the transformer extra")
+modules = pytest.importorskip("sentence_transformers.sentence_transformer.modules")
+tokenizers = pytest.importorskip("tokenizers")
+torch = pytest.importorskip("torch")
+transformers = pytest.importorskip("transformers")
+
+TEXTS = ["wire transfer " * 40, "", "Stolen CARD", "銀行"]
+
+
+def create_source_model(directory, pooling="mean", extra_modules=()):
+    tokens = ["[PAD]", "[UNK]", "[CLS]", "[SEP]", "[MASK]"]
+    tokens += [prefix + letter for prefix in ("", "##") for letter in string.ascii_lowercase]
+    backend = tokenizers.BertWordPieceTokenizer({token: index for index, token in enumerate(tokens)})
+    tokenizer = transformers.PreTrainedTokenizerFast(
+        tokenizer_object=tokenizers.Tokenizer.from_str(backend.to_str()), pad_token="[PAD]"
+    )
+    tokenizer.save_pretrained(directory / "network")
+    torch.manual_seed(0)
+    settings = transformers.BertConfig(
+        vocab_size=len(tokens),
+        hidden_size=32,
+        num_hidden_layers=1,
+        num_attention_heads=2,
+        intermediate_size=32,
+        max_position_embeddings=64,
+    )
+    transformers.BertModel(settings).save_pretrained(directory / "network")
+    network = modules.Transformer(str(directory / "network"), max_seq_length=64)
+    source = sentence_transformers.SentenceTransformer(
+        modules=[network, modules.Pooling(32, pooling), *extra_modules],
+        prompts={"query": "q ", "document": "d "},
+        device="cpu",
+    )
+    source.save(str(directory), create_model_card=False)
+    return source
+
+
+@pytest.fixture(scope="module")
+def content(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("source")
+    create_source_model(directory)
+    return import_pretrained_model(str(directory))
+
+
+@pytest.mark.parametrize("pooling", ["mean", "cls"])
+def test_imported_model_matches_its_source(tmp_path, load_content, pooling):
+    source = create_source_model(tmp_path, pooling)
+    encoder = load_content(import_pretrained_model(str(tmp_path)))
+    assert (encoder.dimension, encoder.configuration["pooling"]) == (32, pooling)
+    for prompt_name, encode in (("query", encoder.encode_queries), ("document", encoder.encode_documents)):
+        expected = source.encode(TEXTS, prompt_name=prompt_name, normalize_embeddings=True)
+        np.testing.assert_allclose(encode(TEXTS), expected, atol=1e-4)
+
+
+def test_model_with_a_projection_is_refused(tmp_path):
+    create_source_model(tmp_path, extra_modules=[modules.Dense(32, 16)])
+    with pytest.raises(InvalidModelError, match="Dense"):
+        import_pretrained_model(str(tmp_path))
+
+
+def test_directory_without_a_model_is_refused(tmp_path):
+    with pytest.raises(InvalidModelError, match="cannot be loaded"):
+        import_pretrained_model(str(tmp_path))
+
+
+def test_serialization_round_trips(content, load_content):
+    encoder = load_content(content)
+    assert encoder.serialize(encoder.get_parameters(), encoder.count_statistics(TEXTS)) == content
+
+
+def test_degenerate_text_and_weights_give_unit_vectors(content, load_content):
+    encoder = load_content(content)
+    for model in (encoder, load_content(encoder.serialize(encoder.get_parameters() * 0))):
+        np.testing.assert_allclose(np.linalg.norm(model.encode_queries(["", "\ud800"]), axis=1), 1, rtol=1e-5)
+    assert encoder.encode_documents([]).shape == (0, 32)
+
+
+def test_training_raises_the_margin_of_positives(content, load_content):
+    queries, documents = ["abc", "def", "ghi", "jkl"], ["mno", "pqr", "stu", "vwx"]
+
+    def compute_margin(model):
+        scores = model.encode_queries(queries) @ model.encode_documents(documents).T
+        return scores.diagonal().mean() - scores.mean()
+
+    encoder = load_content(content)
+    update = encoder.train(list(zip(queries, documents, strict=True)) * 400, 0)
+    trained = load_content(encoder.serialize(encoder.get_parameters() + update))
+    assert compute_margin(trained) > compute_margin(encoder) + 0.01
+    assert load_content(content).get_parameters().tobytes() == encoder.get_parameters().tobytes()
+
+
+@pytest.mark.parametrize(
+    ("configuration", "removed_tensor", "message"),
+    [
+        ({"architecture": "custom"}, None, "architecture='custom'"),
+        ({"max_tokens": "500"}, None, "cannot be built"),
+        ({}, "tokenizer", "'tokenizer' is missing"),
+        ({}, "weights.pooler.dense.bias", "pooler.dense.bias"),
+    ],
+)
+def test_bad_file_is_refused(content, tmp_path, load_content, configuration, removed_tensor, message):
+    (tmp_path / "model").write_bytes(content)
+    model = map_model_file(tmp_path / "model")
+    tensors = {name: tensor for name, tensor in model.tensors.items() if name != removed_tensor}
+    with pytest.raises(InvalidModelError, match=message):
+        load_content(ModelFile(model.configuration | configuration, tensors).serialize())
