@@ -1,0 +1,72 @@
+"""From the files of a run to its report: response checks, exact search and accuracy."""
+
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from benchmarks.accuracy import AccuracyChecker
+from benchmarks.analysis import analyze_searches
+from benchmarks.api import ClusterApi
+from benchmarks.corpus import get_corpus
+from benchmarks.ground_truth import (
+    REQUEST_FILE_NAME,
+    TruthRequest,
+    get_truth_path,
+    select_top_scores,
+    write_ground_truth,
+)
+from benchmarks.history import read_history
+from benchmarks.measurement import WINDOW_FILE_NAME, Window
+from benchmarks.records import WriteRecord, read_records
+from benchmarks.report import REPORT_FILE_NAME, Report, create_report
+
+
+class Evaluation:
+    """Evaluate a run before the next one starts, because the ground truth depends on the write history."""
+
+    def __init__(self, run_directory: Path, process_count: int) -> None:
+        self._directory = run_directory
+        self._process_count = process_count
+        self._window = msgspec.json.decode((run_directory / WINDOW_FILE_NAME).read_bytes(), type=Window)
+        self._history = read_history(run_directory, self._window.dataset.site_sizes)
+        self._analysis = analyze_searches(run_directory, self._window, process_count)
+        self._request = self._create_truth_request()
+
+    def save_inputs(self, api: ClusterApi) -> None:
+        """Save the weights and the truth request; the rest needs no cluster."""
+        for version in set(self._request.versions):
+            api.download_weights(version, self._directory)
+        (self._directory / REQUEST_FILE_NAME).write_bytes(msgspec.json.encode(self._request))
+
+    def write_report(self) -> Report:
+        """Compute the ground truth of the sites that supplied none. Then remove the large files."""
+        window, directory = self._window, self._directory
+        paths = {site: get_truth_path(directory, site) for site in range(window.dataset.site_count)}
+        missing_sites = [site for site, path in paths.items() if not path.exists()]
+        write_ground_truth(self._request, directory, missing_sites, self._process_count)
+        site_numbers = {name: number for number, name in enumerate(window.site_names)}
+        checker = AccuracyChecker(get_corpus(window.dataset.seed), site_numbers, self._history, directory)
+        loaded_scores = select_top_scores([np.load(path) for path in paths.values()])
+        accuracy = checker.check_answers(self._analysis.samples, loaded_scores)
+        writes = read_records(directory.glob("writes-*"), WriteRecord)
+        report = create_report(window, self._analysis, accuracy, writes)
+        (directory / REPORT_FILE_NAME).write_bytes(msgspec.json.format(msgspec.json.encode(report)))
+        if not report.violation_counts:
+            for pattern in ("searches-*", "model-*", "truth-*"):
+                for path in directory.glob(pattern):
+                    path.unlink()
+        return report
+
+    def _create_truth_request(self) -> TruthRequest:
+        dataset, samples = self._window.dataset, self._analysis.samples
+        excluded_indices: list[list[int]] = [[] for _ in range(dataset.site_count)]
+        for site, document_id in self._history.writes:
+            if (index := self._history.get_loaded_content(site, document_id)) is not None:
+                excluded_indices[site].append(index)
+        return TruthRequest(
+            dataset=dataset,
+            texts=[sample.record.query.text for sample in samples],
+            versions=[sample.response.model_version for sample in samples],
+            excluded_indices=excluded_indices,
+        )

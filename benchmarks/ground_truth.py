@@ -1,0 +1,84 @@
+"""Exact search over the bulk-loaded documents, regenerated and encoded in float32 block by block."""
+
+import functools
+from collections.abc import Sequence
+from pathlib import Path
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from benchmarks.api import get_weights_path
+from benchmarks.corpus import get_corpus
+from benchmarks.parallel import create_process_pool
+from benchmarks.profiles import Dataset
+from tenbridge import load_encoder
+
+TOP_COUNT = 100
+REQUEST_FILE_NAME = "truth-request.json"
+
+_BLOCK_DOCUMENTS = 4_096
+_TASK_DOCUMENTS = 16 * _BLOCK_DOCUMENTS
+
+Scores = NDArray[np.float32]
+
+
+class TruthRequest(Struct, frozen=True, kw_only=True):
+    """Query `i` is `texts[i]` under `versions[i]`.
+
+    `excluded_indices` lists, for each site, the documents that a run wrote to. The driver scores those.
+    """
+
+    dataset: Dataset
+    texts: list[str]
+    versions: list[int]
+    excluded_indices: list[list[int]]
+
+
+@functools.cache
+def get_encoder(directory: Path, version: int):
+    return load_encoder(get_weights_path(directory, version))
+
+
+def get_truth_path(directory: Path, site: int) -> Path:
+    return directory / f"truth-{site}.npy"
+
+
+def select_top_scores(blocks: Sequence[Scores]) -> Scores:
+    """The `TOP_COUNT` highest scores of each row over all `blocks`, descending and padded with -inf."""
+    padding = np.full((len(blocks[0]), TOP_COUNT), -np.inf, np.float32)
+    scores = np.partition(np.hstack([padding, *blocks]), -TOP_COUNT, axis=1)[:, -TOP_COUNT:]
+    return np.sort(scores, axis=1)[:, ::-1]
+
+
+def write_ground_truth(
+    request: TruthRequest, directory: Path, sites: Sequence[int], process_count: int
+) -> None:
+    """Save the top scores of each of `sites` in `directory`, which must hold the weights."""
+    with create_process_pool(process_count) as pool:
+        futures = {}
+        for site in sites:
+            indices = range(request.dataset.site_sizes[site])
+            futures[site] = [
+                pool.submit(_score_documents, request, directory, site, indices[start:][:_TASK_DOCUMENTS])
+                for start in indices[::_TASK_DOCUMENTS]
+            ]
+        for site in sites:
+            scores = select_top_scores([future.result() for future in futures.pop(site)])
+            np.save(get_truth_path(directory, site), scores)
+
+
+def _score_documents(request: TruthRequest, directory: Path, site: int, documents: range) -> Scores:
+    corpus = get_corpus(request.dataset.seed)
+    indices = np.setdiff1d(np.arange(documents.start, documents.stop), request.excluded_indices[site])
+    searches = []
+    for version in set(request.versions):
+        encoder, rows = get_encoder(directory, version), np.flatnonzero(np.equal(request.versions, version))
+        searches.append((encoder, rows, encoder.encode_queries([request.texts[row] for row in rows])))
+    top_scores = np.full((len(request.texts), TOP_COUNT), -np.inf, np.float32)
+    for start in range(0, len(indices), _BLOCK_DOCUMENTS):
+        texts = corpus.generate_texts(site, indices[start : start + _BLOCK_DOCUMENTS])
+        for encoder, rows, queries in searches:
+            scores = queries @ encoder.encode_documents(texts).T
+            top_scores[rows] = select_top_scores([top_scores[rows], scores])
+    return top_scores

@@ -1,0 +1,22 @@
+"""Process pools for loading, checking and exact search."""
+
+import multiprocessing
+import os
+from concurrent.futures import ProcessPoolExecutor
+
+# The driver runs threads, which do not survive a fork.
+PROCESS_CONTEXT = multiprocessing.get_context("spawn")
+
+
+def count_cores() -> int:
+    return len(os.sched_getaffinity(0))
+
+
+def limit_blas_threads() -> None:
+    """Give every process that is started from now on one BLAS thread."""
+    os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
+
+
+def create_process_pool(process_count: int) -> ProcessPoolExecutor:
+    limit_blas_threads()
+    return ProcessPoolExecutor(process_count, PROCESS_CONTEXT)

@@ -1,0 +1,71 @@
+"""The benchmark profiles, and the parameters of one run."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from benchmarks.corpus import compute_site_sizes
+
+StallModel = Literal["none", "requests", "pauses", "both"]
+
+STALL_FRACTION = 0.01
+P99_LIMIT_S = 0.1
+
+
+class Dataset(Struct, frozen=True, kw_only=True):
+    """What a prepared cluster holds. The first documents of each site are its training documents."""
+
+    site_count: int
+    document_count: int
+    training_pairs_per_site: int
+    round_count: int
+    seed: int = 1
+
+    @property
+    def site_sizes(self) -> list[int]:
+        return compute_site_sizes(self.document_count, self.site_count)
+
+    def count_training_documents(self, site: int) -> int:
+        return min(self.training_pairs_per_site, self.site_sizes[site])
+
+
+class Profile(Struct, frozen=True):
+    dataset: Dataset
+    rate: float
+    gateways_per_site: int = 1
+
+
+PROFILES = {
+    "smoke": Profile(
+        Dataset(site_count=3, document_count=30_000, training_pairs_per_site=2_000, round_count=1), rate=40
+    ),
+    "machine": Profile(
+        Dataset(site_count=40, document_count=4_000_000, training_pairs_per_site=5_000, round_count=8),
+        rate=3_000,
+    ),
+    "site": Profile(
+        Dataset(site_count=1, document_count=30_000_000, training_pairs_per_site=100_000, round_count=8),
+        rate=3_000,
+        gateways_per_site=4,
+    ),
+    "consortium": Profile(
+        Dataset(site_count=40, document_count=400_000_000, training_pairs_per_site=5_000, round_count=8),
+        rate=3_000,
+    ),
+}
+
+
+class RunOptions(Struct, frozen=True, kw_only=True):
+    """`scenario_start_s` is the offset in the window at which nodes are killed or the overload begins."""
+
+    rate: float
+    stalls: StallModel = "both"
+    migration: bool = True
+    min_duration_s: float = 20
+    migration_timeout_s: float = 19_800
+    load_process_count: int | None = None
+    sample_count: int = 600
+    scenario_start_s: float = 10
+    killed_site_count: int = 0
+    overload_duration_s: float = 0
+    abort_when_saturated: bool = False

@@ -1,0 +1,90 @@
+"""The parts of a benchmark that run on the machines of a distributed cluster."""
+
+import argparse
+import sys
+import time
+from pathlib import Path
+
+import msgspec
+
+from benchmarks.api import ClusterApi
+from benchmarks.arguments import add_dataset_arguments, add_jobs_argument, create_dataset, parse_positive
+from benchmarks.cluster import BenchmarkError, read_cluster
+from benchmarks.evaluation import Evaluation
+from benchmarks.faults import pause_at_random
+from benchmarks.ground_truth import REQUEST_FILE_NAME, TruthRequest, write_ground_truth
+from benchmarks.preparation import get_bulk_range, load_documents
+from benchmarks.profiles import PROFILES
+from benchmarks.resources import ResourceMonitor
+from benchmarks.run import configure_process, publish_report
+
+
+def load_site(arguments: argparse.Namespace) -> None:
+    """Load the documents of one site that follow its training documents."""
+    dataset = create_dataset(arguments, PROFILES[arguments.profile].dataset)
+    ranges = {arguments.site: get_bulk_range(dataset, arguments.site)}
+    load_documents(read_cluster(arguments.cluster_file), dataset.seed, ranges, arguments.jobs)
+
+
+def monitor_processes(arguments: argparse.Namespace) -> None:
+    """Pause this machine's nodes at random, and print the resources that its servers used."""
+    roles = {pid: role for role in ("node", "gateway", "coordinator") for pid in getattr(arguments, role)}
+    monitor = ResourceMonitor(roles)
+    deadline = time.monotonic() + arguments.duration
+    with pause_at_random([] if arguments.no_pauses else arguments.node):
+        while time.monotonic() < deadline:
+            time.sleep(1)
+            monitor.take_sample()
+    print(msgspec.json.encode(monitor.get_usage()).decode())
+
+
+def compute_truth(arguments: argparse.Namespace) -> None:
+    """Answer the truth request in the run directory for one site, and save truth-SITE.npy beside it."""
+    directory = arguments.run_directory
+    request = msgspec.json.decode((directory / REQUEST_FILE_NAME).read_bytes(), type=TruthRequest)
+    with ClusterApi(read_cluster(arguments.cluster_file)) as api:
+        for version in set(request.versions):
+            api.download_weights(version, directory)
+    write_ground_truth(request, directory, [arguments.site], arguments.jobs)
+
+
+def finish_report(arguments: argparse.Namespace) -> None:
+    """On the driver's machine: evaluate a recorded run with the truth files that the sites supplied."""
+    report = publish_report(Evaluation(arguments.run_directory, arguments.jobs))
+    print(f"main number: {report.window.options.rate if report.meets_target() else 0:g} queries/s")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser("python -m benchmarks.remote", description=__doc__)
+    commands = parser.add_subparsers(required=True)
+    functions = {
+        "load": load_site,
+        "monitor": monitor_processes,
+        "truth": compute_truth,
+        "report": finish_report,
+    }
+    parsers = {name: commands.add_parser(name, help=function.__doc__) for name, function in functions.items()}
+    for name, function in functions.items():
+        parsers[name].set_defaults(function=function)
+    add_dataset_arguments(parsers["load"])
+    for name in ("load", "truth"):
+        parsers[name].add_argument("--cluster-file", type=Path, required=True)
+        parsers[name].add_argument("--site", type=int, required=True, help="position in cluster.json")
+    for name in ("truth", "report"):
+        parsers[name].add_argument("--run-directory", type=Path, required=True)
+    for name in ("load", "truth", "report"):
+        add_jobs_argument(parsers[name])
+    for role in ("node", "gateway", "coordinator"):
+        parsers["monitor"].add_argument(f"--{role}", type=int, nargs="*", default=[], metavar="PID")
+    parsers["monitor"].add_argument("--duration", type=parse_positive, required=True, help="seconds")
+    parsers["monitor"].add_argument("--no-pauses", action="store_true")
+    arguments = parser.parse_args()
+    configure_process()
+    try:
+        arguments.function(arguments)
+    except BenchmarkError as error:
+        sys.exit(f"error: {error}")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,86 @@
+"""CPU, memory and disk use of the processes on this machine, read from /proc."""
+
+import contextlib
+import os
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping
+from pathlib import Path
+
+from msgspec import Struct
+
+_TICKS_PER_S = os.sysconf("SC_CLK_TCK")
+_PAGE_BYTES = os.sysconf("SC_PAGE_SIZE")
+
+
+class ResourceUsage(Struct, kw_only=True):
+    """Resident bytes count a mapped file once for each process that maps it; anonymous bytes omit files."""
+
+    cpu_s: dict[str, float]
+    peak_resident_bytes: int
+    peak_anonymous_bytes: int
+
+
+class ResourceMonitor:
+    """Follows the processes in `server_roles`, keyed by pid, and their children, which count as workers."""
+
+    def __init__(self, server_roles: Mapping[int, str], driver_pids: Iterable[int] = ()) -> None:
+        self._server_roles = server_roles
+        self._driver_pids = set(driver_pids)
+        self._ticks: Counter[tuple[int, str]] = Counter()
+        self._peak_resident_pages = self._peak_anonymous_pages = 0
+        self.take_sample()
+        self._initial_ticks = self._ticks.copy()
+
+    def take_sample(self) -> None:
+        ticks: Counter[tuple[int, str]] = Counter()
+        resident_pages = anonymous_pages = 0
+        for pid, fields in _read_process_statistics():
+            parent, own, reaped = int(fields[1]), sum(map(int, fields[11:13])), sum(map(int, fields[13:15]))
+            if pid in self._driver_pids:
+                ticks[pid, "driver"] = own
+                continue
+            if pid in self._server_roles:
+                ticks[pid, self._server_roles[pid]] = own
+                ticks[pid, "worker"] += reaped
+            elif parent in self._server_roles:
+                ticks[parent, "worker"] += own + reaped
+            else:
+                continue
+            with contextlib.suppress(OSError):
+                resident, file_backed = map(int, Path(f"/proc/{pid}/statm").read_bytes().split()[1:3])
+                resident_pages += resident
+                anonymous_pages += resident - file_backed
+        # The maximum keeps the last reading of a process that has exited.
+        self._ticks |= ticks
+        self._peak_resident_pages = max(self._peak_resident_pages, resident_pages)
+        self._peak_anonymous_pages = max(self._peak_anonymous_pages, anonymous_pages)
+
+    def get_usage(self) -> ResourceUsage:
+        """Use between the construction of the monitor and its last sample."""
+        cpu_s: dict[str, float] = {}
+        for (_, role), ticks in (self._ticks - self._initial_ticks).items():
+            cpu_s[role] = cpu_s.get(role, 0) + ticks / _TICKS_PER_S
+        return ResourceUsage(
+            cpu_s=cpu_s,
+            peak_resident_bytes=self._peak_resident_pages * _PAGE_BYTES,
+            peak_anonymous_bytes=self._peak_anonymous_pages * _PAGE_BYTES,
+        )
+
+
+def _read_process_statistics() -> Iterator[tuple[int, list[bytes]]]:
+    """Each pid with the fields of /proc/PID/stat that follow the command name."""
+    for name in filter(str.isdecimal, os.listdir("/proc")):
+        try:
+            yield int(name), Path(f"/proc/{name}/stat").read_bytes().rpartition(b") ")[2].split()
+        except OSError:
+            continue
+
+
+def measure_directory_bytes(directory: Path) -> int:
+    """Allocated bytes, so that the holes of sparse files do not count."""
+    total = 0
+    for parent, _, names in os.walk(directory):
+        for name in names:
+            with contextlib.suppress(FileNotFoundError):
+                total += os.stat(os.path.join(parent, name)).st_blocks * 512
+    return total

@@ -1,0 +1,58 @@
+"""The text form of a report."""
+
+import math
+from collections.abc import Mapping
+
+from benchmarks.latency import Percentiles
+from benchmarks.report import Report
+
+
+def format_report(report: Report) -> str:
+    window, resources = report.window, report.window.resources
+    gigabytes = {"disk": window.disk_bytes, "index": window.index_bytes}
+    if resources is not None:
+        gigabytes |= {"resident": resources.peak_resident_bytes, "anonymous": resources.peak_anonymous_bytes}
+    windows = [each for each in report.latency_per_10_s if each.count]
+    worst_window = max(windows, key=lambda each: each.p99_ms or math.inf, default=None)
+    objections = report.failures + report.deviations
+    rows = {
+        "rate": f"{window.options.rate:g} queries/s for {window.duration_s:.0f} s",
+        "stalls": window.options.stalls,
+        "latency": _format_latency(report.latency),
+        "worst 10 s": _format_latency(worst_window),
+        "around cutover": _format_latency(report.cutover_latency),
+        "misses": _format_values(report.miss_reasons),
+        "driver send lag": _format_latency(report.send_lag),
+        "puts": _format_latency(report.put_latency),
+        "deletes": _format_latency(report.delete_latency),
+        "until searchable": _format_latency(report.searchable_latency),
+        "migration": window.migration,
+        "killed nodes": ", ".join(window.killed_nodes),
+        "overload": report.overload,
+        "accuracy": _format_values(
+            {
+                "recall@10": report.recall_at_10,
+                "recall@100": report.recall_at_100,
+                "max score error": report.max_score_error,
+            }
+        ),
+        "nDCG@10": _format_values(report.ndcg_at_10),
+        "hedge extra load": _format_values(report.hedge_extra_load),
+        "CPU ms per query": _format_values(report.cpu_ms_per_query),
+        "GB": _format_values({name: count / 1e9 for name, count in gigabytes.items() if count}),
+        "index bytes/document": report.index_bytes_per_document_replica,
+        "violations": "\n".join(report.violations[:5]),
+        "valid": f"NO: {'; '.join(objections)}" if objections else "yes",
+    }
+    return "\n".join(f"{name:<21}{value}" for name, value in rows.items() if value)
+
+
+def _format_latency(latency: Percentiles | None) -> str:
+    if latency is None:
+        return "-"
+    values = ["inf" if ms is None else ms for ms in (latency.p50_ms, latency.p99_ms, latency.p999_ms)]
+    return "p50 {} ms, p99 {} ms, p99.9 {} ms".format(*values) + f" (n={latency.count:,})"
+
+
+def _format_values(values: Mapping[str, float | None]) -> str:
+    return ", ".join(f"{name} {value:.5g}" for name, value in values.items() if value is not None) or "-"
