@@ -55,7 +55,7 @@ class Connection:
             return load_cluster_state(Path(directory))
         return None
 
-    def open_gateway(self, role: str, **options: float) -> "Client":
+    def open_gateway(self, role: str, **options: Any) -> "Client":
         """`role` selects the token of a local cluster."""
         from tenbridge.client import Client
 
@@ -68,7 +68,7 @@ class Connection:
             defaults = _read_environment(GATEWAY_PREFIX)
         return Client(*self._apply_options(defaults, GATEWAY_PREFIX), **options)
 
-    def open_coordinator(self, **options: float) -> "CoordinatorClient":
+    def open_coordinator(self, **options: Any) -> "CoordinatorClient":
         from tenbridge.client import CoordinatorClient
 
         if (cluster := self.load_local_cluster(COORDINATOR_PREFIX)) is not None:

@@ -40,9 +40,10 @@ def load_files(
     batch_size: Annotated[int, typer.Option(min=1, help="Lines per request.")] = 2_000,
     as_json: JsonFlag = False,
 ) -> None:
-    """Load documents, one {"id", "text", "metadata"} object per line.
+    """Load documents or training pairs.
 
-    Valid lines are saved even when others are rejected; the exit code is then 1.
+    A document is one {"id", "text", "metadata"} object per line. Valid lines are saved even when
+    others are rejected; the exit code is then 1.
     """
     acknowledged = 0
     errors: list[dict[str, Any]] = []

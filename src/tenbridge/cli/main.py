@@ -5,7 +5,7 @@ import sys
 
 import typer
 
-from tenbridge.cli import cluster, documents, load, models, servers, status
+from tenbridge.cli import cluster, documents, load, models, provision, servers, status
 from tenbridge.cli.output import print_diagnostic
 from tenbridge.errors import TenbridgeError
 
@@ -19,11 +19,13 @@ app = typer.Typer(
 for module in (load, documents, status, models, servers):
     app.add_typer(module.app)
 app.add_typer(cluster.app, name="cluster")
+app.add_typer(provision.app, name="provision")
+app.command("preflight")(provision.run_preflight)
 
 
 @app.command("demo")
 def run_demo() -> None:
-    """Run a small consortium through a round, a cutover and two failures."""
+    """Run and check a small consortium, end to end."""
     from tenbridge.cli import demo
 
     demo.run_demo()

@@ -7,7 +7,7 @@ from typing import TypeVar
 
 from tenbridge.client.batching import encode_json
 from tenbridge.client.drivers import AsyncDriver, SyncDriver, create_async_method, create_sync_method
-from tenbridge.client.session import Call, Operation, Session, Sleep
+from tenbridge.client.session import Call, Operation, Session, Sleep, create_write
 from tenbridge.errors import (
     ConflictError,
     CorruptionError,
@@ -35,7 +35,7 @@ DEFAULT_WAIT_TIMEOUT_S = 21_600.0
 
 def start_round(session: Session, /) -> Operation[int]:
     """Start a round and return its number. Raises ConflictError while another is running."""
-    return (yield from session.fetch_json(Call("POST", "/v1/rounds", "command"), RoundAccepted)).round
+    return (yield from session.fetch_json(create_write("POST", "/v1/rounds"), RoundAccepted)).round
 
 
 def get_round(session: Session, /, round_number: int) -> Operation[RoundInfo]:
@@ -66,14 +66,13 @@ def download_weights(session: Session, /, version: int) -> Operation[bytes]:
 
 def publish_model(session: Session, /, content: bytes) -> Operation[int]:
     """Commit a safetensors file as a new version, start its rollout, and return its number."""
-    call = Call("POST", "/v1/models", "command", content, {"Content-Type": "application/octet-stream"})
+    call = create_write("POST", "/v1/models", content, "application/octet-stream")
     return (yield from session.fetch_json(call, ModelAccepted)).model_version
 
 
 def roll_back_model(session: Session, /, version: int) -> Operation[int]:
     """Publish the weights of `version` again, and return the new version number."""
-    body = encode_json(RollbackRequest(version))
-    call = Call("POST", "/v1/rollbacks", "command", body, {"Content-Type": "application/json"})
+    call = create_write("POST", "/v1/rollbacks", encode_json(RollbackRequest(version)))
     return (yield from session.fetch_json(call, ModelAccepted)).model_version
 
 
@@ -134,7 +133,7 @@ def _find_model(models: ModelList, version: int) -> ModelInfo:
 
 
 class CoordinatorClient(SyncDriver):
-    """Manages rounds and model versions. It follows redirects to the leading coordinator."""
+    """Manages rounds and model versions. Any coordinator accepts the calls."""
 
     start_round = create_sync_method(start_round)
     get_round = create_sync_method(get_round)

@@ -10,7 +10,7 @@ from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 import httpx
 
-from tenbridge.client.session import Operation, Session, Sleep
+from tenbridge.client.session import ConnectError, Operation, Session, Sleep
 from tenbridge.errors import ConfigurationError, DeadlineExceededError, TenbridgeError, UnreachableError
 
 P = ParamSpec("P")
@@ -133,9 +133,9 @@ def _translate_error(request: httpx.Request, error: httpx.RequestError) -> Tenbr
     detail = f"server={request.url.netloc.decode()}: {str(error) or type(error).__name__}"
     translated: TenbridgeError
     if "CERTIFICATE_VERIFY_FAILED" in detail:
-        translated = ConfigurationError(f"{detail}; check ca_file and the host name", request_sent=False)
+        translated = ConfigurationError(f"{detail}; check ca_file and the host name")
     elif isinstance(error, httpx.ConnectError | httpx.ConnectTimeout | httpx.PoolTimeout):
-        translated = UnreachableError(detail, request_sent=False)
+        translated = ConnectError(detail)
     elif isinstance(error, httpx.TimeoutException):
         translated = DeadlineExceededError(detail)
     else:

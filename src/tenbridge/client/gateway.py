@@ -1,6 +1,5 @@
 """Clients of a site's gateways."""
 
-import secrets
 from collections.abc import Callable, Iterable, Mapping
 from itertools import islice
 from typing import Any
@@ -8,7 +7,7 @@ from urllib.parse import quote
 
 from tenbridge.client.batching import DEFAULT_BATCH_SIZE, check_bulk_arguments, encode_json, split_batches
 from tenbridge.client.drivers import AsyncDriver, SyncDriver, create_async_method, create_sync_method
-from tenbridge.client.session import Call, Operation, Session
+from tenbridge.client.session import Call, Operation, Session, create_write
 from tenbridge.errors import InvalidRequestError, TenbridgeError
 from tenbridge.protocol.api import (
     BulkResponse,
@@ -27,7 +26,6 @@ from tenbridge.protocol.api import (
 
 BatchCallback = Callable[[BulkResponse], None]
 
-_JSON = "application/json"
 _NDJSON = "application/x-ndjson"
 _DEFAULT_SEARCH_TIMEOUT_MS = 1_000
 # A gateway that is silent this long after the search's own timeout has stalled.
@@ -62,7 +60,7 @@ def search(
     )
     default_timeout_s = session.timeout_s if exact else _DEFAULT_SEARCH_TIMEOUT_MS / 1000
     timeout_s = (max(timeout_ms, 0) / 1000 if timeout_ms else default_timeout_s) + _SEARCH_TIMEOUT_MARGIN_S
-    call = Call("POST", "/v1/search", "read", encode_json(request), {"Content-Type": _JSON}, timeout_s)
+    call = Call("POST", "/v1/search", encode_json(request), timeout_s=timeout_s)
     response = yield from session.fetch_json(call, SearchResponse)
     session.min_version = _get_newest_version(response.model_version, session.min_version)
     return response
@@ -101,9 +99,7 @@ def put_document(
 ) -> Operation[PutDocumentResponse]:
     """Create or replace one document."""
     body = encode_json(PutDocumentRequest(text, metadata))
-    return session.fetch_json(
-        _create_write("PUT", _get_document_path(document_id), body), PutDocumentResponse
-    )
+    return session.fetch_json(create_write("PUT", _get_document_path(document_id), body), PutDocumentResponse)
 
 
 def get_document(session: Session, /, document_id: str) -> Operation[DocumentResponse]:
@@ -113,7 +109,7 @@ def get_document(session: Session, /, document_id: str) -> Operation[DocumentRes
 
 def delete_document(session: Session, /, document_id: str) -> Operation[None]:
     """Return once no replica can return the document any more. An unknown id is not an error."""
-    yield from session.fetch_content(_create_write("DELETE", _get_document_path(document_id)))
+    yield from session.fetch_content(create_write("DELETE", _get_document_path(document_id)))
 
 
 def delete_documents(
@@ -124,7 +120,7 @@ def delete_documents(
     remaining_ids = iter(document_ids)
     acknowledged = 0
     while batch := list(islice(remaining_ids, batch_size)):
-        call = _create_write("POST", "/v1/deletions", encode_json(DeletionRequest(batch)))
+        call = create_write("POST", "/v1/deletions", encode_json(DeletionRequest(batch)))
         acknowledged += (yield from session.fetch_json(call, DeletionResponse)).acknowledged
     return DeletionResponse(acknowledged)
 
@@ -143,7 +139,7 @@ def _send_lines(
         response = BulkResponse(0, [])
         try:
             if any(batch.lines):
-                call = _create_write("POST", path, batch.encode_body(), _NDJSON)
+                call = create_write("POST", path, batch.encode_body(), _NDJSON)
                 response = yield from session.fetch_json(call, BulkResponse)
         except TenbridgeError as error:
             error.fields["completed_count"] = batch.offset
@@ -154,12 +150,6 @@ def _send_lines(
         if on_batch is not None:
             on_batch(response)
     return BulkResponse(acknowledged, errors)
-
-
-def _create_write(method: str, path: str, body: bytes | None = None, content_type: str = _JSON) -> Call:
-    """All attempts of the call, at whichever gateway, carry the same idempotency key."""
-    headers = {"Content-Type": content_type, "Idempotency-Key": secrets.token_hex(16)}
-    return Call(method, path, "write", body, headers)
 
 
 def _get_document_path(document_id: str) -> str:

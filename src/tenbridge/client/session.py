@@ -5,11 +5,12 @@ perform the steps, so the synchronous and asynchronous clients share every decis
 """
 
 import random
+import secrets
 import time
 from collections.abc import Generator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from http import HTTPStatus
-from typing import Any, Literal, NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import httpx
 import msgspec
@@ -18,7 +19,6 @@ from tenbridge.errors import (
     ConfigurationError,
     CorruptionError,
     NotLeaderError,
-    OverloadedError,
     TenbridgeError,
     UnavailableError,
     UnreachableError,
@@ -37,6 +37,10 @@ _MAX_REDIRECTS = 3
 _PROBLEM_MEMBERS = ("type", "title", "status", "code", "detail")
 
 
+class ConnectError(UnreachableError):
+    """No connection was established, so this attempt had no effect."""
+
+
 class Sleep(NamedTuple):
     duration_s: float
 
@@ -47,14 +51,20 @@ Operation = Generator[httpx.Request | Sleep, Any, T]
 
 @dataclass(frozen=True)
 class Call:
-    """`kind` decides the retries. A "write" is idempotent; a "command" must not run twice."""
+    """All attempts of a write, at whichever server, carry its one `idempotency_key`."""
 
     method: str
     path: str
-    kind: Literal["read", "write", "command"] = "read"
     body: bytes | None = None
-    headers: dict[str, str] = field(default_factory=dict)
+    content_type: str = "application/json"
     timeout_s: float | None = None
+    idempotency_key: str | None = None
+
+
+def create_write(
+    method: str, path: str, body: bytes | None = None, content_type: str = Call.content_type
+) -> Call:
+    return Call(method, path, body, content_type, idempotency_key=secrets.token_hex(16))
 
 
 class Session:
@@ -80,7 +90,8 @@ class Session:
         self.min_version: int | None = None
         self._urls = [_check_url(url) for url in urls]
         self._preferred_index = 0
-        self._authorization = {"Authorization": f"Bearer {token}"}
+        self._has_reached_server = False
+        self._token = token
         self._read_retry_timeout_s = read_retry_timeout_s
         self._write_retry_timeout_s = write_retry_timeout_s
 
@@ -93,8 +104,7 @@ class Session:
 
     def fetch_content(self, call: Call) -> Operation[bytes]:
         """Try every server, starting with the last that answered; then back off and repeat."""
-        retry_timeout_s = self._read_retry_timeout_s if call.kind == "read" else self._write_retry_timeout_s
-        deadline = time.monotonic() + retry_timeout_s
+        start_time = time.monotonic()
         backoff_s = _INITIAL_BACKOFF_S
         while True:
             errors = []
@@ -105,14 +115,20 @@ class Session:
                 if isinstance(result, bytes):
                     self._preferred_index = index
                     return result
-                if not _allows_retry(call, result):
+                # A ConfigurationError, such as an expired certificate, may concern only that server.
+                if not (result.retryable or isinstance(result, ConfigurationError)):
                     raise result
                 errors.append(result)
             # A server's own refusal explains more than another server's refused connection.
             error = min(errors, key=lambda error: (not error.retryable, isinstance(error, UnreachableError)))
             retry_after_s = max(error.fields.get("retry_after_s", 0) for error in errors)
             delay_s = retry_after_s + random.uniform(0.5, 1) * backoff_s
-            if not error.retryable or time.monotonic() + delay_s > deadline:
+            # Until a server has been reached, a wrong URL is more likely than an outage worth waiting for.
+            uses_write_timeout = call.idempotency_key is not None and self._has_reached_server
+            retry_timeout_s = (
+                self._write_retry_timeout_s if uses_write_timeout else self._read_retry_timeout_s
+            )
+            if not error.retryable or time.monotonic() + delay_s > start_time + retry_timeout_s:
                 raise error
             yield Sleep(delay_s)
             backoff_s = min(2 * backoff_s, _MAX_BACKOFF_S)
@@ -120,29 +136,26 @@ class Session:
     def _send_request(self, url: str, call: Call) -> Operation[bytes | TenbridgeError]:
         timeout_s = call.timeout_s or self.timeout_s
         timeout = httpx.Timeout(timeout_s, connect=min(timeout_s, _CONNECT_TIMEOUT_S))
+        headers = {"Authorization": f"Bearer {self._token}", "Content-Type": call.content_type}
+        if call.idempotency_key is not None:
+            headers["Idempotency-Key"] = call.idempotency_key
         for _ in range(_MAX_REDIRECTS + 1):
             request = httpx.Request(
                 call.method,
                 url,
                 content=call.body,
-                headers=self._authorization | call.headers,
+                headers=headers,
                 extensions={"timeout": timeout.as_dict()},
             )
             response: httpx.Response | TenbridgeError = yield request
+            if not isinstance(response, ConnectError):
+                self._has_reached_server = True
             if isinstance(response, TenbridgeError):
                 return response
             if response.status_code != HTTPStatus.TEMPORARY_REDIRECT:
                 return response.content if response.is_success else _decode_problem(response)
             url = _check_url(str(request.url.join(response.headers.get("Location", ""))))
         return NotLeaderError(f"url={url} was reached after more than {_MAX_REDIRECTS} redirects")
-
-
-def _allows_retry(call: Call, error: TenbridgeError) -> bool:
-    if error.fields.get("request_sent") is False:
-        return True
-    if call.kind == "command":
-        return isinstance(error, NotLeaderError | OverloadedError)
-    return error.retryable
 
 
 def _decode_problem(response: httpx.Response) -> TenbridgeError:

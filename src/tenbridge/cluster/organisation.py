@@ -10,7 +10,7 @@ from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.x509.oid import NameOID
 
-from tenbridge.cluster.descriptions import ProcessDescription
+from tenbridge.cluster.descriptions import OrganisationDescription, ProcessDescription
 from tenbridge.config import Section, TokenEntry, TokenRole, encode_config, load_config, split_address
 from tenbridge.errors import ConfigurationError
 from tenbridge.files import write_atomically
@@ -25,6 +25,7 @@ CONFIG_FILE = "config.toml"
 CONSORTIUM_FILE = "consortium.toml"
 KEY_FILE = "key.pem"
 SIGNING_KEY_FILE = "signing-key.pem"
+_DESCRIPTION_FILE = "description.toml"
 
 PUBLIC_MODE = 0o644
 
@@ -92,12 +93,26 @@ class OrganisationDirectory:
     def load_tokens(self) -> IssuedTokens:
         return load_config(self.tokens_file, IssuedTokens)
 
-    def ensure_kit(self, process: ProcessDescription, files: dict[str, bytes]) -> None:
-        """Create the missing files of a kit: its key, its certificate, the trust root and `files`."""
+    def ensure_kit(
+        self, organisation: OrganisationDescription, process: ProcessDescription, files: dict[str, bytes]
+    ) -> None:
+        """Create the missing files of a kit: its key, its certificate, the trust root and `files`.
+
+        Existing files may hold manual edits. So they stay, and a changed description is refused.
+        """
         kit = self.kits_directory / process.name
         kit.mkdir(mode=0o700, parents=True, exist_ok=True)
+        paths = {name: getattr(organisation, name) for name in OrganisationDescription.__struct_fields__}
+        description = encode_config(process) + encode_config(OrganisationDescription(**paths))
+        description_file = kit / _DESCRIPTION_FILE
+        if description_file.exists() and description_file.read_bytes() != description:
+            raise ConfigurationError(
+                f"name={process.name!r} is described differently in {description_file}; "
+                "delete that kit to generate it again"
+            )
+        files = {_DESCRIPTION_FILE: description, CA_FILE: self.ca_file.read_bytes(), **files}
         key_pem = certificates.encode_private_key(certificates.generate_private_key())
-        for name, content in {KEY_FILE: key_pem, CA_FILE: self.ca_file.read_bytes(), **files}.items():
+        for name, content in {**files, KEY_FILE: key_pem}.items():
             if not (kit / name).exists():
                 write_atomically(kit / name, content)
         if not (kit / CERTIFICATE_FILE).exists():

@@ -80,7 +80,9 @@ def provision_site(
             if process.role == "node"
             else GatewayConfig(**common, site=site.name, https_address=address, tokens=tokens)
         )
-        directory.ensure_kit(process, {CONFIG_FILE: encode_config(config), **create_unit_file(site, process)})
+        directory.ensure_kit(
+            site, process, {CONFIG_FILE: encode_config(config), **create_unit_file(site, process)}
+        )
     directory.write_entry(entry)
     return entry
 
@@ -109,7 +111,7 @@ def provision_operator(
         key_file=Path(KEY_FILE),
     )
     for member in operator.etcd:
-        directory.ensure_kit(member, create_unit_file(operator, member))
+        directory.ensure_kit(operator, member, create_unit_file(operator, member))
     for coordinator in operator.coordinators:
         config = CoordinatorConfig(
             **_get_common_fields(operator, coordinator, consortium_file),
@@ -123,7 +125,7 @@ def provision_operator(
             CONFIG_FILE: encode_config(config),
             SIGNING_KEY_FILE: directory.signing_key_file.read_bytes(),
         }
-        directory.ensure_kit(coordinator, files | create_unit_file(operator, coordinator))
+        directory.ensure_kit(operator, coordinator, files | create_unit_file(operator, coordinator))
     directory.write_entry(entry)
     return entry
 
@@ -136,6 +138,25 @@ def assemble_consortium(operator: Consortium, sites: Sequence[SiteEntry], settin
         _check_site_entry(site)
     ordered_sites = tuple(sorted(sites, key=lambda site: site.name))
     return msgspec.structs.replace(operator, sites=ordered_sites, settings=settings)
+
+
+def write_consortium_file(
+    directory: OrganisationDirectory, entry_files: Sequence[Path], overrides: Mapping[str, object]
+) -> Path:
+    """Assemble the file in the operator's `directory`. It keeps the settings of the file it replaces."""
+    if (organisation := directory.authority.organisation) != OPERATOR:
+        raise ConfigurationError(
+            f"directory={directory.path} belongs to {organisation!r}, not to the operator"
+        )
+    path = directory.path / CONSORTIUM_FILE
+    settings = load_config(path, Consortium).settings if path.exists() else Settings()
+    consortium = assemble_consortium(
+        load_config(directory.entry_file, Consortium),
+        [load_config(entry_file, SiteEntry) for entry_file in entry_files],
+        override_settings(settings, overrides),
+    )
+    write_atomically(path, encode_config(consortium), PUBLIC_MODE)
+    return path
 
 
 def install_consortium(directory: OrganisationDirectory, consortium: Consortium) -> list[Path]:
