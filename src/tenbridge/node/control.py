@@ -159,14 +159,15 @@ class SiteControl:
         return replica.state.control.witness.create_report(replica.state.control.record)
 
     async def _maintain_archive(self) -> None:
-        """Shard 0's nodes keep the weights of every version; the others keep those of the two slots."""
-        if self._shards.record is None:
+        """Only shard 0's nodes know the manifests, so the others keep just the models of the two slots."""
+        record = self._shards.record
+        if record is None:
             return
-        digests = {model.sha256 for model in self._shards.record.models}
+        models = list(record.models)
         if (replica := self._shards.replicas.get(0)) is not None:
             # An old disk does not list the newest manifests, whose weights must not be removed.
             if not replica.log.get_status().caught_up:
                 return
             manifests = replica.state.control.witness.manifests.values()
-            digests.update(decode_signed(signed, Manifest).model.sha256 for signed in manifests)
-        await self._models.keep_only(digests)
+            models += [decode_signed(signed, Manifest).model for signed in manifests]
+        await self._models.maintain_archive(record.active.version, models)

@@ -3,14 +3,18 @@
 import asyncio
 import os
 import random
+from collections.abc import Sequence
 from pathlib import Path
 
 from tenbridge.config import Consortium
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.protocol.site import FETCH_MODEL
-from tenbridge.protocol.versions import READ_COORDINATOR_MODEL, READ_MODEL
+from tenbridge.protocol.versions import READ_COORDINATOR_MODEL, READ_MODEL, ModelReference
 from tenbridge.storage.models import ModelSource, ModelStore
 from tenbridge.transport.network import Network
+
+# From this many sites on, one node per site keeps a retired model. Below it, all nodes of shard 0 do.
+MIN_SITES_FOR_SINGLE_COPY = 9
 
 
 class NodeModels:
@@ -24,6 +28,11 @@ class NodeModels:
         self._coordinator_sources: list[ModelSource] = [
             (network.get_peer(entry.name), READ_COORDINATOR_MODEL) for entry in consortium.coordinators
         ]
+        self._name = network.identity.name
+        self._archive_names = [
+            node.name for node in consortium.get_site(network.identity.site).get_replica_nodes(0)
+        ]
+        self._is_small_consortium = len(consortium.sites) < MIN_SITES_FOR_SINGLE_COPY
         self._min_age_s = consortium.settings.round_timeout_s
         network.register(READ_MODEL, self.store.read_chunk)
         network.register(FETCH_MODEL, self._handle_fetch)
@@ -35,12 +44,23 @@ class NodeModels:
         os.utime(path)
         return path
 
-    async def keep_only(self, digests: set[str]) -> None:
-        """Fetch the listed models that are absent, and remove the others."""
+    async def maintain_archive(self, active_version: int, models: Sequence[ModelReference]) -> None:
+        """Fetch the absent weights that this node must keep, and remove the others."""
+        digests = {
+            model.sha256
+            for model in models
+            if model.version >= active_version or self._is_archived_here(model.version)
+        }
+        for sha256 in {model.sha256 for model in models} - digests:
+            self.store.get_path(sha256).unlink(missing_ok=True)
         await asyncio.to_thread(self.store.remove_except, digests, self._min_age_s)
         for sha256 in digests:
             if not self.store.contains(sha256):
                 await self.fetch(sha256)
+
+    def _is_archived_here(self, version: int) -> bool:
+        names = self._archive_names
+        return self._name in (names if self._is_small_consortium else [names[version % len(names)]])
 
     async def _handle_fetch(self, caller: Identity, sha256: str) -> Empty:
         await self.fetch(sha256)
