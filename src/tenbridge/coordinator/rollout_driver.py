@@ -11,7 +11,7 @@ from tenbridge.coordinator.witnesses import Witnesses
 from tenbridge.errors import TenbridgeError
 from tenbridge.protocol.method import Empty
 from tenbridge.protocol.status import GET_SITE_PROGRESS
-from tenbridge.protocol.versions import ADOPT_RECORD, RolloutRecord
+from tenbridge.protocol.versions import ADOPT_RECORD, READ_WITNESS, RolloutRecord
 from tenbridge.rollout.progress import FAST_POLL_INTERVAL_S, SLOW_POLL_INTERVAL_S, select_poll_interval
 from tenbridge.rollout.signing import sign_message
 from tenbridge.rollout.state import RolloutState, SiteReport
@@ -86,11 +86,14 @@ class RolloutDriver:
         return is_newest and self.state.record.active == record.active
 
     async def _confirm_at_sites(self, record: RolloutRecord) -> bool:
+        """Read the witnesses, which are linearizable. A progress report may come from a stale node."""
         versions: dict[str, int] = {}
 
         async def read_version(site: str) -> None:
-            if (report := await self._poll_site(site)) is not None:
-                versions[site] = report.record.active.version if report.record else 0
+            with contextlib.suppress(TenbridgeError):
+                client = self._context.network.get_site(site)
+                signed = (await client.call_leader(0, READ_WITNESS, Empty(), CONFIRMATION_TIMEOUT_S)).record
+                versions[site] = self._context.verifier.open_record(signed).active.version if signed else 0
 
         polls = [asyncio.create_task(read_version(site)) for site in self._context.sites]
         try:

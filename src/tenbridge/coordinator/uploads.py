@@ -25,8 +25,6 @@ def import_model(content: bytes, models: ModelStore, scratch_directory: Path) ->
             vectors = np.vstack([encoder.encode_queries(PROBE_TEXTS), encoder.encode_documents(PROBE_TEXTS)])
         except InvalidModelError as error:
             raise InvalidModelError(f"request body: {error.__cause__ or error}") from error
-        if not np.isfinite(encoder.get_parameters()).all():
-            raise InvalidModelError("the model's weights hold NaN or infinite values")
         if not np.allclose(np.linalg.norm(vectors, axis=1), 1, atol=NORM_TOLERANCE):
             raise InvalidModelError("the model does not encode the probe texts as finite unit vectors")
         model = ModelReference(0, models.add(content), encoder.dimension)

@@ -1,0 +1,127 @@
+"""Simulated sites around the production witness state, and one checker per promise."""
+
+import hashlib
+
+from tenbridge.protocol.status import BuildProgress, SiteProgress
+from tenbridge.protocol.versions import RolloutRecord
+from tenbridge.rollout.signing import decode_signed
+from tenbridge.rollout.witness import WitnessState
+
+
+def compute_digest(content):
+    return hashlib.sha256(content).hexdigest()
+
+
+class SimulatedSite:
+    """Builds one index at a time, the active one first, each in `build_duration_s`."""
+
+    def __init__(self, name, build_duration_s, checker):
+        self.name = name
+        self.build_duration_s = build_duration_s
+        self.is_reachable = True
+        self.witness = WitnessState()
+        self.record = None
+        self.signed_record = None
+        self.build_end_times = {}
+        self._checker = checker
+        checker.sites[name] = self
+
+    @property
+    def active_version(self):
+        return self.record.active.version if self.record else 0
+
+    def adopt_record(self, signed, now):
+        record = decode_signed(signed, RolloutRecord)
+        if not record.supersedes(self.record):
+            return
+        end_times = {}
+        for model in record.models:
+            start_time = max([now, *end_times.values()])
+            end_times[model] = self.build_end_times.get(model, start_time + self.build_duration_s)
+        self._checker.check_index_slots(self, record, end_times)
+        self.record, self.signed_record, self.build_end_times = record, signed, end_times
+        self._checker.observe_record(record)
+
+    def get_progress(self, now):
+        builds = [
+            BuildProgress(
+                version=model.version,
+                sha256=model.sha256,
+                ready=now >= end_time,
+                fraction=float(now >= end_time),
+                estimated_remaining_s=max(0.0, end_time - now),
+                blockers=[],
+            )
+            for model, end_time in self.build_end_times.items()
+        ]
+        return SiteProgress(
+            site=self.name,
+            record=self.signed_record,
+            builds=builds,
+            stored_version_count=len(self.witness.manifests),
+        )
+
+
+class PromiseChecker:
+    """Assumes the worst about gateways: each record that was ever sent may still be in use at one."""
+
+    def __init__(self):
+        self.sites = {}
+        self.released_version = 0
+        self.committed_digests = {}
+        self.violations = []
+        self._records = set()
+
+    def observe_record(self, record):
+        self._records.add(record)
+        for each in self._records:
+            if each.active.version > self.released_version:
+                retired_count = len(each.members) - self._count_serving_sites(each, each.active.version - 1)
+                if each.retirement_complete or retired_count >= each.retirement_quorum:
+                    self.released_version = each.active.version
+        self.check_version_monotonicity()
+
+    def check_version_monotonicity(self):
+        """P5: once a version is released, no older one can reach its minimum coverage."""
+        older_records = {each for each in self._records if each.active.version < self.released_version}
+        for record in older_records:
+            if self._count_serving_sites(record, record.active.version) >= record.required:
+                self.violations.append(
+                    f"P5: version={record.active.version} can be served after {self.released_version}"
+                )
+        # Retirement is permanent, so these need no further checks.
+        self._records -= older_records
+
+    def check_reported_version(self, version, released_before_request):
+        """P5 on the coordinator's routes."""
+        if version < released_before_request:
+            self.violations.append(f"P5: reported version={version} after {released_before_request}")
+        self.released_version = max(self.released_version, version)
+        self.check_version_monotonicity()
+
+    def check_committed_versions(self, digests, expected_versions):
+        """P6: a leader lists every version that was committed before its term, under the same number."""
+        if lost_versions := set(expected_versions) - digests.keys():
+            self.violations.append(f"P6: versions {sorted(lost_versions)} were lost")
+        for version, digest in digests.items():
+            if self.committed_digests.setdefault(version, digest) != digest:
+                self.violations.append(f"P6: version={version} has two digests")
+
+    def check_index_slots(self, site, record, indexes):
+        """P10: at most two indexes, in ascending versions, each with its committed weights."""
+        versions = [model.version for model in indexes]
+        if len(versions) > 2 or versions != sorted(set(versions)) or versions[0] < site.active_version:
+            self.violations.append(f"P10: site={site.name} went from {site.active_version} to {versions}")
+        for model in record.models:
+            holder_count = sum(model.version in each.witness.manifests for each in self.sites.values())
+            if (
+                not holder_count
+                or self.committed_digests.setdefault(model.version, model.sha256) != model.sha256
+            ):
+                self.violations.append(f"P10: site={site.name} builds an uncommitted version={model.version}")
+
+    def raise_violations(self):
+        assert not self.violations, self.violations[0]
+
+    def _count_serving_sites(self, record, version):
+        return sum(self.sites[name].active_version <= version for name in record.members)
