@@ -51,7 +51,7 @@ def limit_documents(documents: Iterable[Document]) -> list[Document]:
 
 
 def read_stall_fraction() -> float:
-    """Stall injection measures hedging (journal/search-hedging.md). It only adds latency, so it is off unless
+    """Stall injection measures hedging (journal/search-fan-out.md). It only adds latency, so it is off unless
     a benchmark sets the variable in the node's environment.
     """
     value = os.environ.get(STALL_VARIABLE, "0")

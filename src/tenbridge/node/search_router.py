@@ -109,7 +109,7 @@ class SiteSearch:
         self._local_tasks: dict[Attempt, asyncio.Task[None]] = {}
         self._timer = FanoutTimer(self._handle_timer)
         routes = context.routes.get_routes(now)[: len(request.shards)]
-        self._fanout = Fanout(routes, context.routes.policy, self)
+        self._fanout = Fanout(routes, context.routes.policy, self, len(request.batch.limits))
 
     def start(self) -> None:
         now = read_clock()

@@ -80,16 +80,20 @@ class Fanout:
     in `failures`; for a pending unit, `failures` holds the reason of the attempts that failed so far.
     """
 
-    __slots__ = ("_deferred", "_dispatcher", "_policy", "_rotation", "_routes", "failures", "pending")
-
     def __init__(
-        self, routes: Sequence[Route], policy: HedgePolicy, dispatcher: Dispatcher, rotation: int = 0
+        self,
+        routes: Sequence[Route],
+        policy: HedgePolicy,
+        dispatcher: Dispatcher,
+        query_count: int,
+        rotation: int = 0,
     ) -> None:
         self.pending: dict[int, list[Attempt]] = {}
         self.failures: dict[int, MissingReason] = {}
         self._routes = routes
         self._policy = policy
         self._dispatcher = dispatcher
+        self._query_count = max(query_count, 1)
         self._rotation = rotation
         self._deferred: dict[int, list[Target]] = {}
 
@@ -97,7 +101,7 @@ class Fanout:
         """Send one attempt per chosen target, each with all the units that chose it."""
         outbox: _Outbox = {}
         for unit, route in enumerate(self._routes):
-            route.request_count += 1
+            route.query_count += self._query_count
             target = route.select_target(now, self._rotation)
             if target is None:
                 self.failures[unit] = "unreachable"
@@ -144,7 +148,8 @@ class Fanout:
         for unit in self.pending:
             if not self._has_next_target(unit):
                 continue
-            if self._compute_hedge_time(unit) <= now and self._routes[unit].spend_hedge_token():
+            is_due = self._compute_hedge_time(unit) <= now
+            if is_due and self._routes[unit].spend_hedge_tokens(self._query_count):
                 self._add_next_attempts(outbox, unit, AttemptKind.HEDGE, now)
             elif all(
                 attempt.target.is_silent(now, policy.failover_silence_s)

@@ -12,8 +12,8 @@ class HedgePolicy:
     """The first hedge follows after the round trip plus the larger of `min_delay_s` and `latency_factor`
     times the typical service time; the second after `second_delay_factor` of that service allowance.
 
-    Each request earns `budget_ratio` hedges, and at most `budget_depth` are saved up. A node that has been
-    silent for `failover_silence_s` is replaced without a charge to the budget.
+    The budget counts queries, not batches: each earns `budget_ratio` tokens, a hedge costs one per query, and
+    at most `budget_depth` are saved up. A node silent for `failover_silence_s` is replaced free of charge.
     """
 
     max_hedges: int
@@ -22,13 +22,13 @@ class HedgePolicy:
     latency_factor: float = 2.0
     second_delay_factor: float = 0.75
     budget_ratio: float = 0.1
-    budget_depth: float = 100.0
+    budget_depth: float = 256.0
 
 
 def create_hedge_policy(max_hedges: int, min_delay_s: float, exact: bool) -> HedgePolicy:
     """An exact scan is too expensive to duplicate unless the first attempt is very late."""
     if exact:
-        return HedgePolicy(max_hedges=max_hedges, min_delay_s=2.0, failover_silence_s=5.0, budget_depth=10)
+        return HedgePolicy(max_hedges=max_hedges, min_delay_s=2.0, failover_silence_s=5.0, budget_depth=32)
     return HedgePolicy(max_hedges=max_hedges, min_delay_s=min_delay_s, failover_silence_s=0.3)
 
 
@@ -73,12 +73,12 @@ class Route:
     def __init__(self, targets: Sequence[Target], policy: HedgePolicy, spread: int = 1) -> None:
         self.targets = list(targets)
         self.spread = spread
-        self.request_count = 0
+        self.query_count = 0
         self.last_success_time = 0.0
         self._policy = policy
         self._service_time_s = 0.0
         self._hedge_tokens = policy.budget_depth
-        self._credited_request_count = 0
+        self._credited_query_count = 0
 
     @property
     def allowance_s(self) -> float:
@@ -109,11 +109,11 @@ class Route:
         sample_s = min(service_time_s, 2 * self._service_time_s + self._policy.min_delay_s)
         self._service_time_s += _LATENCY_SMOOTHING * (sample_s - self._service_time_s)
 
-    def spend_hedge_token(self) -> bool:
-        earned = self._policy.budget_ratio * (self.request_count - self._credited_request_count)
-        self._credited_request_count = self.request_count
+    def spend_hedge_tokens(self, token_count: int) -> bool:
+        earned = self._policy.budget_ratio * (self.query_count - self._credited_query_count)
+        self._credited_query_count = self.query_count
         self._hedge_tokens = min(self._hedge_tokens + earned, self._policy.budget_depth)
-        if self._hedge_tokens < 1:
+        if self._hedge_tokens < token_count:
             return False
-        self._hedge_tokens -= 1
+        self._hedge_tokens -= token_count
         return True

@@ -67,7 +67,8 @@ class ScatterContext:
 class Scatter:
     """Answers each waiter when every site is settled, or at the waiter's deadline with what has arrived.
 
-    `report_covered` gets the time at which the minimum coverage was reached, else that of the last success.
+    `report_covered` gets the time at which the minimum coverage was reached, so that a few slow sites do
+    not count as overload. If no site at all has answered by a deadline, it gets that time as a lower bound.
     """
 
     def __init__(
@@ -87,7 +88,7 @@ class Scatter:
         self._body = _encode(SiteRequest(batch))
         self._body_with_record: bytes | None = None
         self._replies: dict[int, SiteReply] = {}
-        self._start_time = self._covered_time = read_clock()
+        self._start_time = read_clock()
         self._timeout_s = max(waiter.deadline for waiter in waiters) - self._start_time
         self._timer = FanoutTimer(self._handle_timer)
         routes = context.routes
@@ -95,6 +96,7 @@ class Scatter:
             [routes.get_route(site) for site in self._sites],
             routes.policy,
             self,
+            len(batch.limits),
             routes.advance_rotation(len(batch.limits)),
         )
 
@@ -139,8 +141,8 @@ class Scatter:
                 return
             if failure is None and self._fanout.record_success(attempt, (unit,), now):
                 self._replies[unit] = reply
-                if len(self._replies) <= self._record.required:
-                    self._covered_time = now
+                if len(self._replies) == self._record.required and self._report_covered is not None:
+                    self._report_covered(now)
         if failure is not None:
             self._fanout.record_failure(attempt, (unit,), failure, now)
         if not self._fanout.pending:
@@ -189,8 +191,8 @@ class Scatter:
     def _answer_waiters(self, waiters: Sequence[Waiter]) -> None:
         if not waiters:
             return
-        if self._replies and self._report_covered is not None:
-            self._report_covered(self._covered_time)
+        if self._report_covered is not None and self._fanout.pending and not self._replies:
+            self._report_covered(read_clock())
         try:
             outcome = self._merge_replies()
         except CorruptionError:

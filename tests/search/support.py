@@ -1,0 +1,87 @@
+"""An in-memory transport, so that tests script each node's replies."""
+
+import asyncio
+import itertools
+from types import SimpleNamespace
+
+import msgspec
+
+from tenbridge.clock import read_clock
+from tenbridge.config import Consortium, NodeEntry, SiteEntry
+from tenbridge.protocol.method import Identity
+from tenbridge.protocol.search import PING_SEARCH
+
+
+class FakePeer:
+    """`handler(request)` returns a reply, an error, or None to stay silent."""
+
+    def __init__(self, name, handler):
+        self.name, self.handler = name, handler
+        self.is_connected, self.last_receive_time, self.round_trip_s = True, 0.0, 0.0
+        self.requests, self.open_calls = [], {}
+        self._call_ids = itertools.count()
+
+    def start_call(self, method, body, timeout_s, callback):
+        call_id = next(self._call_ids)
+        if method is not PING_SEARCH:
+            self.requests.append(method.decode_request(body))
+            self.open_calls[call_id] = callback
+            if (result := self.handler(self.requests[-1])) is not None:
+                asyncio.get_running_loop().call_soon(self._deliver_result, call_id, result)
+        return call_id
+
+    def cancel_call(self, call_id):
+        self.open_calls.pop(call_id, None)
+
+    def _deliver_result(self, call_id, result):
+        self.last_receive_time = read_clock()
+        if callback := self.open_calls.pop(call_id, None):
+            callback(result)
+
+
+class FakeNetwork:
+    """Every site has three nodes that host both of its shards. `create_handler(site)` scripts them."""
+
+    def __init__(self, identity, site_count, create_handler):
+        self.identity = identity
+        self.handlers = {}
+        names = [f"site-{index:02}" for index in range(site_count)]
+        self.sites = {
+            site: [FakePeer(f"{site}-node-{index}", create_handler(site)) for index in range(3)]
+            for site in names
+        }
+        entries = tuple(
+            SiteEntry(
+                name=site,
+                ca_certificate="",
+                shard_count=2,
+                nodes=tuple(NodeEntry(name=peer.name, address="", shards=(0, 1)) for peer in peers),
+            )
+            for site, peers in self.sites.items()
+        )
+        self.consortium = Consortium(ca_certificate="", signing_public_key="", coordinators=(), sites=entries)
+
+    def get_site(self, name):
+        return SimpleNamespace(peers=self.sites[name])
+
+    def get_peer(self, name):
+        return next(peer for peers in self.sites.values() for peer in peers if peer.name == name)
+
+    def register(self, method, handler):
+        self.handlers[method] = handler
+
+    register_callback = register
+
+    def start_incoming_call(self, method, request, caller_site, timeout_s=30):
+        """Return the call; its `future` gets the reply."""
+        future = asyncio.get_running_loop().create_future()
+        call = FakeCall(Identity(caller_site, "gateway", "gateway"), read_clock() + timeout_s, future)
+        self.handlers[method](call, method.decode_request(msgspec.msgpack.encode(request)))
+        return call
+
+
+class FakeCall:
+    def __init__(self, caller, deadline, future):
+        self.caller, self.deadline, self.future = caller, deadline, future
+        self.reply = future.set_result
+        self.on_cancel = None

@@ -1,0 +1,73 @@
+import asyncio
+from collections import deque
+
+from tenbridge.errors import OverloadedError
+from tenbridge.protocol.search import MAX_BATCH_QUERIES
+from tenbridge.search.admission import AdmissionController
+from tenbridge.search.batching import MAX_BATCH_HITS, MAX_WINDOW_S, Batcher
+
+
+def simulate_queue(phases):
+    """Run (seconds, arrivals per tick, departures per tick) phases in 10 ms ticks.
+
+    Return each second's refusal count and delays.
+    """
+    controller, queue, seconds = AdmissionController(), deque(), []
+    for duration_s, arrival_count, capacity in phases:
+        for _ in range(duration_s):
+            refusal_count, delays = 0, []
+            for tick in range(100):
+                now = 1000 + len(seconds) + tick / 100
+                for _ in range(min(capacity, len(queue))):
+                    delays.append(now - queue.popleft())
+                    controller.record_delay(delays[-1])
+                    controller.release_query()
+                for _ in range(arrival_count):
+                    try:
+                        controller.admit_query(now)
+                        queue.append(now)
+                    except OverloadedError:
+                        refusal_count += 1
+            seconds.append((refusal_count, delays))
+    return seconds
+
+
+def test_overload_is_shed_at_full_goodput_and_recovery_is_unaided():
+    seconds = simulate_queue([(2, 8, 10), (8, 20, 10), (3, 8, 10)])
+    assert [refusal_count for refusal_count, _ in seconds[:2] + seconds[11:]] == [0] * 4
+    for refusal_count, delays in seconds[6:10]:
+        assert refusal_count > 800
+        assert len(delays) == 1000
+        assert max(delays) < 0.25
+
+
+def test_a_stall_sheds_nothing():
+    seconds = simulate_queue([(2, 2, 50), (1, 2, 0), (2, 2, 50)])
+    assert not any(refusal_count for refusal_count, _ in seconds)
+
+
+def test_idle_batcher_dispatches_in_the_same_turn():
+    async def run():
+        batches = []
+        batcher = Batcher(batches.append)
+        batcher.window_s = 1.0
+        batcher.add_item("a", 10)
+        batcher.add_item("b", 10)
+        await asyncio.sleep(0)
+        batcher.add_item("c", 10)
+        await asyncio.sleep(0)
+        assert batches == [["a", "b"]]
+        batcher.add_item("d", MAX_BATCH_HITS)
+        for index in range(MAX_BATCH_QUERIES):
+            batcher.add_item(index, 1)
+        assert batches[1:] == [["c", "d"], list(range(MAX_BATCH_QUERIES))]
+
+    asyncio.run(run())
+
+
+def test_window_stays_below_the_latency_and_its_maximum():
+    batcher = Batcher(print)
+    for latency_s in (0.004, 5.0):
+        for _ in range(100):
+            batcher.record_latency(latency_s)
+        assert 0.5 * min(latency_s, MAX_WINDOW_S) < batcher.window_s <= min(latency_s, MAX_WINDOW_S)

@@ -1,0 +1,189 @@
+import asyncio
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from tenbridge.errors import ConfigurationError, InvalidRequestError, OverloadedError, UnreachableError
+from tenbridge.index.hits import select_hits
+from tenbridge.node import search_local
+from tenbridge.node.search_local import STALL_VARIABLE, ScanPool, read_stall_fraction
+from tenbridge.node.search_service import SearchService
+from tenbridge.protocol.documents import Document
+from tenbridge.protocol.method import Identity
+from tenbridge.protocol.search import SEARCH_SITE, QueryBatch, SearchOptions, ShardResult, SiteRequest
+from tenbridge.protocol.versions import ModelReference, RolloutRecord, Signed
+from tests.index.support import create_vectors
+from tests.search.support import FakeNetwork
+
+QUERY = create_vectors(1, 16, seed=7)
+
+
+def create_record(version):
+    return RolloutRecord(
+        sequence=version,
+        active=ModelReference(version, f"digest-{version}", 16),
+        building=None,
+        members=("site-00",),
+        required=1,
+        retirement_complete=True,
+    )
+
+
+class FakeReplica:
+    def __init__(self, shards, shard):
+        self.log, self.record, self.fenced_below = self, create_record(1), 0
+        self.rows = shards.get_snapshots()[shard]
+        self.is_leased, self.confirmation = True, asyncio.Event()
+        self._ids = shards.ids[shard]
+
+    def has_lease(self, now):
+        return self.is_leased
+
+    async def confirm_read(self):
+        await self.confirmation.wait()
+
+    def open_reader(self):
+        return SimpleNamespace(read_documents=lambda rows: [Document(self._ids[row], "text") for row in rows])
+
+
+class Node:
+    """One real search service. Its two peers search the same data, or return `peer_failure`."""
+
+    def __init__(self, shards):
+        self.shards, self.peer_failure = shards, None
+        self.expected_ids = [hit_id for hit_id, _ in shards.search(QUERY, 10, exact=True)[0]]
+        self.network = FakeNetwork(Identity("site-00", "node", "site-00-node-0"), 1, lambda _: self.answer)
+        self.replicas = {shard: FakeReplica(shards, shard) for shard in (0, 1)}
+        self.record, self.signed_record = create_record(1), Signed(b"record", b"")
+        self.get_index = {"digest-1": shards.index}.get
+        SearchService(self.network, self.network.consortium, self, None)
+
+    def answer(self, request):
+        snapshots = self.shards.get_snapshots(request.shards)
+        block = self.shards.index.search(snapshots, QUERY, request.batch.limits, True)
+        return self.peer_failure or [ShardResult(request.shards, block)]
+
+    def start_search(self, caller_site="site-01", version=1, vectors=QUERY, timeout_s=30):
+        batch = QueryBatch(version, f"digest-{version}", vectors.tobytes(), [10], SearchOptions())
+        return self.network.start_incoming_call(SEARCH_SITE, SiteRequest(batch), caller_site, timeout_s)
+
+    def check_reply(self, reply):
+        assert reply.failure is None
+        assert [hit_id for _, hit_id, _ in select_hits([reply.block], [10])[0]] == self.expected_ids
+
+    def list_peer_requests(self):
+        return [request for peer in self.network.sites["site-00"] for request in peer.requests]
+
+
+@pytest.fixture
+def run_scenario(indexed_shards):
+    async def run(scenario):
+        await scenario(Node(indexed_shards))
+
+    return lambda scenario: asyncio.run(run(scenario))
+
+
+def test_local_search_is_inline_and_only_the_own_site_gets_text(run_scenario):
+    async def scenario(node):
+        foreign, own = node.start_search().future.result(), node.start_search("site-00").future.result()
+        node.check_reply(foreign)
+        assert foreign.documents == []
+        assert {document.id for document in own.documents} == set(node.expected_ids)
+
+    run_scenario(scenario)
+
+
+def test_threaded_search_gives_the_same_hits(run_scenario, monkeypatch):
+    monkeypatch.setattr(search_local, "MAX_INLINE_S", -1)
+
+    async def scenario(node):
+        node.check_reply(await node.start_search().future)
+
+    run_scenario(scenario)
+
+
+def test_replica_without_a_lease_fails_over(run_scenario):
+    async def scenario(node):
+        node.replicas[1].is_leased = False
+        node.check_reply(await node.start_search().future)
+        assert [1] in [request.shards for request in node.list_peer_requests()]
+
+    run_scenario(scenario)
+
+
+def test_replica_without_a_lease_is_the_last_resort_after_confirmation(run_scenario):
+    async def scenario(node):
+        node.replicas[1].is_leased, node.peer_failure = False, UnreachableError("down")
+        assert (await node.start_search(timeout_s=0.1).future).failure == "incomplete"
+        call = node.start_search()
+        node.replicas[1].confirmation.set()
+        node.check_reply(await call.future)
+
+    run_scenario(scenario)
+
+
+def test_fenced_search_sees_a_retirement_that_its_confirmation_applies(run_scenario):
+    async def scenario(node):
+        node.replicas[0].fenced_below, node.peer_failure = 2, UnreachableError("down")
+        call = node.start_search()
+        await asyncio.sleep(0.05)
+        node.record = node.replicas[0].record = create_record(2)
+        node.replicas[0].confirmation.set()
+        reply = await call.future
+        assert (reply.active_version, reply.record, reply.block) == (2, node.signed_record, b"")
+
+    run_scenario(scenario)
+
+
+def test_unknown_version_is_refused(run_scenario):
+    async def scenario(node):
+        node.peer_failure = UnreachableError("down")
+        assert (await node.start_search(version=2).future).failure == "version_not_ready"
+
+    run_scenario(scenario)
+
+
+@pytest.mark.parametrize("vectors", [QUERY[:, :8], QUERY * np.float32("nan")])
+def test_malformed_vectors_are_refused(run_scenario, vectors):
+    async def scenario(node):
+        with pytest.raises(InvalidRequestError, match="vectors"):
+            node.start_search(vectors=vectors)
+
+    run_scenario(scenario)
+
+
+def test_stalled_shards_are_hedged_to_a_peer(run_scenario, monkeypatch):
+    monkeypatch.setenv(STALL_VARIABLE, "1")
+    monkeypatch.setattr(search_local, "STALL_S", 60)
+
+    async def scenario(node):
+        node.check_reply(await node.start_search().future)
+        assert (node.list_peer_requests()[0].shards, node.list_peer_requests()[0].is_hedge) == ([0, 1], True)
+
+    run_scenario(scenario)
+
+
+def test_stall_injection_is_off_by_default_and_validated(monkeypatch):
+    monkeypatch.delenv(STALL_VARIABLE, raising=False)
+    assert read_stall_fraction() == 0
+    monkeypatch.setenv(STALL_VARIABLE, "2")
+    with pytest.raises(ConfigurationError, match=STALL_VARIABLE):
+        read_stall_fraction()
+
+
+def test_scan_pool_refuses_work_beyond_its_queue_delay():
+    async def run():
+        pool, loop, release = ScanPool(1, 0.25), asyncio.get_running_loop(), asyncio.Event()
+        blocked = asyncio.create_task(
+            pool.run_scan(lambda: asyncio.run_coroutine_threadsafe(release.wait(), loop).result(), 1.0)
+        )
+        await asyncio.sleep(0)
+        with pytest.raises(OverloadedError):
+            await pool.run_scan(list, 0.01)
+        release.set()
+        await blocked
+        assert await pool.run_scan(list, 0.01) == []
+        pool.close()
+
+    asyncio.run(run())
