@@ -23,7 +23,11 @@ _logger = logging.getLogger(__name__)
 
 
 class ReplicationStatus(Struct, frozen=True, kw_only=True):
-    """`caught_up` means that the replica holds a read lease. `awaited_peers` block its recovery exchange."""
+    """`awaited_peers` block the recovery exchange.
+
+    `caught_up` means that the replica has satisfied a probe sent less than one lease ago. It is for
+    status and scheduling; only `Replica.has_lease` permits a read.
+    """
 
     is_leader: bool
     leader: str | None
@@ -81,7 +85,7 @@ class Replica:
 
     def has_lease(self, now: float) -> bool:
         """Return whether a read may be served alone. `now` is `read_clock()` after the request arrived."""
-        return now < self._lease.expiry
+        return self._lease.is_held(now)
 
     def get_status(self) -> ReplicationStatus:
         return ReplicationStatus(
@@ -89,7 +93,7 @@ class Replica:
             leader=self.leader,
             term=self.core.term,
             applied_index=self.core.log.applied_index,
-            caught_up=self.has_lease(read_clock()),
+            caught_up=read_clock() < self._lease.granted_expiry,
             awaited_peers=self.core.recovery.get_awaited_peers(),
         )
 

@@ -1,0 +1,268 @@
+"""A simulated machine that drives the production `ReplicaCore` with a simulated disk and clock."""
+
+from dataclasses import dataclass, field, replace
+from random import Random
+
+from tenbridge.errors import OverloadedError
+from tenbridge.replication.core import ReplicaCore
+from tenbridge.replication.leases import ClockMonitor
+from tenbridge.replication.log import StoredLog
+from tenbridge.replication.messages import Position
+from tenbridge.replication.recovery import NEVER
+from tenbridge.replication.settings import MAX_CLOCK_DRIFT, LogLimits, Timing
+
+# Small enough that flow control, overload and read-back from disk all occur.
+LIMITS = LogLimits(window_bytes=200, max_unapplied_bytes=1500, max_cached_bytes=400, max_retained_bytes=1500)
+
+
+def get_last_position(entries):
+    return Position(entries[-1].term if entries else 0, len(entries))
+
+
+class Clock:
+    def __init__(self, random):
+        self.offset = random.uniform(0, 1000)
+        self.rate = 1 + random.choice((-0.5, 0, 0.5)) * MAX_CLOCK_DRIFT
+
+    def read(self, time):
+        return self.offset + time * self.rate
+
+
+@dataclass(frozen=True)
+class Disk:
+    """Everything fsynced: the log and the flushed state machine, which is the tuple of applied entries."""
+
+    term: int = 0
+    base: Position = field(default=Position(0, 0))
+    entries: tuple = ()
+    flushed_entries: tuple = ()
+
+    def contains(self, index, entry):
+        offset = index - self.base.log_index
+        return index <= len(self.flushed_entries) or (
+            offset > 0 and self.entries[offset - 1 : offset] == (entry,)
+        )
+
+    def load_log(self):
+        return StoredLog(self.term, self.base, [(entry.term, len(entry.payload)) for entry in self.entries])
+
+    def write(self, write, entry_count):
+        if not entry_count:
+            return replace(self, term=write.term)
+        kept_entries = self.entries[: write.previous.log_index - self.base.log_index]
+        return replace(self, term=write.term, entries=kept_entries + tuple(write.entries[:entry_count]))
+
+    def compact(self, base):
+        return replace(self, base=base, entries=self.entries[base.log_index - self.base.log_index :])
+
+
+class SimulatedNode:
+    def __init__(self, name, cluster):
+        self.name = name
+        self.cluster = cluster
+        self.random = cluster.random
+        self.history = cluster.history
+        self.clock = Clock(self.random)
+        self.disk = Disk()
+        self.core = None
+        self.write_delay_s = 0.002
+        self.apply_delay_s = 0.0
+        # True from a disk fault until the replica has durably caught up.
+        self.has_lost_data = False
+        self._deferred_events = None
+        self._write = None
+
+    def read_clock(self):
+        return self.clock.read(self.cluster.time)
+
+    def has_lease(self):
+        return self.core is not None and self.core.lease.is_held(self.read_clock())
+
+    def schedule_event(self, delay_s, handler, *arguments):
+        """Call `handler` in this process, unless it has crashed by then."""
+        self.cluster.schedule(delay_s, self._run_event, self.core, handler, arguments)
+
+    def deliver_event(self, handler, *arguments):
+        self._run_event(self.core, handler, arguments)
+
+    def _run_event(self, core, handler, arguments):
+        if core is None or core is not self.core:
+            return
+        if self._deferred_events is not None:
+            self._deferred_events.append((handler, arguments))
+            return
+        now = self.read_clock()
+        handler(now, *arguments)
+        self._process_output(now)
+
+    # Faults
+
+    def start(self):
+        if self.core is not None:
+            return
+        self.applied_entries = list(self.disk.flushed_entries)
+        applied = get_last_position(self.applied_entries)
+        stored = self.disk.load_log()
+        if not stored.contains(applied):
+            self.disk = replace(self.disk, base=applied, entries=())
+        lease_duration_s = self.cluster.lease_duration_s
+        timing = Timing(lease_duration_s, self.random.random())
+        random = Random(self.random.getrandbits(64))
+        self.core = ReplicaCore(
+            self.cluster.group,
+            self.name,
+            self.cluster.names,
+            stored,
+            applied,
+            timing,
+            LIMITS,
+            random,
+            self.read_clock(),
+        )
+        self._monitor = ClockMonitor(lease_duration_s)
+        self._timer_deadline = NEVER
+        self._is_applying = self._is_reading = False
+        self._proposals = {}
+        self._reads = []
+        self._snapshot_times = {}
+        self.deliver_event(self._handle_timer, NEVER)
+
+    def crash(self):
+        """Lose memory and unsynced writes. A prefix of the write in flight may have reached the disk."""
+        if self._write is not None and self.random.random() < 0.5:
+            self.disk = self.disk.write(self._write, self.random.randint(0, len(self._write.entries)))
+        self.core = self._write = self._deferred_events = None
+
+    def replace_disk(self, disk):
+        self.crash()
+        self.disk = disk
+        self.has_lost_data = True
+
+    def pause(self, duration_s, freezes_clock=False):
+        if self.core is not None and self._deferred_events is None:
+            self._deferred_events = []
+            self.cluster.schedule(duration_s, self._resume, self._deferred_events, duration_s * freezes_clock)
+
+    def _resume(self, events, frozen_s):
+        if events is not self._deferred_events:
+            return
+        self.clock.offset -= frozen_s * self.clock.rate
+        self._deferred_events = None
+        self.random.shuffle(events)
+        for handler, arguments in events:
+            self.deliver_event(handler, *arguments)
+
+    # Events
+
+    def receive_messages(self, now, sender, messages):
+        for message in messages:
+            self.core.receive(sender, message, now)
+
+    def report_disconnect(self, now, peer):
+        self.core.report_disconnect(peer, now)
+
+    def propose(self, now, payload, is_barrier):
+        if self.core.leadership is not None:
+            try:
+                index = self.core.propose(payload, is_barrier)
+            except OverloadedError:
+                return
+            self._proposals[index] = (self.core.leadership, is_barrier)
+
+    def serve_read(self, now, client, client_clock, expected, is_confirmed):
+        lease = self.core.lease
+        if self._monitor.detect_freeze(client, client_clock, now):
+            lease.revoke()
+        if is_confirmed:
+            self._reads.append((lease.request_probe(), expected))
+        elif lease.is_held(now):
+            self.cluster.counters["lease_reads"] += 1
+            self.history.check_barrier_visibility(self.name, len(self.applied_entries), expected)
+            self.history.check_bounded_staleness(self.name, len(self.applied_entries), expected)
+
+    def run_checkpoint(self, now, ignores_followers=False):
+        log = self.core.log
+        self.disk = replace(self.disk, flushed_entries=tuple(self.applied_entries))
+        limit = log.durable_index if ignores_followers else self.core.get_compaction_limit(now)
+        index = min(log.applied_index, limit)
+        if index > log.base_index and self._write is None:
+            log.compact(index)
+            self.disk = self.disk.compact(log.get_position(index))
+
+    def install_snapshot(self, now, leader_term, entries):
+        position = get_last_position(entries)
+        if self._write is None and self.core.can_install_snapshot(leader_term, position):
+            self.cluster.counters["snapshots"] += 1
+            self.disk = Disk(self.disk.term, position, (), entries)
+            self.applied_entries = list(entries)
+            self.core.complete_snapshot(position)
+
+    def _handle_timer(self, now, deadline):
+        if deadline == self._timer_deadline:
+            self._timer_deadline = NEVER
+            self.core.handle_timer(now)
+
+    def _complete_write(self, now):
+        self.disk = self.disk.write(self._write, len(self._write.entries))
+        self._write = None
+        self.core.complete_write(now)
+
+    def _load_entries(self, now):
+        self._is_reading = False
+        if index := self.core.log.missing_index:
+            offset = index - self.disk.base.log_index - 1
+            self.core.log.add_loaded_entries(index, self.disk.entries[offset : offset + 4])
+
+    def _apply_entries(self, now):
+        self._is_applying = False
+        core = self.core
+        while (entry := core.get_committed_entry()) is not None:
+            self.applied_entries.append(entry)
+            index = core.log.applied_index = len(self.applied_entries)
+            self.history.check_agreement(self.name, index, entry)
+            leadership, is_barrier = self._proposals.pop(index, (None, False))
+            if leadership is not None and leadership is core.leadership and not is_barrier:
+                self.cluster.acknowledge(index, is_barrier=False)
+
+    # The work of the host after each event
+
+    def _process_output(self, now):
+        core, log = self.core, self.core.log
+        if log.applied_index < log.commit_index and not self._is_applying:
+            if self.apply_delay_s:
+                self._is_applying = True
+                self.schedule_event(self.apply_delay_s, self._apply_entries)
+            else:
+                self._apply_entries(now)
+        for index in core.take_completed_barriers(now):
+            self.cluster.acknowledge(index, is_barrier=True)
+        if outbox := core.take_messages(now):
+            self.cluster.send_messages(self.name, outbox)
+        while self._reads and self._reads[0][0] <= core.lease.satisfied_id:
+            self.cluster.counters["confirmed_reads"] += 1
+            self.history.check_confirmed_read(self.name, len(self.applied_entries), self._reads.pop(0)[1])
+        if core.leadership is not None:
+            self.history.check_single_leader(core.term, core.leadership)
+            self._send_snapshots(now)
+        self._start_disk_work(now)
+        if (deadline := core.get_deadline()) < self._timer_deadline:
+            self._timer_deadline = deadline
+            self.schedule_event(max(deadline - now, 0) / self.clock.rate + 1e-6, self._handle_timer, deadline)
+
+    def _start_disk_work(self, now):
+        core = self.core
+        if self._write is None and core.has_pending_write:
+            self._write = core.take_write(now)
+            self.schedule_event(self.write_delay_s * (0.2 + self.random.random()), self._complete_write)
+        if core.log.missing_index and not self._is_reading:
+            self._is_reading = True
+            self.schedule_event(0.001, self._load_entries)
+        if self.has_lost_data and core.recovery.is_complete and core.recovery.borrowed is None:
+            self.has_lost_data = self.disk.term < core.term
+
+    def _send_snapshots(self, now):
+        for peer in self.core.peers:
+            if self.core.is_snapshot_needed_by(peer, now) and now > self._snapshot_times.get(peer, -NEVER):
+                self._snapshot_times[peer] = now + 0.5
+                handler = self.cluster.nodes[peer].install_snapshot
+                self.cluster.transmit(self.name, peer, handler, self.core.term, tuple(self.applied_entries))
