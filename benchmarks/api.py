@@ -85,17 +85,20 @@ class ClusterApi:
             path.write_bytes(content)
         return path
 
-    def read_counters(self) -> Counter[str]:
-        """Every Prometheus counter, keyed by `name{labels}` and summed over all gateways."""
-        totals: Counter[str] = Counter()
+    def read_counters(self) -> Counter[tuple[str, str]]:
+        """Every Prometheus counter of the gateways by (name, process), summed over its other labels."""
+        counters: dict[tuple[str, str], float] = {}
         for url in (url for site in self.cluster.sites for url in site.gateway_urls):
-            text = self._send_request([url], None, "GET", "/metrics").text
-            for family in text_string_to_metric_families(text):
+            scrape: Counter[tuple[str, str]] = Counter()
+            for family in text_string_to_metric_families(
+                self._send_request([url], None, "GET", "/metrics").text
+            ):
                 for sample in family.samples:
-                    if family.type == "counter" and sample.name.endswith("_total"):
-                        labels = ",".join(f"{key}={value}" for key, value in sorted(sample.labels.items()))
-                        totals[f"{sample.name}{{{labels}}}"] += sample.value
-        return totals
+                    if family.type == "counter":
+                        scrape[sample.name, sample.labels.get("node", url)] += sample.value
+            # Every gateway of a site reports the same nodes, so scrapes replace each other.
+            counters.update(scrape)
+        return Counter(counters)
 
     def _call_coordinator(self, method: str, path: str, allowed: int = 200) -> httpx.Response:
         coordinator = self.cluster.coordinator

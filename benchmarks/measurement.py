@@ -107,7 +107,8 @@ class Measurement:
             )
             time.sleep(max(0, -self._read_offset()))
             self._observe_window(window)
-        window.counters = dict(api.read_counters() - counters)
+        for (name, _), increase in (api.read_counters() - counters).items():
+            window.counters[name] = window.counters.get(name, 0) + increase
         window.violations += check_model_list(models, api.get_models())
         window.violations += self._read_back_writes(window.start_time)
         if self._processes:

@@ -137,6 +137,8 @@ def _find_deviations(window: Window) -> Iterator[str]:
         yield "no migration"
     if options.stalls != "both":
         yield f"stalls={options.stalls}"
+    elif "tenbridge_injected_stalls_total" not in window.counters:
+        yield "the nodes report no delayed requests"
     if options.killed_site_count or options.overload_duration_s:
         yield "fault scenario"
     if all(window.dataset != replace(each.dataset, seed=window.dataset.seed) for each in PROFILES.values()):
@@ -160,4 +162,10 @@ def _compute_cpu_cost(window: Window, query_count: int) -> dict[str, float]:
 
 
 def _compute_hedge_load(counters: Mapping[str, float]) -> dict[str, float]:
-    return {}
+    """Hedges as a share of the other work of their kind. A hedge that was cancelled in time is no scan."""
+    shares = {}
+    for total_name, hedge_name in (("site_requests", "site_hedges"), ("shard_scans", "hedged_shard_scans")):
+        total, hedges = (counters.get(f"tenbridge_{name}_total", 0) for name in (total_name, hedge_name))
+        if total > hedges:
+            shares[total_name] = hedges / (total - hedges)
+    return shares

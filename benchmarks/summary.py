@@ -4,6 +4,7 @@ import math
 from collections.abc import Mapping
 
 from benchmarks.latency import Percentiles
+from benchmarks.migration import Migration
 from benchmarks.report import Report
 
 
@@ -26,7 +27,7 @@ def format_report(report: Report) -> str:
         "puts": _format_latency(report.put_latency),
         "deletes": _format_latency(report.delete_latency),
         "until searchable": _format_latency(report.searchable_latency),
-        "migration": window.migration,
+        "migration": window.migration and _format_migration(window.migration, report.reembed_documents_per_s),
         "killed nodes": ", ".join(window.killed_nodes),
         "overload": report.overload,
         "accuracy": _format_values(
@@ -40,7 +41,7 @@ def format_report(report: Report) -> str:
         "hedge extra load": _format_values(report.hedge_extra_load),
         "CPU ms per query": _format_values(report.cpu_ms_per_query),
         "GB": _format_values({name: count / 1e9 for name, count in gigabytes.items() if count}),
-        "index bytes/document": report.index_bytes_per_document_replica,
+        "index bytes/document": round(report.index_bytes_per_document_replica or 0),
         "violations": "\n".join(report.violations[:5]),
         "valid": f"NO: {'; '.join(objections)}" if objections else "yes",
     }
@@ -52,6 +53,15 @@ def _format_latency(latency: Percentiles | None) -> str:
         return "-"
     values = ["inf" if ms is None else ms for ms in (latency.p50_ms, latency.p99_ms, latency.p999_ms)]
     return "p50 {} ms, p99 {} ms, p99.9 {} ms".format(*values) + f" (n={latency.count:,})"
+
+
+def _format_migration(migration: Migration, reembed_rate: float | None) -> str:
+    if reembed_rate is None:
+        return "unfinished"
+    return (
+        f"version {migration.version} committed at {migration.commit_s:.1f} s, active at "
+        f"{migration.activation_s:.1f} s (largest site: {reembed_rate:,.0f} documents/s or more)"
+    )
 
 
 def _format_values(values: Mapping[str, float | None]) -> str:

@@ -40,6 +40,11 @@ def create_example_report(
         initial_version=1,
         start_time=0,
         duration_s=20,
+        counters={
+            "tenbridge_injected_stalls_total": 10,
+            "tenbridge_shard_scans_total": 1_020,
+            "tenbridge_hedged_shard_scans_total": 20,
+        },
         migration=Migration(commit_s=2, activation_s=activation_s),
     )
     analysis = Analysis(timings, Counter(no_response=miss_count), list(violations), [], {})
@@ -53,6 +58,7 @@ def test_valid_run_meets_the_target():
     report = create_example_report(miss_count=2)
     assert report.meets_target() and not report.deviations
     assert (report.cutover_s, report.cutover_latency.count) == (12, 1_000)
+    assert report.hedge_extra_load == {"shard_scans": 0.02}
     assert format_report(report).endswith("yes")
 
 
