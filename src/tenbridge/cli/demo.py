@@ -27,6 +27,7 @@ _STAGE_TIMEOUT_S = 150
 # All processes share this machine, which may have only two cores.
 _SEARCH_TIMEOUT_MS = 10_000
 _SEARCH_INTERVAL_S = 0.02
+_LOAD_AFTER_CUTOVER_S = 1.5
 _SCORE_TOLERANCE = 0.01
 _QUERY = PATTERNS[0].findings[0]
 
@@ -114,9 +115,10 @@ class Demo:
             load = executor.submit(self._search_continuously, stop_event)
             try:
                 version = self._run_round()
+                time.sleep(_LOAD_AFTER_CUTOVER_S)
             finally:
                 stop_event.set()
-        responses = [*load.result(), self._search(_QUERY, min_version=version)]
+        responses = [*load.result(), self._search(_QUERY)]
         versions = [response.model_version for response in responses]
         _check(versions == sorted(versions), "the model version went backward")
         _check(versions[0] < versions[-1] == version, f"the searches saw versions={set(versions)}")
@@ -165,8 +167,8 @@ class Demo:
         missing_sites = [missing.site for missing in response.missing_sites]
         _check(missing_sites == ["site-03"], f"missing_sites={missing_sites}, expected site-03")
 
-    def _search(self, query: str, k: int = 8, min_version: int | None = None) -> SearchResponse:
-        return self._analysts[0].search(query, k, min_version=min_version, timeout_ms=_SEARCH_TIMEOUT_MS)
+    def _search(self, query: str, k: int = 8) -> SearchResponse:
+        return self._analysts[0].search(query, k, timeout_ms=_SEARCH_TIMEOUT_MS)
 
     def _search_continuously(self, stop_event: threading.Event) -> list[SearchResponse]:
         responses = []

@@ -15,7 +15,7 @@ if TYPE_CHECKING:
 
 app = typer.Typer()
 
-_EXCERPT_LENGTH = 90
+_EXCERPT_LENGTH = 60
 
 
 @app.command("search")

@@ -50,4 +50,7 @@ def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> Non
     for row in rows:
         cells = ("-" if cell is None else str(cell).replace("\n", "\\n") for cell in row)
         table.add_row(*(Text(escape_controls(cell)) for cell in cells))
-    create_console().print(table)
+    console = create_console()
+    with console.capture() as capture:
+        console.print(table)
+    print("\n".join(line.rstrip() for line in capture.get().splitlines()), flush=True)

@@ -87,10 +87,8 @@ def renew_certificate(
 ) -> None:
     """Issue a new certificate for one process."""
     organisation = _open_organisation(directory)
-    certificate = organisation.renew_certificate(name, timedelta(days=days))
-    print_text(
-        f"The certificate in {organisation.kits_directory / name} is valid until {certificate.not_valid_after_utc:%F}."
-    )
+    expiry = organisation.renew_certificate(name, timedelta(days=days)).not_valid_after_utc
+    print_text(f"The certificate in {organisation.kits_directory / name} is valid until {expiry:%F}.")
     print_text("Next: copy it to the host and restart that process.")
 
 

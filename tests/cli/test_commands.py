@@ -1,0 +1,152 @@
+import gzip
+import json
+
+import pytest
+
+from tenbridge.cli.status import print_rollout, print_sites
+from tenbridge.protocol.api import StatusResponse
+from tenbridge.protocol.coordinator_api import CoordinatorStatus
+from tenbridge.protocol.status import BuildProgress
+from tests.support import LocalCluster
+from tests.support.commands import run_command, run_json_command
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with LocalCluster(
+        tmp_path_factory.mktemp("cli"), sites=2, shards=2, replicas=1, nodes_per_site=1
+    ) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def directory(cluster):
+    return "--directory", cluster.directory
+
+
+def test_load_saves_valid_lines_and_locates_the_others(directory, tmp_path):
+    lines = [
+        '\ufeff{"id": "..", "text": "dots"}',
+        "",
+        "{broken",
+        '{"id": 7, "text": "x"}',
+        '{"id": "a/%2F", "text": "b"}',
+    ]
+    path = tmp_path / "cases.jsonl.gz"
+    path.write_bytes(gzip.compress("\r\n".join(lines).encode()))
+    report = run_json_command("load", *directory, path, "--batch-size", 2, expected_exit_code=1)
+    assert (report["acknowledged"], [error["line"] for error in report["errors"]]) == (2, [3, 4])
+    assert f"{path}:4: id=7" in run_command("load", *directory, path, expected_exit_code=1).stderr
+    assert run_json_command("get", *directory, "..")["text"] == "dots"
+    assert run_json_command("get", *directory, "a/%2F")["text"] == "b"
+    assert run_json_command("delete", *directory, "..", "--ids-file", "-", stdin="a/%2F\r\n\r\n") == {
+        "acknowledged": 2
+    }
+    assert "names no document" in run_command("get", *directory, "a/%2F", expected_exit_code=1).stderr
+
+
+@pytest.mark.parametrize(
+    ("name", "content", "expected_message"),
+    [
+        ("a.json", b'[{"id": "a"}]', "JSON array"),
+        ("a.jsonl", '{"id": "a"}'.encode("utf-16"), "UTF-16"),
+        ("a.gz", gzip.compress(b"{}")[:-4], "invalid gzip"),
+    ],
+    ids=["array", "utf-16", "truncated"],
+)
+def test_unreadable_file_gets_one_line(directory, tmp_path, name, content, expected_message):
+    (tmp_path / name).write_bytes(content)
+    (line,) = run_command("load", *directory, tmp_path / name, expected_exit_code=1).stderr.splitlines()
+    assert name in line and expected_message in line
+
+
+def test_document_text_is_neither_markup_nor_escapes(cluster, directory):
+    document_id, text = "[/b]\x1b[2J", "[bold]zebra[/red] :smile: \x1b]0;x\x07 \x9b1m \u202e"
+    cluster.create_client(role="loader").put_document(document_id, text)
+    for arguments in (["search", "zebra"], ["get", document_id], ["get", document_id, "--json"]):
+        output = run_command(*arguments, *directory).stdout
+        assert "[bold]zebra[/red] :smile:" in output
+        assert not set(output) & set("\x1b\x07\x9b\u202e")
+    assert json.loads(output)["text"] == text
+
+
+def test_environment_selects_the_gateway(cluster, directory):
+    site = cluster.state.get_site("site-01")
+    environment = {
+        "TENBRIDGE_URL": site.gateway_urls[0],
+        "TENBRIDGE_TOKEN": site.tokens["analyst"],
+        "TENBRIDGE_CA_FILE": cluster.state.ca_file,
+    }
+    assert run_json_command("status", environment=environment)["sites"][0]["site"] == "site-01"
+    status = run_json_command("status", *directory, "--site", "site-00", environment=environment)
+    assert [site["site"] for site in status["sites"]] == ["site-00"]
+    assert "role" in run_command("delete", "a", environment=environment, expected_exit_code=1).stderr
+    assert "--directory or --url" in run_command("search", "q", expected_exit_code=1).stderr
+
+
+def test_round_rollback_and_publication(cluster, directory, tmp_path):
+    assert "round=1 failed" in run_command("round", *directory, "--wait", expected_exit_code=1).stderr
+    documents = "\n".join(
+        json.dumps({"id": word, "text": f"{word} case"}) for word in ("mule", "loan", "card")
+    )
+    pairs = "\n".join(json.dumps({"query": word, "document_id": word}) for word in ("mule", "loan", "card"))
+    for site in cluster.site_names:
+        run_command("load", *directory, "--site", site, "-", stdin=documents)
+        run_command("load", *directory, "--site", site, "--training-pairs", "-", stdin=pairs)
+    assert run_json_command("round", *directory, "--wait")["model_version"] == 2
+    assert run_json_command("rollback", 1, *directory, "--wait") == {"model_version": 3}
+    (tmp_path / "model").write_bytes(cluster.create_coordinator_client().download_weights(2))
+    assert run_json_command("publish", tmp_path / "model", *directory, "--wait") == {"model_version": 4}
+    assert run_json_command("search", "mule", *directory)["model_version"] == 4
+    table = run_command("models", *directory).stdout
+    assert all(origin in table for origin in ("initial", "round 2 (2 sites", "rollback to 1", "published"))
+    assert "Active version: 4" in run_command("status", *directory, "--coordinator").stdout
+
+
+def test_stopped_site_is_named(cluster, directory):
+    names = cluster.list_names(site="site-01")
+    cluster.kill(*names)
+    try:
+        assert "not searched: site-01" in run_command("search", "q", *directory, expected_exit_code=1).stderr
+        assert list(run_json_command("status", *directory, expected_exit_code=1)["errors"]) == ["site-01"]
+    finally:
+        cluster.start()
+
+
+def test_status_shows_progress_and_blockers(capsys):
+    build = BuildProgress(
+        version=2, sha256="", ready=False, fraction=0.999, estimated_remaining_s=3_900, blockers=["shard 3"]
+    )
+    site = StatusResponse(
+        site="north",
+        active_version=1,
+        index_versions=[1, 2],
+        document_count=1_200,
+        healthy=False,
+        builds=[build],
+        problems=["node-1 is down"],
+        nodes=[],
+    )
+    coordinator = CoordinatorStatus(
+        leader="hub",
+        epoch=1,
+        active_version=1,
+        building_version=2,
+        record=None,
+        estimated_remaining_s=61,
+        blockers=["north is building"],
+        sites=[],
+        running_round=None,
+        next_round_time=0,
+    )
+    print_sites([site])
+    print_rollout(coordinator)
+    output = capsys.readouterr().out
+    for expected in (
+        "99% built",
+        "in 1 h 5 min",
+        "node-1 is down",
+        "shard 3",
+        "waits for: north is building",
+    ):
+        assert expected in output

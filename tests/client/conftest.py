@@ -1,0 +1,91 @@
+import asyncio
+import inspect
+import json
+import ssl
+import threading
+from collections import deque
+from contextlib import ExitStack
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from types import SimpleNamespace
+
+import pytest
+
+import tenbridge
+from tenbridge.security import certificates
+
+
+class ScriptedHandler(BaseHTTPRequestHandler):
+    """Answers with the server's next `(status, body, headers?)`. None closes the connection instead."""
+
+    def handle_request(self):
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.server.requests.append(SimpleNamespace(path=self.path, headers=self.headers, body=body))
+        if (reply := self.server.replies.popleft()) is None:
+            return
+        status, content, headers = (*reply, {})[:3]
+        content = content if isinstance(content, bytes) else json.dumps(content).encode()
+        self.send_response(status)
+        for name, value in {**headers, "Content-Length": len(content)}.items():
+            self.send_header(name, value)
+        self.end_headers()
+        self.wfile.write(content)
+
+    do_GET = do_POST = do_PUT = do_DELETE = handle_request  # noqa: N815
+
+
+class BlockingClient:
+    """Gives both kinds of client the synchronous interface, so that one test covers both."""
+
+    def __init__(self, client, runner):
+        self._client, self._runner = client, runner
+
+    def __getattr__(self, name):
+        method = getattr(self._client, name)
+        if not inspect.iscoroutinefunction(method):
+            return method
+        return lambda *args, **kwargs: self._runner.run(method(*args, **kwargs))
+
+
+@pytest.fixture(scope="session")
+def credentials(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("credentials")
+    authority, key = certificates.CertificateAuthority.create("bank"), certificates.generate_private_key()
+    certificate = authority.issue_certificate(key.public_key(), role="gateway", name="g", hosts=["127.0.0.1"])
+    (directory / "ca.pem").write_bytes(certificates.encode_certificate(authority.certificate))
+    (directory / "server.pem").write_bytes(
+        certificates.encode_certificate(certificate) + certificates.encode_private_key(key)
+    )
+    return directory
+
+
+@pytest.fixture
+def start_server(credentials):
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    context.load_cert_chain(credentials / "server.pem")
+
+    def start_scripted_server(*replies):
+        server = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), ScriptedHandler))
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        server.requests, server.replies = [], deque(replies)
+        server.url = f"https://127.0.0.1:{server.server_port}"
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        stack.callback(server.shutdown)
+        return server
+
+    with ExitStack() as stack:
+        yield start_scripted_server
+
+
+@pytest.fixture(params=["", "Async"])
+def create_client(request, credentials):
+    def create_blocking_client(*servers, class_name="Client", **options):
+        options = {"ca_file": credentials / "ca.pem", **options}
+        client = getattr(tenbridge, request.param + class_name)(
+            [server.url for server in servers], "t", **options
+        )
+        blocking_client = BlockingClient(client, runner)
+        stack.callback(blocking_client.close)
+        return blocking_client
+
+    with asyncio.Runner() as runner, ExitStack() as stack:
+        yield create_blocking_client

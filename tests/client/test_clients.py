@@ -1,0 +1,137 @@
+import json
+import socket
+import subprocess
+import sys
+from types import SimpleNamespace
+from urllib.parse import unquote
+
+import pytest
+
+import tenbridge
+from tenbridge import errors
+from tenbridge.client.batching import split_batches
+from tenbridge.client.session import Call, Session, Sleep
+
+SAVED = (200, {"acknowledged": 1, "errors": []})
+UNAVAILABLE = (503, {"code": "unavailable", "detail": "no leader"})
+
+
+def create_search_reply(version):
+    coverage = {"fraction": 1, "covered_site_count": 1, "site_count": 1}
+    return 200, {
+        "model_version": version,
+        "hits": [],
+        "coverage": coverage,
+        "missing_sites": [],
+        "took_ms": 1,
+    }
+
+
+@pytest.fixture
+def stopped_server():
+    with socket.socket() as reserved:
+        reserved.bind(("127.0.0.1", 0))
+        yield SimpleNamespace(url=f"https://127.0.0.1:{reserved.getsockname()[1]}")
+
+
+def test_retries_of_a_batch_share_one_idempotency_key(start_server, create_client):
+    first, second = start_server(None, SAVED, SAVED), start_server((502, b"<html>"))
+    response = create_client(first, second).put_documents([{"id": "a"}, {"id": "b"}], batch_size=1)
+    attempts = [first.requests[0], second.requests[0], first.requests[1]]
+    assert len({(request.headers["Idempotency-Key"], request.body) for request in attempts}) == 1
+    assert first.requests[2].headers["Idempotency-Key"] != attempts[0].headers["Idempotency-Key"]
+    assert response.acknowledged == 2
+
+
+def test_client_keeps_the_working_gateway_and_the_newest_version(start_server, create_client, stopped_server):
+    failing = start_server(UNAVAILABLE)
+    working = start_server(*map(create_search_reply, (7, 9, 9)))
+    client = create_client(stopped_server, failing, working, read_retry_timeout_s=0)
+    for min_version in (None, 3, 8):
+        client.search("q", min_version=min_version)
+    assert [json.loads(request.body).get("min_version") for request in working.requests] == [None, 7, 9]
+    assert len(failing.requests) == 1
+
+
+def test_retry_waits_for_retry_after():
+    operation = Session(["https://gateway.example"], "t", 1, 60, 60).fetch_content(Call("GET", "/v1/status"))
+    next(operation)
+    step = operation.send(errors.OverloadedError("busy", retry_after_s=7))
+    assert isinstance(step, Sleep) and 7 <= step.duration_s < 8
+
+
+def test_error_keeps_its_class_and_fields(start_server, create_client, stopped_server):
+    problem = {"code": "insufficient_coverage", "detail": "too few", "missing_sites": [{"site": "b"}]}
+    server = start_server((503, problem, {"Retry-After": 60}))
+    with pytest.raises(errors.InsufficientCoverageError, match="too few") as caught:
+        create_client(stopped_server, server).search("q")
+    assert caught.value.fields == {"missing_sites": [{"site": "b"}], "retry_after_s": 60}
+
+
+def test_refusal_is_not_retried_and_reports_the_progress(start_server, create_client):
+    server = start_server(SAVED, (403, {"code": "permission_denied", "detail": "role"}))
+    with pytest.raises(errors.PermissionDeniedError) as caught:
+        create_client(server, server).put_documents([{}, {}, {}], batch_size=1)
+    assert (caught.value.fields["completed_count"], len(server.requests)) == (1, 2)
+
+
+def test_line_errors_name_input_positions(start_server, create_client):
+    remote_error = {"line": 2, "id": "d", "code": "limit_exceeded", "detail": "too long"}
+    server = start_server(SAVED, (200, {"acknowledged": 0, "errors": [remote_error]}))
+    items = iter([{"id": "a"}, {"id": object()}, b"two\nlines", {"id": "d"}, {"id": "\ud800"}])
+    response = create_client(server).put_documents(items, batch_size=2)
+    assert [(error.line, error.id) for error in response.errors] == [
+        (2, None),
+        (3, None),
+        (4, "d"),
+        (5, None),
+    ]
+    assert server.requests[1].body == b'\n{"id":"d"}'
+
+
+def test_batches_are_bounded_and_read_lazily():
+    items = iter([{"text": "x" * 250_000}] * 100)
+    assert len(next(split_batches(items, 2_000)).encode_body()) <= 4 * 1024 * 1024
+    assert len(list(items)) > 80
+
+
+@pytest.mark.parametrize("document_id", [".", "..", "a/b", "a/../b", "%2F", "?x=1#y", " é\n"])
+def test_id_is_one_path_segment(start_server, create_client, document_id):
+    server = start_server((200, {}))
+    create_client(server).delete_document(document_id)
+    prefix, _, segment = server.requests[0].path.rpartition("/")
+    assert (prefix, unquote(segment)) == ("/v1/documents", document_id)
+
+
+def test_string_is_not_deleted_character_by_character(start_server, create_client):
+    with pytest.raises(errors.InvalidRequestError, match="got one str"):
+        create_client(start_server()).delete_documents("abc")
+
+
+def test_untrusted_server_receives_no_token(start_server, create_client):
+    server = start_server()
+    with pytest.raises(errors.ConfigurationError, match="ca_file"):
+        create_client(server, ca_file=None).get_status()
+    with pytest.raises(errors.ConfigurationError, match="must have the form https"):
+        tenbridge.Client(server.url.replace("https", "http"), "t")
+    assert server.requests == []
+
+
+def test_coordinator_client_follows_a_redirect_and_outlasts_a_failover(start_server, create_client):
+    running, committed = ((200, {"round": 4, "state": state}) for state in ("running", "committed"))
+    leader = start_server((202, {"round": 4}))
+    follower = start_server((307, b"", {"Location": f"{leader.url}/v1/rounds"}), running, None, committed)
+    client = create_client(follower, class_name="CoordinatorClient", read_retry_timeout_s=0)
+    assert client.wait_for_round(client.start_round()).state == "committed"
+    assert leader.requests[0].headers["Authorization"] == "Bearer t"
+
+
+@pytest.mark.parametrize("name", ["Client", "CoordinatorClient"])
+def test_sync_and_async_clients_have_the_same_methods(name):
+    assert vars(getattr(tenbridge, name)).keys() == vars(getattr(tenbridge, f"Async{name}")).keys()
+
+
+@pytest.mark.parametrize("module", ["tenbridge", "tenbridge.cli.main"])
+def test_import_loads_no_heavy_dependency(module):
+    script = f"import sys, {module}; print(sorted({{'httpx', 'numpy', 'cryptography'}} & set(sys.modules)))"
+    assert subprocess.check_output([sys.executable, "-c", script], text=True).strip() == "[]"

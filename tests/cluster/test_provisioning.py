@@ -1,0 +1,187 @@
+"""The steps of docs/deployment.md, with one directory per organisation."""
+
+import shutil
+import tomllib
+from pathlib import Path
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from tenbridge import Client
+from tenbridge.cluster import provisioning
+from tenbridge.cluster.descriptions import SiteDescription
+from tenbridge.cluster.organisation import OrganisationDirectory
+from tenbridge.cluster.ports import PortReservation, is_port_listening
+from tenbridge.cluster.preflight import run_checks
+from tenbridge.cluster.processes import ProcessGroup, spawn_process, stop_groups
+from tenbridge.config import Consortium, NodeEntry, Settings, load_config
+from tenbridge.errors import ConfigurationError
+from tests.support import wait_until
+from tests.support.commands import COMMAND, run_command, run_json_command
+
+SITE = """
+name = "{name}"
+shard_count = 2
+replica_count = 1
+data_directory = "data"
+nodes = [{{ name = "{name}-node", address = "127.0.0.1:{0}" }}]
+gateways = [{{ name = "{name}-gateway", address = "127.0.0.1:{1}" }}]
+"""
+OPERATOR = """
+data_directory = "data"
+coordinators = [{{ name = "hub-coordinator", address = "127.0.0.1:{0}", https_address = "127.0.0.1:{1}" }}]
+"""
+
+
+@pytest.fixture(scope="module")
+def deployment(tmp_path_factory):
+    root = tmp_path_factory.mktemp("deployment")
+    (root / "data").mkdir()
+    with PortReservation() as reservation:
+        ports = reservation.allocate_ports(8)
+        (root / "north.toml").write_text(SITE.format(*ports[0:], name="north"))
+        (root / "south.toml").write_text(SITE.format(*ports[2:], name="south"))
+        (root / "hub.toml").write_text(OPERATOR.format(*ports[4:]))
+        for command, name in [("site", "north"), ("site", "south"), ("operator", "hub")]:
+            run_command("provision", command, root / f"{name}.toml", "--directory", root / name)
+        entries = [root / name / "entry.toml" for name in ("north", "south")]
+        run_command("provision", "assemble", *entries, "--directory", root / "hub", "--set", "min_coverage=1")
+        for name in ("north", "south"):
+            run_command("provision", "install", root / "hub/consortium.toml", "--directory", root / name)
+        yield SimpleNamespace(
+            root=root, ports=ports, consortium=load_config(root / "hub/consortium.toml", Consortium)
+        )
+
+
+@pytest.fixture
+def north(deployment, tmp_path):
+    """A copy of one bank's provisioning directory."""
+    return OrganisationDirectory(shutil.copytree(deployment.root / "north", tmp_path / "north"))
+
+
+def read_files(directory):
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+def list_findings(kit, contact_peers=False):
+    results = run_checks(kit / "config.toml", contact_peers=contact_peers)
+    return {item.check: item.result for item in results if item.result != "ok"}
+
+
+def test_secrets_stay_with_their_owner(deployment):
+    north = OrganisationDirectory(deployment.root / "north")
+    secrets = [token.encode() for token in north.load_tokens().secrets.values()]
+    secrets.append((north.path / "private/ca-key.pem").read_bytes().splitlines()[2])
+    for path, content in read_files(deployment.root).items():
+        if not path.is_relative_to(north.path / "private"):
+            assert not any(secret in content for secret in secrets), path
+        if b"PRIVATE KEY" in content:
+            assert path.stat().st_mode & 0o077 == 0
+    assert b"PRIVATE KEY" not in north.entry_file.read_bytes()
+
+
+def test_unit_file_names_the_installed_paths(north):
+    unit = (north.kits_directory / "north-node/tenbridge-north-node.service").read_text()
+    assert '"/opt/tenbridge/bin/tenbridge" "node" "--config" "/etc/tenbridge/north-node/config.toml"' in unit
+
+
+def test_repeated_provisioning_keeps_keys_and_refuses_changes(deployment, north):
+    site = load_config(deployment.root / "north.toml", SiteDescription)
+    files = read_files(north.path)
+    provisioning.provision_site(site, north)
+    for changes, expected_message in [
+        ({"shard_count": 3}, "shards cannot move"),
+        ({"data_directory": Path("/elsewhere")}, "delete that kit"),
+        ({"name": "south"}, "belongs to 'north'"),
+    ]:
+        with pytest.raises(ConfigurationError, match=expected_message):
+            provisioning.provision_site(msgspec.structs.replace(site, **changes), north)
+    assert read_files(north.path) == files
+
+
+def test_bank_refuses_a_consortium_file_that_alters_its_entry(deployment, north):
+    own, other = deployment.consortium.sites
+    extra_node = NodeEntry(name="extra", address="extra.example:1", shards=(0,))
+    for changes in ({"nodes": (*own.nodes, extra_node)}, {"ca_certificate": other.ca_certificate}):
+        sites = (msgspec.structs.replace(own, **changes), other)
+        with pytest.raises(ConfigurationError, match="entry for 'north' differs"):
+            provisioning.install_consortium(
+                north, msgspec.structs.replace(deployment.consortium, sites=sites)
+            )
+
+
+def test_operator_refuses_inconsistent_entries(deployment):
+    north, south = deployment.consortium.sites
+    for changes, expected_message in [
+        ({"name": "north"}, "site='north' occurs 2 times"),
+        ({"nodes": north.nodes}, "name='north-node' occurs 2 times"),
+        ({"ca_certificate": north.ca_certificate}, "belongs to 'north'"),
+        ({"shard_count": 3}, "shard_count=3"),
+    ]:
+        sites = [north, msgspec.structs.replace(south, **changes)]
+        with pytest.raises(ConfigurationError, match=expected_message):
+            provisioning.assemble_consortium(deployment.consortium, sites, Settings())
+
+
+def test_preflight_finds_a_damaged_kit(north):
+    kit = north.kits_directory / "north-gateway"
+    run_command("provision", "renew", kit.name, "--directory", north.path, "--days", 5)
+    assert list_findings(kit)["validity"] == "warning"
+    (kit / "key.pem").chmod(0o644)
+    assert list_findings(kit)["private key"] == "failed"
+    shutil.copy(north.kits_directory / "north-node/certificate.pem", kit)
+    result = run_command("preflight", "--config", kit / "config.toml", "--offline", expected_exit_code=1)
+    assert "is for 'north-node', not 'north-gateway'" in result.stdout
+
+
+def test_kits_form_a_consortium_and_survive_a_renewal(deployment, tmp_path):
+    kits = {kit.name: kit for kit in deployment.root.glob("*/kits/*")}
+    processes = {}
+
+    def start_process(name):
+        command = [*COMMAND, name.partition("-")[2], "--config", str(kits[name] / "config.toml")]
+        processes[name] = spawn_process(command, str(tmp_path), tmp_path / f"{name}.log")
+
+    def stop_process(name):
+        stop_groups([ProcessGroup(processes[name].pid, str(tmp_path))], grace_period_s=10)
+        return processes.pop(name).wait()
+
+    def create_client(name, port, role):
+        tokens = tomllib.loads((deployment.root / name / "private/tokens.toml").read_text())["secrets"]
+        return Client(f"https://127.0.0.1:{port}", tokens[role], deployment.root / name / "ca.pem")
+
+    assert all(list_findings(kit) == {} for kit in kits.values())
+    assert set(list_findings(kits["north-gateway"], contact_peers=True).values()) == {"warning"}
+    try:
+        for name in kits:
+            start_process(name)
+        wait_until(lambda: all(map(is_port_listening, deployment.ports[:6])))
+        results = run_json_command("preflight", "--config", kits["north-gateway"] / "config.toml")
+        assert [item["result"] for item in results if item["check"].startswith("peer")] == ["ok"] * 3
+        with (
+            create_client("south", deployment.ports[3], "loader") as loader,
+            create_client("north", deployment.ports[1], "analyst") as analyst,
+        ):
+            wait_until(lambda: loader.get_status().active_version)
+            loader.put_document("case-1", "forged invoice")
+            assert wait_until(lambda: analyst.search("forged invoice").hits)[0].site == "south"
+
+            certificate = (kits["south-node"] / "certificate.pem").read_bytes()
+            run_command("provision", "renew", "south-node", "--directory", deployment.root / "south")
+            assert (kits["south-node"] / "certificate.pem").read_bytes() != certificate
+            assert stop_process("south-node") == 0
+            start_process("south-node")
+            assert wait_until(lambda: analyst.search("forged invoice").hits)[0].id == "case-1"
+
+        # A bank that the running members do not know yet is refused by them.
+        (tmp_path / "east.toml").write_text(SITE.format(*deployment.ports[6:], name="east"))
+        east = OrganisationDirectory(tmp_path / "east")
+        entry = provisioning.provision_site(load_config(tmp_path / "east.toml", SiteDescription), east)
+        sites = (*deployment.consortium.sites, entry)
+        provisioning.install_consortium(east, msgspec.structs.replace(deployment.consortium, sites=sites))
+        findings = list_findings(east.kits_directory / "east-node", contact_peers=True)
+        assert findings["peer hub-coordinator"] == "failed"
+    finally:
+        for name in list(processes):
+            stop_process(name)
