@@ -18,6 +18,7 @@ from benchmarks.ground_truth import (
 )
 from benchmarks.history import read_history
 from benchmarks.measurement import WINDOW_FILE_NAME, Window
+from benchmarks.parallel import create_process_pool
 from benchmarks.records import WriteRecord, read_records
 from benchmarks.report import REPORT_FILE_NAME, Report, create_report
 
@@ -48,7 +49,9 @@ class Evaluation:
         site_numbers = {name: number for number, name in enumerate(window.site_names)}
         checker = AccuracyChecker(get_corpus(window.dataset.seed), site_numbers, self._history, directory)
         loaded_scores = select_top_scores([np.load(path) for path in paths.values()])
-        accuracy = checker.check_answers(self._analysis.samples, loaded_scores)
+        # This process has a BLAS thread per core, and those spin between many small products.
+        with create_process_pool(1) as pool:
+            accuracy = pool.submit(checker.check_answers, self._analysis.samples, loaded_scores).result()
         writes = read_records(directory.glob("writes-*"), WriteRecord)
         report = create_report(window, self._analysis, accuracy, writes)
         (directory / REPORT_FILE_NAME).write_bytes(msgspec.json.format(msgspec.json.encode(report)))
