@@ -48,13 +48,14 @@ def main() -> None:
     parser.add_argument("--sites", type=int, default=40)
     parser.add_argument("--dropouts", type=int, default=8, help="sites absent from each round")
     parser.add_argument("--rounds", type=int, default=30)
+    parser.add_argument("--pairs-per-query", type=int, default=4)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--variants", nargs="+", choices=VARIANTS, default=VARIANTS)
     arguments = parser.parse_args()
 
     settings = Settings()
     dataset = read_dataset(arguments.directory)
-    sites = split_dataset(dataset, arguments.sites, 1, arguments.seed)
+    sites = split_dataset(dataset, arguments.sites, arguments.pairs_per_query, arguments.seed)
     for variant in arguments.variants:
         samples = [SiteSample(site.list_text_pairs(), list(site.documents.values())) for site in sites]
         if variant in ("filtered", "held-out"):

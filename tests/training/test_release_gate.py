@@ -57,6 +57,6 @@ def test_unchanged_model_is_accepted():
 )
 def test_broken_model_is_rejected(table_value, expected_reasons):
     base = create_hashed_encoder(4096, 64)
-    candidate = HashedEncoder(np.full((4096, 64), table_value, np.float16), np.ones(4096, np.float32))
+    candidate = HashedEncoder(np.full((4096, 64), table_value, np.float16), np.ones(4096, np.float32), 0)
     reason = get_rejection_reason(evaluate_candidate(base, candidate, create_sample(0, 400)))
     assert all(expected in reason for expected in expected_reasons)

@@ -41,7 +41,8 @@ from tenbridge.training.statements import StatementVerifier
 ResultT = TypeVar("ResultT", bound=StepResult)
 
 MAX_SILENCE_S = 10.0
-MAX_STEP_FAILURES = 4
+# A failing attempt can itself take many seconds, for example when a shard has no quorum.
+MAX_STEP_FAILURES = 2
 
 
 class Phase(enum.Enum):

@@ -12,6 +12,8 @@ from tenbridge.errors import CorruptionError
 MAX_COORDINATE = 1.0
 # Up to this many sites, 16-bit words leave each site at least 511 quantization levels per sign.
 MAX_SITES_FOR_16_BITS = 64
+# Quantizing in blocks keeps the float64 temporaries in the CPU cache.
+_BLOCK_SIZE = 1 << 15
 
 Payload = NDArray[np.uint8]
 
@@ -59,10 +61,11 @@ class PayloadLayout(Struct, frozen=True):
         counters, levels = self.split_sections(payload)
         counters[0] = 1
         counters[1:] = np.minimum(statistics, np.iinfo(np.uint32).max // self.site_count)
-        indexes = np.flatnonzero(update != 0)
-        scaled = update[indexes].astype(np.float64) * (self._max_level / MAX_COORDINATE)
-        rounded = np.floor(scaled + generator.random(len(indexes)))
-        levels[indexes] = np.clip(rounded, -self._max_level, self._max_level)
+        for start in range(0, self.parameter_count, _BLOCK_SIZE):
+            block = slice(start, start + _BLOCK_SIZE)
+            scaled = np.multiply(update[block], self._max_level / MAX_COORDINATE, dtype=np.float64)
+            scaled += generator.random(len(scaled), np.float32)
+            levels[block] = np.floor(scaled).clip(-self._max_level, self._max_level)
         return payload
 
     def decode_sum(
