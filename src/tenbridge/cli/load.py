@@ -37,7 +37,7 @@ def load_files(
     training_pairs: Annotated[
         bool, typer.Option("--training-pairs", help='Lines are {"query", "document_id"}.')
     ] = False,
-    batch_size: Annotated[int, typer.Option(min=1, help="Lines per request.")] = 2_000,
+    batch_size: Annotated[int, typer.Option(min=1, help="Lines per request.")] = 10_000,
     as_json: JsonFlag = False,
 ) -> None:
     """Load documents or training pairs.

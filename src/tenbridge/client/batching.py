@@ -10,7 +10,7 @@ from tenbridge.errors import InvalidRequestError, LimitExceededError
 from tenbridge.limits import MAX_BODY_BYTES
 from tenbridge.protocol.api import BulkResponse, LineError
 
-DEFAULT_BATCH_SIZE = 2_000
+DEFAULT_BATCH_SIZE = 10_000
 # A small body makes a retry cheap and keeps the gateway's memory use low.
 _TARGET_BODY_BYTES = 4 * 1024 * 1024
 
