@@ -1,6 +1,7 @@
 """Scenarios for the production coordinator among simulated sites, in virtual time."""
 
 import asyncio
+import contextlib
 import functools
 
 import pytest
@@ -185,6 +186,20 @@ async def test_paused_leader_is_replaced_and_fenced(world):
     await asyncio.sleep(1)
     with pytest.raises(NotLeaderError):
         await old_process.service.get_leader()
+    await world.wait_for_active_version(2)
+
+
+@in_consortium(coordinator_count=3)
+async def test_paused_leader_is_not_revived_by_a_restored_registry(world):
+    await world.get_leader()
+    old_process = world.find_leading_process()
+    old_process.is_running.clear()
+    backup = dict(world.registry)
+    await world.run_round()
+    world.registry = backup
+    old_process.is_running.set()
+    with contextlib.suppress(NotLeaderError):
+        assert 2 in (await old_process.service.get_leader()).history.manifests
     await world.wait_for_active_version(2)
 
 

@@ -1,7 +1,6 @@
 """A real three-member etcd cluster with mutual TLS."""
 
 import asyncio
-import os
 import shutil
 import subprocess
 from contextlib import ExitStack
@@ -12,6 +11,7 @@ import pytest
 from tenbridge.cluster.ports import PortReservation
 from tenbridge.config import EtcdConfig
 from tenbridge.registry.etcd import EtcdRegistry
+from tests.registry.etcd import require_etcd
 from tests.support.waiting import wait_until
 from tests.web.certificates import write_certificates
 
@@ -28,8 +28,7 @@ async def is_serving(config):
 
 @pytest.fixture(scope="module")
 def etcd_cluster(tmp_path_factory):
-    if shutil.which("etcd") is None:
-        (pytest.fail if os.environ.get("CI") == "true" else pytest.skip)("etcd is not on PATH")
+    require_etcd()
     directory = tmp_path_factory.mktemp("etcd")
     files = write_certificates(directory)
     with ExitStack() as resources:

@@ -86,7 +86,7 @@ class Process:
         self.task = asyncio.create_task(self.service.run())
 
     def get_peer(self, name):
-        return name
+        return SimpleNamespace(name=name, last_receive_time=0)
 
     def get_site(self, name):
         async def call_any(method, request, timeout_s):

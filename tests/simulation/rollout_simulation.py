@@ -183,12 +183,13 @@ class SimulatedLeader:
         world, record = self.world, self.state.record
         if not record.retirement_complete:
             return
+        if self is not world.leader:
+            self.call_quorum(self.read_witness)
+        is_confirmed = True
         if self.state.may_miss_activation:
             sites = [world.sites[name] for name in self.sites]
             versions = {site.name: site.active_version for site in sites if site.is_reachable}
             is_confirmed = self.state.confirms_active_version(versions, record)
-        else:
-            is_confirmed = world.registry.fence is self.content.fence
         if is_confirmed:
             world.checker.check_reported_version(record.active.version, world.checker.released_version)
 
@@ -257,6 +258,7 @@ class World:
 
     def step_leader(self, leader):
         try:
+            leader.commit()
             next(leader.steps)
         except TermEndedError:
             return False

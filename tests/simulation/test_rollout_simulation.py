@@ -64,4 +64,4 @@ def test_dropping_the_registry_repair_is_caught(monkeypatch):
 def test_dropping_the_reservations_is_caught(monkeypatch):
     monkeypatch.setattr(WitnessState, "reserve_number", lambda _, each: ReservationReply(True, each.number))
     with pytest.raises(AssertionError, match="seed="):
-        run_all_seeds(simulate_rollouts, ROLLOUT_SEEDS)
+        run_all_seeds(simulate_rollouts, range(10_000))

@@ -24,6 +24,10 @@ class CoordinatorContext:
     signing_key: Ed25519PrivateKey
     read_time: Callable[[], float] = time.time
 
+    @property
+    def has_standby(self) -> bool:
+        return len(self.consortium.coordinators) > 1
+
     @cached_property
     def sites(self) -> list[str]:
         return sorted(site.name for site in self.consortium.sites)

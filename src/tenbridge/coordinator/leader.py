@@ -47,12 +47,21 @@ class Leader:
         self._tasks = tasks
         self._command_lock = asyncio.Lock()
         self._pending_command_count = 0
+        self._checked_interruption_count = 0
 
     async def start(self) -> None:
         await self.rollout.advance()
         self.rollout.start(self._tasks)
         self._tasks.repeat(self._start_scheduled_round, SCHEDULE_CHECK_INTERVAL_S, "schedule rounds")
         self._tasks.repeat(self._remove_unused_weights, CLEANUP_INTERVAL_S, "remove unused weights")
+
+    async def confirm_leadership(self) -> None:
+        """Return only if this term was the newest, and its registry intact, when the call began."""
+        await self.history.lease.confirm()
+        interruption_count = self.history.lease.interruption_count
+        if self._context.has_standby and interruption_count > self._checked_interruption_count:
+            await self._witnesses.confirm_epoch()
+            self._checked_interruption_count = interruption_count
 
     def reaches_witness_quorum(self) -> bool:
         reports = self.rollout.state.reports
@@ -85,7 +94,7 @@ class Leader:
         return await self._run_command(publish, request_key)
 
     async def fetch_weights(self, version: int) -> Path:
-        return await self._witnesses.fetch_weights(version, self._get_manifest(version).model.sha256)
+        return await self._witnesses.fetch_weights(self._get_manifest(version).model.sha256)
 
     def get_round(self, number: int) -> RoundInfo:
         if number not in self.history.rounds:

@@ -67,7 +67,10 @@ class RolloutDriver:
         self._step_event.set()
 
     async def confirm_active_version(self) -> int | None:
-        """Return a version that is released while no newer one was when this call began, or None (P5)."""
+        """Return a version that is released while no newer one was when the request arrived, or None (P5).
+
+        The caller must have confirmed its leadership since that arrival.
+        """
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(CONFIRMATION_TIMEOUT_S):
                 while True:
@@ -78,11 +81,7 @@ class RolloutDriver:
         return None
 
     async def _is_newest(self, record: RolloutRecord) -> bool:
-        if self.state.may_miss_activation:
-            is_newest = await self._confirm_at_sites(record)
-        else:
-            await self._history.lease.confirm()
-            is_newest = True
+        is_newest = not self.state.may_miss_activation or await self._confirm_at_sites(record)
         return is_newest and self.state.record.active == record.active
 
     async def _confirm_at_sites(self, record: RolloutRecord) -> bool:
@@ -156,13 +155,13 @@ class RolloutDriver:
             await witnesses.restore_numbers(site, await witnesses.read_site(site))
         missing_versions = self._history.manifests.keys() - witnesses.stored_versions.get(site, set())
         for version in sorted(missing_versions, reverse=True):
-            await witnesses.fetch_weights(version, self._history.manifests[version].model.sha256)
+            await witnesses.fetch_weights(self._history.manifests[version].model.sha256)
             await witnesses.store_at_site(site, self._history.signed_manifests[version])
 
     async def _fetch_served_weights(self) -> None:
         """Late sites download the record's models from the coordinators."""
         for model in self.state.record.models:
-            await self._witnesses.fetch_weights(model.version, model.sha256)
+            await self._witnesses.fetch_weights(model.sha256)
 
 
 def _log_record(record: RolloutRecord) -> None:

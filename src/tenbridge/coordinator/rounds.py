@@ -90,7 +90,7 @@ class Round:
     async def _produce_model(self) -> tuple[Manifest, Signed]:
         context = self._context
         settings = context.consortium.settings
-        await self._witnesses.fetch_weights(self._base.model.version, self._base.model.sha256)
+        await self._witnesses.fetch_weights(self._base.model.sha256)
         outcome = await execute_round(
             round_number=self._info.round,
             base=self._base,

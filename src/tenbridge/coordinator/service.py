@@ -10,7 +10,7 @@ from tenbridge.coordinator.takeover import take_over
 from tenbridge.coordinator.witnesses import Witnesses
 from tenbridge.errors import NotLeaderError, TenbridgeError, UnavailableError
 from tenbridge.registry.base import Registry
-from tenbridge.registry.leadership import TAKEOVER_TIMEOUT_S, Election, LeadershipLostError, Lease
+from tenbridge.registry.leadership import TAKEOVER_TIMEOUT_S, Election, Lease
 from tenbridge.service import TaskSet
 
 logger = logging.getLogger(__name__)
@@ -54,18 +54,19 @@ class CoordinatorService:
 
         Raises NotLeaderError naming the coordinator to ask instead, or UnavailableError.
         """
+        reason = "the registry or a majority of sites has not answered"
         try:
             async with asyncio.timeout(LEADER_WAIT_S):
                 while self.election.leader in (None, self.context.name):
                     if (leader := self.leader) is not None:
                         try:
-                            await leader.history.lease.confirm()
+                            await leader.confirm_leadership()
                             return leader
-                        except LeadershipLostError as error:
-                            self._takeover_failure = error.detail
+                        except UnavailableError as error:
+                            reason = error.detail
                     await asyncio.sleep(LEADER_POLL_INTERVAL_S)
         except TimeoutError:
-            reason = self._takeover_failure or "the registry or a majority of sites has not answered"
+            reason = self._takeover_failure or reason
             raise UnavailableError(f"no coordinator is ready to lead: {reason}") from None
         raise NotLeaderError(f"the leader is {self.election.leader}", leader=self.election.leader)
 
@@ -74,9 +75,8 @@ class CoordinatorService:
         loop = asyncio.get_running_loop()
         history = History(lease, await lease.read_entries())
         witnesses = Witnesses(self.context, lease, tasks)
-        has_successor = len(self.context.consortium.coordinators) > 1
         contact_time = loop.time()
-        while not has_successor or loop.time() - contact_time < ISOLATION_TIMEOUT_S:
+        while not self.context.has_standby or loop.time() - contact_time < ISOLATION_TIMEOUT_S:
             if self.leader is None:
                 self.leader = await self._attempt_takeover(history, witnesses, tasks)
                 contact_time = loop.time() if self.leader else contact_time

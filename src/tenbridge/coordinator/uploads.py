@@ -17,6 +17,7 @@ NORM_TOLERANCE = 0.01
 
 def import_model(content: bytes, models: ModelStore, scratch_directory: Path) -> Manifest:
     """Add `content` to `models` if it is a usable encoder, and return its manifest with version 0. Blocks."""
+    scratch_directory.mkdir(parents=True, exist_ok=True)
     with tempfile.NamedTemporaryFile(dir=scratch_directory, suffix=".tmp") as file:
         file.write(content)
         file.flush()

@@ -92,13 +92,14 @@ class Witnesses:
     async def read_quorum(self) -> dict[str, WitnessReport]:
         return await self._call_quorum("read the version history", self.read_site, READ_GRACE_S)
 
+    async def confirm_epoch(self) -> None:
+        """Return only if no later leader has taken over."""
+        await self._call_quorum(f"confirm epoch={self.epoch}", self._fence_site)
+
     async def read_site(self, site: str) -> WitnessReport:
         """Fence earlier leaders at `site`, and then read it."""
+        await self._fence_site(site)
         client = self._context.network.get_site(site)
-        reservation = Reservation("epoch", self.epoch, self._nonce)
-        reply = await client.call_leader(0, RESERVE_NUMBER, reservation, CALL_TIMEOUT_S)
-        if reply.highest_number > self.epoch:
-            raise self._lease.revoke(f"site={site} has reserved epoch={reply.highest_number} > {self.epoch}")
         report = await client.call_leader(0, READ_WITNESS, Empty(), CALL_TIMEOUT_S)
         manifests = [decode_signed(signed, Manifest) for signed in report.manifests]
         self.stored_versions[site] = {manifest.model.version for manifest in manifests}
@@ -115,7 +116,7 @@ class Witnesses:
     async def store_at_quorum(self, signed: Signed) -> None:
         """Return once the version is committed. After an error it may still become committed."""
         model = decode_signed(signed, Manifest).model
-        await self.fetch_weights(model.version, model.sha256)
+        await self.fetch_weights(model.sha256)
         await self._call_quorum(
             f"store version={model.version}", lambda site: self.store_at_site(site, signed)
         )
@@ -130,22 +131,27 @@ class Witnesses:
         if site in self.stored_versions:
             self.stored_versions[site].add(decode_signed(signed, Manifest).model.version)
 
-    async def fetch_weights(self, version: int, sha256: str) -> Path:
+    async def fetch_weights(self, sha256: str) -> Path:
         """Return the local weights file, copying it from a site or another coordinator if needed."""
         network = self._context.network
         sources: list[ModelSource] = [
+            (peer, READ_MODEL) for site in self._context.sites for peer in network.get_site(site).peers
+        ]
+        sources += [
             (network.get_peer(coordinator.name), READ_COORDINATOR_MODEL)
             for coordinator in self._context.consortium.coordinators
             if coordinator.name != self._context.name
         ]
-        holders = sorted(
-            self._context.sites, key=lambda site: version not in self.stored_versions.get(site, ())
-        )
-        site_sources: list[ModelSource] = [
-            (peer, READ_MODEL) for site in holders for peer in network.get_site(site).peers
-        ]
-        # Sites come first: after a failover, the coordinator that had the file is the one that failed.
-        return await self._context.models.fetch(sha256, site_sources + sources)
+        # A paused peer costs a timeout, so those that answered most recently are asked first.
+        sources.sort(key=lambda source: source[0].last_receive_time, reverse=True)
+        return await self._context.models.fetch(sha256, sources)
+
+    async def _fence_site(self, site: str) -> None:
+        client = self._context.network.get_site(site)
+        reservation = Reservation("epoch", self.epoch, self._nonce)
+        reply = await client.call_leader(0, RESERVE_NUMBER, reservation, CALL_TIMEOUT_S)
+        if reply.highest_number > self.epoch:
+            raise self._lease.revoke(f"site={site} has reserved epoch={reply.highest_number} > {self.epoch}")
 
     async def _call_quorum(
         self, purpose: str, call_site: Callable[[str], Awaitable[T]], grace_s: float = 0.0

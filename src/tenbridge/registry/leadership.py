@@ -21,6 +21,7 @@ RENEWAL_INTERVAL_S = 1.0
 POLL_INTERVAL_S = 0.25
 TAKEOVER_TIMEOUT_S = 3.5
 COMMIT_TIMEOUT_S = 10.0
+INTERRUPTION_THRESHOLD_S = 2.0
 
 
 class LeadershipLostError(NotLeaderError):
@@ -34,12 +35,19 @@ def _create_fence(name: str) -> bytes:
 
 
 class Lease:
-    """The right to write to the registry. After one LeadershipLostError, every method raises it."""
+    """The right to write to the registry. After one LeadershipLostError, every method raises it.
+
+    `interruption_count` counts long gaps between two checks of the fence. During one, another leader may
+    have come and the registry may have been restored to its earlier state, which the fence cannot reveal.
+    """
 
     def __init__(self, registry: Registry, name: str, fence: bytes) -> None:
+        self.interruption_count = 0
         self._registry = registry
         self._name = name
         self._fence = fence
+        self._read_time = asyncio.get_running_loop().time
+        self._check_time = self._read_time()
         self._lock = asyncio.Lock()
         self._is_lost = asyncio.Event()
         self._loss_reason = ""
@@ -77,24 +85,30 @@ class Lease:
 
     async def _read_fenced(self, prefix: str) -> dict[str, bytes]:
         async with self._lock:
+            start_time = self._read_time()
             entries = await self._registry.read_prefix(prefix)
             if self._is_lost.is_set() or entries.get(LEADER_KEY) != self._fence:
                 raise self.revoke("the registry was taken over, wiped or rolled back")
+            self._record_check(start_time)
             return entries
+
+    def _record_check(self, start_time: float) -> None:
+        self.interruption_count += self._read_time() - self._check_time > INTERRUPTION_THRESHOLD_S
+        self._check_time = start_time
 
     async def _commit_in_order(self, writes: Mapping[str, bytes]) -> None:
         async with self._lock:
-            loop = asyncio.get_running_loop()
-            deadline = loop.time() + COMMIT_TIMEOUT_S
+            start_time = self._read_time()
             fenced_writes = {**writes, LEADER_KEY: _create_fence(self._name)}
             while not self._is_lost.is_set():
                 try:
                     if not await self._registry.compare_and_swap(LEADER_KEY, self._fence, fenced_writes):
                         break
                     self._fence = fenced_writes[LEADER_KEY]
+                    self._record_check(start_time)
                     return
                 except UnavailableError as error:
-                    if loop.time() >= deadline:
+                    if self._read_time() - start_time >= COMMIT_TIMEOUT_S:
                         raise self.revoke(error.detail) from error
                     await asyncio.sleep(POLL_INTERVAL_S)
             raise self.revoke("the registry was taken over, wiped or rolled back")

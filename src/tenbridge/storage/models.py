@@ -53,6 +53,7 @@ class ModelStore:
         sha256 = hashlib.sha256(content).hexdigest()
         if expected_sha256 not in (None, sha256):
             raise CorruptionError(f"weights have sha256={sha256}, expected {expected_sha256}")
+        self._directory.mkdir(parents=True, exist_ok=True)
         write_atomically(self.get_path(sha256), content)
         self._verified_digests.add(sha256)
         return sha256
