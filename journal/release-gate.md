@@ -25,7 +25,7 @@ Eight rounds each, with the default encoder at the time; one run, on a shared ma
 | Templated texts of 12 words, 3 sites x 300 | 57 | 0.36 to 0.29 | 0.03 | 0.98 to 1.00 | 0.01 |
 | Random pairs, 3 sites x 300 | 47 | 0.02 to 0.05 | none | 0.98 to 1.00 | none |
 
-A rule of "no worse than the base" would have stopped four of these six runs. The templated run shows the price of
+A rule of "no worse than the base" would have stopped at least four of these six runs. The templated run shows the price of
 the tolerance: a slow decline passes, because only consecutive models are compared.
 
 ## Harmful rounds

@@ -1,0 +1,88 @@
+# Secure aggregation and the phases of a round
+
+## Problem
+
+A plain update reveals a site's words, so the coordinator may see only a sum. Sites drop out, 40 of them may
+share one machine with the search load, and a round must still end on time. All figures below come from one
+32-core AMD EPYC machine that other work shared; CPU times are the best of three runs.
+
+## Training comes before the key exchange
+
+In the published protocol, sites advertise keys first and send their masked input third. Here a site advertises
+keys only after it has trained. Training is the long step, and the one that finds no pairs or a NaN. A site lost
+there has no masks yet, so it costs no reconstruction, and another of its nodes can take over. The other order was
+not built.
+
+## Who counts toward the threshold
+
+| Base of the strict majority | Verdict |
+|---|---|
+| All members | Safe, but no round succeeds once half of the banks have no pairs or opt out. |
+| The sites that advertised keys | The coordinator could call 37 of 40 sites unreachable and obtain the sum of any three. |
+| All members but those with a signed abstention | Chosen. Each site computes it from its own consortium file. |
+
+Signing keys and the survivor list is not enough at a strict majority. With 5 sites and threshold 3, the
+coordinator can tell site A that only D and E shared their seeds, and then tell B and C that the survivors are
+A, B and C. The shares of A's self mask and of the keys of D and E then remove all of A's masks. So the signed
+header of an update also covers the set of peers that it was masked with, and a site confirms a survivor list only
+if every header agrees with its own. `test_survivor_that_masked_with_other_peers` builds this case.
+
+## Waiting
+
+One long call per step cannot tell a frozen site from a busy one. The coordinator polls instead, and drops a site
+after 10 s without an answer. On a 4-site cluster with 8,192 buckets and a load average near 100:
+
+| Fault | Round |
+|---|---|
+| None | 2.1 s (the first, which starts the workers) |
+| No site has pairs | fails after 0.4 s |
+| One node killed | 1.1 s, all sites contribute |
+| One node paused | 12.1 s, all sites contribute |
+| One site paused / killed | 11.5 s / 10.8 s |
+| Two of a site's three nodes paused | 20.2 s |
+
+In the last case the remaining node answers polls while it waits for a shard quorum, so the silence counts only
+from that step's failure. A paused node is slow because the coordinator, the sampler and the model download each
+have their own timeout for it.
+
+With the default encoder and 40 sites of one node each, a round took 7.1 s: train 1.7, share 0.1, mask 2.0,
+aggregation and storing 0.9, evaluate 2.2. With 8 sites frozen in the mask phase it took 15.3 and 14.4 s: 10.0 s of
+waiting, and 2.2 s instead of 0.9 s for the aggregation. The coordinator's peak resident memory was 520 MB.
+
+## CPU and bytes
+
+Applying 40 masks to 8.4 million parameters:
+
+| Block | 16-bit words (17 MB) | 32-bit words (34 MB) |
+|---|---|---|
+| 32 KiB | 121 ms | 211 ms |
+| **128 KiB** | **90 ms** | 175 ms |
+| 512 KiB | 91 ms | 204 ms |
+| Whole payload per mask | 218 ms | 492 ms |
+
+Both shared secrets are 16-byte seeds, one Shamir block each; the X25519 key is derived from its seed. Splitting
+one seed among 40 sites takes 11 ms, and reconstructing it from 21 shares 24 ms.
+
+Wrong guess: I first quantized only the non-zero coordinates, expecting sparse updates. With 5,000 pairs of
+30 to 120 words, 99.9% of the coordinates change, and that version took 163 ms with several full-size temporaries.
+Dense blocks of 32,768 values take 53 ms. For 40 sites, rounding adds noise of norm 1.4 to an update of norm 20,
+whose largest coordinate was 0.18.
+
+## Quality
+
+nDCG@10 on Banking77 after 30 rounds over 40 sites, with 8 random sites absent from each round:
+
+| Aggregation | Seed 0 | Seed 1 | Seed 2 |
+|---|---|---|---|
+| Plain averaging | 0.8610 | 0.8586 | 0.8633 |
+| 16-bit quantization, as masking requires | 0.8610 | 0.8585 | 0.8634 |
+| The default: also identifier removal and held-out pairs | 0.8587 | 0.8570 | 0.8604 |
+
+The masks cancel exactly, so this was computed without them. The release gate accepted all 90 rounds of the last
+row. Identifier removal and the held-out split were not measured separately.
+
+## Simulation
+
+10,000 seeds, with 1 to 7 sites and real cryptography, showed no violation. 4,450 rounds produced a verified
+aggregate. The others failed in time, 4,474 of them in the train phase, since many seeds have timeouts shorter
+than the training. The checks catch a sum without deduplication and a round without deadlines.
