@@ -13,6 +13,7 @@ import pytest
 from tenbridge.clock import read_clock
 from tenbridge.errors import (
     ConfigurationError,
+    CorruptionError,
     LimitExceededError,
     NotLeaderError,
     OverloadedError,
@@ -294,6 +295,18 @@ def test_damaged_replica_waits_for_its_peers_and_catches_up(run_cluster, tmp_pat
         await cluster.check_payloads(payloads)
 
     run_cluster(scenario, limits=SMALL_LIMITS)
+
+
+def test_only_replica_refuses_to_start_with_a_gap_in_its_log(run_cluster):
+    async def scenario(cluster):
+        await write_payloads(cluster, 30)
+        (name,) = cluster.names
+        await cluster.stop_node(name)
+        damage_directory(cluster, name, "corrupt_middle", None)
+        with pytest.raises(CorruptionError, match="no other replica"):
+            cluster.start_node(name)
+
+    run_cluster(scenario, member_count=1, limits=LogLimits(segment_bytes=20_000))
 
 
 def test_snapshot_survives_lost_and_corrupt_chunks_under_continuous_writes(run_cluster, tmp_path):

@@ -9,7 +9,7 @@ from random import Random
 from msgspec import Struct
 
 from tenbridge.clock import read_clock
-from tenbridge.errors import TenbridgeError, UnavailableError
+from tenbridge.errors import CorruptionError, TenbridgeError, UnavailableError
 from tenbridge.replication.catch_up import SnapshotTransfers
 from tenbridge.replication.core import ReplicaCore
 from tenbridge.replication.messages import Outbox, Position
@@ -54,6 +54,11 @@ class Replica:
         segments = SegmentedLog(directory / "log", limits.segment_bytes)
         stored = segments.load()
         applied = Position(state_machine.applied_term, state_machine.applied_index)
+        if len(members) == 1 and stored.base.log_index > applied.log_index:
+            raise CorruptionError(
+                f"entries {applied.log_index + 1} to {stored.base.log_index} of shard {group} are missing "
+                f"from {directory}, and there is no other replica; restore the site from a backup"
+            )
         if not stored.contains(applied):
             # The state machine becomes the only local copy of what it has applied.
             state_machine.flush()

@@ -99,6 +99,8 @@ class SegmentedLog:
         file_size = path.stat().st_size
         offset = 0
         with path.open("rb") as file:
+            # After a failed fsync Linux keeps serving pages that never reached the disk.
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
             while (record := _read_record(file, file_size)) is not None:
                 yield segment_number << _OFFSET_BITS | offset, record
                 offset = file.tell()

@@ -1,0 +1,46 @@
+"""A fixed set of seeds, and proof that the checkers catch a disabled safety rule."""
+
+import pytest
+
+from tests.simulation import shard_log_mutations as mutations
+from tests.simulation.shard_log_checkers import GuaranteeViolationError
+from tests.simulation.shard_log_simulation import run_seed
+
+
+@pytest.mark.parametrize("first_seed", range(0, 240, 60))
+def test_guarantees_hold_under_random_faults(first_seed):
+    counters = [run_seed(seed) for seed in range(first_seed, first_seed + 60)]
+    for event in ("writes", "barriers", "lease_reads", "confirmed_reads", "snapshots", "damage_disk"):
+        assert sum(counter[event] for counter in counters) > 20
+
+
+def test_seed_determines_the_run():
+    assert run_seed(5) == run_seed(5) != run_seed(6)
+
+
+@pytest.mark.parametrize(
+    ("disable_rule", "guarantee"),
+    [
+        (mutations.disable_lease_check, "barrier_visibility"),
+        (mutations.disable_lease_check, "bounded_staleness"),
+        (mutations.disable_barrier_wait, "barrier_visibility"),
+        (mutations.disable_recovery_exchange, "agreement"),
+        (mutations.disable_recovery_exchange, "confirmed_read"),
+        (mutations.disable_recovery_exchange, "single_leader"),
+        (mutations.disable_fsync_wait, "durability"),
+        (mutations.disable_frozen_clock_rule, "barrier_visibility"),
+        (mutations.disable_follower_reset, "progress"),
+    ],
+)
+def test_random_faults_expose_a_disabled_rule(disable_rule, guarantee, monkeypatch):
+    disable_rule(monkeypatch)
+    for seed in range(2000):
+        try:
+            run_seed(seed)
+        except GuaranteeViolationError as violation:
+            if violation.guarantee == guarantee:
+                assert violation.__notes__ == [f"failing seed: {seed}"]
+                return
+        except (RuntimeError, IndexError):
+            continue  # A safety check of the replica itself stopped the run before a checker did.
+    pytest.fail(f"no seed violates {guarantee}")
