@@ -147,7 +147,9 @@ def test_silent_site_is_listed_until_it_answers_again(run_scenario):
         result = await gateway.search(timeout_ms=2000)
         assert result.outcome.missing_sites == [MissingSite("site-03", "timeout")]
         assert gateway.engine.routes.is_unresponsive("site-03")
-        assert not any(peer.open_calls for peer in gateway.network.sites["site-03"])
+        async with asyncio.timeout(30):
+            while any(peer.open_calls for peer in gateway.network.sites["site-03"]):
+                await asyncio.sleep(0.05)
         del gateway.scripted_replies["site-03"]
         assert not (await gateway.search()).outcome.missing_sites
         assert not gateway.engine.routes.is_unresponsive("site-03")

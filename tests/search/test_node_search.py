@@ -184,6 +184,5 @@ def test_scan_pool_refuses_work_beyond_its_queue_delay():
         release.set()
         await blocked
         assert await pool.run_scan(list, 0.01) == []
-        pool.close()
 
     asyncio.run(run())

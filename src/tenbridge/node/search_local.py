@@ -82,9 +82,6 @@ class ScanPool:
         future.add_done_callback(lambda _: self._add_queued_time(-estimated_s))
         return await asyncio.wrap_future(future)
 
-    def close(self) -> None:
-        self._executor.shutdown(cancel_futures=True)
-
     def _add_queued_time(self, seconds: float) -> None:
         with self._lock:
             self._queued_s += seconds
@@ -156,10 +153,6 @@ class LocalSearcher:
             if stalled_shards:
                 group.create_task(search_after_stall())
             await search_part([shard for shard in request.shards if shard not in stalled_shards])
-
-    def close(self) -> None:
-        self._pool.close()
-        self._exact_pool.close()
 
     def _plan_search(self, request: ShardRequest, shards: list[int], is_confirmed: bool) -> _Plan:
         """The lease is checked after the request arrived and before the liveness bitmap is read (P3)."""

@@ -40,23 +40,18 @@ class SearchService:
         self._all_shards = list(range(site.shard_count))
         self._counters = SearchCounters()
         self._searcher = LocalSearcher(shards, self._counters)
-        self._tasks = TaskSet()
+        # Every task belongs to an incoming call, and is cancelled when that call's connection closes.
+        tasks = TaskSet()
         self._routed_calls: dict[str, set[IncomingCall]] = {}
         self._contexts: dict[bool, RouterContext] = {}
         for exact in (False, True):
             policy = create_hedge_policy(consortium.settings.max_hedges, MIN_SHARD_HEDGE_DELAY_S, exact)
             routes = ShardRoutes(network, site, policy)
-            self._contexts[exact] = RouterContext(
-                network, routes, self._searcher, self._counters, self._tasks
-            )
+            self._contexts[exact] = RouterContext(network, routes, self._searcher, self._counters, tasks)
         network.register_callback(SEARCH_SITE, self._search_site)
         network.register(SEARCH_SHARDS, self._search_shards)
         network.register_callback(PING_SEARCH, lambda call, _: call.reply(Empty()))
         network.register_callback(GET_SEARCH_COUNTERS, lambda call, _: call.reply(self._counters))
-
-    async def close(self) -> None:
-        await self._tasks.close()
-        self._searcher.close()
 
     def _search_site(self, call: IncomingCall, site_request: SiteRequest) -> None:
         batch = site_request.batch

@@ -68,7 +68,7 @@ class Scatter:
     """Answers each waiter when every site is settled, or at the waiter's deadline with what has arrived.
 
     `report_covered` gets the time at which the minimum coverage was reached, so that a few slow sites do
-    not count as overload. If no site at all has answered by a deadline, it gets that time as a lower bound.
+    not count as overload. At a deadline that passes for lack of capacity, it gets that time as a lower bound.
     """
 
     def __init__(
@@ -159,20 +159,21 @@ class Scatter:
     def _handle_timer(self, now: float) -> None:
         routes, fanout = self._context.routes, self._fanout
         elapsed_s = now - self._start_time
-        is_overdue = elapsed_s >= OVERDUE_FACTOR * routes.policy.failover_silence_s
+        overdue_s = OVERDUE_FACTOR * routes.policy.failover_silence_s
         pending_sites = [self._sites[unit] for unit in fanout.pending]
-        if is_overdue:
+        if elapsed_s >= overdue_s:
             for site in pending_sites:
                 if routes.get_route(site).last_success_time < self._start_time:
                     routes.overdue_times[site] = now
         is_stuck = all(map(routes.is_unresponsive, pending_sites))
         self._answer_waiters([waiter for waiter in self._waiters if self._is_due(waiter, now, is_stuck)])
         self._waiters = [waiter for waiter in self._waiters if not waiter.future.done()]
-        # Without waiters, the attempts continue a little: a late success ends a site's unresponsive state.
-        if not self._waiters and (is_overdue or elapsed_s >= self._timeout_s or not pending_sites):
-            self._stop()
-        else:
+        # Attempts at unresponsive sites outlive the waiters, because a late success ends that state.
+        is_lingering = pending_sites and is_stuck and elapsed_s < min(self._timeout_s, 2 * overdue_s)
+        if self._waiters or is_lingering:
             self._schedule_timer(fanout.send_hedges(now), now)
+        else:
+            self._stop()
 
     def _is_due(self, waiter: Waiter, now: float, is_stuck: bool) -> bool:
         if now >= waiter.deadline or not self._fanout.pending:
@@ -191,7 +192,7 @@ class Scatter:
     def _answer_waiters(self, waiters: Sequence[Waiter]) -> None:
         if not waiters:
             return
-        if self._report_covered is not None and self._fanout.pending and not self._replies:
+        if self._report_covered is not None and self._is_congested():
             self._report_covered(read_clock())
         try:
             outcome = self._merge_replies()
@@ -199,6 +200,14 @@ class Scatter:
             self._drop_corrupt_replies()
             outcome = self._merge_replies()
         self._resolve_waiters(waiters, outcome)
+
+    def _is_congested(self) -> bool:
+        """Whether the minimum coverage is missed because of slow nodes, as opposed to silent ones."""
+        return len(self._replies) < self._record.required and any(
+            not self._replies or attempt.target.link.last_receive_time > self._start_time
+            for attempts in self._fanout.pending.values()
+            for attempt in attempts
+        )
 
     @staticmethod
     def _resolve_waiters(waiters: Sequence[Waiter], outcome: Outcome | None) -> None:

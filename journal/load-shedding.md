@@ -1,0 +1,37 @@
+# Load shedding at the gateway
+
+## Problem
+
+At twice its peak rate the system must keep its goodput and recover unaided, yet a 200 ms stall must shed nothing.
+The gateway limits concurrent searches, and moves the limit with the time that batches take to reach the minimum
+coverage.
+
+## Measurement
+
+Three sites with 50,000 documents each; all nine nodes pinned to two cores of a shared machine; one open-loop client
+with 800 connections. Single runs, with a load average of about 65 during the first and 43 during the second, so
+part of the difference is the machine.
+
+| Controller | Complete answers per second at 1,000 offered | At 2,000 | At 3,000 |
+|---|---|---|---|
+| First version | 64 | 107 | 125 |
+| Present | 953 | 1,203 | 1,138 |
+
+The present one gave 2.4% partial answers at 2,000, and 1.7% partial answers and 0.9% 503s at 3,000. It refused
+nothing at 200 queries/s directly afterwards. Its client-side latency under overload was far above the 150 ms
+target (median 0.6 s at 2,000), which includes the wait for one of the client's connections; the gateway's share
+was not measured separately.
+
+## What was wrong in the first version
+
+It passed a single-queue simulation and collapsed on the cluster, where admitted queries timed out. These four
+changes were made together, so their separate gains are not known.
+
+- It judged an interval by its minimum delay, as CoDel does. With several nodes per site, the minimum follows the
+  least loaded one. It now uses the median.
+- Its limit started at 4,096, so the queues held seconds of work before it reacted. An unused limit now stays at
+  256, or six times the actual concurrency.
+- It cut the limit by at most half per interval. It now cuts in proportion to the delay.
+- A batch that missed the minimum coverage gave no sample, so a collapse could look like idleness and reset the
+  limit. Such a batch now reports its deadline, if a node that it waited for was still sending. A paused site is
+  silent, so its queries still get 503 `insufficient_coverage` and not 429.
