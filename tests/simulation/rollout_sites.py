@@ -36,8 +36,8 @@ class SimulatedSite:
             return
         end_times = {}
         for model in record.models:
-            start_time = max([now, *end_times.values()])
-            end_times[model] = self.build_end_times.get(model, start_time + self.build_duration_s)
+            end_time = max([now, *end_times.values()]) + self.build_duration_s
+            end_times[model] = min(end_time, self.build_end_times.get(model, end_time))
         self._checker.check_index_slots(self, record, end_times)
         self.record, self.signed_record, self.build_end_times = record, signed, end_times
         self._checker.observe_record(record)
