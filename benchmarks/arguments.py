@@ -22,8 +22,15 @@ def parse_count(text: str) -> int:
     return int(text)
 
 
+def parse_setting(text: str) -> tuple[str, str]:
+    key, separator, value = text.partition("=")
+    if not separator:
+        raise argparse.ArgumentTypeError(f"expected KEY=VALUE, got {text!r}")
+    return key, value
+
+
 def add_dataset_arguments(parser: argparse.ArgumentParser) -> None:
-    group = parser.add_argument_group("dataset (the profile supplies the defaults)")
+    group = parser.add_argument_group("dataset (defaults: a prepared --directory, else the profile)")
     group.add_argument("--profile", choices=PROFILES, required=True)
     group.add_argument("--sites", dest="site_count", type=parse_count)
     group.add_argument("--documents", dest="document_count", type=parse_count)
@@ -64,7 +71,7 @@ def create_parser() -> argparse.ArgumentParser:
     )
     group.add_argument("--nodes-per-site", type=parse_count, default=3)
     group.add_argument("--gateways-per-site", type=parse_count)
-    group.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="for a new cluster")
+    group.add_argument("--set", type=parse_setting, action="append", default=[], metavar="KEY=VALUE")
     group.add_argument("--cluster-file", type=Path, help="attach to the cluster of this cluster.json")
     group.add_argument(
         "--at-sites", action="store_true", help="leave the bulk load and exact search to benchmarks.remote"

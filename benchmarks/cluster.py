@@ -2,7 +2,7 @@
 
 import os
 import subprocess
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -59,18 +59,26 @@ class LocalCluster:
         self._executable = executable
         self._directory = directory / "cluster"
         self._launch_file = directory / "launch.json"
+        self._settings_file = directory / "settings.json"
         self._up_arguments = up_arguments
         # Copied now, so that the driver's own thread limits do not reach the servers.
         self._environment = dict(os.environ)
 
-    def start(self, stall_fraction: float) -> Cluster:
-        """Keep the cluster running if this driver started all its processes with `stall_fraction`."""
+    def read_settings(self) -> dict[str, str]:
+        """The settings that `start` was ever given. The cluster keeps them across restarts."""
+        return msgspec.json.decode(self._settings_file.read_bytes()) if self._settings_file.exists() else {}
+
+    def start(self, stall_fraction: float, new_settings: Mapping[str, str]) -> Cluster:
+        """Restart the cluster, unless this driver started all its processes with the same arguments."""
+        settings = {**self.read_settings(), **new_settings}
+        setting_arguments = [f"--set={key}={value}" for key, value in settings.items()]
         self._environment["TENBRIDGE_STALL_FRACTION"] = str(stall_fraction)
         if not (self._directory / "cluster.json").exists():
-            self._run_command("up", *self._up_arguments)
-        elif not self._is_launch_current():
+            self._run_command("up", *self._up_arguments, *setting_arguments)
+        elif settings != self.read_settings() or not self._is_launch_current():
             self.stop()
-            self._run_command("up")
+            self._run_command("up", *setting_arguments)
+        self._settings_file.write_bytes(msgspec.json.encode(settings))
         self._launch_file.write_bytes(self._describe_launch())
         return self._read_cluster()
 

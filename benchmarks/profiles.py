@@ -69,3 +69,4 @@ class RunOptions(Struct, frozen=True, kw_only=True):
     killed_site_count: int = 0
     overload_duration_s: float = 0
     abort_when_saturated: bool = False
+    settings: dict[str, str] = {}

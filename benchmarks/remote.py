@@ -17,6 +17,7 @@ from benchmarks.preparation import get_bulk_range, load_documents
 from benchmarks.profiles import PROFILES
 from benchmarks.resources import ResourceMonitor
 from benchmarks.run import configure_process, publish_report
+from benchmarks.summary import format_main_number
 
 
 def load_site(arguments: argparse.Namespace) -> None:
@@ -51,7 +52,7 @@ def compute_truth(arguments: argparse.Namespace) -> None:
 def finish_report(arguments: argparse.Namespace) -> None:
     """On the driver's machine: evaluate a recorded run with the truth files that the sites supplied."""
     report = publish_report(Evaluation(arguments.run_directory, arguments.jobs))
-    print(f"main number: {report.window.options.rate if report.meets_target() else 0:g} queries/s")
+    print(format_main_number(report.window.options.rate if report.meets_target() else 0, report.deviations))
 
 
 def main() -> None:

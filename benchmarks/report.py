@@ -141,8 +141,8 @@ def _find_deviations(window: Window) -> Iterator[str]:
         yield "the nodes report no delayed requests"
     if options.killed_site_count or options.overload_duration_s:
         yield "fault scenario"
-    if all(window.dataset != replace(each.dataset, seed=window.dataset.seed) for each in PROFILES.values()):
-        yield "the dataset is not that of a profile"
+    if all(window.dataset.site_sizes != profile.dataset.site_sizes for profile in PROFILES.values()):
+        yield "the size is not that of a profile"
 
 
 def _compute_reembed_rate(window: Window) -> float | None:

@@ -18,7 +18,7 @@ from benchmarks.preparation import prepare_cluster, read_preparation
 from benchmarks.profiles import PROFILES, STALL_FRACTION, Dataset
 from benchmarks.rate_search import find_highest_rate
 from benchmarks.report import Report
-from benchmarks.summary import format_report
+from benchmarks.summary import format_main_number, format_report
 
 
 class Driver:
@@ -52,12 +52,12 @@ class Driver:
             main_number = find_highest_rate(self._meets_target, rate, arguments.precision)
         else:
             main_number = rate if self._meets_target(rate) else 0
-        label = f" (not valid: {', '.join(sorted(self._deviations))})" if self._deviations else ""
-        print(f"main number{label}: {main_number:g} queries/s")
+        print(format_main_number(main_number, sorted(self._deviations)))
 
     def _select_dataset(self) -> Dataset:
         prepared = read_preparation(self._directory)
-        dataset = create_dataset(self._arguments, PROFILES[self._arguments.profile].dataset)
+        defaults = prepared.dataset if prepared else PROFILES[self._arguments.profile].dataset
+        dataset = create_dataset(self._arguments, defaults)
         if prepared is not None and prepared.dataset != dataset:
             raise BenchmarkError(f"{self._directory} holds {prepared.dataset}, not {dataset}")
         return dataset
@@ -69,19 +69,21 @@ class Driver:
             f"--sites={self._dataset.site_count}",
             f"--nodes-per-site={arguments.nodes_per_site}",
             f"--gateways-per-site={gateway_count}",
-            *(f"--set={setting}" for setting in arguments.set),
         ]
 
     def _connect(self) -> ClusterApi:
         if self._local is None:
             return ClusterApi(read_cluster(self._arguments.cluster_file))
         delays_requests = self._options.stalls in ("requests", "both")
-        return ClusterApi(self._local.start(STALL_FRACTION if delays_requests else 0))
+        return ClusterApi(
+            self._local.start(STALL_FRACTION if delays_requests else 0, dict(self._arguments.set))
+        )
 
     def _measure_rate(self, rate: float) -> Evaluation:
         with self._connect() as api:
             processes = api.cluster.processes if self._local else []
-            options = replace(self._options, rate=rate)
+            settings = self._local.read_settings() if self._local else {}
+            options = replace(self._options, rate=rate, settings=settings)
             measurement = Measurement(api, processes, self._directory, self._dataset, options)
             window = measurement.run()
             if self._local is not None:

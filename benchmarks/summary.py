@@ -1,11 +1,16 @@
 """The text form of a report."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 from benchmarks.latency import Percentiles
 from benchmarks.migration import Migration
 from benchmarks.report import Report
+
+
+def format_main_number(rate: float, deviations: Sequence[str]) -> str:
+    label = f" (not valid: {', '.join(deviations)})" if deviations else ""
+    return f"main number{label}: {rate:g} queries/s"
 
 
 def format_report(report: Report) -> str:
@@ -17,6 +22,8 @@ def format_report(report: Report) -> str:
     worst_window = max(windows, key=lambda each: each.p99_ms or math.inf, default=None)
     objections = report.failures + report.deviations
     rows = {
+        "dataset": f"{window.dataset.document_count:,} documents at {window.dataset.site_count} sites",
+        "settings": window.options.settings,
         "rate": f"{window.options.rate:g} queries/s for {window.duration_s:.0f} s",
         "stalls": window.options.stalls,
         "latency": _format_latency(report.latency),
@@ -49,7 +56,7 @@ def format_report(report: Report) -> str:
 
 
 def _format_latency(latency: Percentiles | None) -> str:
-    if latency is None:
+    if latency is None or latency.count == 0:
         return "-"
     values = ["inf" if ms is None else ms for ms in (latency.p50_ms, latency.p99_ms, latency.p999_ms)]
     return "p50 {} ms, p99 {} ms, p99.9 {} ms".format(*values) + f" (n={latency.count:,})"
