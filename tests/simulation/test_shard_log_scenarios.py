@@ -115,6 +115,21 @@ def test_leader_with_a_stuck_disk_is_replaced():
     write_entry(cluster)
 
 
+def test_slower_follower_keeps_its_lease_at_full_throughput():
+    cluster, _, slow, _ = start_cluster()
+    slow.write_delay_s = 0.1
+    for _ in range(2000):
+        cluster.submit_write()
+        cluster.run_for(0.005)
+        assert slow.has_lease()
+
+
+def test_follower_with_a_stuck_disk_does_not_hold_back_writes():
+    cluster, _, stuck, _ = start_cluster()
+    stuck.write_delay_s = 1000
+    assert sum(write_entry(cluster) for _ in range(100)) < 2
+
+
 def test_write_needs_three_messages_per_follower():
     cluster, *_ = start_cluster()
     recipients = []

@@ -341,7 +341,7 @@ class ReplicaCore:
         log = self.log
         consumed_index = log.applied_index
         if self.leadership is not None:
-            self.leadership.send_appends(is_heartbeat, self.barriers.newest_index, outbox)
+            self.leadership.send_appends(is_heartbeat, self.barriers.newest_index, now, outbox)
             consumed_index = min(consumed_index, self.leadership.get_sent_index(now))
         elif self._session is not None:
             self._session.send_ack(is_heartbeat, now, outbox)

@@ -103,12 +103,12 @@ class Leadership:
         if index > log.commit_index and log.get_term(index) == self._term:
             log.commit_index = index
 
-    def send_appends(self, is_heartbeat: bool, barrier_index: int, outbox: Outbox) -> None:
+    def send_appends(self, is_heartbeat: bool, barrier_index: int, now: float, outbox: Outbox) -> None:
         """Send each follower at most one message: new entries, a commit notice or a heartbeat."""
         log = self._log
         for peer, follower in self.followers.items():
             previous_index = max(follower.sent_index, log.base_index)
-            entries = self._take_entries(follower) if follower.sent_index < log.last_index else ()
+            entries = self._take_entries(follower, now) if follower.sent_index < log.last_index else ()
             commit_index = min(log.commit_index, follower.sent_index)
             if entries or is_heartbeat or follower.is_append_due or commit_index > follower.sent_commit_index:
                 follower.is_append_due = False
@@ -125,17 +125,36 @@ class Leadership:
                 )
                 outbox.append((peer, append))
 
-    def _take_entries(self, follower: FollowerProgress) -> list[Entry]:
-        log = self._log
+    def _take_entries(self, follower: FollowerProgress, now: float) -> list[Entry]:
+        log, window_bytes = self._log, self._limits.window_bytes
+        pacing_index = self._get_pacing_index(now)
         entries = []
         while (
             log.base_index <= follower.sent_index < log.last_index
-            and log.count_bytes(follower.window_start, follower.sent_index) < self._limits.window_bytes
+            and log.count_bytes(follower.window_start, follower.sent_index) < window_bytes
+            and log.count_bytes(pacing_index, follower.sent_index) < 2 * window_bytes
             and (entry := log.get_entry(follower.sent_index + 1)) is not None
         ):
             entries.append(entry)
             follower.sent_index += 1
         return entries
+
+    def _get_pacing_index(self, now: float) -> int:
+        """Return the match index of the slowest follower that keeps up, which the others may not outrun.
+
+        At full throughput it would otherwise fall behind and lose its read lease. A follower that has
+        stalled or is already far behind holds back nobody.
+        """
+        log = self._log
+        index = log.last_index
+        for follower in self.followers.values():
+            if (
+                log.base_index < follower.match_index < index
+                and now - follower.progress_time < self._timing.election_timeout_s
+                and log.count_bytes(follower.match_index, log.commit_index) < 4 * self._limits.window_bytes
+            ):
+                index = follower.match_index
+        return index
 
     def is_responsive(self, follower: FollowerProgress, now: float) -> bool:
         return now - follower.contact_time < self._timing.quorum_timeout_s
