@@ -83,6 +83,6 @@ row. Identifier removal and the held-out split were not measured separately.
 
 ## Simulation
 
-10,000 seeds, with 1 to 7 sites and real cryptography, showed no violation. 4,450 rounds produced a verified
-aggregate. The others failed in time, 4,474 of them in the train phase, since many seeds have timeouts shorter
+100,000 seeds, with 1 to 7 sites and real cryptography, showed no violation. 44,659 rounds produced a verified
+aggregate. The others failed in time, 45,276 of them in the train phase, since many seeds have timeouts shorter
 than the training. The checks catch a sum without deduplication and a round without deadlines.
