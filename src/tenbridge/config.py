@@ -23,7 +23,7 @@ class Section(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, omi
     """Base of all configuration tables: a misspelt key is an error."""
 
 
-class Settings(Section, kw_only=True):
+class Settings(Section, kw_only=True, frozen=True):
     """Consortium-wide settings, described in docs/configuration.md."""
 
     min_coverage: Annotated[float, Meta(gt=0, le=1)] = 0.9
@@ -42,13 +42,13 @@ class Settings(Section, kw_only=True):
     encoder_max_documents_per_s: Annotated[float, Meta(ge=0)] = 0
 
 
-class NodeEntry(Section, kw_only=True):
+class NodeEntry(Section, kw_only=True, frozen=True):
     name: Name
     address: Address
     shards: tuple[int, ...]
 
 
-class SiteEntry(Section, kw_only=True):
+class SiteEntry(Section, kw_only=True, frozen=True):
     name: Name
     ca_certificate: str
     shard_count: Annotated[int, Meta(ge=1, le=64)]
@@ -58,13 +58,13 @@ class SiteEntry(Section, kw_only=True):
         return tuple(node for node in self.nodes if shard in node.shards)
 
 
-class CoordinatorEntry(Section, kw_only=True):
+class CoordinatorEntry(Section, kw_only=True, frozen=True):
     name: Name
     address: Address
     url: str
 
 
-class Consortium(Section, kw_only=True):
+class Consortium(Section, kw_only=True, frozen=True):
     """Public facts about all members. It holds no secret."""
 
     ca_certificate: str
@@ -80,13 +80,13 @@ class Consortium(Section, kw_only=True):
         raise ConfigurationError(f"site={name!r} is not listed in the consortium file")
 
 
-class TokenEntry(Section, kw_only=True):
+class TokenEntry(Section, kw_only=True, frozen=True):
     name: str
     role: TokenRole
     sha256: str
 
 
-class ProcessConfig(Section, kw_only=True):
+class ProcessConfig(Section, kw_only=True, frozen=True):
     """Relative paths are resolved against the directory of the configuration file."""
 
     name: Name
@@ -96,27 +96,27 @@ class ProcessConfig(Section, kw_only=True):
     data_directory: Path
 
 
-class NodeConfig(ProcessConfig, kw_only=True):
+class NodeConfig(ProcessConfig, kw_only=True, frozen=True):
     site: Name
     listen_address: Address
     train: bool = True
     excluded_terms: tuple[str, ...] = ()
 
 
-class GatewayConfig(ProcessConfig, kw_only=True):
+class GatewayConfig(ProcessConfig, kw_only=True, frozen=True):
     site: Name
     https_address: Address
     tokens: tuple[TokenEntry, ...]
 
 
-class EtcdConfig(Section, kw_only=True):
+class EtcdConfig(Section, kw_only=True, frozen=True):
     urls: tuple[str, ...]
     ca_file: Path
     certificate_file: Path
     key_file: Path
 
 
-class CoordinatorConfig(ProcessConfig, kw_only=True):
+class CoordinatorConfig(ProcessConfig, kw_only=True, frozen=True):
     """Without `etcd`, the registry is a SQLite file in `data_directory`."""
 
     listen_address: Address

@@ -148,7 +148,7 @@ def test_foreign_node_may_not_call_a_site_method(run_scenario):
 def test_server_with_another_identity_is_refused(run_scenario):
     async def scenario(testbed):
         await testbed.start_server("b-0", echo_request, address=testbed.addresses["a-0"])
-        with pytest.raises(UnreachableError, match="certificate was refused"):
+        with pytest.raises(UnreachableError, match=r"expected .*a-0.*, found .*b-0"):
             await testbed.create_network("a-1").get_peer("a-0").call(ECHO, b"", 30)
 
     run_scenario(scenario)

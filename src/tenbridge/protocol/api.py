@@ -17,7 +17,7 @@ class RequestBody(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     """Base of all request bodies and NDJSON lines."""
 
 
-class SearchRequest(RequestBody):
+class SearchRequest(RequestBody, frozen=True):
     """`min_coverage` can only raise the consortium's minimum. `exact` scans every vector."""
 
     query: str
@@ -62,7 +62,7 @@ class SearchResponse(Struct, frozen=True):
     took_ms: float
 
 
-class DocumentLine(RequestBody):
+class DocumentLine(RequestBody, frozen=True):
     """One line of `POST /v1/documents`."""
 
     id: str
@@ -70,7 +70,7 @@ class DocumentLine(RequestBody):
     metadata: dict[str, Any] | None = None
 
 
-class TrainingPairLine(RequestBody):
+class TrainingPairLine(RequestBody, frozen=True):
     """One line of `POST /v1/training-pairs`."""
 
     query: str
@@ -93,7 +93,7 @@ class BulkResponse(Struct, frozen=True):
     errors: list[LineError]
 
 
-class PutDocumentRequest(RequestBody):
+class PutDocumentRequest(RequestBody, frozen=True):
     text: str
     metadata: dict[str, Any] | None = None
 
@@ -110,7 +110,7 @@ class DocumentResponse(Struct, frozen=True):
     revision: int
 
 
-class DeletionRequest(RequestBody):
+class DeletionRequest(RequestBody, frozen=True):
     ids: list[str]
 
 

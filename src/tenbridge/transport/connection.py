@@ -1,8 +1,13 @@
-"""One authenticated TLS connection. Frames queued in one event-loop turn leave in one write."""
+"""One authenticated TLS connection. Frames queued in one event-loop turn leave in one write.
+
+TLS runs on memory buffers over a plain transport: the event loop's own TLS layer costs half as much again
+per exchange (journal/transport-cost.md).
+"""
 
 import asyncio
 import logging
 import socket
+import ssl
 from typing import cast
 
 import msgspec
@@ -16,6 +21,10 @@ logger = logging.getLogger(__name__)
 
 MAX_QUEUED_BYTES = 32 * 1024 * 1024
 HANDSHAKE_TIMEOUT_S = 20.0
+# A read of this size returns a whole TLS record, so no plaintext stays behind in OpenSSL.
+_RECORD_BYTES = 16 * 1024
+# A memory buffer never shrinks, so large writes pass through it in pieces.
+_WRITE_PIECE_BYTES = 256 * 1024
 
 # Without these, a connection across a partition would stay in retransmission backoff long after it heals.
 _SOCKET_OPTIONS = (
@@ -29,14 +38,19 @@ _SOCKET_OPTIONS = (
 class Connection(asyncio.Protocol):
     """Subclasses implement one direction: outgoing calls or incoming calls."""
 
-    def __init__(self, trust_store: TrustStore) -> None:
+    def __init__(self, trust_store: TrustStore, context: ssl.SSLContext) -> None:
         self.is_open = False
         self.is_congested = False
+        self.close_reason = "the connection was closed"
         self._trust_store = trust_store
-        self._call_soon = asyncio.get_running_loop().call_soon
-        self._transport: asyncio.Transport | None = None
+        self._loop = asyncio.get_running_loop()
+        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self._tls = context.wrap_bio(
+            self._incoming, self._outgoing, server_side=context.protocol == ssl.PROTOCOL_TLS_SERVER
+        )
         self._parser = FrameParser(self.handle_frame)
         self._queue: list[bytes] = []
+        self._is_flush_due = False
 
     def accept_identity(self, identity: Identity) -> None:
         """Raise AuthenticationError to refuse the other end."""
@@ -49,22 +63,15 @@ class Connection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        tls = transport.get_extra_info("ssl_object")
-        try:
-            if tls.selected_alpn_protocol() != WIRE_PROTOCOL:
-                raise AuthenticationError(f"the other end does not speak protocol={WIRE_PROTOCOL!r}")
-            self.accept_identity(self._trust_store.verify_certificate(tls.getpeercert(binary_form=True)))
-            for option in _SOCKET_OPTIONS:
-                transport.get_extra_info("socket").setsockopt(*option)
-        except (AuthenticationError, OSError) as error:
-            logger.warning("refused a connection with %s: %s", transport.get_extra_info("peername"), error)
-            self.close()
-            return
         self._transport.set_write_buffer_limits(MAX_QUEUED_BYTES, MAX_QUEUED_BYTES // 2)
-        self.is_open = True
+        self._handshake_timer = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self.close)
+        for option in _SOCKET_OPTIONS:
+            transport.get_extra_info("socket").setsockopt(*option)
+        self.data_received(b"")
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.is_open = False
+        self._handshake_timer.cancel()
 
     def pause_writing(self) -> None:
         self.is_congested = True
@@ -73,25 +80,56 @@ class Connection(asyncio.Protocol):
         self.is_congested = False
 
     def data_received(self, data: bytes) -> None:
-        if not self.is_open:
-            return
+        incoming = self._incoming
+        incoming.write(data)
+        self._is_flush_due = True
         try:
-            self._parser.feed_bytes(data)
-        except (TenbridgeError, msgspec.DecodeError) as error:
-            logger.warning("closed a connection after a malformed frame: %s", error)
+            if not self.is_open:
+                self._continue_handshake()
+            while incoming.pending and self.is_open:
+                if not (plaintext := self._tls.read(_RECORD_BYTES)):
+                    self.close()
+                self._parser.feed_bytes(plaintext)
+        except ssl.SSLWantReadError:
+            pass
+        except (ssl.SSLError, TenbridgeError, msgspec.DecodeError) as error:
+            self.close_reason = str(error)
+            logger.warning(
+                "closed the connection to %s: %s", self._transport.get_extra_info("peername"), error
+            )
             self.close()
+        self._flush_queue()
 
     def send_frame(self, header: bytes, body: bytes) -> None:
-        if not self._queue:
-            self._call_soon(self._flush_queue)
         self._queue += (header, body)
+        if not self._is_flush_due:
+            self._is_flush_due = True
+            self._loop.call_soon(self._flush_queue)
 
     def close(self) -> None:
         self.is_open = False
-        if self._transport is not None:
-            self._transport.abort()
+        self._transport.abort()
+
+    def _continue_handshake(self) -> None:
+        try:
+            self._tls.do_handshake()
+        finally:
+            # Also after a failure: the alert tells the other end why.
+            if self._outgoing.pending:
+                self._transport.write(self._outgoing.read())
+        self._handshake_timer.cancel()
+        if self._tls.selected_alpn_protocol() != WIRE_PROTOCOL:
+            raise AuthenticationError(f"the other end does not speak protocol={WIRE_PROTOCOL!r}")
+        certificate = self._tls.getpeercert(binary_form=True) or b""
+        self.accept_identity(self._trust_store.verify_certificate(certificate))
+        self.is_open = True
 
     def _flush_queue(self) -> None:
-        queue, self._queue = self._queue, []
-        if self.is_open and self._transport is not None:
-            self._transport.write(b"".join(queue))
+        self._is_flush_due = False
+        if not self._queue:
+            return
+        plaintext = b"".join(self._queue)
+        self._queue.clear()
+        for offset in range(0, len(plaintext) if self.is_open else 0, _WRITE_PIECE_BYTES):
+            self._tls.write(plaintext[offset : offset + _WRITE_PIECE_BYTES])
+            self._transport.write(self._outgoing.read())

@@ -8,7 +8,6 @@ from tenbridge.config import OPERATOR, Consortium, ProcessConfig, split_address
 from tenbridge.errors import ConfigurationError
 from tenbridge.protocol.method import Identity, Method, ReplyT, RequestT
 from tenbridge.security.tls import TrustStore
-from tenbridge.transport.connection import HANDSHAKE_TIMEOUT_S
 from tenbridge.transport.frames import WIRE_PROTOCOL
 from tenbridge.transport.peer import Peer
 from tenbridge.transport.server import Dispatcher, IncomingCall, ServerConnection
@@ -70,11 +69,9 @@ class Network:
         host, port = split_address(address)
         try:
             self._server = await asyncio.get_running_loop().create_server(
-                lambda: ServerConnection(self.trust_store, self._dispatcher),
+                lambda: ServerConnection(self.trust_store, self._server_context, self._dispatcher),
                 host,
                 port,
-                ssl=self._server_context,
-                ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
                 backlog=1024,
             )
         except OSError as error:

@@ -23,7 +23,7 @@ from tenbridge.errors import (
 from tenbridge.limits import MAX_FRAME_BYTES
 from tenbridge.protocol.method import Identity, Method, ReplyT, RequestT
 from tenbridge.security.tls import TrustStore
-from tenbridge.transport.connection import HANDSHAKE_TIMEOUT_S, Connection
+from tenbridge.transport.connection import Connection
 from tenbridge.transport.frames import CANCEL, ERROR, HEADER, NOTIFICATION, REPLY, REQUEST, decode_error
 
 MIN_RECONNECT_DELAY_S = 0.05
@@ -36,20 +36,22 @@ _encode = msgspec.msgpack.Encoder().encode
 
 
 class ClientConnection(Connection):
-    def __init__(self, trust_store: TrustStore, channel: "Channel") -> None:
-        super().__init__(trust_store)
-        self.closed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+    def __init__(self, trust_store: TrustStore, context: ssl.SSLContext, channel: "Channel") -> None:
+        super().__init__(trust_store, context)
+        self.handshake_ended = asyncio.Event()
+        self.closed = asyncio.Event()
         self._channel = channel
         self._peer = channel.peer
 
     def accept_identity(self, identity: Identity) -> None:
         if identity != self._peer.identity:
             raise AuthenticationError(f"expected {self._peer.identity}, found {identity}")
+        self.handshake_ended.set()
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
-        if not self.closed.done():
-            self.closed.set_result(None)
+        self.handshake_ended.set()
+        self.closed.set()
 
     def handle_frame(
         self, kind: int, method_code: int, call_id: int, timeout_s: float, clock: float, body: bytes
@@ -105,18 +107,18 @@ class Channel:
             call[1](error)
 
     async def _open_connection(self) -> ClientConnection:
-        loop = asyncio.get_running_loop()
         async with asyncio.timeout(SYN_TIMEOUT_S):
-            transport, _ = await loop.create_connection(asyncio.Protocol, *split_address(self.peer.address))
-        connection = ClientConnection(self._trust_store, self)
-        tls_transport = await loop.start_tls(
-            transport, connection, self._context, ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S
-        )
-        if tls_transport is None or transport.is_closing():
-            raise ConnectionResetError("closed during the handshake")
-        connection.connection_made(tls_transport)
+            _, connection = await asyncio.get_running_loop().create_connection(
+                lambda: ClientConnection(self._trust_store, self._context, self),
+                *split_address(self.peer.address),
+            )
+        try:
+            await connection.handshake_ended.wait()
+        except asyncio.CancelledError:
+            connection.close()
+            raise
         if not connection.is_open:
-            raise ConnectionRefusedError("the certificate was refused")
+            raise ConnectionRefusedError(connection.close_reason)
         return connection
 
     async def _maintain_connection(self) -> None:
@@ -125,15 +127,15 @@ class Channel:
         while True:
             try:
                 self.connection = await self._open_connection()
-            except (OSError, RuntimeError) as error:
+            except OSError as error:
                 reason = str(error) or type(error).__name__
             else:
                 connect_time = read_clock()
                 while self.unsent_frames:
                     self.connection.send_frame(*self.unsent_frames.pop(next(iter(self.unsent_frames))))
-                await self.connection.closed
+                await self.connection.closed.wait()
+                reason = self.connection.close_reason
                 self.connection = None
-                reason = "the connection was closed"
                 if read_clock() - connect_time > MAX_RECONNECT_DELAY_S:
                     delay_s = MIN_RECONNECT_DELAY_S
                 if self.peer.on_disconnect is not None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import ssl
 from collections.abc import Awaitable, Callable
 from typing import Any
 
@@ -116,8 +117,8 @@ def translate_error(method: Method[Any, Any], error: Exception) -> TenbridgeErro
 class ServerConnection(Connection):
     caller: Identity
 
-    def __init__(self, trust_store: TrustStore, dispatcher: Dispatcher) -> None:
-        super().__init__(trust_store)
+    def __init__(self, trust_store: TrustStore, context: ssl.SSLContext, dispatcher: Dispatcher) -> None:
+        super().__init__(trust_store, context)
         self.calls: dict[int, IncomingCall] = {}
         self._dispatcher = dispatcher
         self._permitted: dict[int, tuple[Method[Any, Any], CallHandler]] = {}
