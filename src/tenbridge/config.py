@@ -2,7 +2,7 @@
 
 import tomllib
 from pathlib import Path
-from typing import Annotated, Literal, TypeVar
+from typing import Annotated, Literal, TypeVar, get_args
 
 import msgspec
 from msgspec import Meta, Struct
@@ -13,7 +13,8 @@ from tenbridge.validation import convert_value
 Seconds = Annotated[float, Meta(gt=0, le=1e9)]
 Name = Annotated[str, Meta(pattern=r"^[a-z0-9][a-z0-9-]{0,62}$")]
 Address = Annotated[str, Meta(pattern=r"^.+:[0-9]{1,5}$")]
-TokenRole = Literal["analyst", "loader", "admin"]
+TokenRole = Literal["analyst", "loader", "approver", "auditor", "admin"]
+ALL_ROLES: tuple[TokenRole, ...] = get_args(TokenRole)
 
 # The organisation in the coordinators' certificates. No site may use this name.
 OPERATOR = "consortium"
@@ -80,9 +81,14 @@ class Consortium(Section, kw_only=True, frozen=True):
         raise ConfigurationError(f"site={name!r} is not listed in the consortium file")
 
 
-class TokenEntry(Section, kw_only=True, frozen=True):
+class Principal(Section, kw_only=True, frozen=True):
+    """An authenticated user, in the role that permits the request."""
+
     name: str
     role: TokenRole
+
+
+class TokenEntry(Principal, kw_only=True, frozen=True):
     sha256: str
 
 
@@ -96,15 +102,26 @@ class ProcessConfig(Section, kw_only=True, frozen=True):
     data_directory: Path
 
 
-class NodeConfig(ProcessConfig, kw_only=True, frozen=True):
+class AuditConfig(Section, kw_only=True, frozen=True):
+    """`directory` defaults to `audit` in `data_directory`. Past `max_total_bytes`, the oldest files go."""
+
+    directory: Path | None = None
+    max_file_bytes: Annotated[int, Meta(ge=1024)] = 64 << 20
+    max_total_bytes: Annotated[int, Meta(ge=1024)] = 16 << 30
+
+
+class SiteProcessConfig(ProcessConfig, kw_only=True, frozen=True):
     site: Name
+    audit: AuditConfig = AuditConfig()
+
+
+class NodeConfig(SiteProcessConfig, kw_only=True, frozen=True):
     listen_address: Address
     train: bool = True
     excluded_terms: tuple[str, ...] = ()
 
 
-class GatewayConfig(ProcessConfig, kw_only=True, frozen=True):
-    site: Name
+class GatewayConfig(SiteProcessConfig, kw_only=True, frozen=True):
     https_address: Address
     tokens: tuple[TokenEntry, ...]
 

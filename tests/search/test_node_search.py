@@ -11,6 +11,7 @@ from tenbridge.node.search_local import STALL_VARIABLE, ScanPool, read_stall_fra
 from tenbridge.node.search_service import SearchService
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.method import Identity
+from tenbridge.protocol.policy import SitePolicy
 from tenbridge.protocol.search import SEARCH_SITE, QueryBatch, SearchOptions, ShardResult, SiteRequest
 from tenbridge.protocol.versions import ModelReference, RolloutRecord, Signed
 from tests.index.support import create_vectors
@@ -56,8 +57,13 @@ class Node:
         self.network = FakeNetwork(Identity("site-00", "node", "site-00-node-0"), 1, lambda _: self.answer)
         self.replicas = {shard: FakeReplica(shards, shard) for shard in (0, 1)}
         self.record, self.signed_record = create_record(1), Signed(b"record", b"")
+        self.policy, self.audit_records = SitePolicy(), []
+        self.add_record = self.audit_records.append
         self.get_index = {"digest-1": shards.index}.get
-        SearchService(self.network, self.network.consortium, self, None)
+        SearchService(self.network, self.network.consortium, self, None, self, self)
+
+    def admit_queries(self, site, query_count):
+        return self.policy.is_serving(site)
 
     def answer(self, request):
         snapshots = self.shards.get_snapshots(request.shards)

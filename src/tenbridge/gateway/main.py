@@ -8,6 +8,7 @@ from pathlib import Path
 from aiohttp import web
 from prometheus_client import CollectorRegistry
 
+from tenbridge.audit.log import AuditLog
 from tenbridge.config import Consortium, GatewayConfig, load_config
 from tenbridge.gateway.document_routes import DocumentRoutes
 from tenbridge.gateway.models import ModelSlots
@@ -27,7 +28,7 @@ logger = logging.getLogger(__name__)
 
 
 def create_gateway(
-    config: GatewayConfig, consortium: Consortium, network: Network, tasks: TaskSet
+    config: GatewayConfig, consortium: Consortium, network: Network, tasks: TaskSet, audit: AuditLog
 ) -> web.Application:
     """Start the background work in `tasks`, and return the HTTP application."""
     site = network.get_site(consortium.get_site(config.site).name)
@@ -49,15 +50,17 @@ async def serve(config: GatewayConfig, stop_requested: asyncio.Event) -> None:
     consortium = load_config(config.consortium_file, Consortium)
     network = Network(config, consortium)
     tasks = TaskSet()
+    audit = AuditLog(config)
     try:
-        application = create_gateway(config, consortium, network, tasks)
+        application = create_gateway(config, consortium, network, tasks, audit)
         runner = await start_https_server(
             application, config.https_address, config.certificate_file, config.key_file
         )
         logger.info("listening on https_address=%s", config.https_address)
-        await stop_requested.wait()
-        # Requests in progress finish first, while the connections to the nodes are still open.
-        await runner.cleanup()
+        async with audit.run_writer():
+            await stop_requested.wait()
+            # Requests in progress finish first, while the connections to the nodes are still open.
+            await runner.cleanup()
     finally:
         await tasks.close()
         network.close()

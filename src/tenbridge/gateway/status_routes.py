@@ -9,6 +9,7 @@ from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_l
 from prometheus_client.core import CounterMetricFamily
 
 from tenbridge.clock import read_clock
+from tenbridge.config import ALL_ROLES
 from tenbridge.errors import TenbridgeError, UnavailableError
 from tenbridge.protocol.api import NodeSummary, ReadinessResponse, StatusResponse
 from tenbridge.protocol.method import Empty
@@ -56,7 +57,7 @@ class StatusRoutes:
         self._registry = registry
 
     def list_routes(self) -> list[Route]:
-        roles = ("analyst", "loader", "admin")
+        roles = ALL_ROLES
         return [
             Route("GET", "/v1/status", self._get_status, "This site's status", roles, None, StatusResponse),
             Route("GET", "/readyz", self._get_readiness, "Ready for searches", (), None, ReadinessResponse),

@@ -6,6 +6,7 @@ import logging
 from functools import partial
 from pathlib import Path
 
+from tenbridge.audit.log import AuditLog
 from tenbridge.config import Consortium, NodeConfig, load_config
 from tenbridge.errors import ConfigurationError
 from tenbridge.node.backfill import Backfill
@@ -14,6 +15,7 @@ from tenbridge.node.documents import DocumentService
 from tenbridge.node.embedding import RowEmbedder
 from tenbridge.node.indexing import IndexMaintenance
 from tenbridge.node.models import NodeModels
+from tenbridge.node.policy import PolicyService
 from tenbridge.node.samples import SiteSampler
 from tenbridge.node.search_service import SearchService
 from tenbridge.node.shards import LocalShards
@@ -43,6 +45,14 @@ def run(config_path: Path) -> None:
 
 
 async def _serve(config: NodeConfig, consortium: Consortium, stop_requested: asyncio.Event) -> None:
+    audit = AuditLog(config)
+    async with audit.run_writer():
+        await _run_services(config, consortium, audit, stop_requested)
+
+
+async def _run_services(
+    config: NodeConfig, consortium: Consortium, audit: AuditLog, stop_requested: asyncio.Event
+) -> None:
     directory, settings = config.data_directory, consortium.settings
     tasks = TaskSet()
     network = Network(config, consortium)
@@ -58,7 +68,7 @@ async def _serve(config: NodeConfig, consortium: Consortium, stop_requested: asy
     IndexMaintenance(shards, models, sampler, worker, tasks)
     DocumentService(network, shards, slots, control, tasks)
     StatusService(network, shards, slots, backfill)
-    SearchService(network, consortium, shards, control)
+    SearchService(network, consortium, shards, control, PolicyService(network, shards, tasks), audit)
     TrainingService(network, config, consortium, sampler, worker, models)
 
     replication = tasks.spawn(shards.host.run(), "replication")

@@ -162,6 +162,9 @@ class LocalSearcher:
         if local.record is not None and local.record.active.version > version:
             plan.failures.append(ShardResult(shards, failure="version_not_ready", record=local.signed_record))
             return plan
+        if request.policy_revision is not None and request.policy_revision != local.policy.revision:
+            plan.failures.append(ShardResult(shards, failure="incomplete"))
+            return plan
         now = read_clock()
         for shard in shards:
             replica = local.replicas[shard]

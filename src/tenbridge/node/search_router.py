@@ -132,6 +132,7 @@ class SiteSearch:
             self._request.with_documents,
             is_hedge=kind is AttemptKind.HEDGE,
             wait_for_lease=kind is AttemptKind.RETRY,
+            policy_revision=self._request.policy_revision,
         )
         if attempt.target is context.routes.local_target:
             is_first = kind is AttemptKind.FIRST

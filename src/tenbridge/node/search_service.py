@@ -1,13 +1,18 @@
 """A node's search methods."""
 
+import time
+
 import numpy as np
 
+from tenbridge.audit.log import AuditLog
 from tenbridge.config import Consortium
 from tenbridge.errors import InvalidRequestError, OverloadedError
 from tenbridge.node.control import SiteControl
+from tenbridge.node.policy import PolicyService
 from tenbridge.node.search_local import LocalSearcher
 from tenbridge.node.search_router import MIN_SHARD_HEDGE_DELAY_S, RouterContext, ShardRoutes, SiteSearch
 from tenbridge.node.shards import LocalShards
+from tenbridge.protocol.audit import ServedBatch
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.protocol.search import (
     GET_SEARCH_COUNTERS,
@@ -31,12 +36,20 @@ MAX_ROUTED_BATCHES_PER_SITE = 512
 
 class SearchService:
     def __init__(
-        self, network: Network, consortium: Consortium, shards: LocalShards, control: SiteControl
+        self,
+        network: Network,
+        consortium: Consortium,
+        shards: LocalShards,
+        control: SiteControl,
+        site_policy: PolicyService,
+        audit: AuditLog,
     ) -> None:
         site = consortium.get_site(network.identity.site)
         self._site_name = site.name
         self._shards = shards
         self._control = control
+        self._site_policy = site_policy
+        self._audit = audit
         self._all_shards = list(range(site.shard_count))
         self._counters = SearchCounters()
         self._searcher = LocalSearcher(shards, self._counters)
@@ -62,7 +75,13 @@ class SearchService:
         shards = self._all_shards if batch.limits else [0]
         # Text never leaves the site (P9). The certificate decides this, not the request.
         with_documents = bool(batch.limits) and call.caller.site == self._site_name
-        request = ShardRequest(batch, shards, with_documents)
+        # A refused member's version probes are still answered, because its P5 depends on them.
+        is_foreign = bool(batch.limits) and not with_documents
+        if is_foreign and not self._admit_foreign_batch(call.caller, site_request):
+            self._send_reply(call, ShardResult(shards, failure="refused"))
+            return
+        revision = self._shards.policy.revision if is_foreign else None
+        request = ShardRequest(batch, shards, with_documents, policy_revision=revision)
         local_shards = [shard for shard in shards if shard in self._shards.replicas]
         stalled_shards = self._searcher.draw_stalls(local_shards)
         if len(local_shards) == len(shards) and not stalled_shards:
@@ -88,6 +107,14 @@ class SearchService:
         routed_calls.add(call)
         call.on_cancel = cancel_search
         search.start()
+
+    def _admit_foreign_batch(self, caller: Identity, request: SiteRequest) -> bool:
+        query_count = len(request.batch.limits)
+        is_admitted = self._site_policy.admit_queries(caller.site, query_count)
+        self._audit.add_record(
+            ServedBatch(time.time(), caller.site, caller.name, is_admitted, query_count, request.origins)
+        )
+        return is_admitted
 
     async def _search_shards(self, caller: Identity, request: ShardRequest) -> list[ShardResult]:
         if not self._shards.replicas.keys() >= set(request.shards):

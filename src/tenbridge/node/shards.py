@@ -11,6 +11,7 @@ import numpy as np
 from tenbridge.config import SiteEntry
 from tenbridge.errors import NotLeaderError, TenbridgeError, UnavailableError
 from tenbridge.index.version_index import VersionIndex
+from tenbridge.protocol.policy import SitePolicy
 from tenbridge.protocol.site import REPLICATE
 from tenbridge.protocol.versions import RolloutRecord, Signed
 from tenbridge.replication.host import Replica, ReplicationHost
@@ -60,11 +61,12 @@ class ShardReplica:
 
 
 class LocalShards:
-    """`record` is the newest record that this node knows its site's shard 0 has committed."""
+    """`record` and `policy` are the newest that this node knows its site's shard 0 has committed."""
 
     def __init__(self, network: Network, site: SiteEntry, directory: Path, lease_duration_s: float) -> None:
         self.record: RolloutRecord | None = None
         self.signed_record: Signed | None = None
+        self.policy = SitePolicy()
         self.indexes: dict[str, VersionIndex] = {}
         self._change_events: list[asyncio.Event] = []
 
@@ -120,7 +122,13 @@ class LocalShards:
             self.signed_record, self.record = signed, record
             self.report_change()
 
+    def learn_policy(self, policy: SitePolicy) -> None:
+        """Take note of a policy that the site's shard 0 has committed."""
+        if policy.revision > self.policy.revision:
+            self.policy = policy
+
     def _handle_control_change(self, state: ShardState) -> None:
+        self.learn_policy(state.control.access.policy)
         if state.control.record is not None and state.record is not None:
             self.learn_record(state.control.record, state.record)
         self.report_change()

@@ -11,6 +11,8 @@ from tenbridge.protocol.method import Caller, Empty, Method
 from tenbridge.protocol.versions import Signed
 
 MAX_BATCH_QUERIES = 64
+# A purpose has at most 1,024 characters of up to four bytes.
+MAX_ORIGINS_BYTES = MAX_BATCH_QUERIES * (4 * 1024 + 64)
 
 
 class SearchOptions(Struct, frozen=True, array_like=True, gc=False):
@@ -33,10 +35,14 @@ class QueryBatch(Struct, frozen=True, array_like=True, gc=False):
 
 
 class SiteRequest(Struct, frozen=True, array_like=True, gc=False):
-    """`record` is attached until the site reports that `batch.version` is active there."""
+    """`record` is attached until the site reports that `batch.version` is active there.
+
+    `origins` is an encoded list of `audit.QueryOrigin`, one per query.
+    """
 
     batch: QueryBatch
     record: Signed | None = None
+    origins: Annotated[bytes, Meta(max_length=MAX_ORIGINS_BYTES)] = b""
 
 
 class SiteReply(Struct, frozen=True, array_like=True, gc=False):
@@ -55,13 +61,17 @@ class SiteReply(Struct, frozen=True, array_like=True, gc=False):
 
 
 class ShardRequest(Struct, frozen=True, array_like=True, gc=False):
-    """A replica without a read lease reports `needs_lease`, unless `wait_for_lease` is set."""
+    """A replica without a read lease reports `needs_lease`, unless `wait_for_lease` is set.
+
+    `policy_revision` is set for another member's search, which only a node with that revision may serve.
+    """
 
     batch: QueryBatch
     shards: list[int]
     with_documents: bool
     is_hedge: bool = False
     wait_for_lease: bool = False
+    policy_revision: int | None = None
 
 
 class ShardResult(Struct, frozen=True, array_like=True, gc=False):

@@ -3,9 +3,8 @@
 import hashlib
 import secrets
 from collections.abc import Iterable
-from typing import Literal
 
-from tenbridge.config import TokenEntry
+from tenbridge.config import TokenEntry, TokenRole
 from tenbridge.errors import AuthenticationError
 
 
@@ -13,7 +12,7 @@ def hash_token(secret: str) -> str:
     return hashlib.sha256(secret.encode(errors="replace")).hexdigest()
 
 
-def create_token(name: str, role: Literal["analyst", "loader", "admin"]) -> tuple[str, TokenEntry]:
+def create_token(name: str, role: TokenRole) -> tuple[str, TokenEntry]:
     secret = f"tb_{secrets.token_urlsafe(32)}"
     return secret, TokenEntry(name=name, role=role, sha256=hash_token(secret))
 

@@ -3,6 +3,7 @@
 import msgspec
 
 from tenbridge.protocol.documents import TrainingPair
+from tenbridge.protocol.policy import SitePolicy, StoredToken
 from tenbridge.protocol.versions import Reservation, Signed, StoreModelRequest
 
 
@@ -53,6 +54,18 @@ class StoreManifestCommand(BaseCommand, tag=8):
     request: StoreModelRequest
 
 
+class SetPolicyCommand(BaseCommand, tag=20):
+    policy: SitePolicy
+
+
+class AddTokenCommand(BaseCommand, tag=21):
+    token: StoredToken
+
+
+class RevokeTokenCommand(BaseCommand, tag=22):
+    sha256: str
+
+
 Command = (
     PutCommand
     | DeleteCommand
@@ -62,6 +75,9 @@ Command = (
     | AdoptRecordCommand
     | ReserveCommand
     | StoreManifestCommand
+    | SetPolicyCommand
+    | AddTokenCommand
+    | RevokeTokenCommand
 )
 
 encode_command = msgspec.msgpack.Encoder().encode

@@ -11,8 +11,10 @@ from tenbridge.errors import ConflictError, CorruptionError, TenbridgeError, Ver
 from tenbridge.protocol.versions import RolloutRecord, Signed
 from tenbridge.rollout.signing import decode_signed
 from tenbridge.rollout.witness import WitnessState
+from tenbridge.storage.access_state import AccessState
 from tenbridge.storage.commands import (
     AddPairsCommand,
+    AddTokenCommand,
     AdoptRecordCommand,
     AdvanceKeyEpochCommand,
     Command,
@@ -20,6 +22,8 @@ from tenbridge.storage.commands import (
     FenceCommand,
     PutCommand,
     ReserveCommand,
+    RevokeTokenCommand,
+    SetPolicyCommand,
     StoreManifestCommand,
     decode_command,
 )
@@ -30,12 +34,13 @@ logger = logging.getLogger(__name__)
 
 
 class ControlState(msgspec.Struct):
-    """All of a shard's state besides documents. `fenced_below` and `witness` are used by shard 0 only."""
+    """All of a shard's state besides documents. Only shard 0 uses `fenced_below`, `witness` and `access`."""
 
     key_epoch: int = 1
     record: Signed | None = None
     fenced_below: int = 0
     witness: WitnessState = msgspec.field(default_factory=WitnessState)
+    access: AccessState = msgspec.field(default_factory=AccessState)
 
 
 class ShardState:
@@ -119,6 +124,12 @@ class ShardState:
                 record = decode_signed(signed, RolloutRecord)
                 if record.supersedes(self.record):
                     control.record, self.record = signed, record
+            case SetPolicyCommand(policy):
+                return control.access.set_policy(policy)
+            case AddTokenCommand(token):
+                return control.access.add_token(token)
+            case RevokeTokenCommand(sha256):
+                control.access.revoke_token(sha256)
             case ReserveCommand(reservation):
                 return control.witness.reserve_number(reservation)
             case StoreManifestCommand(request):

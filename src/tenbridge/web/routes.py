@@ -7,21 +7,22 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_latest
 
-from tenbridge.config import TokenEntry
+from tenbridge.config import Principal
 from tenbridge.errors import PermissionDeniedError, RequestTooLargeError
 from tenbridge.limits import MAX_BODY_BYTES
 from tenbridge.security.tokens import TokenVerifier
 from tenbridge.web.json import create_json_response
 from tenbridge.web.openapi import create_openapi_document
 from tenbridge.web.problems import problem_middleware
+from tenbridge.web.request_ids import get_request_id
 from tenbridge.web.route import Route
 
-__all__ = ["Route", "create_application", "create_metrics_route", "get_token", "read_body"]
+__all__ = ["Route", "create_application", "create_metrics_route", "get_request_id", "get_token", "read_body"]
 
-_TOKEN_KEY = web.RequestKey("token", TokenEntry)
+_TOKEN_KEY = web.RequestKey("token", Principal)
 
 
-def get_token(request: web.Request) -> TokenEntry:
+def get_token(request: web.Request) -> Principal:
     """Return the caller's token, on a route that has roles."""
     return request[_TOKEN_KEY]
 

@@ -1,0 +1,1 @@
+"""Hash-chained audit logs, one per gateway and node."""

@@ -1,0 +1,72 @@
+"""Commits, spreads and enforces the site's policy, and stores its named tokens.
+
+A node needs no lease on the policy. A foreign search names the revision that admitted it, every node that
+scans for it must hold that same revision, and one of them is a replica of shard 0 with a read lease. A change
+is a barrier in shard 0, so no search that starts after its acknowledgement completes under an older revision.
+"""
+
+from tenbridge.clock import read_clock
+from tenbridge.node.shards import LocalShards
+from tenbridge.protocol.method import Empty, Identity
+from tenbridge.protocol.policy import (
+    ADD_TOKEN,
+    ANNOUNCE_POLICY,
+    COMMIT_POLICY,
+    READ_ACCESS,
+    REPORT_QUOTA_USAGE,
+    REVOKE_TOKEN,
+    AccessReply,
+)
+from tenbridge.security.quotas import QuotaLedger
+from tenbridge.service import TaskSet
+from tenbridge.storage.commands import AddTokenCommand, Command, RevokeTokenCommand, SetPolicyCommand
+from tenbridge.transport.network import IncomingCall, Network
+
+SPREAD_INTERVAL_S = 0.5
+
+
+class PolicyService:
+    def __init__(self, network: Network, shards: LocalShards, tasks: TaskSet) -> None:
+        self._shards = shards
+        self._quotas = QuotaLedger()
+        site = network.get_site(network.identity.site)
+        self._peers = [peer for peer in site.peers if peer.name != network.identity.name]
+        network.register(READ_ACCESS, self._read_access)
+        network.register(COMMIT_POLICY, lambda _, policy: self._commit_barrier(SetPolicyCommand(policy)))
+        network.register(ADD_TOKEN, lambda _, token: self._commit_barrier(AddTokenCommand(token)))
+        network.register(REVOKE_TOKEN, lambda _, sha256: self._commit_barrier(RevokeTokenCommand(sha256)))
+        network.register_callback(ANNOUNCE_POLICY, lambda _, policy: shards.learn_policy(policy))
+        network.register_callback(REPORT_QUOTA_USAGE, self._add_peer_usage)
+        tasks.repeat(self._notify_peers, SPREAD_INTERVAL_S, "spread policy", shards.create_change_event())
+
+    def admit_queries(self, site: str, query_count: int) -> bool:
+        """Return whether the other member `site` is served, and charge its quota."""
+        policy = self._shards.policy
+        if not policy.is_serving(site):
+            return False
+        quota = policy.get_quota(site)
+        return quota is None or self._quotas.admit_queries(site, query_count, quota, read_clock())
+
+    async def _commit_barrier(self, command: Command) -> Empty:
+        await self._shards.get_replica(0).commit_command(command, barrier=True)
+        return Empty()
+
+    async def _read_access(self, caller: Identity, known_token_revision: int) -> AccessReply:
+        replica = self._shards.get_replica(0)
+        if not replica.log.has_lease(read_clock()):
+            await replica.log.confirm_read()
+        state = replica.state.control.access
+        tokens = None if state.token_revision == known_token_revision else list(state.tokens.values())
+        return AccessReply(state.policy, state.token_revision, tokens)
+
+    def _add_peer_usage(self, call: IncomingCall, usage: dict[str, int]) -> None:
+        self._quotas.add_peer_usage(usage, self._shards.policy, read_clock())
+
+    async def _notify_peers(self) -> None:
+        policy, usage = self._shards.policy, self._quotas.take_unreported_usage()
+        for peer in self._peers:
+            # Not only the leader announces, so that a restarted node also learns during an election.
+            if policy.revision and 0 in self._shards.replicas:
+                peer.notify(ANNOUNCE_POLICY, policy)
+            if usage:
+                peer.notify(REPORT_QUOTA_USAGE, usage)

@@ -1,0 +1,35 @@
+"""Audit records. Tags and field order are part of the on-disk format."""
+
+from typing import Any
+
+from msgspec import Struct
+
+
+class Event(Struct, array_like=True, gc=False, tag=1):
+    """`time` is in seconds since the epoch."""
+
+    time: float
+    kind: str
+    request_id: str | None
+    user: str | None
+    role: str | None
+    fields: dict[str, Any]
+
+
+class QueryOrigin(Struct, array_like=True, gc=False):
+    """What a site learns about who sent one query."""
+
+    request_id: bytes
+    pseudonym: bytes
+    purpose: str | None
+
+
+class ServedBatch(Struct, array_like=True, gc=False, tag=2):
+    """A batch that reached a node. `origins` is the caller's encoded list of `QueryOrigin`, stored unread."""
+
+    time: float
+    site: str
+    gateway: str
+    is_admitted: bool
+    query_count: int
+    origins: bytes

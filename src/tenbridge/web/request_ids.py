@@ -1,0 +1,17 @@
+"""Request ids, which join responses, log lines and the audit records of all sites."""
+
+import os
+
+from aiohttp import web
+
+REQUEST_ID_HEADER = "X-Request-Id"
+
+_REQUEST_ID_KEY = web.RequestKey("request_id", str)
+
+
+def get_request_id(request: web.Request) -> str:
+    """Return 32 hexadecimal digits. The server chooses them, so a client cannot reuse another's id."""
+    request_id = request.get(_REQUEST_ID_KEY)
+    if request_id is None:
+        request_id = request[_REQUEST_ID_KEY] = os.urandom(16).hex()
+    return request_id
