@@ -5,6 +5,7 @@ import tempfile
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
+from subprocess import CalledProcessError
 
 from benchmarks.quality.cluster import QualityCluster, start_cluster
 from benchmarks.quality.dataset import Dataset, read_dataset
@@ -97,7 +98,7 @@ def main() -> None:
         run_benchmark(
             arguments, dataset, import_pretrained_model(name) if name else create_initial_model(Settings())
         )
-    except (OSError, ValueError, TenbridgeError) as error:
+    except (OSError, ValueError, CalledProcessError, TenbridgeError) as error:
         parser.exit(1, f"error: {error}\n")
 
 

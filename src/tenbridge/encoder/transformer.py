@@ -20,7 +20,7 @@ TEMPERATURE = 0.05
 LEARNING_RATE = 1e-4
 MAX_UPDATE_NORM = 20.0
 
-_ENCODING_BATCH_SIZE = 32
+_GROUP_SIZE_BY_DEVICE = {"cpu": 8, "cuda": 64}
 # Texts are cut before tokenising, which otherwise processes all of a long text only to truncate it.
 _MAX_CHARACTERS_PER_TOKEN = 32
 _WEIGHT_PREFIX = "weights."
@@ -106,19 +106,23 @@ class TransformerEncoder:
         return ModelFile(self.configuration, tensors).serialize()
 
     def _encode_texts(self, texts: Sequence[str], prefix: str) -> NDArray[np.float32]:
-        vectors = np.empty((len(texts), self.dimension), np.float32)
-        # Batches of similar length need little padding.
-        order = sorted(range(len(texts)), key=lambda index: len(texts[index]))
         with torch.inference_mode():
-            for start in range(0, len(order), _ENCODING_BATCH_SIZE):
-                indices = order[start : start + _ENCODING_BATCH_SIZE]
-                batch = [texts[index] for index in indices]
-                vectors[indices] = self._compute_vectors(self._network, batch, prefix).cpu().numpy()
+            vectors: NDArray[np.float32] = self._compute_vectors(self._network, texts, prefix).cpu().numpy()
         # Finite weights can still give a zero or overflowing output.
         vectors[~(np.linalg.norm(vectors, axis=1) > 0.5)] = self.dimension**-0.5
         return vectors
 
     def _compute_vectors(self, network: Any, texts: Sequence[str], prefix: str) -> Any:
+        """Run texts of similar length together, so that little time goes into padding."""
+        vectors = torch.empty((len(texts), self.dimension), device=self._device)
+        order = sorted(range(len(texts)), key=lambda index: len(texts[index]))
+        group_size = _GROUP_SIZE_BY_DEVICE[self._device.type]
+        for start in range(0, len(order), group_size):
+            indices = order[start : start + group_size]
+            vectors[indices] = self._run_network(network, [texts[index] for index in indices], prefix)
+        return vectors
+
+    def _run_network(self, network: Any, texts: Sequence[str], prefix: str) -> Any:
         max_length = int(self._options.max_tokens) * _MAX_CHARACTERS_PER_TOKEN
         # The tokenizer refuses lone surrogates.
         encodings = self._tokenizer.encode_batch(

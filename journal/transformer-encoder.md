@@ -1,0 +1,41 @@
+# The transformer encoder
+
+## Problem
+
+A pretrained model is a directory of weights, settings, tokenizer files and sometimes code. A model version is one
+file with one digest, which sites without hub access load on the coordinator's word.
+
+## Decisions
+
+- **One safetensors file.** The tokenizer and the hyperparameters are byte tensors beside the weights. Sites
+  rebuild the network with `transformers` from a fixed list of architectures, and keep only that architecture's own
+  hyperparameters, so a file cannot name code or a download.
+- **Import by comparing outputs.** The importer does not interpret the source's pooling configuration. It tries mean
+  and CLS pooling, and accepts the one that reproduces sentence-transformers' vectors. A model with a further step,
+  such as a dense projection, is refused instead of being imported wrongly.
+- **float32 weights** (91 MB for `all-MiniLM-L6-v2`). An Adam step of 0.0001 is close to float16's resolution for
+  typical weights. float16 was not measured.
+- **No dropout in training.** It draws from a global generator, so an update would not follow from its seed.
+
+## Measurements
+
+`all-MiniLM-L6-v2` on Banking77, one thread of a shared AMD EPYC, single runs. The learning rate was not tuned.
+
+| nDCG@10, test queries | Round 0 | Round 1 |
+|---|---|---|
+| 10 sites in one process, one pair per query | 0.851 | 0.870 |
+| Largest site alone | 0.851 | 0.861 |
+
+Round 0 equals the figure measured earlier with the model's ONNX export. The hashed encoder reaches 0.870 after 10
+rounds with four pairs per query. More rounds were not run: one took about 10 CPU minutes with its evaluation.
+
+Profiling that round showed 79% of the time in matrix products, and 60% of a batch's tokens were padding. Texts now
+pass through the network in groups of similar length:
+
+| Group size on the CPU | Texts encoded/s | Pairs trained/s |
+|---|---|---|
+| 32 (the whole training batch) | 105 | 8.6 |
+| 16 | 125 | 10.8 |
+| **8** | 121 | 12.1 |
+
+No GPU was available. The CUDA path and its group size of 64 are untested.
