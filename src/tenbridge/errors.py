@@ -70,6 +70,13 @@ class CorruptionError(TenbridgeError):
     code = "corruption"
 
 
+class DatabaseCorruptionError(CorruptionError):
+    """One replica's database is damaged. Another replica can serve the request."""
+
+    code = "database_corruption"
+    retryable = True
+
+
 class UnavailableError(TenbridgeError):
     """A temporary failure. A write may or may not have happened; retry it with the same key."""
 

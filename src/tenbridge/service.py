@@ -8,6 +8,7 @@ import signal
 import sys
 from collections.abc import Awaitable, Callable, Coroutine
 from datetime import UTC, datetime
+from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -42,6 +43,16 @@ def configure_logging(process_name: str) -> None:
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter(process_name))
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
+
+
+def run_module(run: Callable[[Path], None]) -> None:
+    """The entry point of `python -m tenbridge.ROLE CONFIG_FILE`."""
+    if len(sys.argv) != 2:
+        sys.exit(f"error: expected the path of one configuration file, got arguments={sys.argv[1:]}")
+    try:
+        run(Path(sys.argv[1]))
+    except (TenbridgeError, OSError) as error:
+        sys.exit(f"error: {error}")
 
 
 def run_service(name: str, serve: Callable[[asyncio.Event], Awaitable[None]]) -> None:

@@ -14,7 +14,7 @@ from tenbridge.errors import TenbridgeError, UnavailableError
 from tenbridge.protocol.api import NodeSummary, ReadinessResponse, StatusResponse
 from tenbridge.protocol.method import Empty
 from tenbridge.protocol.search import GET_SEARCH_COUNTERS, SearchCounters
-from tenbridge.protocol.status import GET_SITE_STATUS, SiteStatus
+from tenbridge.protocol.status import GET_SITE_STATUS, NodeStatus, SiteStatus
 from tenbridge.search.engine import SearchEngine
 from tenbridge.search.versions import VersionTracker
 from tenbridge.transport.network import Peer, SiteClient
@@ -47,6 +47,14 @@ class _NodeCounterCollector:
         return families
 
 
+def _summarize_node(name: str, status: NodeStatus | None) -> NodeSummary:
+    if status is None:
+        return NodeSummary(name=name, reachable=False, replicas=[])
+    return NodeSummary(
+        name=name, reachable=True, replicas=status.replicas, embedded_row_count=status.embedded_row_count
+    )
+
+
 class StatusRoutes:
     def __init__(
         self, engine: SearchEngine, versions: VersionTracker, site: SiteClient, registry: CollectorRegistry
@@ -76,7 +84,7 @@ class StatusRoutes:
             self._engine.confirm_active_version(VERSION_TIMEOUT_S), self._fetch_site_status()
         )
         builds = status.progress.builds if status else []
-        replicas = {node.name: node.replicas for node in status.nodes} if status else {}
+        nodes = {node.name: node for node in status.nodes} if status else {}
         return create_json_response(
             StatusResponse(
                 site=self._site.entry.name,
@@ -86,12 +94,7 @@ class StatusRoutes:
                 healthy=status.healthy if status else False,
                 builds=builds,
                 problems=status.problems if status else ["no node of the site answered"],
-                nodes=[
-                    NodeSummary(
-                        name=peer.name, reachable=peer.name in replicas, replicas=replicas.get(peer.name, [])
-                    )
-                    for peer in self._site.peers
-                ],
+                nodes=[_summarize_node(peer.name, nodes.get(peer.name)) for peer in self._site.peers],
             )
         )
 

@@ -1,6 +1,4 @@
-import sys
-from pathlib import Path
-
 from tenbridge.node.main import run
+from tenbridge.service import run_module
 
-run(Path(sys.argv[1]))
+run_module(run)

@@ -16,6 +16,7 @@ from tenbridge.node.embedding import RowEmbedder
 from tenbridge.node.indexing import IndexMaintenance
 from tenbridge.node.models import NodeModels
 from tenbridge.node.policy import PolicyService
+from tenbridge.node.repair import DatabaseRepair, restart_process
 from tenbridge.node.samples import SiteSampler
 from tenbridge.node.search_service import SearchService
 from tenbridge.node.shards import LocalShards
@@ -47,29 +48,34 @@ def run(config_path: Path) -> None:
 async def _serve(config: NodeConfig, consortium: Consortium, stop_requested: asyncio.Event) -> None:
     audit = AuditLog(config)
     async with audit.run_writer():
-        await _run_services(config, consortium, audit, stop_requested)
+        needs_restart = await _run_services(config, consortium, audit, stop_requested)
+    if needs_restart:
+        restart_process()
 
 
 async def _run_services(
     config: NodeConfig, consortium: Consortium, audit: AuditLog, stop_requested: asyncio.Event
-) -> None:
+) -> bool:
+    """Return whether the process must restart to replace a corrupt database."""
     directory, settings = config.data_directory, consortium.settings
     tasks = TaskSet()
     network = Network(config, consortium)
     shards = LocalShards(network, consortium.get_site(config.site), directory, settings.lease_duration_s)
     models = NodeModels(network, consortium, directory / "models")
-    slots = VersionSlots(shards, models, directory / "indexes", settings)
+    verifier = Verifier(consortium.signing_public_key)
+    slots = VersionSlots(shards, models, verifier, directory, settings)
     await slots.start(tasks)
     worker = WorkerClient(config.name, tasks)
     sampler = SiteSampler(network, shards)
-    control = SiteControl(network, shards, models, Verifier(consortium.signing_public_key), tasks)
+    control = SiteControl(network, shards, models, verifier, tasks)
     embedder = RowEmbedder(network, shards, models, worker, directory, settings)
     backfill = Backfill(network, shards, embedder, tasks)
     IndexMaintenance(shards, models, sampler, worker, tasks)
     DocumentService(network, shards, slots, control, tasks)
-    StatusService(network, shards, slots, backfill)
     SearchService(network, consortium, shards, control, PolicyService(network, shards, tasks), audit)
+    StatusService(network, shards, slots, backfill, embedder)
     TrainingService(network, config, consortium, sampler, worker, models)
+    repair = DatabaseRepair(network, shards, tasks, stop_requested.set)
 
     replication = tasks.spawn(shards.host.run(), "replication")
     replication.add_done_callback(lambda _: stop_requested.set())
@@ -77,8 +83,10 @@ async def _run_services(
         await network.listen(config.listen_address)
         logger.info("listening on %s with shards %s", config.listen_address, sorted(shards.replicas))
         await stop_requested.wait()
-        if replication.done():
-            raise SystemExit(1)
+        has_failed = replication.done()
     finally:
         network.close()
         await tasks.close()
+    if has_failed and not repair.is_repair_needed():
+        raise SystemExit(1)
+    return has_failed or repair.is_restart_requested

@@ -15,6 +15,8 @@ from tenbridge.transport.network import Network
 
 # From this many sites on, one node per site keeps a retired model. Below it, all nodes of shard 0 do.
 MIN_SITES_FOR_SINGLE_COPY = 9
+# Each archived file is verified once after a start, and replaced if it is corrupt.
+VERIFIED_FILES_PER_PASS = 2
 
 
 class NodeModels:
@@ -45,7 +47,7 @@ class NodeModels:
         return path
 
     async def maintain_archive(self, active_version: int, models: Sequence[ModelReference]) -> None:
-        """Fetch the absent weights that this node must keep, and remove the others."""
+        """Fetch the absent or corrupt weights that this node must keep, and remove the others."""
         digests = {
             model.sha256
             for model in models
@@ -54,9 +56,13 @@ class NodeModels:
         for sha256 in {model.sha256 for model in models} - digests:
             self.store.get_path(sha256).unlink(missing_ok=True)
         await asyncio.to_thread(self.store.remove_except, digests, self._min_age_s)
-        for sha256 in digests:
-            if not self.store.contains(sha256):
-                await self.fetch(sha256)
+        absent = [sha256 for sha256 in digests if not self.store.contains(sha256)]
+        unverified = [sha256 for sha256 in digests.difference(absent) if not self.store.is_verified(sha256)]
+        # The order is random, so that weights that no source delivers cannot block the others.
+        random.shuffle(absent)
+        random.shuffle(unverified)
+        for sha256 in unverified[:VERIFIED_FILES_PER_PASS] + absent:
+            await self.fetch(sha256)
 
     def _is_archived_here(self, version: int) -> bool:
         names = self._archive_names

@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 
 from tenbridge.config import SiteEntry
-from tenbridge.errors import NotLeaderError, TenbridgeError, UnavailableError
+from tenbridge.errors import InvalidRequestError, NotLeaderError, TenbridgeError, UnavailableError
 from tenbridge.index.version_index import VersionIndex
 from tenbridge.protocol.policy import SitePolicy
 from tenbridge.protocol.site import REPLICATE
@@ -92,6 +92,10 @@ class LocalShards:
             shard: ShardReplica(shard, members, state, self.host.replicas[shard])
             for shard, (members, state) in groups.items()
         }
+        for replica in self.replicas.values():
+            if replica.state.directory.has_quarantined_database:
+                # If every replica is quarantined, the shard must stay unavailable and not start empty.
+                replica.log.core.recovery.require_nonempty_log()
         network.register_callback(REPLICATE, lambda call, data: self.host.receive(call.caller.name, data))
         network.watch_sender_clocks(self.host.observe_clock)
         for peer in network.get_site(site.name).peers:
@@ -136,11 +140,13 @@ class LocalShards:
     def _store_vectors(self, shard: int, first_row: int, row_count: int, vectors: dict[str, bytes]) -> None:
         """A vector that is not stored here counts as missing, and the backfill copies it from a peer."""
         rows = np.arange(first_row, first_row + row_count)
-        for sha256, content in vectors.items():
-            if (index := self.indexes.get(sha256)) is not None:
-                try:
-                    index.write_vectors(
-                        shard, rows, np.frombuffer(content, np.float16).reshape(row_count, -1)
-                    )
-                except OSError as error:
-                    logger.warning("could not store vectors of shard=%d: %s", shard, error)
+        for sha256, index in self.indexes.items():
+            try:
+                if len(self.replicas[shard].members) == 1:
+                    # The only replica assigns row numbers again after it has lost the tail of its log.
+                    index.erase_vectors(shard, rows)
+                if sha256 in vectors:
+                    content = np.frombuffer(vectors[sha256], np.float16).reshape(row_count, -1)
+                    index.write_vectors(shard, rows, content)
+            except (OSError, InvalidRequestError) as error:
+                logger.warning("could not store vectors of shard=%d: %s", shard, error)

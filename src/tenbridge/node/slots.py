@@ -1,42 +1,81 @@
 """Keeps a node's open indexes and loaded encoders equal to the site's rollout record."""
 
 import asyncio
+import logging
 import shutil
 from pathlib import Path
+
+import msgspec
 
 from tenbridge.config import Settings
 from tenbridge.encoder.base import Encoder
 from tenbridge.encoder.loading import load_encoder
-from tenbridge.errors import VersionNotReadyError
+from tenbridge.errors import CorruptionError, VersionNotReadyError
+from tenbridge.files import write_atomically
 from tenbridge.index.version_index import VersionIndex
 from tenbridge.node.models import NodeModels
 from tenbridge.node.shards import LocalShards
+from tenbridge.protocol.versions import Signed
+from tenbridge.rollout.signing import Verifier
 from tenbridge.service import TaskSet
+
+logger = logging.getLogger(__name__)
 
 SLOT_COUNT = 2
 
 
 class VersionSlots:
-    """The retired index stays on disk until its slot is needed, so that a rollback can reuse it."""
+    """The retired index stays on disk until its slot is needed, so that a rollback can reuse it.
 
-    def __init__(self, shards: LocalShards, models: NodeModels, directory: Path, settings: Settings) -> None:
-        self.directory = directory
+    The record has its own file. After a crash the shards return to their last flush and replay older
+    records, whose slots would displace the current indexes.
+    """
+
+    def __init__(
+        self,
+        shards: LocalShards,
+        models: NodeModels,
+        verifier: Verifier,
+        data_directory: Path,
+        settings: Settings,
+    ) -> None:
+        self.directory = data_directory / "indexes"
         self.encoders: dict[str, Encoder] = {}
         self._shards = shards
         self._models = models
         self._settings = settings
-        directory.mkdir(parents=True, exist_ok=True)
+        self._record_path = data_directory / "record.msgpack"
+        self._saved_record: Signed | None = None
+        self.directory.mkdir(parents=True, exist_ok=True)
+        self._restore_record(verifier)
 
     async def start(self, tasks: TaskSet) -> None:
         """Open the indexes before the log is replayed, so that they receive the vectors in its entries."""
         await self._update_indexes()
         tasks.repeat(self._update_indexes, 2.0, "update index slots", self._shards.create_change_event())
+        tasks.repeat(self._save_record, 2.0, "save record", self._shards.create_change_event())
         tasks.repeat(self._update_encoders, 0.5, "load encoders", self._shards.create_change_event())
 
     def get_encoder(self, sha256: str) -> Encoder:
         if sha256 not in self.encoders:
             raise VersionNotReadyError(f"this node has not yet loaded the model with sha256={sha256}")
         return self.encoders[sha256]
+
+    def _restore_record(self, verifier: Verifier) -> None:
+        if not self._record_path.exists():
+            return
+        try:
+            signed = msgspec.msgpack.decode(self._record_path.read_bytes(), type=Signed)
+            self._shards.learn_record(signed, verifier.open_record(signed))
+            self._saved_record = signed
+        except (ValueError, CorruptionError) as error:
+            logger.warning("ignoring the corrupt file %s: %s", self._record_path, error)
+
+    async def _save_record(self) -> None:
+        signed = self._shards.signed_record
+        if signed != self._saved_record:
+            await asyncio.to_thread(write_atomically, self._record_path, msgspec.msgpack.encode(signed))
+            self._saved_record = signed
 
     def _get_dimensions(self) -> dict[str, int]:
         """Map the digest of each slot's model to its dimension, the active one first."""

@@ -6,6 +6,7 @@ from collections import deque
 from tenbridge.clock import read_clock
 from tenbridge.errors import TenbridgeError
 from tenbridge.node.backfill import Backfill
+from tenbridge.node.embedding import RowEmbedder
 from tenbridge.node.shards import LocalShards, ShardReplica
 from tenbridge.node.slots import VersionSlots
 from tenbridge.protocol.method import Empty, Identity
@@ -32,13 +33,19 @@ RATE_SAMPLE_COUNT = 30
 
 class StatusService:
     def __init__(
-        self, network: Network, shards: LocalShards, slots: VersionSlots, backfill: Backfill
+        self,
+        network: Network,
+        shards: LocalShards,
+        slots: VersionSlots,
+        backfill: Backfill,
+        embedder: RowEmbedder,
     ) -> None:
         self._name = network.identity.name
         self._site = network.get_site(network.identity.site)
         self._shards = shards
         self._slots = slots
         self._backfill = backfill
+        self._embedder = embedder
         self._gateways: dict[str, tuple[float, list[str]]] = {}
         self._progress_samples: dict[int, deque[tuple[float, int]]] = {}
         network.register_callback(GET_NODE_STATUS, lambda call, _: call.reply(self._get_node_status()))
@@ -92,8 +99,18 @@ class StatusService:
                 for name, (heartbeat_time, digests) in self._gateways.items()
                 if read_clock() - heartbeat_time < GATEWAY_TIMEOUT_S
             },
-            problems=[self._backfill.problem] if self._backfill.problem else [],
+            problems=self._list_problems(),
+            embedded_row_count=self._embedder.embedded_row_count,
         )
+
+    def _list_problems(self) -> list[str]:
+        problems = [self._backfill.problem] if self._backfill.problem else []
+        for shard, replica in self._shards.replicas.items():
+            if replica.state.directory.is_marked_corrupt():
+                problems.append(f"the database of shard {shard} is corrupt")
+            elif replica.state.directory.has_quarantined_database:
+                problems.append(f"the database of shard {shard} was corrupt and awaits a copy from a peer")
+        return problems
 
     def _get_replica_status(self, replica: ShardReplica) -> ReplicaStatus:
         status = replica.log.get_status()

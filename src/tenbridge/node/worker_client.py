@@ -38,7 +38,7 @@ class WorkerClient:
         self._replies[job_id] = asyncio.get_running_loop().create_future()
         try:
             reply = None
-            if not job_input.is_closing():
+            if job_input is self._job_input and not job_input.is_closing():
                 job_input.write(JOB_HEADER.pack(len(body), job_id) + body)
                 reply = await self._replies[job_id]
         finally:

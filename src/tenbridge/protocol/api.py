@@ -121,11 +121,15 @@ class DeletionResponse(Struct, frozen=True):
 
 
 class NodeSummary(Struct, frozen=True, kw_only=True):
-    """`replicas` is empty for a node that is not `reachable`."""
+    """`replicas` is empty for a node that is not `reachable`.
+
+    `embedded_row_count` counts the rows that the node has embedded for backfills since its start.
+    """
 
     name: str
     reachable: bool
     replicas: list[ReplicaStatus]
+    embedded_row_count: int = 0
 
 
 class StatusResponse(Struct, frozen=True, kw_only=True):

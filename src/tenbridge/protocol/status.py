@@ -46,6 +46,7 @@ class NodeStatus(Struct, frozen=True, kw_only=True):
     vector_rates: dict[int, float]
     gateway_models: dict[str, list[str]]
     problems: list[str]
+    embedded_row_count: int = 0
 
 
 class SiteStatus(Struct, frozen=True, kw_only=True):

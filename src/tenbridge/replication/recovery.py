@@ -28,6 +28,10 @@ class RecoveryExchange:
         self.borrowed: Position | None = None
         self.deadline = now
 
+    def require_nonempty_log(self) -> None:
+        """Borrow a position above the empty log's, so that empty replicas alone never elect a leader."""
+        self._commit_floor = max(self._commit_floor, Position(0, 1))
+
     def get_awaited_peers(self) -> list[str]:
         """Return the peers that the first exchange still waits for."""
         return [] if self.is_complete else [peer for peer in self._peers if peer not in self._replies]

@@ -1,7 +1,10 @@
 """Opening, copying and replacing one replica's RocksDB database."""
 
+import logging
 import shutil
+import time
 from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from functools import cache
 from pathlib import Path
 
@@ -16,11 +19,16 @@ from rocksdict import (
     WriteOptions,
 )
 
-from tenbridge.errors import CorruptionError
+from tenbridge.errors import DatabaseCorruptionError
 from tenbridge.files import sync_path
+
+logger = logging.getLogger(__name__)
 
 BLOCK_CACHE_BYTES = 64 * 1024 * 1024
 WRITE_BUFFER_BYTES = 32 * 1024 * 1024
+KEYS_PER_GIL_RELEASE = 512
+
+_CORRUPTION_MARKER = "CORRUPT"
 
 
 @cache
@@ -46,16 +54,35 @@ def _create_options() -> Options:
     return options
 
 
+@contextmanager
+def translate_errors(directory: Path, *, is_opening: bool = False) -> Iterator[None]:
+    """Raise a failure of the database as OSError, or mark it and raise DatabaseCorruptionError.
+
+    rocksdict raises plain Exception; only RocksDB's message tells damage from a full disk or a lock.
+    """
+    try:
+        yield
+    except Exception as error:
+        if type(error) is not Exception:
+            raise
+        message = str(error)
+        is_corrupt = (
+            message.startswith("Corruption")
+            or ("While pread" in message and "Input/output error" in message)
+            or (is_opening and "No such file" in message)
+        )
+        if not is_corrupt:
+            raise OSError(f"database {directory}: {message}") from error
+        with suppress(OSError):
+            (directory / _CORRUPTION_MARKER).touch(exist_ok=False)
+            logger.error("database %s is corrupt: %s", directory, message)
+        raise DatabaseCorruptionError(f"database {directory} is corrupt") from error
+
+
 def open_database(directory: Path, *, read_only: bool = False) -> Rdict:
     """The shard's log is the write-ahead log: a crash returns the database to its last flush."""
     access_type = AccessType.read_only() if read_only else AccessType.read_write()
-    try:
-        database = Rdict(str(directory), _create_options(), access_type=access_type)
-    except Exception as error:
-        # rocksdict raises plain Exception; only RocksDB's message tells damage from a full disk or a lock.
-        if str(error).startswith("Corruption") or "No such file" in str(error):
-            raise CorruptionError(f"database {directory}: {error}") from error
-        raise OSError(f"database {directory}: {error}") from error
+    database = Rdict(str(directory), _create_options(), access_type=access_type)
     write_options = WriteOptions()
     write_options.disable_wal = True  # type: ignore[method-assign,assignment]
     database.set_write_options(write_options)
@@ -68,16 +95,27 @@ def copy_database(database: Rdict, directory: Path) -> None:
     Checkpoint(database).create_checkpoint(str(directory))
 
 
+def verify_database(database: Rdict) -> None:
+    """Read every block, which checks its checksum. Blocks."""
+    iterator = database.iter()
+    iterator.seek_to_first()
+    key_count = 0
+    while iterator.valid():
+        iterator.next()
+        key_count += 1
+        if key_count % KEYS_PER_GIL_RELEASE == 0:
+            time.sleep(0)
+    iterator.status()
+
+
 def scan_prefix(database: Rdict, prefix: bytes, start: bytes = b"") -> Iterator[tuple[bytes, bytes]]:
     iterator = database.iter()
     iterator.seek(prefix + start)
     while iterator.valid() and (key := iterator.key()).startswith(prefix):
         yield key[len(prefix) :], iterator.value()
         iterator.next()
-    try:
+    with translate_errors(Path(database.path())):
         iterator.status()
-    except Exception as error:
-        raise CorruptionError(f"database {database.path()}: {error}") from error
 
 
 class DatabaseDirectory:
@@ -90,6 +128,7 @@ class DatabaseDirectory:
         directory.mkdir(parents=True, exist_ok=True)
         self._directory = directory
         self._generation = max((int(path.name) for path in directory.glob("[0-9]*")), default=0)
+        self.has_quarantined_database = any(directory.glob("corrupt-*"))
 
     @property
     def current_path(self) -> Path:
@@ -100,11 +139,24 @@ class DatabaseDirectory:
         source.rename(self.current_path)
         sync_path(self._directory)
 
+    def is_marked_corrupt(self) -> bool:
+        return (self.current_path / _CORRUPTION_MARKER).exists()
+
     def quarantine_current(self) -> Path:
-        """Keep the damaged files for the operator, and start an empty generation."""
-        destination = self.current_path.rename(self._directory / f"corrupt-{self._generation}")
+        """Start an empty generation. The damaged files are kept in case no peer has an intact copy."""
+        source = self.current_path
+        destination = self._directory / f"corrupt-{self._generation}"
         self._generation += 1
+        self.current_path.mkdir()
+        source.rename(destination)
+        sync_path(self._directory)
+        self.has_quarantined_database = True
         return destination
+
+    def remove_quarantined_databases(self) -> None:
+        for path in self._directory.glob("corrupt-*"):
+            shutil.rmtree(path)
+        self.has_quarantined_database = False
 
     def remove_old_generations(self) -> None:
         for path in self._directory.glob("[0-9]*"):

@@ -14,7 +14,13 @@ from rocksdict import Rdict, WriteBatch
 
 from tenbridge.errors import ConfigurationError
 from tenbridge.protocol.documents import Document, TrainingPair
-from tenbridge.storage.database import copy_database, open_database, scan_prefix
+from tenbridge.storage.database import (
+    copy_database,
+    open_database,
+    scan_prefix,
+    translate_errors,
+    verify_database,
+)
 from tenbridge.storage.row_table import RowTable
 
 T = TypeVar("T")
@@ -51,14 +57,16 @@ def _read_position(database: Rdict) -> tuple[int, int]:
 class DocumentReader:
     """Reads the rows that were live when it was opened."""
 
-    __slots__ = ("_snapshot",)
+    __slots__ = ("_directory", "_snapshot")
 
-    def __init__(self, database: Rdict) -> None:
+    def __init__(self, database: Rdict, directory: Path) -> None:
+        self._directory = directory
         self._snapshot = database.snapshot()
 
     def read_records(self, rows: Sequence[int]) -> list[bytes]:
         snapshot = self._snapshot
-        return [snapshot[_RECORD + _pack_number(row)] for row in rows]
+        with translate_errors(self._directory):
+            return [snapshot[_RECORD + _pack_number(row)] for row in rows]
 
     def read_documents(self, rows: Sequence[int]) -> list[Document]:
         return list(map(_decode_document, self.read_records(rows)))
@@ -66,6 +74,7 @@ class DocumentReader:
 
 class DocumentStore:
     def __init__(self, directory: Path) -> None:
+        self._directory = directory
         self._database = open_database(directory)
         self._batch = WriteBatch(raw_mode=True)
         format_version = self.read_value("format", int, FORMAT_VERSION)
@@ -132,7 +141,8 @@ class DocumentStore:
         return unknown_indexes
 
     def find_row(self, document_id: str) -> int | None:
-        row = self._database.get(_ROW_BY_ID + document_id.encode())
+        with translate_errors(self._directory):
+            row = self._database.get(_ROW_BY_ID + document_id.encode())
         return None if row is None else int.from_bytes(row)
 
     def scan_pairs(self, start_key: bytes) -> Iterator[tuple[bytes, TrainingPair]]:
@@ -145,7 +155,7 @@ class DocumentStore:
             yield int.from_bytes(key), msgspec.msgpack.decode(rows)
 
     def open_reader(self) -> DocumentReader:
-        return DocumentReader(self._database)
+        return DocumentReader(self._database, self._directory)
 
     def read_result(self, key_epoch: int, key: bytes) -> list[Any] | None:
         """Return `[result]` if `key` was applied in this epoch or the previous one."""
@@ -166,12 +176,19 @@ class DocumentStore:
         self._batch.put(_VALUE + name.encode(), _encode(value))
 
     def flush(self) -> None:
-        self._database.flush()
+        with translate_errors(self._directory):
+            self._database.flush()
 
     def create_snapshot(self, directory: Path) -> tuple[int, int]:
-        """Copy the database by hard links, and return the log position of the copy."""
-        copy_database(self._database, directory)
-        return _read_position(open_database(directory, read_only=True))
+        """Copy the database by hard links, and return the log position of the copy.
+
+        The copy is verified, so that a damaged block cannot spread to the other replicas.
+        """
+        with translate_errors(self._directory):
+            copy_database(self._database, directory)
+            copy = open_database(directory, read_only=True)
+            verify_database(copy)
+            return _read_position(copy)
 
     def _get_values(self, keys: list[Any]) -> list[bytes | None]:
         return self._database.get(keys)  # type: ignore[return-value]

@@ -48,6 +48,10 @@ class ModelStore:
     def contains(self, sha256: str) -> bool:
         return self.get_path(sha256).exists()
 
+    def is_verified(self, sha256: str) -> bool:
+        """Return whether the file exists and this process has checked its digest."""
+        return sha256 in self._verified_digests and self.contains(sha256)
+
     def add(self, content: bytes, expected_sha256: str | None = None) -> str:
         """Store `content` durably and return its digest. Blocks."""
         sha256 = hashlib.sha256(content).hexdigest()
@@ -60,7 +64,7 @@ class ModelStore:
 
     async def fetch(self, sha256: str, sources: Sequence[ModelSource]) -> Path:
         """Return the path of the verified file, downloading it from the first source that has it."""
-        if sha256 not in self._verified_digests or not self.contains(sha256):
+        if not self.is_verified(sha256):
             download = self._downloads.get(sha256)
             if download is None or download.done():
                 download = self._downloads[sha256] = asyncio.create_task(self._obtain_file(sha256, sources))

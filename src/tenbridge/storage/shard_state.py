@@ -27,7 +27,7 @@ from tenbridge.storage.commands import (
     StoreManifestCommand,
     decode_command,
 )
-from tenbridge.storage.database import DatabaseDirectory
+from tenbridge.storage.database import DatabaseDirectory, translate_errors
 from tenbridge.storage.document_store import DocumentStore
 
 logger = logging.getLogger(__name__)
@@ -52,13 +52,15 @@ class ShardState:
     def __init__(self, directory: Path, *, is_replicated: bool) -> None:
         self.on_vectors: Callable[[int, int, dict[str, bytes]], None] = lambda first_row, count, vectors: None
         self.on_control_change: Callable[[], None] = lambda: None
-        self._directory = DatabaseDirectory(directory)
+        self.directory = DatabaseDirectory(directory)
         try:
+            if is_replicated and self.directory.is_marked_corrupt():
+                raise CorruptionError(f"database {self.directory.current_path} is marked as corrupt")
             self._open_store()
         except CorruptionError as error:
             if not is_replicated:
                 raise
-            destination = self._directory.quarantine_current()
+            destination = self.directory.quarantine_current()
             logger.error("%s; moved it to %s and will copy the shard from its peers", error, destination)
             self._open_store()
 
@@ -66,13 +68,14 @@ class ShardState:
         result: object = None
         command = decode_command(payload) if payload else None
         is_control_change = False
-        if isinstance(command, PutCommand | DeleteCommand | AddPairsCommand):
-            result = self._apply_once(command)
-        elif command is not None:
-            result = self._apply_control(command)
-            self.store.write_value("control", self.control)
-            is_control_change = True
-        self.store.commit(index, term)
+        with translate_errors(self._database_path):
+            if isinstance(command, PutCommand | DeleteCommand | AddPairsCommand):
+                result = self._apply_once(command)
+            elif command is not None:
+                result = self._apply_control(command)
+                self.store.write_value("control", self.control)
+                is_control_change = True
+            self.store.commit(index, term)
         self.applied_index, self.applied_term = index, term
         if is_control_change:
             self.on_control_change()
@@ -85,16 +88,18 @@ class ShardState:
         return self.store.create_snapshot(directory)
 
     def install_snapshot(self, directory: Path) -> None:
-        self._directory.replace_current(directory)
+        self.directory.replace_current(directory)
         self._open_store()
         self.on_control_change()
 
     def _open_store(self) -> None:
-        self.store = DocumentStore(self._directory.current_path)
+        self._database_path = self.directory.current_path
+        with translate_errors(self._database_path, is_opening=True):
+            self.store = DocumentStore(self._database_path)
+            self.control = self.store.read_value("control", ControlState, ControlState())
         self.applied_index, self.applied_term = self.store.applied_index, self.store.applied_term
-        self.control = self.store.read_value("control", ControlState, ControlState())
         self.record = decode_signed(self.control.record, RolloutRecord) if self.control.record else None
-        threading.Thread(target=self._directory.remove_old_generations).start()
+        threading.Thread(target=self.directory.remove_old_generations).start()
 
     def _apply_once(self, command: PutCommand | DeleteCommand | AddPairsCommand) -> object:
         if (earlier := self.store.read_result(self.control.key_epoch, command.key)) is not None:

@@ -1,0 +1,71 @@
+"""Damage anywhere in a database is either harmless or reported, and never changes an answer."""
+
+import random
+import shutil
+
+import pytest
+
+from tenbridge.errors import DatabaseCorruptionError
+from tenbridge.storage.commands import DeleteCommand
+from tenbridge.storage.shard_state import ShardState
+from tests.storage.test_shard_state import apply_command, create_state, put_documents, read_all_documents
+
+DOCUMENTS = sorted((f"case-{index}", random.Random(index).randbytes(40).hex()) for index in range(600))
+
+
+@pytest.fixture
+def database_directory(tmp_path):
+    state = create_state(tmp_path / "original")
+    put_documents(state, b"1", DOCUMENTS)
+    state.flush()
+    return tmp_path / "original"
+
+
+def copy_with_flipped_byte(database_directory, file_name, offset):
+    directory = shutil.copytree(database_directory, database_directory.with_name(f"{file_name}-{offset}"))
+    content = bytearray((directory / "0" / file_name).read_bytes())
+    content[offset] ^= 0xFF
+    (directory / "0" / file_name).write_bytes(content)
+    return directory
+
+
+def test_flipped_byte_in_any_file_is_harmless_or_leads_to_an_empty_replica(database_directory):
+    late_error_count = 0
+    for path in sorted((database_directory / "0").iterdir()):
+        size = path.stat().st_size
+        for offset in range(size - 1, -1, -max(size // (40 if path.suffix == ".sst" else 8), 1)):
+            directory = copy_with_flipped_byte(database_directory, path.name, offset)
+            state = ShardState(directory, is_replicated=True)
+            try:
+                assert read_all_documents(state) == (DOCUMENTS if state.applied_index == 2 else [])
+            except DatabaseCorruptionError:
+                late_error_count += 1
+                assert state.directory.is_marked_corrupt()
+                reopened = ShardState(directory, is_replicated=True)
+                assert reopened.applied_index == 0
+                assert reopened.directory.has_quarantined_database
+    assert late_error_count > 0
+
+
+@pytest.mark.parametrize("operation", ["snapshot", "put", "delete"])
+def test_operation_on_a_damaged_block_marks_the_database(database_directory, tmp_path, operation):
+    (path,) = database_directory.glob("0/*.sst")
+    operations = {
+        "snapshot": lambda state, offset: state.create_snapshot(tmp_path / f"snapshot-{offset}"),
+        "put": lambda state, offset: put_documents(state, b"2", DOCUMENTS),
+        "delete": lambda state, offset: apply_command(
+            state, DeleteCommand(b"2", [document_id.encode() for document_id, _ in DOCUMENTS])
+        ),
+    }
+    marked_count = 0
+    for offset in range(0, 16_000, 1_000):
+        state = ShardState(copy_with_flipped_byte(database_directory, path.name, offset), is_replicated=True)
+        if state.directory.has_quarantined_database:
+            continue
+        try:
+            operations[operation](state, offset)
+        except DatabaseCorruptionError:
+            marked_count += state.directory.is_marked_corrupt()
+        else:
+            assert operation != "snapshot", f"a snapshot copied the flipped byte at offset={offset}"
+    assert marked_count > 0
