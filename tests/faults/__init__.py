@@ -1,0 +1,1 @@
+"""Black-box check of the guarantees under faults. See docs/guarantees.md."""

@@ -1,0 +1,130 @@
+"""Checks the guarantees under faults. The exit code is 1 if a check fails. See docs/guarantees.md."""
+
+import argparse
+import asyncio
+import shutil
+import sys
+from pathlib import Path
+
+import msgspec
+
+from tests.faults import disks
+from tests.faults.cluster_file import load_cluster_file
+from tests.faults.failover import FailoverInjector
+from tests.faults.history import Parameters, Recorder
+from tests.faults.injector import ExternalInjector
+from tests.faults.inspection import create_leak_patterns, inspect_contents, inspect_indexes
+from tests.faults.machine import Machine, enter_private_namespaces
+from tests.faults.report import check_history
+from tests.faults.runner import record_run
+from tests.faults.schedule import LocalInjector
+
+# Small weights, builds that last seconds, and activation without a late site after a few seconds.
+SETTINGS = {"encoder_buckets": 4096, "reembed_rate_limit": 2000, "rollout_timeout_s": 8}
+
+
+def parse_arguments():
+    workload = argparse.ArgumentParser(add_help=False)
+    workload.add_argument("output_directory", type=Path, help="a new directory for the history and report")
+    workload.add_argument("--seed", type=int, default=0)
+    workload.add_argument("--duration", type=float, default=120, help="seconds of faults")
+    workload.add_argument("--documents", type=int, default=4000, help="initial documents per site")
+    workload.add_argument("--min-cutovers", type=int, default=1)
+    workload.add_argument("--min-coverage", type=float, default=0.6, help="the consortium's setting")
+    workload.add_argument("--round-timeout", type=float, default=30, help="the consortium's round_timeout_s")
+    topology = argparse.ArgumentParser(add_help=False, parents=[workload])
+    topology.add_argument("--sites", type=int, default=4)
+    topology.add_argument("--shards", type=int, default=4)
+    topology.add_argument("--coordinators", type=int, default=3, help="more than one need etcd on PATH")
+
+    parser = argparse.ArgumentParser(prog="python -m tests.faults", description=__doc__)
+    commands = parser.add_subparsers(required=True)
+    command = commands.add_parser("run", parents=[topology], help="random faults on a new local cluster")
+    command.add_argument("--nodes-per-site", type=int, default=4)
+    command.add_argument("--unprivileged", action="store_true", help="no partitions and no full disks")
+    command.set_defaults(function=run_locally, injector_type=LocalInjector)
+    command = commands.add_parser(
+        "failover", parents=[topology], help="time failovers on a new local cluster"
+    )
+    command.set_defaults(
+        function=run_locally, injector_type=FailoverInjector, nodes_per_site=3, unprivileged=True
+    )
+    command = commands.add_parser(
+        "observe", parents=[workload], help="use an empty cluster; inject no faults"
+    )
+    command.add_argument("--cluster-file", type=Path, required=True)
+    command.set_defaults(function=observe_cluster)
+    command = commands.add_parser("inspect", help="print history records about one process's files")
+    command.add_argument("data_directory", type=Path)
+    command.add_argument("--site", help="the process's site; omit it for a coordinator or etcd")
+    command.add_argument("--members", nargs="+", required=True, help="the names of all sites")
+    command.set_defaults(function=inspect_directory)
+    command = commands.add_parser("check", help="check a recorded history again")
+    command.add_argument("output_directory", type=Path)
+    command.set_defaults(function=lambda arguments: check_history(arguments.output_directory))
+    return parser.parse_args()
+
+
+async def record_history(arguments, cluster, injector):
+    site_names = [site.name for site in cluster.sites]
+    parameters = Parameters(
+        site_names, arguments.min_coverage, arguments.round_timeout, arguments.min_cutovers
+    )
+    with Recorder(arguments.output_directory, parameters) as recorder:
+        await record_run(cluster, injector, recorder, arguments.seed, arguments.duration, arguments.documents)
+
+
+def list_cluster_options(arguments):
+    settings = SETTINGS | {"min_coverage": arguments.min_coverage, "round_timeout_s": arguments.round_timeout}
+    return [
+        f"--sites={arguments.sites}",
+        f"--shards={arguments.shards}",
+        f"--nodes-per-site={arguments.nodes_per_site}",
+        "--gateways-per-site=2",
+        f"--coordinators={arguments.coordinators}",
+        *(f"--set={name}={value}" for name, value in settings.items()),
+    ]
+
+
+def run_locally(arguments):
+    if not arguments.unprivileged:
+        enter_private_namespaces()
+    output_directory = arguments.output_directory.resolve()
+    output_directory.mkdir(parents=True)
+    machine = Machine(output_directory / "cluster", is_privileged=not arguments.unprivileged)
+
+    async def run_cluster():
+        try:
+            await machine.start_cluster(list_cluster_options(arguments))
+            await record_history(arguments, machine.cluster, arguments.injector_type(machine, arguments.seed))
+        finally:
+            await machine.stop_cluster()
+            shutil.rmtree(output_directory / "old_disks", ignore_errors=True)
+
+    asyncio.run(run_cluster())
+    has_passed = check_history(output_directory)
+    if machine.is_privileged and not has_passed:
+        # The processes' file systems end with this process.
+        disks.copy_directory(machine.directory / "data", output_directory / "final_data")
+    return has_passed
+
+
+def observe_cluster(arguments):
+    asyncio.run(record_history(arguments, load_cluster_file(arguments.cluster_file), ExternalInjector()))
+    return check_history(arguments.output_directory)
+
+
+def inspect_directory(arguments):
+    directory = arguments.data_directory
+    patterns = create_leak_patterns(arguments.members, directory / "models")
+    for record in (
+        inspect_indexes(directory.name, arguments.site, directory),
+        inspect_contents(directory.name, arguments.site, [directory], patterns),
+    ):
+        print(msgspec.json.encode(record).decode())
+    return True
+
+
+if __name__ == "__main__":
+    parsed_arguments = parse_arguments()
+    sys.exit(0 if parsed_arguments.function(parsed_arguments) else 1)

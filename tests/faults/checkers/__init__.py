@@ -1,0 +1,22 @@
+"""One checker per guarantee. Each yields (message, records that show the violation)."""
+
+from tests.faults.checkers.boundaries import check_coverage, check_site_boundaries
+from tests.faults.checkers.documents import check_deletes, check_durability, check_searchability
+from tests.faults.checkers.models import check_committed_versions, check_rounds
+from tests.faults.checkers.progress import check_progress, check_recovery
+from tests.faults.checkers.versions import check_index_versions, check_scores, check_version_monotonicity
+
+CHECKERS = {
+    "P1": check_durability,
+    "P2": check_searchability,
+    "P3": check_deletes,
+    "P4": check_scores,
+    "P5": check_version_monotonicity,
+    "P6": check_committed_versions,
+    "P7": check_rounds,
+    "P8": check_coverage,
+    "P9": check_site_boundaries,
+    "P10": check_index_versions,
+    "recovery": check_recovery,
+    "progress": check_progress,
+}

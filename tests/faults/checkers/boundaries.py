@@ -1,0 +1,83 @@
+"""P8 and P9: what a response says about other sites, and what crosses a site boundary."""
+
+import math
+from fractions import Fraction
+
+from tests.faults.corpus import get_owner
+
+MISSING_REASONS = {"unreachable", "timeout", "incomplete", "version_not_ready", "overloaded", "refused"}
+FOREIGN_HIT_FIELDS = {"site", "id", "score", "metadata"}
+MIN_RECALL = 0.95
+
+
+def check_coverage(analysis):
+    """Coverage is stated correctly and enforced, and a site that is not listed has answered in full."""
+    for record in analysis.history.select("search"):
+        if record.status == 200 or record.response.get("code") == "insufficient_coverage":
+            for message in list_coverage_errors(analysis.parameters, record):
+                yield message, [record]
+    hit_count = omission_count = 0
+    for search in analysis.scored_searches:
+        if not search.record.request.get("exact"):
+            hit_count += len(search.verdicts)
+            omission_count += min(len(search.omissions), search.record.request["k"])
+        elif search.omissions:
+            yield f"an exact search omits ids={list(search.omissions)[:5]} of covered sites", [search.record]
+    recall = 1 - omission_count / max(1, hit_count)
+    analysis.figures["recall_of_covered_sites"] = round(recall, 5)
+    analysis.figures["partial_responses"] = sum(
+        bool(search.record.response["missing_sites"]) for search in analysis.scored_searches
+    )
+    if recall < MIN_RECALL:
+        yield f"recall={recall:.3f} of the covered sites is below {MIN_RECALL}", []
+
+
+def list_coverage_errors(parameters, record):
+    coverage, missing = record.response["coverage"], record.response["missing_sites"]
+    hits = record.response.get("hits", [])
+    site_count = len(parameters.site_names)
+    covered_sites = set(parameters.site_names) - {entry["site"] for entry in missing}
+    min_coverage = max(parameters.min_coverage, record.request.get("min_coverage", 0))
+    required_count = math.ceil(site_count * Fraction(str(min_coverage)))
+    if (
+        (coverage["site_count"], coverage["covered_site_count"]) != (site_count, len(covered_sites))
+        or len(covered_sites) + len(missing) != site_count
+        or not math.isclose(coverage["fraction"], len(covered_sites) / site_count, abs_tol=0.001)
+        or any(entry["reason"] not in MISSING_REASONS for entry in missing)
+    ):
+        yield f"coverage={coverage} does not agree with missing_sites={missing}"
+    if (record.status == 200) != (len(covered_sites) >= required_count):
+        yield f"status={record.status} with {len(covered_sites)} covered sites, required={required_count}"
+    if any(record.status != 200 or hit["site"] not in covered_sites for hit in hits):
+        yield "a refused search or a missing site has hits"
+    order = [(-hit["score"], hit["site"], hit["id"]) for hit in hits]
+    if (
+        order != sorted(order)
+        or len({hit["id"] for hit in hits}) < len(hits)
+        or len(hits) > record.request["k"]
+    ):
+        yield "the hits are out of order, repeated or more than k"
+
+
+def check_site_boundaries(analysis):
+    """No response and no file outside a site holds its text, its metadata or its documents' vectors."""
+    history = analysis.history
+    for record in history.select_successes("search"):
+        for hit in record.response["hits"]:
+            if hit["site"] != record.site and (hit.keys() - FOREIGN_HIT_FIELDS or hit["metadata"]):
+                yield f"the hit id={hit['id']} discloses content to site={record.site}", [record]
+    for record in history.select_successes("get"):
+        if get_owner(record.request["id"]) != record.site:
+            yield f"id={record.request['id']} was read at site={record.site}", [record]
+    own_matches = set()
+    for record in history.select("contents"):
+        for match in record.response["matches"]:
+            if match["owner"] == record.site:
+                own_matches.add((record.site, match["content"]))
+            else:
+                yield f"path={match['path']} holds {match['content']} of site={match['owner']}", [record]
+    # A pattern that is not found at its own site could not have been found elsewhere either.
+    for content in ("text", "vector"):
+        analysis.figures[f"sites_whose_{content}_was_recognised"] = sum(
+            kind == content for _, kind in own_matches
+        )

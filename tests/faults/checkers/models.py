@@ -1,0 +1,107 @@
+"""P6 and P7: committed versions and rounds."""
+
+import numpy as np
+import safetensors.numpy
+
+# A site clips its update to an L2 norm of 20, so a mean cannot be longer. The rest allows for rounding.
+MAX_UPDATE_NORM = 20 * 1.05
+# The harness and the coordinator are scheduled independently on a loaded machine.
+ROUND_TIMEOUT_MARGIN_S = 2
+
+
+def list_digest_claims(analysis):
+    """Return (record, version, digest) for every statement about the weights of a committed version."""
+    history = analysis.history
+    claims = []
+    for record in history.select_successes("models"):
+        models = [model for model in record.response["models"] if model["state"] != "rejected"]
+        claims += [(record, model["version"], model["sha256"]) for model in models]
+    for record in history.select_successes("site_status"):
+        claims += [(record, build["version"], build["sha256"]) for build in record.response["builds"]]
+    for record in history.select_successes("weights"):
+        claims.append((record, record.request["version"], record.response["sha256"]))
+    for record in history.select_successes("upload"):
+        claims.append((record, record.response["model_version"], record.request["sha256"]))
+    for record in history.select_successes("rollback"):
+        digest = analysis.weight_files[record.request["version"]].name
+        claims.append((record, record.response["model_version"], digest))
+    return sorted(claims, key=lambda claim: claim[0].end)
+
+
+def check_committed_versions(analysis):
+    """Once a version has been reported, it keeps its weights, stays listed and stays downloadable."""
+    history = analysis.history
+    first_claims = {}
+    for record, version, digest in list_digest_claims(analysis):
+        first_record, first_digest = first_claims.setdefault(version, (record, digest))
+        if digest != first_digest:
+            yield f"version={version} has sha256={first_digest} and sha256={digest}", [first_record, record]
+    first_records = {version: record for version, (record, _) in first_claims.items()}
+    analysis.figures["committed_versions"] = len(first_records)
+    for record in history.select_successes("models"):
+        listed = {model["version"] for model in record.response["models"] if model["state"] != "rejected"}
+        for version in first_records.keys() - listed:
+            if first_records[version].end < record.start:
+                yield f"version={version} is no longer listed", [first_records[version], record]
+    for record in history.select("weights", statuses=(404,)):
+        yield f"the weights of version={record.request['version']} are not found", [record]
+    yield from check_unique(history.select_successes("rollback", "upload"), "model_version")
+
+
+def check_unique(records, field_name):
+    first_records = {}
+    for record in records:
+        first_record = first_records.setdefault(record.response[field_name], record)
+        if first_record is not record:
+            yield f"{field_name}={record.response[field_name]} was issued twice", [first_record, record]
+
+
+def check_rounds(analysis):
+    """A round has one number, ends in time, and commits at most one mean of distinct sites' updates."""
+    history = analysis.history
+    starts = history.select_successes("start_round")
+    yield from check_unique(starts, "round")
+    start_records = {record.response["round"]: record for record in starts}
+    commits = {}
+    for record in sorted(history.select("round", statuses=(200, 404)), key=lambda record: record.end):
+        number, state = record.request["round"], record.response.get("state")
+        elapsed_s = record.start - start_records[number].end
+        if state == "running" and elapsed_s > analysis.parameters.round_timeout_s + ROUND_TIMEOUT_MARGIN_S:
+            yield f"round={number} is running after {elapsed_s:.1f} s", [start_records[number], record]
+        if number in commits and commits[number].end < record.start:
+            fields = ("state", "model_version", "contributors")
+            if any(record.response.get(name) != commits[number].response[name] for name in fields):
+                yield f"the result of the committed round={number} has changed", [commits[number], record]
+        elif state == "committed":
+            commits.setdefault(number, record)
+    analysis.figures["rounds_started"], analysis.figures["rounds_committed"] = len(starts), len(commits)
+    for record in commits.values():
+        yield from check_committed_round(analysis, record)
+    for record in history.select_successes("models"):
+        models = [model for model in record.response["models"] if model["round"] is not None]
+        if len({model["round"] for model in models}) < len(models):
+            yield "one round has produced two versions", [record]
+        for model in models:
+            commit = commits.get(model["round"])
+            result = commit and (commit.response["model_version"], commit.response["contributors"])
+            if commit and result != (model["version"], model["contributors"]):
+                yield f"version={model['version']} differs from the result of its round", [commit, record]
+
+
+def check_committed_round(analysis, record):
+    number, contributors = record.request["round"], record.response["contributors"]
+    members = analysis.parameters.site_names
+    min_count = min(len(members), max(3, len(members) // 2 + 1))
+    if len(set(contributors) & set(members)) != len(contributors) or len(contributors) < min_count:
+        yield f"round={number} has contributors={contributors}", [record]
+    # An update that is added twice, or without its mask removed, leaves a mask in the sum.
+    paths = [
+        analysis.weight_files.get(record.response.get(name)) for name in ("base_version", "model_version")
+    ]
+    if all(paths):
+        base, model = map(safetensors.numpy.load_file, paths)
+        changes = [model[name].astype(np.float32) - base[name] for name in model if model[name].ndim == 2]
+        norm = float(np.linalg.norm([np.linalg.norm(change) for change in changes]))
+        analysis.figures["max_update_norm"] = max(analysis.figures.get("max_update_norm", 0), round(norm, 2))
+        if not norm <= MAX_UPDATE_NORM:
+            yield f"round={number} changed the weights by norm={norm:.1f}", [record]

@@ -1,0 +1,122 @@
+"""An HTTPS client that never retries by itself, and records every request."""
+
+import asyncio
+import hashlib
+import json
+import ssl
+import time
+from urllib.parse import quote
+
+import aiohttp
+
+from tests.faults.history import Record
+
+MODEL_FIELDS = ("version", "sha256", "state", "round", "contributors")
+
+
+class RecordingClient:
+    def __init__(self, cluster, recorder, generator):
+        self.cluster = cluster
+        self.recorder = recorder
+        self._generator = generator
+        context = ssl.create_default_context(cafile=cluster.ca_file)
+        self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context, limit=0))
+
+    async def aclose(self):
+        await self._session.close()
+
+    async def search(self, site, request, url=None):
+        timeout_s = request.get("timeout_ms", 1000) / 1000 + 2
+        record = self._create_gateway_record("search", site, request, url)
+        return await self._send(record, "POST", "/v1/search", site.tokens["analyst"], timeout_s, json=request)
+
+    async def get_document(self, site, document_id):
+        record = self._create_gateway_record("get", site, {"id": document_id})
+        return await self._send(record, "GET", format_document_path(document_id), site.tokens["analyst"], 5)
+
+    async def get_site_status(self, site, url=None):
+        record = self._create_gateway_record("site_status", site, {}, url)
+        return await self._send(record, "GET", "/v1/status", site.tokens["admin"], 5)
+
+    async def send_write(self, site, kind, write, timeout_s):
+        """Send one attempt of `write`: `{"key": idempotency key, "texts": {id: text, or None to delete}}`."""
+        texts = write["texts"]
+        first_id = next(iter(texts))
+        if kind == "put":
+            method, path = "PUT", format_document_path(first_id)
+            body = json.dumps(format_content(texts[first_id]))
+        elif kind == "delete":
+            method, path, body = "DELETE", format_document_path(first_id), None
+        elif kind == "bulk_put":
+            method, path = "POST", "/v1/documents"
+            body = format_lines({"id": name} | format_content(text) for name, text in texts.items())
+        else:
+            method, path, body = "POST", "/v1/deletions", json.dumps({"ids": list(texts)})
+        record = self._create_gateway_record(kind, site, write)
+        headers = {"Idempotency-Key": write["key"]}
+        return await self._send(record, method, path, site.tokens["loader"], timeout_s, headers, data=body)
+
+    async def put_training_pairs(self, site, pairs):
+        record = self._create_gateway_record("training_pairs", site, {})
+        token = site.tokens["loader"]
+        return await self._send(record, "POST", "/v1/training-pairs", token, 60, data=format_lines(pairs))
+
+    async def call_coordinator(self, kind, method, path, request=None, url=None, timeout_s=5, **options):
+        coordinator = self.cluster.coordinator
+        record = Record(kind, url=url or self._generator.choice(coordinator.urls), request=request or {})
+        return await self._send(record, method, path, coordinator.token, timeout_s, **options)
+
+    async def get_coordinator_status(self, url=None, timeout_s=5):
+        return await self.call_coordinator("coordinator_status", "GET", "/v1/status", None, url, timeout_s)
+
+    def _create_gateway_record(self, kind, site, request, url=None):
+        url = url or self._generator.choice(site.gateway_urls)
+        return Record(kind, site=site.name, url=url, request=request)
+
+    async def _send(self, record, method, path, token, timeout_s, headers=None, **options):
+        headers = {"Authorization": f"Bearer {token}"} | (headers or {})
+        record.start = time.monotonic()
+        try:
+            async with (
+                asyncio.timeout(timeout_s),
+                self._session.request(method, record.url + path, headers=headers, **options) as response,
+            ):
+                body = await response.read()
+            record.status = response.status
+            record.response = self._decode_body(record, body)
+        except (aiohttp.ClientError, OSError) as error:
+            record.response = {"code": type(error).__name__}
+        finally:
+            # A cancelled write is recorded too, because it may take effect.
+            record.end = time.monotonic()
+            self.recorder.append(record)
+        return record
+
+    def _decode_body(self, record, body):
+        if record.kind == "weights" and record.status == 200:
+            digest = hashlib.sha256(body).hexdigest()
+            path = self.recorder.weights_directory / digest
+            if not path.exists():
+                path.write_bytes(body)
+            return {"sha256": digest}
+        try:
+            response = json.loads(body)
+        except ValueError:
+            return {"code": "invalid_json", "detail": repr(body[:200])}
+        if record.kind == "models" and record.status == 200:
+            response["models"] = [
+                {name: model[name] for name in MODEL_FIELDS} for model in response["models"]
+            ]
+        return response
+
+
+def format_document_path(document_id):
+    return "/v1/documents/" + quote(document_id, safe="")
+
+
+def format_content(text):
+    return {"text": text, "metadata": {"copy": text}}
+
+
+def format_lines(objects):
+    return "\n".join(map(json.dumps, objects))

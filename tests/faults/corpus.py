@@ -1,0 +1,54 @@
+"""Generated documents. Every put has a text of its own, so a score or a text identifies the put."""
+
+import hashlib
+import random
+import string
+
+TOPIC_COUNT = 40
+MARKER_ALPHABET = "~^|#%=+*"
+
+
+def get_site_marker(site_name):
+    """Return the string that ends each text and query of a site, by which a leak is recognised.
+
+    It consists of punctuation, which the encoder ignores, so it does not change any vector.
+    """
+    digest = hashlib.sha256(site_name.encode()).digest()
+    return "".join(MARKER_ALPHABET[byte % len(MARKER_ALPHABET)] for byte in digest[:16])
+
+
+def format_document_id(site_name, group, index):
+    return f"{site_name}/{group}-{index}"
+
+
+def get_owner(document_id):
+    return document_id.partition("/")[0]
+
+
+def create_query(text, site_name):
+    """Return a query of `site_name` that has the same features as `text`."""
+    return f"{text.rpartition(' ')[0]} {get_site_marker(site_name)}"
+
+
+def create_private_text(site_name):
+    """Return a text that is stored at the site and never used as a query, so its vector must stay there."""
+    return Corpus(random.Random(site_name)).create_text(site_name)
+
+
+class Corpus:
+    def __init__(self, generator):
+        self._generator = generator
+        self._topics = [self._create_words(8) for _ in range(TOPIC_COUNT)]
+        self._query_words = [self._create_words(2) for _ in range(TOPIC_COUNT)]
+
+    def create_text(self, site_name, topic=None):
+        topic_words = self._generator.choice(self._topics) if topic is None else self._topics[topic]
+        words = self._generator.sample(topic_words, 4) + self._create_words(5)
+        return " ".join([*words, get_site_marker(site_name)])
+
+    def create_training_query(self, topic):
+        words = [*self._query_words[topic], self._generator.choice(self._topics[topic])]
+        return " ".join(words + self._create_words(1))
+
+    def _create_words(self, count):
+        return ["".join(self._generator.choices(string.ascii_lowercase, k=6)) for _ in range(count)]

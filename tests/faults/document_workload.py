@@ -1,0 +1,140 @@
+"""Writes, gets and searches at every gateway."""
+
+import asyncio
+import itertools
+import time
+from collections import deque
+
+from tests.faults.corpus import (
+    TOPIC_COUNT,
+    Corpus,
+    create_private_text,
+    create_query,
+    format_document_id,
+)
+from tests.faults.registers import SEARCHABLE_WITHIN_S
+
+HOT_DOCUMENT_COUNT = 100
+TRAINING_DOCUMENT_COUNT = 200
+BULK_SIZE = 40
+WRITERS_PER_SITE = 4
+WRITE_WEIGHTS = {"put": 10, "delete": 4, "bulk_put": 2, "bulk_delete": 1}
+
+
+class DocumentWorkload:
+    """Ids of the group `hot` change every few seconds, `cold` ones rarely and `training` ones never."""
+
+    def __init__(self, client, generator, cold_document_count):
+        self._client = client
+        self._generator = generator
+        self._corpus = Corpus(generator)
+        self._sites = client.cluster.sites
+        self._group_sizes = {"hot": HOT_DOCUMENT_COUNT, "cold": cold_document_count}
+        self._key_numbers = itertools.count()
+        self._acknowledged_writes = {site.name: deque(maxlen=500) for site in self._sites}
+        self._last_texts = {}
+        self._deleted_texts = deque(maxlen=30)
+        self._texts_to_probe = deque(maxlen=5000)
+        self._highest_version = 1
+        self.written_ids = {site.name: set() for site in self._sites}
+
+    async def load_site(self, site):
+        topics = {
+            format_document_id(site.name, "training", index): index % TOPIC_COUNT
+            for index in range(TRAINING_DOCUMENT_COUNT)
+        }
+        texts = {name: self._corpus.create_text(site.name, topic) for name, topic in topics.items()}
+        texts[format_document_id(site.name, "private", 0)] = create_private_text(site.name)
+        for index in range(self._group_sizes["cold"]):
+            texts[format_document_id(site.name, "cold", index)] = self._corpus.create_text(site.name)
+        await self._write_until_acknowledged(site, "bulk_put", texts)
+        pairs = [
+            {"query": self._corpus.create_training_query(topic), "document_id": name}
+            for name, topic in topics.items()
+        ]
+        while (await self._client.put_training_pairs(site, pairs)).status != 200:
+            await asyncio.sleep(1)
+
+    def list_steps(self):
+        """Return (mean interval in seconds, coroutine function, arguments) for each concurrent client."""
+        steps = [(0.1, self.probe_acknowledged_text, ())] * 2
+        for site in self._sites:
+            steps += [(0.25, self.write_documents, (site,))] * WRITERS_PER_SITE
+            steps += [(0.4, self.send_late_duplicate, (site,)), (0.1, self.get_document, (site,))]
+            for url in site.gateway_urls:
+                steps += [(0.3, self.search_documents, (site, url))] * 2
+                steps += [(0.7, self._client.get_site_status, (site, url))]
+        return steps
+
+    async def write_documents(self, site):
+        (kind,) = self._generator.choices(list(WRITE_WEIGHTS), WRITE_WEIGHTS.values())
+        id_count = {"bulk_put": BULK_SIZE, "bulk_delete": BULK_SIZE // 4}.get(kind, 1)
+        group = "hot" if id_count == 1 and self._generator.random() < 0.8 else "cold"
+        ids = [self._choose_id(site, group) for _ in range(id_count)]
+        is_put = kind.endswith("put")
+        texts = {name: self._corpus.create_text(site.name) if is_put else None for name in ids}
+        previous_text = self._last_texts.get(ids[0])
+        await self._write_until_acknowledged(site, kind, texts)
+        if not is_put and previous_text:
+            self._deleted_texts.append(previous_text)
+            await self.search_text(self._generator.choice(self._sites), previous_text)
+        elif self._generator.random() < 0.5:
+            await self._client.get_document(site, ids[0])
+
+    async def send_late_duplicate(self, site):
+        kind, write = self._generator.choice(self._acknowledged_writes[site.name])
+        if len(write["texts"]) <= BULK_SIZE:
+            record = await self._client.send_write(site, kind, write, timeout_s=10)
+            document_id, text = next(iter(write["texts"].items()))
+            if record.status == 200:
+                await self._client.get_document(site, document_id)
+                if text:
+                    await self.search_text(site, text)
+
+    async def get_document(self, site):
+        owner = site if self._generator.random() < 0.97 else self._generator.choice(self._sites)
+        await self._client.get_document(site, self._choose_id(owner, self._generator.choice(["hot", "cold"])))
+
+    async def search_documents(self, site, url):
+        owner = self._generator.choice(self._sites)
+        if self._deleted_texts and self._generator.random() < 0.5:
+            text = self._generator.choice(self._deleted_texts)
+        else:
+            text = self._last_texts.get(self._choose_id(owner, "cold")) or self._corpus.create_text(
+                owner.name
+            )
+        await self.search_text(site, text, url)
+
+    async def probe_acknowledged_text(self):
+        """Search for a text as soon as it is guaranteed to be searchable."""
+        if self._texts_to_probe and self._texts_to_probe[0][0] + SEARCHABLE_WITHIN_S < time.monotonic():
+            _, text = self._texts_to_probe.popleft()
+            await self.search_text(self._generator.choice(self._sites), text)
+
+    async def search_text(self, site, text, url=None):
+        request = {"query": create_query(text, site.name), "k": self._generator.choice([1, 10, 10, 10, 30])}
+        if self._generator.random() < 0.25:
+            request |= {"exact": True, "timeout_ms": 3000}
+        if self._generator.random() < 0.05:
+            request["min_coverage"] = 1.0
+        if self._generator.random() < 0.05:
+            request["min_version"] = self._highest_version
+        record = await self._client.search(site, request, url)
+        self._highest_version = max(self._highest_version, record.response.get("model_version") or 1)
+
+    def _choose_id(self, site, group):
+        return format_document_id(site.name, group, self._generator.randrange(self._group_sizes[group]))
+
+    async def _write_until_acknowledged(self, site, kind, texts):
+        write = {"key": f"{self._generator.getrandbits(64):x}-{next(self._key_numbers)}", "texts": texts}
+        self.written_ids[site.name].update(texts)
+        # Some first attempts disconnect after a few milliseconds, which leaves their outcome unknown.
+        timeout_s = self._generator.uniform(0.001, 0.02) if self._generator.random() < 0.1 else 10
+        while (await self._client.send_write(site, kind, write, timeout_s)).status != 200:
+            timeout_s = 10
+            await asyncio.sleep(0.1)
+        self._acknowledged_writes[site.name].append((kind, write))
+        self._last_texts.update((name, text) for name, text in texts.items() if text)
+        first_id, first_text = next(iter(texts.items()))
+        if first_text and "/hot-" not in first_id:
+            self._texts_to_probe.append((time.monotonic(), first_text))

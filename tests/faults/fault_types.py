@@ -1,0 +1,219 @@
+"""The faults. Each coroutine injects one fault, holds it and heals it. Its caller restarts what it killed."""
+
+import asyncio
+import signal
+import time
+
+from tests.faults import disks
+
+ROUND_PHASES = ("train", "share", "mask", "confirm", "unmask", "evaluate", "publishing")
+ROLLOUT_PHASES = ("building", "retiring")
+PHASE_TIMEOUT_S = 12
+
+
+async def kill_process(fault):
+    await fault.machine.kill(fault.reserve([fault.choose_name()]))
+    await fault.hold()
+
+
+async def kill_two_nodes(fault):
+    nodes = fault.cluster.list_names("node", fault.choose_site().name)
+    await fault.machine.kill(fault.reserve(fault.generator.sample(nodes, 2)))
+    await fault.hold()
+
+
+async def restart_site(fault):
+    await fault.machine.kill(fault.reserve(fault.cluster.list_names(site=fault.choose_site().name)))
+    await fault.hold()
+
+
+async def restart_gateway(fault):
+    names = fault.reserve([fault.choose_name("gateway")])
+    fault.machine.send_signal(names, signal.SIGTERM)
+    await asyncio.sleep(fault.generator.uniform(0, 2))
+    await fault.machine.kill(names)
+
+
+async def pause_process(fault):
+    await hold_pause(fault, [fault.choose_name()])
+
+
+async def pause_coordinator_leader(fault):
+    await hold_pause(fault, [await fault.find_leader()])
+
+
+async def pause_stale_replica_peers(fault):
+    """One node misses writes, and then it is the only one of its site that can answer."""
+    node, *peers = fault.shuffle(fault.cluster.list_names("node", fault.choose_site().name))
+    names = fault.reserve([node])
+    fault.machine.send_signal(names, signal.SIGSTOP)
+    await fault.hold()
+    fault.machine.send_signal(fault.reserve(peers), signal.SIGSTOP)
+    fault.machine.send_signal(names, signal.SIGCONT)
+    await asyncio.sleep(3)
+
+
+async def hold_pause(fault, names):
+    fault.machine.send_signal(fault.reserve(names), signal.SIGSTOP)
+    await fault.hold()
+
+
+async def choose_partition_sides(fault):
+    cluster = fault.cluster
+    site = fault.choose_site().name
+    node, *peers = fault.shuffle(cluster.list_names("node", site))
+    names = fault.shuffle(cluster.list_names())
+    shape = fault.generator.choice(["peers", "peers", "link", "process", "site", "halves", "leader"])
+    if shape in ("peers", "link"):
+        sides = [[node], peers if shape == "peers" else peers[:1]]
+    else:
+        side = {
+            "process": names[:1],
+            "site": cluster.list_names(site=site),
+            "halves": names[: len(names) // 2],
+        }.get(shape) or [await fault.find_leader()]
+        sides = [side, [name for name in names if name not in side]]
+    fault.details["sides"] = sides = fault.shuffle(sides)
+    return sides
+
+
+async def partition_two_way(fault):
+    first, second = await choose_partition_sides(fault)
+    fault.machine.network.drop_packets(fault.index, first, second)
+    fault.machine.network.drop_packets(fault.index, second, first)
+    await fault.hold()
+
+
+async def partition_one_way(fault):
+    fault.machine.network.drop_packets(fault.index, *await choose_partition_sides(fault))
+    await fault.hold()
+
+
+async def partition_requests(fault):
+    fault.machine.network.drop_requests(fault.index, *await choose_partition_sides(fault))
+    await fault.hold()
+
+
+async def empty_node_disk(fault):
+    await empty_disks(fault, await fault.reserve_node_disk())
+
+
+async def roll_back_node_disk(fault):
+    await roll_back_disks(fault, await fault.reserve_node_disk())
+
+
+async def replace_stateless_disk(fault):
+    names = fault.reserve([fault.choose_name(fault.generator.choice(["gateway", "coordinator"]))])
+    await fault.generator.choice([empty_disks, roll_back_disks])(fault, names)
+
+
+async def lose_registry(fault):
+    await empty_disks(fault, reserve_registry(fault))
+
+
+async def roll_back_registry(fault):
+    await roll_back_disks(fault, reserve_registry(fault))
+
+
+def reserve_registry(fault):
+    """Return the etcd members, in half of the cases with the coordinators, which hold SQLite without etcd."""
+    names = fault.cluster.list_names("etcd")
+    if fault.generator.random() < 0.5 or not names:
+        names += fault.cluster.list_names("coordinator")
+    return fault.reserve(names)
+
+
+async def empty_disks(fault, names):
+    await fault.machine.kill(names)
+    for name in names:
+        await asyncio.to_thread(disks.clear_directory, fault.machine.get_data_directory(name))
+    await asyncio.sleep(fault.generator.uniform(0, 3))
+
+
+async def roll_back_disks(fault, names):
+    """Restore a copy that is made now or, for a single process, possibly by an earlier fault."""
+    copies = {name: fault.machine.directory.parent / "old_disks" / name for name in names}
+    if fault.generator.random() < 0.5 or len(names) > 1 or not copies[names[0]].exists():
+        fault.machine.send_signal(names, signal.SIGSTOP)
+        await asyncio.sleep(0.2)
+        for name, copy in copies.items():
+            await asyncio.to_thread(disks.copy_directory, fault.machine.get_data_directory(name), copy)
+        fault.machine.send_signal(names, signal.SIGCONT)
+    await fault.hold()
+    await fault.machine.kill(names)
+    for name, copy in copies.items():
+        await asyncio.to_thread(disks.copy_directory, copy, fault.machine.get_data_directory(name))
+
+
+async def corrupt_segment(fault):
+    await corrupt_files(fault, disks.corrupt_index_files)
+
+
+async def corrupt_log_tail(fault):
+    await corrupt_files(fault, disks.corrupt_log_tails)
+
+
+async def corrupt_files(fault, corrupt):
+    names = await fault.reserve_node_disk()
+    await fault.machine.kill(names)
+    paths = await asyncio.to_thread(corrupt, fault.machine.get_data_directory(names[0]), fault.generator)
+    fault.details["paths"] = list(map(str, paths))
+
+
+async def fill_disk(fault):
+    role = fault.generator.choice(["node", "node", "node", "gateway", "coordinator"])
+    (name,) = fault.reserve([fault.choose_name(role)])
+    directory = fault.machine.get_data_directory(name)
+    await asyncio.to_thread(disks.fill_file_system, directory)
+    await fault.hold()
+    disks.free_file_system(directory)
+
+
+async def crash_coordinator_in_phase(fault):
+    """Kill the leader when it reports the phase that has had the fewest crashes, or a later one."""
+    phases = ROUND_PHASES + ROLLOUT_PHASES
+    expected_phase = min(fault.shuffle(phases), key=lambda phase: fault.crash_counts[phase])
+    accepted_phases = ROUND_PHASES if expected_phase in ROUND_PHASES else ROLLOUT_PHASES
+    accepted_phases = accepted_phases[accepted_phases.index(expected_phase) :]
+    names = fault.reserve([await fault.find_leader()])
+    url = fault.cluster.coordinator.urls[fault.cluster.list_names("coordinator").index(names[0])]
+    await fault.models.start_round()
+    deadline = time.monotonic() + PHASE_TIMEOUT_S
+    phase = None
+    while phase is None and time.monotonic() < deadline:
+        await asyncio.sleep(0.002)
+        status = (await fault.client.get_coordinator_status(url)).response
+        phase = next((phase for phase in list_phases(status) if phase in accepted_phases), None)
+    await fault.machine.kill(names)
+    fault.details["phase"] = phase
+    fault.crash_counts[phase] += 1
+    await asyncio.sleep(fault.generator.uniform(0, 5))
+
+
+def list_phases(status):
+    phases = [status["running_round"]["phase"]] if status.get("running_round") else []
+    if record := status.get("record"):
+        phases += ["building"] if record["building"] else []
+        phases += [] if record["retirement_complete"] else ["retiring"]
+    return phases
+
+
+# The number of times that each fault occurs in one pass of the schedule.
+UNPRIVILEGED_FAULTS = {
+    kill_process: 2,
+    kill_two_nodes: 1,
+    restart_site: 1,
+    restart_gateway: 1,
+    pause_process: 2,
+    pause_coordinator_leader: 1,
+    pause_stale_replica_peers: 1,
+    empty_node_disk: 2,
+    roll_back_node_disk: 2,
+    replace_stateless_disk: 1,
+    corrupt_segment: 1,
+    corrupt_log_tail: 1,
+    lose_registry: 1,
+    roll_back_registry: 1,
+    crash_coordinator_in_phase: 4,
+}
+PRIVILEGED_FAULTS = {partition_two_way: 3, partition_one_way: 2, partition_requests: 2, fill_disk: 2}

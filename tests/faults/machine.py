@@ -1,0 +1,117 @@
+"""The processes of a cluster on this machine, controlled through the CLI and signals."""
+
+import asyncio
+import os
+import signal
+import subprocess
+import sys
+from contextlib import suppress
+from pathlib import Path
+
+from tests.faults import disks
+from tests.faults.cluster_file import load_cluster_file
+from tests.faults.network import Network
+from tests.support.commands import COMMAND
+
+NAMESPACE_VARIABLE = "FAULTS_PARENT_NAMESPACE"
+
+
+class StartError(Exception):
+    pass
+
+
+def enter_private_namespaces():
+    """Execute this program again in new network and mount namespaces, unless that has been done."""
+    namespace = os.readlink("/proc/self/ns/net")
+    if os.environ.setdefault(NAMESPACE_VARIABLE, namespace) == namespace:
+        os.execvp("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.orig_argv[1:]])
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+
+
+class Machine:
+    """With `is_privileged`, each process gets its own group id, and its own file system unless it is etcd."""
+
+    def __init__(self, directory, is_privileged):
+        self.directory = directory
+        self.is_privileged = is_privileged
+        self.network = None
+
+    @property
+    def cluster(self):
+        return load_cluster_file(self.directory / "cluster.json")
+
+    def get_data_directory(self, name):
+        return self.cluster.get_process(name).data_directory
+
+    async def start_cluster(self, options):
+        await self._run_cluster_command("up", *options)
+        if self.is_privileged:
+            await self.stop_cluster()
+            self.network = Network(self.cluster)
+            for process in self.cluster.processes:
+                if process.role != "etcd":
+                    disks.mount_file_system(process.data_directory)
+            for role in ("etcd", "node", "coordinator", "gateway"):
+                await self.start(self.cluster.list_names(role))
+
+    async def stop_cluster(self):
+        if (self.directory / "cluster.json").exists():
+            await self._run_cluster_command("down")
+
+    async def start(self, names):
+        """Start those of `names` that are not running."""
+        group_ids = self.network.group_ids if self.network else {}
+        commands = [
+            self._run_cluster_command("start", name, group_id=group_ids.get(name))
+            for name in self.list_stopped(names)
+        ]
+        for result in await asyncio.gather(*commands, return_exceptions=True):
+            if result:
+                raise result
+
+    async def kill(self, names):
+        """Send SIGKILL, and return once the processes and their children have exited."""
+        group_ids = self.send_signal(names, signal.SIGKILL)
+        while group_ids & await asyncio.to_thread(list_live_process_groups):
+            await asyncio.sleep(0.05)
+
+    def send_signal(self, names, signal_number):
+        """Signal the process groups that belong to `names`, and return their ids."""
+        cluster = self.cluster
+        group_ids = {cluster.get_process(name).pid for name in names if self._is_running(cluster, name)}
+        for group_id in group_ids:
+            with suppress(ProcessLookupError):
+                os.killpg(group_id, signal_number)
+        return group_ids
+
+    def list_stopped(self, names):
+        cluster = self.cluster
+        return [name for name in names if not self._is_running(cluster, name)]
+
+    def _is_running(self, cluster, name):
+        """The command line is compared, because the pid of an exited process may have been reused."""
+        with suppress(FileNotFoundError, ProcessLookupError):
+            return (
+                bytes(self.directory) in Path(f"/proc/{cluster.get_process(name).pid}/cmdline").read_bytes()
+            )
+        return False
+
+    async def _run_cluster_command(self, action, *arguments, group_id=None):
+        command = [*COMMAND, "cluster", action, "--directory", self.directory, *arguments]
+        process = await asyncio.create_subprocess_exec(
+            *command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, group=group_id
+        )
+        output, _ = await process.communicate()
+        if process.returncode:
+            raise StartError(f"cluster {action} {' '.join(arguments)} failed: {output.decode()[-2000:]}")
+
+
+def list_live_process_groups():
+    group_ids = set()
+    for pid in filter(str.isdigit, os.listdir("/proc")):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+            state, group_id, thread_count = fields[0], int(fields[2]), int(fields[17])
+            if state != "Z" or thread_count > 1:
+                group_ids.add(group_id)
+    return group_ids

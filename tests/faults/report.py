@@ -1,0 +1,29 @@
+"""Runs the checkers on a recorded history, prints the result and writes report.json."""
+
+import msgspec
+
+from tests.faults.analysis import Analysis
+from tests.faults.checkers import CHECKERS
+from tests.faults.failover import check_failover
+from tests.faults.history import load_history
+
+SAVED_VIOLATION_COUNT = 20
+PRINTED_VIOLATION_COUNT = 3
+
+
+def check_history(output_directory):
+    """Return whether every checker has passed."""
+    analysis = Analysis(load_history(output_directory))
+    results = {}
+    for name, checker in (CHECKERS | {"failover": check_failover}).items():
+        violations = [{"message": message, "records": records} for message, records in checker(analysis)]
+        results[name] = {"violation_count": len(violations), "violations": violations[:SAVED_VIOLATION_COUNT]}
+        print(f"{name}: {len(violations)} violations")
+        for violation in violations[:PRINTED_VIOLATION_COUNT]:
+            times = ", ".join(f"{record.start:.3f}" for record in violation["records"])
+            print(f"    {violation['message']} (start times: {times})")
+    for name, value in analysis.figures.items():
+        print(f"{name}: {value}")
+    report = msgspec.json.encode({"figures": analysis.figures, "results": results})
+    (output_directory / "report.json").write_bytes(msgspec.json.format(report))
+    return not any(result["violation_count"] for result in results.values())

@@ -1,0 +1,65 @@
+"""One run: load, workload under faults, recovery and the final reads."""
+
+import asyncio
+import random
+import time
+from contextlib import aclosing, asynccontextmanager
+
+from tests.faults.audit import is_site_healthy, poll_until, read_everything, wait_for_recovery
+from tests.faults.client import RecordingClient
+from tests.faults.document_workload import DocumentWorkload
+from tests.faults.history import Record
+from tests.faults.injector import FaultInjector
+from tests.faults.model_workload import ModelWorkload
+
+STAGE_TIMEOUT_S = 180
+
+
+async def record_run(cluster, injector: FaultInjector, recorder, seed, duration_s, document_count):
+    generator = random.Random(f"{seed}/workload")
+    async with aclosing(RecordingClient(cluster, recorder, generator)) as client:
+        documents = DocumentWorkload(client, generator, document_count)
+        models = ModelWorkload(client, generator)
+        async with asyncio.timeout(STAGE_TIMEOUT_S):
+            await poll_until(models.list_models)
+            await asyncio.gather(*(poll_until(is_site_healthy, client, site) for site in cluster.sites))
+            await asyncio.gather(*map(documents.load_site, cluster.sites))
+
+        stopping = asyncio.Event()
+        async with asyncio.TaskGroup() as tasks:
+            steps = documents.list_steps() + models.list_steps()
+            clients = [tasks.create_task(repeat_step(stopping, generator, *step)) for step in steps]
+            async with record_stage(recorder, "faults", timeout_s=None):
+                await injector.inject_faults(client, models, duration_s)
+            stopping.set()
+            async with record_stage(recorder, "recovery", STAGE_TIMEOUT_S):
+                await asyncio.wait(clients)
+                await wait_for_recovery(client, models)
+            for task in clients:
+                task.cancel()
+        async with record_stage(recorder, "audit", STAGE_TIMEOUT_S):
+            await read_everything(client, documents, models)
+        await injector.inspect_hosts(client)
+
+
+async def repeat_step(stopping, generator, mean_interval_s, function, arguments):
+    while True:
+        await asyncio.sleep(generator.uniform(0, 2 * mean_interval_s))
+        if stopping.is_set():
+            return
+        await function(*arguments)
+
+
+@asynccontextmanager
+async def record_stage(recorder, name, timeout_s):
+    """A stage that times out is recorded as incomplete, and the run continues."""
+    record = Record("stage", time.monotonic(), request={"name": name}, response={"is_complete": False})
+    print(f"{time.strftime('%X')} stage={name} monotonic_time={record.start:.1f}", flush=True)
+    try:
+        async with asyncio.timeout(timeout_s):
+            yield
+        record.response["is_complete"] = True
+    except TimeoutError:
+        pass
+    record.end = time.monotonic()
+    recorder.append(record)

@@ -1,0 +1,106 @@
+"""Recomputes each recorded search from the named version's weights and the recorded writes."""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from tests.faults.corpus import get_owner
+from tests.faults.history import Record
+from tests.faults.registers import SEARCHABLE_WITHIN_S
+
+SCORE_TOLERANCE = 0.01
+IDENTICAL_SCORE = 0.999
+QUERY_BATCH_SIZE = 256
+
+
+@dataclass(slots=True)
+class ScoredSearch:
+    """`verdicts` has one entry per hit: "correct", "deleted", "stale", "unknown" or "wrong_score".
+
+    `omissions` maps a document id to its lowest possible score, for documents of covered sites that were
+    certainly searchable and score above the last hit. `has_verified_probe` says that the query was the text
+    of such a document and found it.
+    """
+
+    record: Record
+    verdicts: list = field(default_factory=list)
+    omissions: dict = field(default_factory=dict)
+    has_verified_probe: bool = False
+
+
+class VersionScorer:
+    """Scores the searches that name one version."""
+
+    def __init__(self, encoder, registers, searches):
+        self._encoder = encoder
+        self._registers = registers
+        self._searches = searches
+        start, end = min(search.start for search in searches), max(search.end for search in searches)
+        self._candidates = {
+            document_id: [write for write in writes if write.is_visible(start, end, SEARCHABLE_WITHIN_S)]
+            for document_id, writes in registers.items()
+        }
+        self._puts = [write for writes in self._candidates.values() for write in writes if write.text]
+        self._row_indexes = {write: index for index, write in enumerate(self._puts)}
+
+    def score_searches(self):
+        document_vectors = self._encoder.encode_documents([write.text for write in self._puts])
+        for offset in range(0, len(self._searches), QUERY_BATCH_SIZE):
+            batch = self._searches[offset : offset + QUERY_BATCH_SIZE]
+            queries = self._encoder.encode_queries([record.request["query"] for record in batch])
+            for record, query, scores in zip(batch, queries, queries @ document_vectors.T, strict=True):
+                result = ScoredSearch(record)
+                result.verdicts = [
+                    self._judge_hit(record, hit, query, scores) for hit in record.response["hits"]
+                ]
+                self._find_omissions(result, scores)
+                yield result
+
+    def _list_visible(self, record, document_id):
+        writes = self._candidates[document_id]
+        return [write for write in writes if write.is_visible(record.start, record.end, SEARCHABLE_WITHIN_S)]
+
+    def _judge_hit(self, record, hit, query, scores):
+        def is_match(write, score):
+            return abs(score - hit["score"]) <= SCORE_TOLERANCE and hit.get("text", write.text) == write.text
+
+        if hit["id"] not in self._registers or hit["site"] != get_owner(hit["id"]):
+            return "unknown"
+        visible_puts = [write for write in self._list_visible(record, hit["id"]) if write.text]
+        if any(is_match(write, scores[self._row_indexes[write]]) for write in visible_puts):
+            return "correct"
+        old_puts = [write for write in self._registers[hit["id"]] if write.text and write.start <= record.end]
+        if not old_puts:
+            return "unknown"
+        old_scores = self._encoder.encode_documents([write.text for write in old_puts]) @ query
+        matches = [write for write, score in zip(old_puts, old_scores, strict=True) if is_match(write, score)]
+        if not visible_puts or any(write.deleted_at < record.start for write in matches):
+            return "deleted"
+        return "stale" if matches else "wrong_score"
+
+    def _find_omissions(self, result, scores):
+        record, hits = result.record, result.record.response["hits"]
+        missing_sites = {entry["site"] for entry in record.response["missing_sites"]}
+        hit_ids = {hit["id"] for hit in hits}
+        threshold = hits[-1]["score"] + SCORE_TOLERANCE if len(hits) >= record.request["k"] else -math.inf
+        for index in np.flatnonzero(scores > min(threshold, IDENTICAL_SCORE)):
+            document_id = self._puts[index].document_id
+            if get_owner(document_id) in missing_sites:
+                continue
+            lowest_score = min(
+                float(scores[self._row_indexes[write]]) if write.text else -math.inf
+                for write in self._list_visible(record, document_id)
+            )
+            if document_id in hit_ids:
+                result.has_verified_probe |= lowest_score > IDENTICAL_SCORE
+            elif lowest_score > threshold:
+                result.omissions[document_id] = lowest_score
+
+
+def group_searches_by_version(history):
+    searches = defaultdict(list)
+    for record in history.select_successes("search"):
+        searches[record.response.get("model_version")].append(record)
+    return searches
