@@ -14,7 +14,7 @@ def sync_path(path: Path) -> None:
         os.close(descriptor)
 
 
-def write_atomically(path: Path, content: bytes, mode: int = 0o600) -> None:
+def write_atomically(path: Path, content: bytes | bytearray, mode: int = 0o600) -> None:
     """Replace `path` so that a crash leaves either the old or the new content."""
     temporary_path = path.with_name(f"{path.name}.{secrets.token_hex(4)}.tmp")
     try:

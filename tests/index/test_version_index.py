@@ -1,7 +1,10 @@
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import pytest
 
 from tenbridge.errors import InvalidRequestError
+from tenbridge.index.jobs import run_index_job
 from tests.index.support import IndexedShards, create_vectors
 
 
@@ -31,9 +34,11 @@ def test_segments_reach_recall_target_through_writes_deletes_and_restart(tmp_pat
     assert not node.index.is_indexed(node.get_snapshots())
     assert node.run_jobs()
     assert node.index.is_indexed(node.get_snapshots())
+    assert node.uses_segments()
     assert node.measure_recall(queries) >= 0.95
     node.add_vectors(create_vectors(6600, dimension, 3, topic_seed=9))
-    assert node.run_jobs()
+    assert [job.level for job in node.run_jobs()] == [1]
+    assert node.measure_recall(create_vectors(100, dimension, 5, noise=1.5, topic_seed=9)) >= 0.95
     node.add_vectors(create_vectors(100, dimension, 4))
     node.delete_share(0.15)
     assert node.measure_recall(queries) >= 0.95
@@ -120,3 +125,58 @@ def test_invalid_vectors_and_queries_are_refused(tmp_path):
         node.search(np.zeros((1, 5), np.float32), 10)
     with pytest.raises(InvalidRequestError, match="limit=0"):
         node.search(np.zeros((1, 4), np.float32), 0)
+
+
+def test_shard_omitted_from_a_rebuild_is_searched_as_tail_and_indexed_later(tmp_path):
+    node = IndexedShards(tmp_path, 64)
+    queries = create_vectors(50, 64, 2)
+    node.add_vectors(create_vectors(6000, 64, 1))
+    node.run_jobs()
+    node.add_vectors(create_vectors(6000, 64, 3))
+    assert [job.level for job in node.run_jobs(shards=(0, 5))] == [0]
+    assert node.measure_recall(queries, shards=(3,)) == 1
+    assert not node.index.is_indexed(node.get_snapshots())
+    node.run_jobs()
+    assert node.index.is_indexed(node.get_snapshots())
+    assert node.measure_recall(queries) >= 0.95
+
+
+def test_snapshot_older_than_the_segment_hides_the_newer_rows(tmp_path):
+    node = IndexedShards(tmp_path, 64, shards=(0,))
+    node.add_vectors(create_vectors(9000, 64, 1))
+    node.run_jobs()
+    node.ids[0], node.is_live[0], node.vectors[0] = (
+        node.ids[0][:8001],
+        node.is_live[0][:8001],
+        node.vectors[0][:8001],
+    )
+    assert node.uses_segments()
+    assert node.measure_recall(create_vectors(50, 64, 2)) >= 0.95
+    assert not node.run_jobs(purge=True)
+
+
+def test_crash_before_install_leaves_no_overlapping_segment(tmp_path):
+    node = IndexedShards(tmp_path, 64)
+    for count in (6000, 600):
+        node.add_vectors(create_vectors(count, 64, count))
+        node.run_jobs()
+    node.add_vectors(create_vectors(3000, 64, 1))
+    job = node.index.plan_job(node.get_snapshots())
+    run_index_job(job, create_vectors(300, 64, 2))
+    assert (job.level, len(list(tmp_path.glob("*.segment")))) == (0, 2)
+    node.reopen_index()
+    assert len(list(tmp_path.glob("*.segment"))) == 1
+    assert node.measure_recall(create_vectors(50, 64, 3)) >= 0.95
+
+
+def test_concurrent_searches_agree_while_the_index_grows(tmp_path):
+    node = IndexedShards(tmp_path, 64)
+    node.add_vectors(create_vectors(3000, 64, 1))
+    node.run_jobs()
+    snapshots, queries, limits = node.get_snapshots(), create_vectors(40, 64, 2), [10] * 40
+    expected = node.index.search(snapshots, queries, limits, False)
+    with ThreadPoolExecutor(4) as pool:
+        futures = [pool.submit(node.index.search, snapshots, queries, limits, False) for _ in range(200)]
+        for seed in range(10):
+            node.add_vectors(create_vectors(3000, 64, seed))
+        assert {future.result() for future in futures} == {expected}

@@ -17,14 +17,58 @@ class ShardView:
         /,
     ) -> None: ...
 
+class SegmentView:
+    def __init__(
+        self,
+        dimension: int,
+        stops: dict[int, int],
+        centroid_step: float,
+        effort: tuple[float, float, float, float],
+        codebook: NDArray[np.uint8],
+        offsets: NDArray[np.uint32],
+        blocks: NDArray[np.uint8],
+        rows: NDArray[np.uint32],
+        /,
+    ) -> None:
+        """`stops` maps each shard, in the order of the lists, to the end of the rows covered."""
+
 def search(
-    shards: tuple[tuple[ShardView, int, NDArray[np.int64]], ...],
+    shards: tuple[ShardView, ...],
+    segments: tuple[SegmentView, ...],
     queries: NDArray[np.float32],
     dimension: int,
     limits: tuple[int, ...],
+    floors: tuple[float, ...],
     /,
-) -> bytes:
-    """Return the hit block over each (view, first tail row, candidate rows per query)."""
+) -> tuple[bytes, int, int]:
+    """Return the hit block, and the numbers of postings scanned and rows reranked.
+
+    The rows after the last segment are scanned exactly. `floors` may be empty.
+    """
+
+def assign_lists(
+    dimension: int,
+    groups: NDArray[np.uint8],
+    centroids: NDArray[np.float16],
+    vectors: NDArray[np.float16],
+    lists_per_vector: int,
+    lists: NDArray[np.uint32],
+    /,
+) -> None:
+    """Fill `lists` with each vector's nearest centroid and, if `lists_per_vector` is 2, a second one."""
+
+def write_postings(
+    dimension: int,
+    centroids: NDArray[np.float16],
+    vectors: NDArray[np.float16],
+    vector_rows: NDArray[np.uint32],
+    lists: NDArray[np.uint32],
+    cursors: NDArray[np.uint32],
+    blocks: NDArray[np.uint8],
+    rows: NDArray[np.uint32],
+    /,
+) -> None:
+    """Write each vector's two postings at the cursors of its lists, and advance the cursors."""
 
 def compute_checksums(vectors: NDArray[np.float16], row_size: int, first_row: int, /) -> bytes:
     """Return one non-zero uint32 per `row_size` bytes, for consecutive rows from `first_row`."""

@@ -4,7 +4,6 @@ Two sparse files hold the vectors and one checksum per row. Neither is synced: a
 does not match at open is absent, and the node obtains it again from a peer or the encoder.
 """
 
-import mmap
 import os
 from collections.abc import Iterator
 from itertools import pairwise
@@ -16,10 +15,11 @@ from numpy.typing import NDArray
 from tenbridge._native import scan
 from tenbridge.errors import InvalidRequestError
 from tenbridge.index.bitmaps import Bitmap, clear_bits, count_set_bits, find_set_bits, get_bits, set_bits
+from tenbridge.index.mapping import HUGE_PAGE_BYTES, map_file
 from tenbridge.storage.rows import RowSnapshot
 
 MAX_ROW_COUNT = 1 << 31
-_MIN_CAPACITY = 1 << 13
+_MIN_CAPACITY = 1 << 10
 _VERIFICATION_ROWS = 1 << 16
 _CHECKSUM_BYTES = 4
 _FLOAT16_EXPONENT_MASK = 0x7C00
@@ -30,11 +30,8 @@ def get_vector_path(directory: Path, shard: int) -> Path:
 
 
 def map_vectors(path: Path, dimension: int) -> NDArray[np.float16]:
-    """Map a column read-only. The mapping stays valid for as long as the array is referenced."""
-    with path.open("rb") as file:
-        mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
-    row_count = len(mapping) // (2 * dimension)
-    return np.frombuffer(mapping, np.float16, row_count * dimension).reshape(row_count, dimension)
+    content = map_file(path)
+    return content[: len(content) - len(content) % (2 * dimension)].view(np.float16).reshape(-1, dimension)
 
 
 class VectorColumn:
@@ -73,6 +70,7 @@ class VectorColumn:
         is_new = ~get_bits(self._presence, rows)
         rows, vectors = rows[is_new], np.ascontiguousarray(vectors[is_new])
         for first_row, run in _split_runs(rows):
+            self._allocate_pages(first_row, run.stop - run.start)
             checksums = scan.compute_checksums(vectors[run], self._row_bytes, first_row)
             _write_fully(self._checksum_file, checksums, first_row * _CHECKSUM_BYTES)
             _write_fully(self._vector_file, vectors[run].tobytes(), first_row * self._row_bytes)
@@ -135,6 +133,12 @@ class VectorColumn:
         self._presence = np.pad(self._presence, (0, capacity // 8 - len(self._presence)))
         self._presence_history.append(self._presence)
         self._vectors = vectors
+
+    def _allocate_pages(self, first_row: int, row_count: int) -> None:
+        """Read each page before it is written: a read fault allocates a huge page, and a write does not."""
+        vectors = self._vectors[first_row : first_row + row_count]
+        vectors[:: HUGE_PAGE_BYTES // self._row_bytes, 0].tobytes()
+        vectors[-1, -1].item()
 
     def _verify_rows(self, checksums: NDArray[np.uint32]) -> None:
         for start in range(0, len(checksums), _VERIFICATION_ROWS):

@@ -1,98 +1,154 @@
 """Segment builds, which run in the node's worker process."""
 
-import math
+from collections.abc import Iterator, Sequence
 from pathlib import Path
-from typing import Any
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from tenbridge.index.bitmaps import find_set_bits
-from tenbridge.index.calibration import complete_queries, compute_threshold_scores
+from tenbridge._native import scan
+from tenbridge.index.bitmaps import find_set_bits, set_bits
+from tenbridge.index.calibration import Calibration, Calibrator
+from tenbridge.index.codebook import (
+    LANE_COUNT,
+    TRAINING_ROWS_PER_LIST,
+    Codebook,
+    choose_list_count,
+    pad_dimension,
+    train_codebook,
+)
 from tenbridge.index.column import get_vector_path, map_vectors
-from tenbridge.index.segment import SegmentContent, get_segment_path, pad_vectors, write_segment
+from tenbridge.index.segment import (
+    Effort,
+    SegmentArrays,
+    SegmentHeader,
+    create_segment,
+    get_segment_path,
+    write_segment,
+)
 
-_TRAINING_ROWS_PER_LIST = 40
-_ADD_CHUNK_ROWS = 1 << 16
-_RERANK_DEPTHS = (20, 40, 80, 160, 320)
-_RERANK_COST_IN_POSTINGS = 100
-_MISS_MARGIN = 0.7  # Calibration accepts this share of the misses that `recall_target` allows.
-_TIE_TOLERANCE = 1e-5
+_CHUNK_ROWS = 1 << 14
+_LISTS_PER_VECTOR = 2
+_FACTOR_BYTES = 2
+_UNCALIBRATED = Calibration(Effort(0, 0, 0, 0), 0)
 
 
-class IndexJob(msgspec.Struct, frozen=True, tag=True):
-    """Build the segment at `level` from the rows of [start, stop) that are set in `liveness`."""
+class ShardRange(msgspec.Struct, frozen=True):
+    """The rows of [start, stop) that are set in `liveness`, whose first byte holds row `start`."""
 
-    directory: str
-    dimension: int
-    recall_target: float
-    calibration_rank: int
     shard: int
-    level: int
     start: int
     stop: int
     liveness: bytes
 
 
+class IndexJob(msgspec.Struct, frozen=True, tag=True):
+    """Build the segment at `level`, which replaces those at that level and above."""
+
+    directory: str
+    dimension: int
+    recall_target: float
+    level: int
+    ranges: tuple[ShardRange, ...]
+
+
+class _ShardRows:
+    def __init__(self, job: IndexJob, shard_range: ShardRange) -> None:
+        self._range = shard_range
+        self.vectors = map_vectors(get_vector_path(Path(job.directory), shard_range.shard), job.dimension)
+        base = shard_range.start & ~7
+        liveness = np.frombuffer(shard_range.liveness, np.uint8)
+        self.rows = find_set_bits(liveness, shard_range.start - base, shard_range.stop - base) + base
+
+    def iterate_chunks(self) -> Iterator[tuple[NDArray[np.int64], NDArray[np.float16]]]:
+        for start in range(0, len(self.rows), _CHUNK_ROWS):
+            rows = self.rows[start : start + _CHUNK_ROWS]
+            yield rows, self.vectors[rows]
+
+    def create_view(self) -> scan.ShardView:
+        """Return a view of exactly these rows. Calibration compares scores only, so the ids are empty."""
+        row_count = min(self._range.stop, len(self.vectors))
+        bitmap = np.zeros((row_count + 7) >> 3, np.uint8)
+        set_bits(bitmap, self.rows)
+        ids = np.zeros(row_count + 1, np.uint64), np.zeros(0, np.uint8)
+        return scan.ShardView(
+            self._range.shard, self.vectors.shape[1], row_count, self.vectors, bitmap, bitmap, *ids
+        )
+
+
 def run_index_job(job: IndexJob, sample_queries: NDArray[np.float32]) -> None:
     """Write the job's segment file. `sample_queries`, which may be empty, calibrate its search effort."""
-    import faiss
+    shards = [_ShardRows(job, shard_range) for shard_range in job.ranges]
+    row_count = sum(len(shard.rows) for shard in shards)
+    random = np.random.default_rng(row_count)
+    list_count = choose_list_count(row_count)
+    documents = _sample_vectors(shards, list_count * TRAINING_ROWS_PER_LIST, random)
+    codebook = train_codebook(documents, list_count, random)
+    arrays = _build_lists(shards, codebook)
 
-    faiss.omp_set_num_threads(1)
-    directory = Path(job.directory)
-    vectors = map_vectors(get_vector_path(directory, job.shard), job.dimension)
-    rows = find_set_bits(np.frombuffer(job.liveness, np.uint8), job.start, job.stop)
-    random = np.random.default_rng(job.stop)
-    list_count = max(1, min(int(2 * math.sqrt(len(rows))), len(rows) // _TRAINING_ROWS_PER_LIST))
-    training_rows = np.sort(random.permutation(rows)[: list_count * _TRAINING_ROWS_PER_LIST])
-    # The product quantiser needs 16 points even when fewer rows are live.
-    training_vectors = np.pad(vectors[training_rows], ((0, max(0, 16 - len(training_rows))), (0, 0)))
+    def create_header(calibration: Calibration) -> SegmentHeader:
+        return SegmentHeader(
+            dimension=job.dimension,
+            starts={item.shard: item.start for item in job.ranges},
+            stops={item.shard: item.stop for item in job.ranges},
+            stored_counts={
+                item.shard: len(shard.rows) for item, shard in zip(job.ranges, shards, strict=True)
+            },
+            centroid_step=codebook.step,
+            effort=calibration.effort,
+            search_seconds=calibration.search_seconds,
+        )
 
-    index = _train_index(pad_vectors(training_vectors), list_count)
-    for start in range(0, len(rows), _ADD_CHUNK_ROWS):
-        chunk = rows[start : start + _ADD_CHUNK_ROWS]
-        index.add_with_ids(pad_vectors(vectors[chunk]), chunk)
+    def create_view(effort: Effort) -> scan.SegmentView:
+        return create_segment(create_header(Calibration(effort, 0)), arrays).view
 
-    queries = complete_queries(sample_queries, training_vectors.astype(np.float32), random)
-    index.nprobe, depth = _calibrate_index(job, index, vectors, rows, queries)
-    content = SegmentContent(job.start, job.stop, len(rows), depth, faiss.serialize_index(index).tobytes())
-    write_segment(get_segment_path(directory, job.shard, job.level), content)
-
-
-def _train_index(vectors: NDArray[np.float32], list_count: int) -> Any:
-    import faiss
-
-    dimension = vectors.shape[1]
-    description = f"IVF{list_count},PQ{dimension // 2}x4fsr"
-    index: Any = faiss.index_factory(dimension, description, faiss.METRIC_INNER_PRODUCT)
-    index.cp.spherical = True
-    index.cp.min_points_per_centroid = index.pq.cp.min_points_per_centroid = 1
-    index.pq.cp.max_points_per_centroid = 64
-    index.train(vectors)
-    return index
+    calibration = _UNCALIBRATED
+    if row_count:
+        views = tuple(shard.create_view() for shard in shards)
+        calibrator = Calibrator(views, create_view, codebook, documents, sample_queries, random)
+        calibration = calibrator.choose_effort(job.recall_target)
+    write_segment(get_segment_path(Path(job.directory), job.level), create_header(calibration), arrays)
 
 
-def _calibrate_index(
-    job: IndexJob,
-    index: Any,
-    vectors: NDArray[np.float16],
-    rows: NDArray[np.int64],
-    queries: NDArray[np.float32],
-) -> tuple[int, int]:
-    """Return the cheapest (probe count, rerank depth) that reaches the recall target."""
-    thresholds = compute_threshold_scores(vectors, rows, queries, job.calibration_rank) - _TIE_TOLERANCE
-    target = 1 - _MISS_MARGIN * (1 - job.recall_target)
-    costs = {(index.nlist, max(len(rows), 1)): math.inf}
-    for probe_count in np.unique(np.geomspace(1, index.nlist, 16).round().astype(int)).tolist():
-        scan_cost = len(rows) * probe_count / index.nlist
-        if scan_cost > min(costs.values()):
-            break
-        index.nprobe = probe_count
-        candidates = index.search(pad_vectors(queries), _RERANK_DEPTHS[-1])[1]
-        scores = np.einsum("qcd,qd->qc", vectors[candidates].astype(np.float32), queries)
-        hit_counts = np.cumsum((scores >= thresholds[:, None]) & (candidates >= 0), axis=1)
-        for depth in _RERANK_DEPTHS:
-            if np.minimum(hit_counts[:, depth - 1] / job.calibration_rank, 1).mean() >= target:
-                costs[probe_count, depth] = scan_cost + depth * _RERANK_COST_IN_POSTINGS
-    return min(costs, key=costs.__getitem__)
+def _sample_vectors(
+    shards: Sequence[_ShardRows], count: int, random: np.random.Generator
+) -> NDArray[np.float16]:
+    """Return about `count` vectors, or one zero vector if the shards have none."""
+    row_count = sum(len(shard.rows) for shard in shards)
+    if row_count == 0:
+        return np.zeros((1, shards[0].vectors.shape[1]), np.float16)
+    samples = [
+        shard.vectors[shard.rows[random.random(len(shard.rows)) < count / row_count]] for shard in shards
+    ]
+    return np.concatenate(samples)
+
+
+def _build_lists(shards: Sequence[_ShardRows], codebook: Codebook) -> SegmentArrays:
+    """Sort the postings by list, then shard, then row: count them first, then write each in its position."""
+    counts = np.zeros((codebook.list_count, len(shards)), np.int64)
+    assignments = []
+    for index, shard in enumerate(shards):
+        for _, vectors in shard.iterate_chunks():
+            assignments.append(codebook.assign_lists(vectors, _LISTS_PER_VECTOR))
+            counts[:, index] += np.bincount(assignments[-1].ravel(), minlength=codebook.list_count)
+    offsets = np.concatenate([[0], np.cumsum(counts)]).astype(np.uint32)
+
+    posting_count = int(offsets[-1])
+    block_size = (pad_dimension(codebook.dimension) // 8 + _FACTOR_BYTES) * LANE_COUNT
+    blocks = np.zeros(-(-posting_count // LANE_COUNT) * block_size, np.uint8)
+    posting_rows = np.zeros(posting_count, np.uint32)
+    cursors = offsets[: -1 : len(shards)].copy()
+    chunks = (chunk for shard in shards for chunk in shard.iterate_chunks())
+    for (rows, vectors), lists in zip(chunks, assignments, strict=True):
+        scan.write_postings(
+            codebook.dimension,
+            codebook.centroids,
+            vectors,
+            rows.astype(np.uint32),
+            lists,
+            cursors,
+            blocks,
+            posting_rows,
+        )
+    return SegmentArrays(codebook.groups, offsets, blocks, posting_rows)

@@ -1,69 +1,103 @@
-"""An immutable faiss IVF-PQ fast-scan index over a row range of one shard."""
+"""Immutable inverted lists over one row range of each of a node's shards, and their file format.
 
+A file holds a CRC-32 of the rest, the header's length, the msgpack header, and four aligned arrays.
+"""
+
+import struct
 import zlib
+from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, cast
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from tenbridge._native import scan
 from tenbridge.errors import CorruptionError
 from tenbridge.files import write_atomically
-from tenbridge.storage.rows import RowSnapshot
+from tenbridge.index.mapping import map_file
+
+_FORMAT_VERSION = 1
+_PREFIX = struct.Struct("<II")
+_CHECKSUM_BYTES = 4
+_ALIGNMENT = 64
 
 
-class SegmentContent(msgspec.Struct, frozen=True):
-    start: int
-    stop: int
-    stored_count: int
-    rerank_depth: int
-    serialized_index: bytes
+class Effort(NamedTuple):
+    """How much of a segment a search reads. docs/index.md defines the rules that use these values."""
+
+    probe_ratio: float
+    score_ratio: float
+    mean_projection: float
+    error_margin: float
 
 
-def get_segment_path(directory: Path, shard: int, level: int) -> Path:
-    return directory / f"shard-{shard}.level-{level}.segment"
+class SegmentHeader(msgspec.Struct, frozen=True):
+    """The segment holds `stored_counts[shard]` rows of [starts[shard], stops[shard])."""
+
+    dimension: int
+    starts: dict[int, int]
+    stops: dict[int, int]
+    stored_counts: dict[int, int]
+    centroid_step: float
+    effort: Effort
+    search_seconds: float
 
 
-def write_segment(path: Path, content: SegmentContent) -> None:
-    body = msgspec.msgpack.encode(content)
-    write_atomically(path, zlib.crc32(body).to_bytes(4) + body)
+class SegmentArrays(NamedTuple):
+    codebook: NDArray[np.uint8]
+    offsets: NDArray[np.uint32]
+    blocks: NDArray[np.uint8]
+    rows: NDArray[np.uint32]
 
 
-def pad_vectors(vectors: NDArray[Any]) -> NDArray[np.float32]:
-    """Convert to float32 with an even dimension, because each subquantiser covers two components."""
-    padded = np.pad(vectors, ((0, 0), (0, 1))) if vectors.shape[1] % 2 else vectors
-    return np.ascontiguousarray(padded, np.float32)
-
-
+@dataclass(frozen=True, slots=True)
 class Segment:
-    def __init__(self, path: Path) -> None:
-        import faiss
+    header: SegmentHeader
+    view: scan.SegmentView
 
-        faiss.omp_set_num_threads(1)
-        file_content = memoryview(path.read_bytes())
-        if len(file_content) <= 4 or zlib.crc32(file_content[4:]) != int.from_bytes(file_content[:4]):
-            raise CorruptionError(f"segment path={path} does not match its checksum")
-        content = msgspec.msgpack.decode(file_content[4:], type=SegmentContent)
-        self.start, self.stop, self.stored_count = content.start, content.stop, content.stored_count
-        self._rerank_depth = content.rerank_depth
-        self._index = cast(Any, faiss.deserialize_index(np.frombuffer(content.serialized_index, np.uint8)))
-        self.scanned_count: int = self.stored_count * self._index.nprobe // self._index.nlist
-        self._cached_parameters: tuple[RowSnapshot, Any] | None = None
 
-    def find_candidates(
-        self, snapshot: RowSnapshot, queries: NDArray[np.float32], limit: int
-    ) -> NDArray[np.int64]:
-        """Return the live rows to rerank for each query, padded with -1."""
-        import faiss
+def get_segment_path(directory: Path, level: int) -> Path:
+    return directory / f"level-{level}.segment"
 
-        faiss.omp_set_num_threads(1)  # The setting is per thread.
-        cached = self._cached_parameters
-        if cached is None or cached[0] is not snapshot:
-            # The stubs of faiss omit the signatures that accept arrays and keywords.
-            selector = faiss.IDSelectorBitmap(snapshot.liveness)  # type: ignore[call-arg, arg-type]
-            parameters = faiss.SearchParametersIVF(sel=selector, nprobe=self._index.nprobe)  # type: ignore[call-arg]
-            cached = self._cached_parameters = (snapshot, parameters)
-        depth = max(self._rerank_depth, 2 * limit)
-        rows: NDArray[np.int64] = self._index.search(pad_vectors(queries), depth, params=cached[1])[1]
-        return rows
+
+def create_segment(header: SegmentHeader, arrays: SegmentArrays) -> Segment:
+    view = scan.SegmentView(header.dimension, header.stops, header.centroid_step, header.effort, *arrays)
+    return Segment(header, view)
+
+
+def write_segment(path: Path, header: SegmentHeader, arrays: SegmentArrays) -> None:
+    encoded_header = msgspec.msgpack.encode((_FORMAT_VERSION, header, [array.nbytes for array in arrays]))
+    content = bytearray(_PREFIX.pack(0, len(encoded_header)) + encoded_header)
+    for array in arrays:
+        content += bytes(-len(content) % _ALIGNMENT)
+        content += array.data
+    _PREFIX.pack_into(content, 0, zlib.crc32(memoryview(content)[_CHECKSUM_BYTES:]), len(encoded_header))
+    write_atomically(path, content)
+
+
+def open_segment(path: Path, verify_checksum: bool) -> Segment:
+    """Map a segment file. Raises CorruptionError. Even unverified content cannot cause an invalid read."""
+    try:
+        content = map_file(path)
+        checksum, header_size = _PREFIX.unpack_from(content.data)
+        if verify_checksum and zlib.crc32(content[_CHECKSUM_BYTES:].data) != checksum:
+            raise ValueError("the checksum does not match")
+        offset = _PREFIX.size + header_size
+        version, header, sizes = msgspec.msgpack.decode(
+            content[_PREFIX.size : offset].data, type=tuple[int, SegmentHeader, list[int]]
+        )
+        if version != _FORMAT_VERSION:
+            raise ValueError(f"version={version}; expected version={_FORMAT_VERSION}")
+        parts = []
+        for size in sizes:
+            offset += -offset % _ALIGNMENT
+            parts.append(content[offset : offset + size])
+            offset += size
+        codebook, offsets, blocks, rows = parts
+        return create_segment(
+            header, SegmentArrays(codebook, offsets.view(np.uint32), blocks, rows.view(np.uint32))
+        )
+    except (ValueError, OverflowError, struct.error, msgspec.DecodeError) as error:
+        raise CorruptionError(f"segment path={path} is invalid: {error}") from error

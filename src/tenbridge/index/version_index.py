@@ -2,8 +2,8 @@
 
 import logging
 import math
+import threading
 from collections.abc import Mapping, Sequence
-from itertools import count
 from pathlib import Path
 
 import numpy as np
@@ -13,21 +13,33 @@ from tenbridge._native import scan
 from tenbridge.clock import read_clock
 from tenbridge.errors import CorruptionError, InvalidRequestError
 from tenbridge.index.bitmaps import count_set_bits
+from tenbridge.index.calibration import SECONDS_PER_EXACT_COMPONENT
 from tenbridge.index.column import VectorColumn
-from tenbridge.index.jobs import IndexJob
-from tenbridge.index.planning import SegmentUsage, choose_rebuild_level
-from tenbridge.index.segment import Segment, get_segment_path
+from tenbridge.index.jobs import IndexJob, ShardRange
+from tenbridge.index.planning import SegmentUsage, choose_rebuild_level, compute_tail_limit
+from tenbridge.index.segment import Segment, get_segment_path, open_segment
 from tenbridge.storage.rows import RowSnapshot
 
 logger = logging.getLogger(__name__)
 
-_TAIL_LIMIT = 2048  # Rows per shard; an exact scan of fewer costs about as much as one faiss call.
+# After the first build and two that catch up, further builds do not shorten the tail while writes continue.
 _CATCH_UP_JOB_COUNT = 3
 _WRITE_IDLE_S = 2.0
-_SECONDS_PER_EXACT_COMPONENT = 8e-11
-_SECONDS_PER_POSTING = 3e-9
-_SECONDS_PER_SEGMENT = 3e-5
-_NO_CANDIDATES = np.zeros(0, np.int64)
+
+
+class _SegmentChain:
+    """Segments that cover consecutive row ranges of every shard. Immutable, so any thread may read it."""
+
+    def __init__(self, shards: Sequence[int], segments: Sequence[Segment]) -> None:
+        headers = [segment.header for segment in segments]
+        self.segments = tuple(segments)
+        self.views = tuple(segment.view for segment in segments)
+        self.stops = headers[-1].stops if headers else dict.fromkeys(shards, 0)
+        self.stored_counts = {
+            shard: sum(header.stored_counts[shard] for header in headers) for shard in shards
+        }
+        self.stored_count = sum(self.stored_counts.values())
+        self.search_seconds = sum(header.search_seconds for header in headers)
 
 
 class VersionIndex:
@@ -40,15 +52,15 @@ class VersionIndex:
         self._directory = directory
         self._dimension = dimension
         self._recall_target = recall_target
-        self._columns = {shard: VectorColumn(directory, shard, dimension) for shard in shards}
-        self._segments: dict[int, tuple[Segment, ...]] = dict.fromkeys(shards, ())
-        self._installed_job_counts = dict.fromkeys(shards, 0)
+        self._seconds_per_row = dimension * SECONDS_PER_EXACT_COMPONENT
+        self._shards = sorted(shards)
+        self._columns = {shard: VectorColumn(directory, shard, dimension) for shard in self._shards}
+        self._chain = _SegmentChain(self._shards, ())
+        self._installed_job_count = 0
         self._last_write_time = -math.inf
-        for shard in shards:
-            for level in count():
-                if not self._load_segment(shard, level):
-                    break
-            self._remove_unused_segments(shard)
+        while self._load_segment(len(self._chain.segments), verify_checksum=True):
+            pass
+        self._remove_unused_segments()
 
     def write_vectors(self, shard: int, rows: NDArray[np.int64], vectors: NDArray[np.float16]) -> None:
         """Store the vectors of ascending `rows`. A row that has a vector keeps it."""
@@ -79,59 +91,49 @@ class VersionIndex:
         return self._columns[shard].is_complete(snapshot)
 
     def plan_job(self, snapshots: Mapping[int, RowSnapshot], purge: bool = False) -> IndexJob | None:
-        """Return the next build over the complete shards in `snapshots`. `purge` drops all dead rows."""
-        tail_counts = {shard: self._count_tail_rows(shard, snapshot) for shard, snapshot in snapshots.items()}
-        for shard in sorted(snapshots, key=tail_counts.__getitem__, reverse=True):
-            snapshot, segments = snapshots[shard], self._segments[shard]
-            if snapshot.row_count < _get_tail_start(segments) or not self.is_complete(shard, snapshot):
-                continue
-            usage = [
-                SegmentUsage(
-                    segment.stored_count, count_set_bits(snapshot.liveness, segment.start, segment.stop)
-                )
-                for segment in segments
-            ]
-            level = choose_rebuild_level(usage, tail_counts[shard], _TAIL_LIMIT, purge)
-            if level is not None:
-                return IndexJob(
-                    directory=str(self._directory),
-                    dimension=self._dimension,
-                    recall_target=self._recall_target,
-                    # Ids are hashed to shards, so a shard holds few of the node's top 10.
-                    calibration_rank=max(3, math.ceil(10 / len(self._columns))),
-                    shard=shard,
-                    level=level,
-                    start=_get_tail_start(segments[:level]),
-                    stop=snapshot.row_count,
-                    liveness=snapshot.liveness[: (snapshot.row_count + 7) >> 3].tobytes(),
-                )
-        return None
+        """Return the next build, or None. `purge` drops every dead row from the segments.
+
+        The new segment leaves out any shard that is absent from `snapshots` or incomplete; the rows that it
+        replaces return to that shard's tail.
+        """
+        snapshots = {
+            shard: snapshot for shard, snapshot in snapshots.items() if self.is_complete(shard, snapshot)
+        }
+        if any(snapshot.row_count < self._chain.stops[shard] for shard, snapshot in snapshots.items()):
+            return None  # After a restart, the shard is still replaying entries that the segments cover.
+        usage = [_measure_usage(segment, snapshots) for segment in self._chain.segments]
+        level = choose_rebuild_level(usage, self._count_tail_rows(snapshots), purge)
+        if level is None:
+            return None
+        ranges = []
+        for shard, start in self._get_starts(level).items():
+            if (snapshot := snapshots.get(shard)) is None:
+                ranges.append(ShardRange(shard, start, start, b""))
+            else:
+                liveness = snapshot.liveness[start >> 3 : (snapshot.row_count + 7) >> 3].tobytes()
+                ranges.append(ShardRange(shard, start, snapshot.row_count, liveness))
+        return IndexJob(str(self._directory), self._dimension, self._recall_target, level, tuple(ranges))
 
     def is_indexed(self, snapshots: Mapping[int, RowSnapshot]) -> bool:
-        """Return whether the tails are small, or as small as builds can keep them under ongoing writes."""
+        """Return whether the tail is small, or as small as builds can keep it under ongoing writes."""
+        tail_limit = compute_tail_limit(sum(snapshot.live_count for snapshot in snapshots.values()))
         is_writing = read_clock() - self._last_write_time < _WRITE_IDLE_S
-        return all(
-            self._count_tail_rows(shard, snapshot) < 2 * _TAIL_LIMIT
-            or (is_writing and self._installed_job_counts[shard] >= _CATCH_UP_JOB_COUNT)
-            for shard, snapshot in snapshots.items()
+        return self._count_tail_rows(snapshots) < 4 * tail_limit or (
+            is_writing and self._installed_job_count >= _CATCH_UP_JOB_COUNT
         )
 
     def install_job(self, job: IndexJob) -> None:
         """Start searching the segment that `run_index_job` wrote."""
-        self._installed_job_counts[job.shard] += self._load_segment(job.shard, job.level)
-        self._remove_unused_segments(job.shard)
+        replaced = list(self._chain.segments[job.level :])
+        self._installed_job_count += self._load_segment(job.level, verify_checksum=False)
+        self._remove_unused_segments()
+        # Dropping the last mapping of a deleted file frees its pages and blocks, which is slow for a large one.
+        threading.Thread(target=replaced.clear, name="release segments", daemon=True).start()
 
     def estimate_search_seconds(
         self, snapshots: Mapping[int, RowSnapshot], query_count: int, exact: bool
     ) -> float:
-        seconds = 0.0
-        for shard, snapshot in snapshots.items():
-            segments = () if exact else self._segments[shard]
-            tail_count = min(max(snapshot.row_count - _get_tail_start(segments), 0), snapshot.live_count)
-            seconds += tail_count * self._dimension * _SECONDS_PER_EXACT_COMPONENT
-            for segment in segments:
-                seconds += _SECONDS_PER_SEGMENT + segment.scanned_count * _SECONDS_PER_POSTING
-        return seconds * query_count
+        return query_count * self._choose_segments(snapshots, exact)[1]
 
     def search(
         self,
@@ -139,24 +141,19 @@ class VersionIndex:
         queries: NDArray[np.float32],
         limits: Sequence[int],
         exact: bool,
+        floors: Sequence[float] = (),
     ) -> bytes:
-        """Return one hit block with the best `limits[i]` live rows of `snapshots` for `queries[i]`."""
+        """Return one hit block with the best `limits[i]` live rows of `snapshots` for `queries[i]`.
+
+        `floors[i]`, if given, is the score below which the caller expects to discard the hits of query i.
+        The recall target then applies only above it. Lists stay full and scores stay exact.
+        """
+        columns = self._columns
+        views = tuple([columns[shard].get_view(snapshot) for shard, snapshot in snapshots.items()])
+        segments = self._choose_segments(snapshots, exact)[0]
         queries = np.ascontiguousarray(queries, np.float32)
-        if queries.shape != (len(limits), self._dimension):
-            raise InvalidRequestError(
-                f"queries has shape={queries.shape}; expected shape={(len(limits), self._dimension)}"
-            )
-        if not np.isfinite(queries).all():
-            raise InvalidRequestError("queries has a component that is not finite")
-        shards = tuple(
-            (
-                self._columns[shard].get_view(snapshot),
-                *_find_candidates(() if exact else self._segments[shard], snapshot, queries, limits),
-            )
-            for shard, snapshot in snapshots.items()
-        )
         try:
-            return scan.search(shards, queries, self._dimension, tuple(limits))
+            return scan.search(views, segments, queries, self._dimension, tuple(limits), tuple(floors))[0]
         except ValueError as error:
             raise InvalidRequestError(str(error)) from error
 
@@ -164,52 +161,59 @@ class VersionIndex:
         for column in self._columns.values():
             column.close()
 
-    def _count_tail_rows(self, shard: int, snapshot: RowSnapshot) -> int:
-        return count_set_bits(snapshot.liveness, _get_tail_start(self._segments[shard]), snapshot.row_count)
+    def _choose_segments(
+        self, snapshots: Mapping[int, RowSnapshot], exact: bool
+    ) -> tuple[tuple[scan.SegmentView, ...], float]:
+        """Return the segments to search, or none if an exact scan is cheaper, and the seconds per query."""
+        chain = self._chain
+        live_count = stored_count = tail_count = 0
+        for shard, snapshot in snapshots.items():
+            live_count += snapshot.live_count
+            stored_count += chain.stored_counts[shard]
+            tail_count += snapshot.row_count - chain.stops[shard]
+        exact_seconds = live_count * self._seconds_per_row
+        if exact or self._recall_target == 1 or not stored_count or not live_count:
+            return (), exact_seconds
+        # Dead or filtered rows lower the k-th score. The measured cost grows about as the square root.
+        live_share = live_count / (stored_count + max(tail_count, 0))
+        seconds = chain.search_seconds * stored_count / chain.stored_count / math.sqrt(live_share)
+        seconds += tail_count * live_share * self._seconds_per_row
+        return (chain.views, seconds) if seconds < exact_seconds else ((), exact_seconds)
 
-    def _load_segment(self, shard: int, level: int) -> bool:
+    def _count_tail_rows(self, snapshots: Mapping[int, RowSnapshot]) -> int:
+        return sum(
+            count_set_bits(snapshot.liveness, self._chain.stops[shard], snapshot.row_count)
+            for shard, snapshot in snapshots.items()
+        )
+
+    def _get_starts(self, level: int) -> dict[int, int]:
+        return _SegmentChain(self._shards, self._chain.segments[:level]).stops
+
+    def _load_segment(self, level: int, verify_checksum: bool) -> bool:
         """Replace the segments from `level` on by that level's file, if it continues the lower levels."""
-        lower_segments = self._segments[shard][:level]
         try:
-            segment = Segment(get_segment_path(self._directory, shard, level))
+            segment = open_segment(get_segment_path(self._directory, level), verify_checksum)
         except FileNotFoundError:
             return False
         except CorruptionError as error:
             logger.warning("discarding a segment: %s", error)
             return False
-        if len(lower_segments) != level or segment.start != _get_tail_start(lower_segments):
+        if segment.header.starts != self._get_starts(level) or segment.header.dimension != self._dimension:
             return False
-        self._segments[shard] = (*lower_segments, segment)
+        self._chain = _SegmentChain(self._shards, (*self._chain.segments[:level], segment))
         return True
 
-    def _remove_unused_segments(self, shard: int) -> None:
-        used = {
-            get_segment_path(self._directory, shard, level) for level in range(len(self._segments[shard]))
-        }
-        for path in set(self._directory.glob(f"shard-{shard}.*.segment")) - used:
+    def _remove_unused_segments(self) -> None:
+        used = {get_segment_path(self._directory, level) for level in range(len(self._chain.segments))}
+        for path in set(self._directory.glob("*.segment")) - used:
             path.unlink()
 
 
-def _get_tail_start(segments: Sequence[Segment]) -> int:
-    return segments[-1].stop if segments else 0
-
-
-def _find_candidates(
-    segments: Sequence[Segment], snapshot: RowSnapshot, queries: NDArray[np.float32], limits: Sequence[int]
-) -> tuple[int, NDArray[np.int64]]:
-    """Return the first row to scan exactly and each query's candidates below it."""
-    if not segments or not limits or snapshot.live_count < _TAIL_LIMIT:
-        return 0, _NO_CANDIDATES
-    groups = []
-    for limit in set(limits):
-        indexes = [index for index, query_limit in enumerate(limits) if query_limit == limit]
-        rows = np.hstack([segment.find_candidates(snapshot, queries[indexes], limit) for segment in segments])
-        if np.count_nonzero(rows >= 0, axis=1).min() < limit:
-            return 0, _NO_CANDIDATES
-        groups.append((indexes, rows))
-    if len(groups) == 1:
-        return _get_tail_start(segments), groups[0][1]
-    candidates = np.full((len(limits), max(rows.shape[1] for _, rows in groups)), -1, np.int64)
-    for indexes, rows in groups:
-        candidates[indexes, : rows.shape[1]] = rows
-    return _get_tail_start(segments), candidates
+def _measure_usage(segment: Segment, snapshots: Mapping[int, RowSnapshot]) -> SegmentUsage:
+    """The stored rows of a shard without a snapshot count as live."""
+    header = segment.header
+    live_counts = header.stored_counts | {
+        shard: count_set_bits(snapshot.liveness, header.starts[shard], header.stops[shard])
+        for shard, snapshot in snapshots.items()
+    }
+    return SegmentUsage(sum(header.stored_counts.values()), sum(live_counts.values()))

@@ -5,6 +5,7 @@
 #include <immintrin.h>
 
 #define TARGET __attribute__((target("avx2,fma,f16c")))
+#include "kernels_common.h"
 
 static bool is_supported(void) { return __builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma"); }
 
@@ -31,5 +32,75 @@ TARGET static void score_vectors(const float *query, const Float16 *const *vecto
     }
 }
 
-const Kernels avx2_kernels = {"avx2", is_supported, score_vectors};
+TARGET static inline __m256i load_bytes(const void *bytes) { return _mm256_loadu_si256(bytes); }
+
+TARGET static void score_centroids(const uint8_t *groups, size_t group_count, const int8_t *queries,
+                                   size_t query_count, size_t padded_dimension, int32_t *scores,
+                                   size_t score_stride) {
+    for (size_t group = 0; group < group_count; group++, groups += padded_dimension * LANE_COUNT) {
+        for (size_t q = 0; q < query_count; q++) {
+            __m256i sums[2] = {0};
+            for (size_t d = 0; d < padded_dimension; d += 4) {
+                __m256i query = _mm256_broadcastd_epi32(_mm_loadu_si32(queries + q * padded_dimension + d));
+                for (size_t half = 0; half < 2; half++) {
+                    __m256i pairs = _mm256_maddubs_epi16(load_bytes(groups + d * LANE_COUNT + 32 * half), query);
+                    sums[half] = _mm256_add_epi32(sums[half], _mm256_madd_epi16(pairs, _mm256_set1_epi16(1)));
+                }
+            }
+            __m256i *output = (__m256i *)(scores + q * score_stride + group * LANE_COUNT);
+            for (size_t half = 0; half < 2; half++) _mm256_storeu_si256(output + half, sums[half]);
+        }
+    }
+}
+
+/* The sums of both nibbles' entries, for code bytes j and j + 1 of 16 postings. */
+TARGET static inline __m256i look_up_codes(const LookupTables *tables, const uint8_t *block, size_t j) {
+    __m256i codes = load_bytes(block + j * LANE_COUNT), nibble = _mm256_set1_epi8(15);
+    return _mm256_add_epi8(_mm256_shuffle_epi8(load_bytes(tables->low[j]), codes & nibble),
+                           _mm256_shuffle_epi8(load_bytes(tables->high[j]), _mm256_srli_epi16(codes, 4) & nibble));
+}
+
+TARGET static inline __m256 load_factors(const uint8_t *bytes) {
+    return _mm256_cvtepi32_ps(_mm256_cvtepu8_epi32(_mm_loadu_si64(bytes)));
+}
+
+/* The lanes of the block that starts at posting `base` whose postings are in [first, stop). */
+static inline uint32_t compute_lane_mask(uint32_t base, uint32_t first, uint32_t stop) {
+    uint32_t mask = base < first ? 0xffff << (first - base) & 0xffff : 0xffff;
+    return stop - base < LANE_COUNT ? mask & ((1u << (stop - base)) - 1) : mask;
+}
+
+TARGET static size_t scan_postings(const ScanParameters *parameters, const uint8_t *blocks, uint32_t first,
+                                   uint32_t stop, uint32_t *positions, float *bounds) {
+    const ScanParameters scan = *parameters;
+    size_t count = 0, block_size = compute_block_size(scan.code_size);
+    const uint8_t *block = blocks + first / LANE_COUNT * block_size;
+    for (uint32_t base = first & -LANE_COUNT; base < stop; base += LANE_COUNT, block += block_size) {
+        __m256i sums[2] = {0}, zero = _mm256_setzero_si256(); /* Postings 0-7 and 8-15, in 16-bit lanes. */
+        for (size_t j = 0; j < scan.code_size; j += 4) {
+            __m256i entries =
+                _mm256_add_epi8(look_up_codes(scan.tables, block, j), look_up_codes(scan.tables, block, j + 2));
+            sums[0] = _mm256_add_epi16(sums[0], _mm256_unpacklo_epi8(entries, zero));
+            sums[1] = _mm256_add_epi16(sums[1], _mm256_unpackhi_epi8(entries, zero));
+        }
+        float block_bounds[LANE_COUNT];
+        uint32_t mask = 0;
+        for (size_t half = 0; half < 2; half++) {
+            const uint8_t *factors = block + scan.code_size * LANE_COUNT + 8 * half;
+            __m128i total = _mm_add_epi16(_mm256_castsi256_si128(sums[half]), _mm256_extracti128_si256(sums[half], 1));
+            __m256 sum = _mm256_cvtepi32_ps(_mm256_cvtepu16_epi32(total)), scale = load_factors(factors + LANE_COUNT);
+            __m256 bound = scan.base + scan.weight_factor * load_factors(factors) +
+                           scale * scale * (scan.sum_base + scan.sum_factor * sum);
+            _mm256_storeu_ps(block_bounds + 8 * half, bound);
+            mask |= _mm256_movemask_ps(_mm256_cmp_ps(bound, _mm256_set1_ps(scan.threshold), _CMP_GE_OQ)) << 8 * half;
+        }
+        for (mask &= compute_lane_mask(base, first, stop); mask; mask &= mask - 1) {
+            positions[count] = base + __builtin_ctz(mask);
+            bounds[count++] = block_bounds[__builtin_ctz(mask)];
+        }
+    }
+    return count;
+}
+
+DEFINE_KERNELS(avx2);
 #endif

@@ -1,22 +1,54 @@
 /* Plain C kernels for any CPU. */
-#include "kernels.h"
-
-enum { LANE_COUNT = 8 }; /* Independent sums let the compiler vectorise without reassociation. */
+#define TARGET
+#include "kernels_common.h"
 
 static bool is_supported(void) { return true; }
 
 static void score_vectors(const float *query, const Float16 *const *vectors, size_t count, size_t dimension,
                           float *scores) {
     for (size_t i = 0; i < count; i++) {
-        float sums[LANE_COUNT] = {0}, score = 0;
+        float sums[FLOAT_COUNT] = {0}, score = 0; /* Independent sums vectorise without reassociation. */
         size_t d = 0;
-        for (; d + LANE_COUNT <= dimension; d += LANE_COUNT)
-            for (size_t lane = 0; lane < LANE_COUNT; lane++)
+        for (; d + FLOAT_COUNT <= dimension; d += FLOAT_COUNT)
+            for (size_t lane = 0; lane < FLOAT_COUNT; lane++)
                 sums[lane] += query[d + lane] * convert_float16(vectors[i][d + lane]);
         for (; d < dimension; d++) score += query[d] * convert_float16(vectors[i][d]);
-        for (size_t lane = 0; lane < LANE_COUNT; lane++) score += sums[lane];
-        scores[i] = score;
+        scores[i] = score + add_lanes((const Floats *)sums);
     }
 }
 
-const Kernels portable_kernels = {"portable", is_supported, score_vectors};
+static void score_centroids(const uint8_t *groups, size_t group_count, const int8_t *queries, size_t query_count,
+                            size_t padded_dimension, int32_t *scores, size_t score_stride) {
+    for (size_t group = 0; group < group_count; group++, groups += padded_dimension * LANE_COUNT) {
+        for (size_t q = 0; q < query_count; q++) {
+            int32_t sums[LANE_COUNT] = {0};
+            for (size_t d = 0; d < padded_dimension; d += 4) {
+                const int8_t *query = queries + q * padded_dimension + d;
+                const uint8_t *values = groups + d * LANE_COUNT;
+                for (size_t lane = 0; lane < LANE_COUNT; lane++, values += 4)
+                    sums[lane] += (int16_t)(values[0] * query[0] + values[1] * query[1]) +
+                                  (int16_t)(values[2] * query[2] + values[3] * query[3]);
+            }
+            memcpy(scores + q * score_stride + group * LANE_COUNT, sums, sizeof sums);
+        }
+    }
+}
+
+static size_t scan_postings(const ScanParameters *parameters, const uint8_t *blocks, uint32_t first, uint32_t stop,
+                            uint32_t *positions, float *bounds) {
+    size_t count = 0, block_size = compute_block_size(parameters->code_size);
+    for (uint32_t position = first; position < stop; position++) {
+        const uint8_t *code = blocks + position / LANE_COUNT * block_size + position % LANE_COUNT;
+        int32_t sum = 0;
+        for (size_t j = 0; j < parameters->code_size; j++, code += LANE_COUNT)
+            sum += parameters->tables->low[j][*code & 15] + parameters->tables->high[j][*code >> 4];
+        float scale = code[LANE_COUNT];
+        positions[count] = position;
+        bounds[count] = parameters->base + parameters->weight_factor * code[0] +
+                        scale * scale * (parameters->sum_base + parameters->sum_factor * sum);
+        count += bounds[count] >= parameters->threshold;
+    }
+    return count;
+}
+
+DEFINE_KERNELS(portable);

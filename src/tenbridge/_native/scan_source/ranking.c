@@ -32,15 +32,30 @@ static void replace_root(Hit *heap, size_t count, Hit hit) {
     heap[index] = hit;
 }
 
+/* A row is in two lists, so it can be offered twice. */
+static bool register_row(Ranking *ranking, const Hit *hit) {
+    uint64_t hash = (hit->row | (uint64_t)hit->shard->number << 32) * UINT64_C(0x9e3779b97f4a7c15);
+    hash = (hash ^ hash >> 32) * UINT64_C(0x9e3779b97f4a7c15);
+    uint64_t *word = ranking->row_filter + ((hash >> 32) * ranking->limit >> 32);
+    uint64_t bits = UINT64_C(1) << (hash >> 14 & 63) | UINT64_C(1) << (hash >> 20 & 63) | UINT64_C(1) << (hash >> 26 & 63);
+    if ((*word & bits) == bits)
+        for (const Hit *other = ranking->hits; other < ranking->hits + ranking->count; other++)
+            if (other->row == hit->row && other->shard == hit->shard) return false;
+    *word |= bits;
+    return true;
+}
+
 static void offer_hit(Ranking *ranking, Hit hit) {
     Hit *heap = ranking->hits;
-    if (ranking->count < ranking->limit) {
+    bool is_full = ranking->count == ranking->limit;
+    if ((is_full && !is_ranked_before(&hit, &heap[0])) || !register_row(ranking, &hit)) return;
+    if (is_full) {
+        replace_root(heap, ranking->count, hit);
+    } else {
         size_t index = ranking->count++;
         for (; index && is_ranked_before(&heap[(index - 1) / 2], &hit); index = (index - 1) / 2)
             heap[index] = heap[(index - 1) / 2];
         heap[index] = hit;
-    } else if (is_ranked_before(&hit, &heap[0])) {
-        replace_root(heap, ranking->count, hit);
     }
     if (ranking->count == ranking->limit) ranking->threshold = heap[0].score;
 }
@@ -60,10 +75,10 @@ void rank_batch(RowBatch *batch, Ranking *rankings, size_t ranking_count) {
     batch->count = 0;
 }
 
-void rank_row_range(const Shard *shard, size_t start, size_t stop, Ranking *rankings, size_t ranking_count) {
+void rank_rows(const Shard *shard, size_t start, Ranking *rankings, size_t ranking_count) {
     RowBatch batch;
     batch.count = 0;
-    if (stop > shard->row_count) stop = shard->row_count;
+    size_t stop = shard->row_count;
     for (size_t base = start & ~(size_t)63; base < stop; base += 64) {
         uint64_t bits = 0;
         if (stop - base >= 64) {

@@ -25,7 +25,9 @@ typedef struct {
     const float *query;
     Hit *hits;
     size_t count, limit;
-    float threshold; /* A lower score cannot enter. */
+    float threshold;      /* A lower score cannot enter. */
+    float floor;          /* Segments spend no effort on scores below this, once `limit` hits are known. */
+    uint64_t *row_filter; /* A Bloom filter of the rows that entered: `limit` words, initially zero. */
 } Ranking;
 
 enum { ROW_BATCH_SIZE = 64 };
@@ -55,8 +57,8 @@ static inline bool append_row(RowBatch *batch, const Shard *shard, uint32_t row)
 /* Offers every row of `batch` to every ranking, and empties the batch. */
 void rank_batch(RowBatch *batch, Ranking *rankings, size_t ranking_count);
 
-/* Offers every live row in [start, stop) to every ranking. */
-void rank_row_range(const Shard *shard, size_t start, size_t stop, Ranking *rankings, size_t ranking_count);
+/* Offers every live row from `start` on to every ranking. */
+void rank_rows(const Shard *shard, size_t start, Ranking *rankings, size_t ranking_count);
 
 /* Sorts the hits, best first, and returns the size of their hit block. */
 size_t finish_rankings(Ranking *rankings, size_t ranking_count);

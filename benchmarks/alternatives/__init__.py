@@ -1,0 +1,1 @@
+"""Designs that were measured and not chosen."""

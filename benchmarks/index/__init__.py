@@ -1,0 +1,1 @@
+"""Benchmarks of the vector index alone, without servers."""

@@ -1,0 +1,78 @@
+"""Measures one site's recall under conditions that calibration did not see.
+
+python -m benchmarks.index.robustness DATASET_DIRECTORY [--site 15]
+"""
+
+import argparse
+import tempfile
+import time
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.index.dataset import Dataset
+from benchmarks.index.sites import Site, compute_recalls, select_scores
+
+
+def report_recall(name: str, site: Site, queries: np.ndarray, limit: int = 10) -> None:
+    if len(queries) == 0:
+        return
+    limits = [limit] * len(queries)
+    exact_scores = select_scores([site.search(queries, limits, exact=True)], limits)
+    start_time = time.process_time()
+    block = site.search(queries, limits)
+    microseconds = (time.process_time() - start_time) / len(queries) * 1e6
+    recall = compute_recalls(select_scores([block], limits), exact_scores, limit).mean()
+    print(f"{name:32} recall@{limit:<4} {recall:.3f} {microseconds:8.0f} us")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("dataset", type=Path)
+    parser.add_argument("--site", type=int, default=0)
+    options = parser.parse_args()
+    dataset = Dataset(options.dataset)
+    vectors, samples = dataset.load_vectors(options.site), dataset.load_sample_queries(options.site)
+    short, long = dataset.queries[dataset.limits == 10], dataset.queries[dataset.limits > 10]
+    random = np.random.default_rng(0)
+
+    with tempfile.TemporaryDirectory() as directory:
+
+        def build_site(name: str, site_vectors: np.ndarray, sample_count: int = 256) -> Site:
+            site = Site(Path(directory) / name, vectors.shape[1])
+            site.add_vectors(site_vectors, samples[:sample_count])
+            return site
+
+        site = build_site("default", vectors)
+        print(f"{len(vectors)} vectors, build {site.build_seconds / len(vectors) * 1e6:.1f} us per vector")
+        for limit in (1, 10, 100, 1000):
+            report_recall("short queries", site, short, limit)
+        report_recall("the site's own queries", site, samples[256:])
+        for limit in (10, 100):
+            report_recall("long queries", site, long, limit)
+        report_recall("documents as queries", site, vectors[:300].astype(np.float32))
+        for share in (0.6, 0.2, 0.05, 0.01):
+            site.set_liveness(random.random(len(vectors)) < share)
+            report_recall(f"{share:.0%} live, at random", site, short)
+        # A filter that correlates with content removes whole lists.
+        projections = vectors.astype(np.float32) @ short[0]
+        for share in (0.5, 0.05):
+            site.set_liveness(projections <= np.quantile(projections, share))
+            report_recall(f"{share:.0%} live, by content", site, short)
+
+        for sample_count in (0, 20):
+            site = build_site(f"samples-{sample_count}", vectors, sample_count)
+            report_recall(f"{sample_count} sample queries", site, short)
+
+        # The last sixth differs in content from the rest, and arrives in three later segments.
+        ordered = vectors[np.argsort(projections)]
+        boundaries = [int(len(vectors) * share) for share in (0.84, 0.97, 0.995)]
+        first, *additions = np.split(ordered, boundaries)
+        site = build_site("new topics", first)
+        for added in additions:
+            site.add_vectors(added, samples[:256])
+        report_recall("new topics in later segments", site, short)
+
+
+if __name__ == "__main__":
+    main()

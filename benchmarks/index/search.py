@@ -1,0 +1,90 @@
+"""Measures the index's CPU per query, summed over all sites, and its global recall.
+
+python -m benchmarks.index.search DATASET_DIRECTORY INDEX_DIRECTORY
+
+Each batch visits every site in turn, so with many sites the caches are cold. An existing INDEX_DIRECTORY is
+reused.
+"""
+
+import argparse
+import time
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.index.dataset import Dataset
+from benchmarks.index.sites import Site, compute_recalls, select_scores
+
+
+def open_sites(dataset: Dataset, directory: Path) -> list[Site]:
+    sites = []
+    for number in range(dataset.site_count):
+        site = Site(directory / f"site-{number}", dataset.queries.shape[1])
+        site.add_vectors(dataset.load_vectors(number), dataset.load_sample_queries(number))
+        sites.append(site)
+    row_count = sum(site.row_count for site in sites)
+    build_microseconds = sum(site.build_seconds for site in sites) / row_count * 1e6
+    size = sum(site.measure_bytes_per_document() * site.row_count for site in sites) / row_count
+    print(
+        f"{row_count} vectors: build {build_microseconds:.1f} us and {size:.0f} bytes per vector", flush=True
+    )
+    return sites
+
+
+def load_exact_scores(dataset: Dataset, sites: list[Site]) -> list[np.ndarray]:
+    """Return each query's exact best scores, which are cached in the dataset's directory."""
+    path = dataset.directory / "exact-scores.npz"
+    if not path.exists():
+        limits = dataset.limits.tolist()
+        np.savez(
+            path, *select_scores([site.search(dataset.queries, limits, exact=True) for site in sites], limits)
+        )
+    return list(np.load(path).values())
+
+
+def run_queries(
+    dataset: Dataset, sites: list[Site], batch_size: int, floors: list[float]
+) -> tuple[list[np.ndarray], float]:
+    """Return the merged scores, and the CPU milliseconds per query without the merge."""
+    scores, seconds = [], 0.0
+    for start in range(0, len(dataset.queries), batch_size):
+        batch = slice(start, start + batch_size)
+        queries, limits, batch_floors = dataset.queries[batch], dataset.limits[batch].tolist(), floors[batch]
+        start_time = time.thread_time()
+        blocks = [site.search(queries, limits, floors=batch_floors) for site in sites]
+        seconds += time.thread_time() - start_time
+        scores += select_scores(blocks, limits)
+    return scores, seconds / len(scores) * 1e3
+
+
+def compute_floors(dataset: Dataset, exact_scores: list[np.ndarray], quantile: float) -> list[float]:
+    """Return, for each query, the `quantile` of the k-th scores of all queries with the same k."""
+    last_scores = np.array([scores[-1] for scores in exact_scores])
+    return [float(np.quantile(last_scores[dataset.limits == limit], quantile)) for limit in dataset.limits]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("dataset", type=Path)
+    parser.add_argument("index_directory", type=Path)
+    parser.add_argument("--batch-sizes", type=int, nargs="+", default=[1, 4, 16])
+    parser.add_argument("--floor-quantiles", type=float, nargs="*", default=[])
+    options = parser.parse_args()
+    dataset = Dataset(options.dataset)
+    sites = open_sites(dataset, options.index_directory)
+    exact_scores = load_exact_scores(dataset, sites)
+    is_long = dataset.limits > 10
+    for quantile in (None, *options.floor_quantiles):
+        floors = [] if quantile is None else compute_floors(dataset, exact_scores, quantile)
+        results = {size: run_queries(dataset, sites, size, floors) for size in options.batch_sizes}
+        scores = results[options.batch_sizes[0]][0]
+        print(
+            f"floor quantile {quantile}: recall@10 {compute_recalls(scores, exact_scores, 10).mean():.3f},",
+            f"recall@100 {compute_recalls(scores, exact_scores, 100)[is_long].mean():.3f};",
+            ", ".join(f"batch {size}: {result[1]:.2f} ms" for size, result in results.items()),
+            flush=True,
+        )
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,57 @@
+/* Declarations shared by the files at the Python boundary. All bounds are checked in those files. */
+#pragma once
+
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+
+#include "segment.h"
+
+/* Evaluates to `condition`, and raises ValueError if it is false. */
+#define REQUIRE(condition, ...) ((condition) || (PyErr_Format(PyExc_ValueError, __VA_ARGS__), false))
+
+/* Both types hold their buffers from construction on, so that a search does not acquire them again. */
+typedef struct {
+    PyObject_HEAD
+    Shard shard;
+    Py_buffer buffers[5];
+} ShardView;
+
+typedef struct {
+    PyObject_HEAD
+    Segment segment;
+    Py_buffer buffers[4];
+} SegmentView;
+
+extern PyTypeObject shard_view_type, segment_view_type;
+
+PyObject *bind_search(PyObject *module, PyObject *arguments);
+PyObject *bind_assign_lists(PyObject *module, PyObject *arguments);
+PyObject *bind_write_postings(PyObject *module, PyObject *arguments);
+PyObject *bind_compute_checksums(PyObject *module, PyObject *arguments);
+
+static inline void release_buffers(Py_buffer *buffers, size_t count) {
+    for (size_t i = 0; i < count; i++) PyBuffer_Release(&buffers[i]);
+}
+
+static inline bool check_dimension(Py_ssize_t dimension) {
+    return REQUIRE(dimension > 0 && dimension <= MAX_DIMENSION, "dimension=%zd is outside 1..%d", dimension,
+                   MAX_DIMENSION);
+}
+
+static inline bool check_array(const char *name, const Py_buffer *buffer, size_t count, size_t item_size) {
+    return REQUIRE((size_t)buffer->len == count * item_size, "%s has size=%zd; expected size=%zu", name, buffer->len,
+                   count * item_size) &&
+           REQUIRE(count == 0 || (uintptr_t)buffer->buf % item_size == 0, "%s is not aligned", name);
+}
+
+static inline bool check_list_count(size_t list_count) {
+    return REQUIRE(list_count && list_count % LANE_COUNT == 0 && list_count <= MAX_LIST_COUNT,
+                   "list_count=%zu is not a multiple of %d in 1..%d", list_count, LANE_COUNT, MAX_LIST_COUNT);
+}
+
+static inline bool check_postings(const Py_buffer *blocks, const Py_buffer *rows, size_t dimension) {
+    size_t posting_count = rows->len / sizeof(uint32_t), block_count = (posting_count + LANE_COUNT - 1) / LANE_COUNT;
+    return REQUIRE(posting_count <= INT32_MAX, "posting_count=%zu exceeds %d", posting_count, INT32_MAX) &&
+           check_array("rows", rows, posting_count, sizeof(uint32_t)) &&
+           check_array("blocks", blocks, block_count * compute_block_size(pad_dimension(dimension) / 8), 1);
+}

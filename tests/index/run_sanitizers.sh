@@ -1,0 +1,16 @@
+#!/bin/sh
+# Runs the index tests against C modules built with AddressSanitizer and UndefinedBehaviorSanitizer.
+# Usage, from the repository root: PYTHON=.venv/bin/python tests/index/run_sanitizers.sh [pytest options]
+set -eu
+python=${PYTHON:-python3}
+build_directory=$(mktemp -d)
+trap 'rm -rf "$build_directory"' EXIT
+
+sanitizers="-fsanitize=address,undefined,float-cast-overflow -fno-sanitize-recover=all"
+cp -r src/tenbridge "$build_directory"
+CFLAGS="$sanitizers -g" LDFLAGS="$sanitizers" "$python" setup.py --quiet build_ext --force \
+    --build-lib "$build_directory" --build-temp "$build_directory/objects"
+
+# PYTHONMALLOC makes every Python allocation visible to the sanitizer. The interpreter itself leaks.
+LD_PRELOAD=$(cc -print-file-name=libasan.so) ASAN_OPTIONS=detect_leaks=0 PYTHONMALLOC=malloc \
+    PYTHONPATH=$build_directory "$python" -m pytest --capture=sys tests/index "$@"

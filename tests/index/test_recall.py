@@ -1,0 +1,116 @@
+"""Recall of the segments against NumPy's exact search, on data that calibration did not see."""
+
+import numpy as np
+import pytest
+
+from tenbridge.errors import InvalidRequestError
+from tests.index.support import IndexedShards, create_vectors, normalize_rows
+
+DIMENSION = 128
+QUERIES = create_vectors(200, DIMENSION, 2, noise=2)
+
+
+@pytest.fixture(scope="module")
+def shared_node(tmp_path_factory):
+    node = IndexedShards(tmp_path_factory.mktemp("index"), DIMENSION)
+    node.add_vectors(create_vectors(40_000, DIMENSION, 1))
+    node.run_jobs(create_vectors(256, DIMENSION, 3, noise=2))
+    return node
+
+
+@pytest.fixture
+def node(shared_node):
+    for is_live in shared_node.is_live.values():
+        is_live[:] = True
+    return shared_node
+
+
+@pytest.mark.parametrize("limit", [1, 10, 100, 1000])
+def test_recall_holds_for_any_limit(node, limit):
+    assert node.uses_segments()
+    assert node.measure_recall(QUERIES, limit) >= 0.95
+
+
+@pytest.mark.parametrize("shards", [(3,), (0, 5), (5, 3)])
+def test_recall_holds_for_a_subset_of_shards(node, shards):
+    assert node.uses_segments(shards)
+    assert node.measure_recall(QUERIES, shards=shards) >= 0.95
+
+
+@pytest.mark.parametrize("live_share", [0.6, 0.2, 0.03, 0.0001])
+def test_recall_holds_under_deletes_and_filters(node, live_share):
+    node.delete_share(1 - live_share)
+    assert node.measure_recall(QUERIES) >= 0.95
+
+
+def test_recall_holds_when_the_neighborhood_of_the_query_is_deleted(node):
+    queries = normalize_rows(QUERIES[0] + 0.3 * QUERIES)
+    for shard, vectors in node.vectors.items():
+        scores = vectors.astype(np.float32) @ QUERIES[0]
+        node.is_live[shard] &= scores < np.quantile(scores, 0.8)
+    assert node.uses_segments()
+    assert node.measure_recall(queries) >= 0.95
+
+
+@pytest.mark.parametrize("norm", [0, 1e-3, 1e3])
+def test_query_norm_does_not_matter(node, norm):
+    results = node.search(QUERIES * np.float32(norm), 10)
+    assert all(len(hits) == 10 for hits in results)
+    if norm:
+        overlaps = [
+            len(dict(a).keys() & dict(b).keys())
+            for a, b in zip(results, node.search(QUERIES, 10), strict=True)
+        ]
+        assert np.mean(overlaps) > 9.9
+
+
+def test_floor_keeps_the_hits_above_it_and_the_list_length(node):
+    floors = np.sort(node.compute_scores(QUERIES)[1], axis=1)[:, -3] - 1e-6
+    results = node.search(QUERIES, 10, floors=floors.tolist())
+    found_counts = [
+        sum(score >= floor for _, score in hits) for hits, floor in zip(results, floors, strict=True)
+    ]
+    assert np.mean(found_counts) / 3 >= 0.95
+    assert 0 < node.measure_recall(QUERIES, floors=[np.inf] * len(QUERIES)) < 0.9
+    assert node.measure_recall(QUERIES, exact=True, floors=[np.inf] * len(QUERIES)) == 1
+    with pytest.raises(InvalidRequestError, match="NaN"):
+        node.search(QUERIES[:1], 10, floors=[np.nan])
+    with pytest.raises(InvalidRequestError, match="floors has length=1"):
+        node.search(QUERIES, 10, floors=[0.5])
+
+
+def test_result_does_not_depend_on_the_batch(node):
+    assert [node.search(query[None], 10)[0] for query in QUERIES[:20]] == node.search(QUERIES[:20], 10)
+
+
+def create_unusual_vectors(kind, count, seed):
+    random = np.random.default_rng(seed)
+    noise = random.standard_normal((count, DIMENSION))
+    return normalize_rows(
+        {
+            "isotropic": noise,
+            "common mean": noise + 3,
+            "outlier component": noise * np.r_[12, np.ones(DIMENSION - 1)],
+            "sparse": noise * (random.random(noise.shape) < 0.05) + 1e-4,
+            "near duplicates": create_vectors(count, DIMENSION, seed, noise=0.01),
+        }[kind]
+    )
+
+
+@pytest.mark.parametrize(
+    "kind", ["isotropic", "common mean", "outlier component", "sparse", "near duplicates"]
+)
+@pytest.mark.parametrize("sample_count", [0, 256])
+def test_recall_holds_on_unusual_distributions(tmp_path, kind, sample_count):
+    node = IndexedShards(tmp_path, DIMENSION)
+    node.add_vectors(create_unusual_vectors(kind, 12_000, 1))
+    node.run_jobs(create_unusual_vectors(kind, sample_count, 2))
+    assert node.measure_recall(create_unusual_vectors(kind, 200, 3)) >= 0.95
+
+
+@pytest.mark.parametrize("value", [0, 1])
+def test_segment_of_identical_vectors_returns_full_lists(tmp_path, value):
+    node = IndexedShards(tmp_path, 16)
+    node.add_vectors(np.full((1000, 16), value / 4, np.float32))
+    node.run_jobs()
+    assert node.measure_recall(create_vectors(3, 16, 1)) == 1
