@@ -2,7 +2,7 @@
 
 import tomllib
 from pathlib import Path
-from typing import Annotated, Literal, TypeVar
+from typing import Annotated, Literal, TypeVar, get_args
 
 import msgspec
 from msgspec import Meta, Struct
@@ -13,6 +13,8 @@ from tenbridge.validation import convert_value
 Seconds = Annotated[float, Meta(gt=0, le=1e9)]
 Name = Annotated[str, Meta(pattern=r"^[a-z0-9][a-z0-9-]{0,62}$")]
 Address = Annotated[str, Meta(pattern=r"^.+:[0-9]{1,5}$")]
+TokenRole = Literal["analyst", "loader", "approver", "auditor", "admin"]
+ALL_ROLES: tuple[TokenRole, ...] = get_args(TokenRole)
 
 # The organisation in the coordinators' certificates. No site may use this name.
 OPERATOR = "consortium"
@@ -22,7 +24,7 @@ class Section(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, omi
     """Base of all configuration tables: a misspelt key is an error."""
 
 
-class Settings(Section, kw_only=True):
+class Settings(Section, kw_only=True, frozen=True):
     """Consortium-wide settings, described in docs/configuration.md."""
 
     min_coverage: Annotated[float, Meta(gt=0, le=1)] = 0.9
@@ -41,13 +43,13 @@ class Settings(Section, kw_only=True):
     encoder_max_documents_per_s: Annotated[float, Meta(ge=0)] = 0
 
 
-class NodeEntry(Section, kw_only=True):
+class NodeEntry(Section, kw_only=True, frozen=True):
     name: Name
     address: Address
     shards: tuple[int, ...]
 
 
-class SiteEntry(Section, kw_only=True):
+class SiteEntry(Section, kw_only=True, frozen=True):
     name: Name
     ca_certificate: str
     shard_count: Annotated[int, Meta(ge=1, le=64)]
@@ -57,13 +59,13 @@ class SiteEntry(Section, kw_only=True):
         return tuple(node for node in self.nodes if shard in node.shards)
 
 
-class CoordinatorEntry(Section, kw_only=True):
+class CoordinatorEntry(Section, kw_only=True, frozen=True):
     name: Name
     address: Address
     url: str
 
 
-class Consortium(Section, kw_only=True):
+class Consortium(Section, kw_only=True, frozen=True):
     """Public facts about all members. It holds no secret."""
 
     ca_certificate: str
@@ -79,13 +81,18 @@ class Consortium(Section, kw_only=True):
         raise ConfigurationError(f"site={name!r} is not listed in the consortium file")
 
 
-class TokenEntry(Section, kw_only=True):
+class Principal(Section, kw_only=True, frozen=True):
+    """An authenticated user, in the role that permits the request."""
+
     name: str
-    role: Literal["analyst", "loader", "admin"]
+    role: TokenRole
+
+
+class TokenEntry(Principal, kw_only=True, frozen=True):
     sha256: str
 
 
-class ProcessConfig(Section, kw_only=True):
+class ProcessConfig(Section, kw_only=True, frozen=True):
     """Relative paths are resolved against the directory of the configuration file."""
 
     name: Name
@@ -95,27 +102,38 @@ class ProcessConfig(Section, kw_only=True):
     data_directory: Path
 
 
-class NodeConfig(ProcessConfig, kw_only=True):
+class AuditConfig(Section, kw_only=True, frozen=True):
+    """`directory` defaults to `audit` in `data_directory`. Past `max_total_bytes`, the oldest files go."""
+
+    directory: Path | None = None
+    max_file_bytes: Annotated[int, Meta(ge=1024)] = 64 << 20
+    max_total_bytes: Annotated[int, Meta(ge=1024)] = 16 << 30
+
+
+class SiteProcessConfig(ProcessConfig, kw_only=True, frozen=True):
     site: Name
+    audit: AuditConfig = AuditConfig()
+
+
+class NodeConfig(SiteProcessConfig, kw_only=True, frozen=True):
     listen_address: Address
     train: bool = True
     excluded_terms: tuple[str, ...] = ()
 
 
-class GatewayConfig(ProcessConfig, kw_only=True):
-    site: Name
+class GatewayConfig(SiteProcessConfig, kw_only=True, frozen=True):
     https_address: Address
     tokens: tuple[TokenEntry, ...]
 
 
-class EtcdConfig(Section, kw_only=True):
+class EtcdConfig(Section, kw_only=True, frozen=True):
     urls: tuple[str, ...]
     ca_file: Path
     certificate_file: Path
     key_file: Path
 
 
-class CoordinatorConfig(ProcessConfig, kw_only=True):
+class CoordinatorConfig(ProcessConfig, kw_only=True, frozen=True):
     """Without `etcd`, the registry is a SQLite file in `data_directory`."""
 
     listen_address: Address

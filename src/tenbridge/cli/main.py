@@ -1,0 +1,43 @@
+"""The `tenbridge` command. Commands import what they need when they run, which keeps start-up fast."""
+
+import signal
+import sys
+
+import typer
+
+from tenbridge.cli import cluster, documents, load, models, provision, servers, status
+from tenbridge.cli.output import print_diagnostic
+from tenbridge.errors import TenbridgeError
+
+app = typer.Typer(
+    help="Federated search across sites that keep their documents.",
+    no_args_is_help=True,
+    add_completion=False,
+    pretty_exceptions_enable=False,
+    rich_markup_mode=None,
+)
+for module in (load, documents, status, models, servers):
+    app.add_typer(module.app)
+app.add_typer(cluster.app, name="cluster")
+app.add_typer(provision.app, name="provision")
+app.command("preflight")(provision.run_preflight)
+
+
+@app.command("demo")
+def run_demo() -> None:
+    """Run and check a small consortium, end to end."""
+    from tenbridge.cli import demo
+
+    demo.run_demo()
+
+
+def main() -> None:
+    # These signals unwind like Ctrl-C, so that a command stops the processes it has started.
+    for signal_number in (signal.SIGTERM, signal.SIGHUP):
+        if signal.getsignal(signal_number) == signal.SIG_DFL:
+            signal.signal(signal_number, lambda number, _: sys.exit(128 + number))
+    try:
+        app(prog_name="tenbridge")
+    except (TenbridgeError, OSError) as error:
+        print_diagnostic(f"error: {error}")
+        sys.exit(1)
