@@ -6,6 +6,7 @@ MAX_QUERY_BYTES = 16 * 1024
 MAX_ID_BYTES = 512
 MAX_TEXT_BYTES = 256 * 1024
 MAX_METADATA_BYTES = 16 * 1024
+MAX_CASE_IDS = 10_000
 MAX_BODY_BYTES = 64 * 1024 * 1024
 
 # One log entry is applied in one event-loop turn, so these bound how long a bulk load delays a search.

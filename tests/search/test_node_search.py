@@ -34,7 +34,7 @@ def create_record(version):
 class FakeReplica:
     def __init__(self, shards, shard):
         self.log, self.record, self.fenced_below = self, create_record(1), 0
-        self.rows = shards.get_snapshots()[shard]
+        self.rows = self.shared_rows = shards.get_snapshots()[shard]
         self.is_leased, self.confirmation = True, asyncio.Event()
         self._ids = shards.ids[shard]
 

@@ -79,18 +79,22 @@ def delete_documents(
     connection: Connection,
     document_ids: Annotated[list[str] | None, typer.Argument(metavar="[ID]...")] = None,
     ids_file: Annotated[Path | None, typer.Option(help="A file with one id per line; - is stdin.")] = None,
+    case_ids: Annotated[
+        list[str] | None, typer.Option("--case", help="Delete this whole case; repeatable.")
+    ] = None,
     as_json: JsonFlag = False,
 ) -> None:
     """Delete documents of your own site. No later search returns them."""
-    if not document_ids and ids_file is None:
-        raise InvalidRequestError("no document is selected: pass ids or --ids-file")
+    if not document_ids and not case_ids and ids_file is None:
+        raise InvalidRequestError("no document is selected: pass ids, --ids-file or --case")
     all_ids = [*(document_ids or ()), *(_read_ids(ids_file) if ids_file else ())]
     with connection.open_gateway("loader") as client:
-        response = client.delete_documents(all_ids)
+        acknowledged = client.delete_documents(all_ids).acknowledged
+        acknowledged += client.delete_cases(case_ids or ()).acknowledged
     if as_json:
-        print_json(response)
+        print_json({"acknowledged": acknowledged})
     else:
-        print_text(f"Deleted or already absent: {response.acknowledged:,}")
+        print_text(f"Deleted or already absent: {acknowledged:,}")
 
 
 def print_search_response(response: "SearchResponse") -> None:

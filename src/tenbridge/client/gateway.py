@@ -9,6 +9,7 @@ from tenbridge.client.batching import DEFAULT_BATCH_SIZE, check_bulk_arguments, 
 from tenbridge.client.drivers import AsyncDriver, SyncDriver, create_async_method, create_sync_method
 from tenbridge.client.session import Call, Operation, Session, create_write
 from tenbridge.errors import InvalidRequestError, TenbridgeError
+from tenbridge.limits import MAX_CASE_IDS
 from tenbridge.protocol.api import (
     BulkResponse,
     DeletionRequest,
@@ -74,7 +75,7 @@ def put_documents(
     batch_size: int = DEFAULT_BATCH_SIZE,
     on_batch: BatchCallback | None = None,
 ) -> Operation[BulkResponse]:
-    """Save `{"id", "text", "metadata"?}` items in order. A `bytes` item is one line of JSON.
+    """Save `{"id", "text", "metadata"?, "private"?}` items in order. A `bytes` item is one line of JSON.
 
     Rejected items are listed in `errors`, where `line` is the position in `documents`, from 1. All others
     are saved. If a batch fails, the error's `fields["completed_count"]` counts the items before it.
@@ -95,10 +96,16 @@ def put_training_pairs(
 
 
 def put_document(
-    session: Session, /, document_id: str, text: str, metadata: dict[str, Any] | None = None
+    session: Session,
+    /,
+    document_id: str,
+    text: str,
+    metadata: dict[str, Any] | None = None,
+    *,
+    private: bool = False,
 ) -> Operation[PutDocumentResponse]:
-    """Create or replace one document."""
-    body = encode_json(PutDocumentRequest(text, metadata))
+    """Create or replace one document. Other sites and training never see a `private` one."""
+    body = encode_json(PutDocumentRequest(text, metadata, private))
     return session.fetch_json(create_write("PUT", _get_document_path(document_id), body), PutDocumentResponse)
 
 
@@ -122,6 +129,26 @@ def delete_documents(
     while batch := list(islice(remaining_ids, batch_size)):
         call = create_write("POST", "/v1/deletions", encode_json(DeletionRequest(batch)))
         acknowledged += (yield from session.fetch_json(call, DeletionResponse)).acknowledged
+    return DeletionResponse(acknowledged)
+
+
+def delete_cases(
+    session: Session, /, case_ids: Iterable[str], except_ids: Iterable[str] = ()
+) -> Operation[DeletionResponse]:
+    """Delete every document whose `metadata["case_id"]` is in `case_ids`, other than `except_ids`.
+
+    The guarantee is that of `delete_document`. `acknowledged` counts the cases.
+    """
+    check_bulk_arguments(case_ids, MAX_CASE_IDS)
+    check_bulk_arguments(except_ids, MAX_CASE_IDS)
+    remaining_ids, kept_ids = iter(case_ids), list(except_ids)
+    acknowledged = 0
+    while batch := list(islice(remaining_ids, MAX_CASE_IDS)):
+        body = encode_json(DeletionRequest(case_ids=batch, except_ids=kept_ids))
+        response = yield from session.fetch_json(
+            create_write("POST", "/v1/deletions", body), DeletionResponse
+        )
+        acknowledged += response.acknowledged
     return DeletionResponse(acknowledged)
 
 
@@ -177,6 +204,7 @@ class Client(SyncDriver):
     get_document = create_sync_method(get_document)
     delete_document = create_sync_method(delete_document)
     delete_documents = create_sync_method(delete_documents)
+    delete_cases = create_sync_method(delete_cases)
     get_status = create_sync_method(get_status)
 
 
@@ -190,4 +218,5 @@ class AsyncClient(AsyncDriver):
     get_document = create_async_method(get_document)
     delete_document = create_async_method(delete_document)
     delete_documents = create_async_method(delete_documents)
+    delete_cases = create_async_method(delete_cases)
     get_status = create_async_method(get_status)

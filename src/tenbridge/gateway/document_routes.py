@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable
 import msgspec
 from aiohttp import web
 
-from tenbridge.errors import NotFoundError
+from tenbridge.errors import InvalidRequestError, NotFoundError
 from tenbridge.gateway.bodies import WriteAdmission, WriteRequest
 from tenbridge.gateway.parsing import check_id, create_document, decode_path_id
 from tenbridge.gateway.writes import SLICE_LINES, DocumentWriter
@@ -83,7 +83,7 @@ class DocumentRoutes:
                 "POST",
                 "/v1/deletions",
                 self._delete_documents,
-                "Delete documents",
+                "Delete documents or whole cases",
                 DeletionRequest,
                 DeletionResponse,
             ),
@@ -133,7 +133,7 @@ class DocumentRoutes:
 
     async def _put_document(self, request: web.Request, write: WriteRequest) -> PutDocumentResponse:
         body = decode_json(write.body, PutDocumentRequest)
-        document = create_document(_read_path_id(request), body.text, body.metadata)
+        document = create_document(_read_path_id(request), body.text, body.metadata, body.private)
         return PutDocumentResponse(document.id, await self._writer.put_document(write, document))
 
     async def _delete_document(self, request: web.Request, write: WriteRequest) -> DeletionResponse:
@@ -141,13 +141,19 @@ class DocumentRoutes:
         return DeletionResponse(1)
 
     async def _delete_documents(self, request: web.Request, write: WriteRequest) -> DeletionResponse:
-        ids = decode_json(write.body, DeletionRequest).ids
-        for index, document_id in enumerate(ids):
-            check_id(document_id, f"ids[{index}]")
-            if index % SLICE_LINES == 0:
-                await asyncio.sleep(0)
+        body = decode_json(write.body, DeletionRequest)
+        if body.case_ids is None and (body.ids is None or body.except_ids):
+            raise InvalidRequestError("expected ids or case_ids; except_ids needs case_ids")
+        ids, case_ids = body.ids or [], body.case_ids or []
+        for field_name, values in (("ids", ids), ("case_ids", case_ids), ("except_ids", body.except_ids)):
+            for index, value in enumerate(values):
+                check_id(value, f"{field_name}[{index}]")
+                if index % SLICE_LINES == 0:
+                    await asyncio.sleep(0)
         await self._writer.delete_documents(write, ids)
-        return DeletionResponse(len(ids))
+        if case_ids:
+            await self._writer.delete_cases(write, case_ids, body.except_ids)
+        return DeletionResponse(len(ids) + len(case_ids))
 
     async def _get_document(self, request: web.Request) -> web.Response:
         document_id = _read_path_id(request)
@@ -156,5 +162,7 @@ class DocumentRoutes:
             raise NotFoundError(f"id={document_id!r} names no document of this site")
         metadata = msgspec.json.decode(reply.document.metadata)
         return create_json_response(
-            DocumentResponse(document_id, reply.document.text, metadata, reply.revision)
+            DocumentResponse(
+                document_id, reply.document.text, metadata, reply.revision, reply.document.private
+            )
         )

@@ -20,9 +20,11 @@ from tenbridge.limits import MAX_ID_BYTES
 from tenbridge.protocol.api import BulkResponse, LineError
 from tenbridge.protocol.documents import (
     ADD_TRAINING_PAIRS,
+    DELETE_CASES,
     DELETE_DOCUMENTS,
     PUT_DOCUMENTS,
     AddPairsRequest,
+    DeleteCasesRequest,
     DeleteRequest,
     Document,
     PutRequest,
@@ -42,6 +44,8 @@ MAX_DELETE_CHUNKS_IN_FLIGHT = 64
 SLICE_LINES = 512
 SLICE_BYTES = 256 * 1024
 MAX_LINE_ERRORS = 100_000
+# No chunk of ids in the same request has this number, so their idempotency keys differ.
+CASE_CHUNK_NUMBER = -1
 
 
 class DocumentWriter:
@@ -88,6 +92,22 @@ class DocumentWriter:
                 pipeline.add_item(position, document_id, document_id, MAX_ID_BYTES)
                 if position % SLICE_LINES == 0:
                     await pipeline.send_full_chunks()
+
+    async def delete_cases(self, write: WriteRequest, case_ids: list[str], except_ids: Sequence[str]) -> None:
+        """The documents of a case are spread over all shards."""
+        requests = [
+            DeleteCasesRequest(shard, write.derive_key(shard, CASE_CHUNK_NUMBER), case_ids, [])
+            for shard in range(self._shard_count)
+        ]
+        for position, document_id in enumerate(except_ids, 1):
+            requests[compute_shard(document_id, self._shard_count)].except_ids.append(document_id)
+            if position % SLICE_LINES == 0:
+                await asyncio.sleep(0)
+        timeout_s = BULK_WRITE_TIMEOUT_S + self._delete_timeout_s
+        calls = (self._call_leader(request.shard, DELETE_CASES, request, timeout_s) for request in requests)
+        for result in await asyncio.gather(*calls, return_exceptions=True):
+            if isinstance(result, BaseException):
+                raise result
 
     async def _load_lines(
         self,

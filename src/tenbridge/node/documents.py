@@ -69,7 +69,10 @@ class DocumentService:
         await self._control.update_shard_record(replica)
         vectors = await self._embed_documents(replica, [document.text for document in request.documents])
         ids = [document.id.encode() for document in request.documents]
-        command = PutCommand(request.key, ids, list(map(_encode, request.documents)), vectors)
+        private_indexes = [index for index, document in enumerate(request.documents) if document.private]
+        command = PutCommand(
+            request.key, ids, list(map(_encode, request.documents)), vectors, private_indexes
+        )
         return PutReply(await replica.commit_command(command) + 1)
 
     async def _embed_documents(self, replica: ShardReplica, texts: list[str]) -> dict[str, bytes]:

@@ -10,6 +10,7 @@ from tenbridge.audit.log import AuditLog
 from tenbridge.config import Consortium, NodeConfig, load_config
 from tenbridge.errors import ConfigurationError
 from tenbridge.node.backfill import Backfill
+from tenbridge.node.case_deletion import CaseDeletionService
 from tenbridge.node.control import SiteControl
 from tenbridge.node.documents import DocumentService
 from tenbridge.node.embedding import RowEmbedder
@@ -22,6 +23,7 @@ from tenbridge.node.search_service import SearchService
 from tenbridge.node.shards import LocalShards
 from tenbridge.node.slots import VersionSlots
 from tenbridge.node.status import StatusService
+from tenbridge.node.term_indexing import TermMaintenance
 from tenbridge.node.training_service import TrainingService
 from tenbridge.node.worker_client import WorkerClient
 from tenbridge.rollout.signing import Verifier
@@ -64,7 +66,8 @@ async def _run_services(
     models = NodeModels(network, consortium, directory / "models")
     verifier = Verifier(consortium.signing_public_key)
     slots = VersionSlots(shards, models, verifier, directory, settings)
-    await slots.start(tasks)
+    terms = TermMaintenance(shards, directory / "terms")
+    await asyncio.gather(slots.start(tasks), terms.start(tasks))
     worker = WorkerClient(config.name, tasks)
     sampler = SiteSampler(network, shards)
     control = SiteControl(network, shards, models, verifier, tasks)
@@ -72,6 +75,7 @@ async def _run_services(
     backfill = Backfill(network, shards, embedder, tasks)
     IndexMaintenance(shards, models, sampler, worker, tasks)
     DocumentService(network, shards, slots, control, tasks)
+    CaseDeletionService(network, shards)
     SearchService(network, consortium, shards, control, PolicyService(network, shards, tasks), audit)
     StatusService(network, shards, slots, backfill, embedder)
     TrainingService(network, config, consortium, sampler, worker, models)

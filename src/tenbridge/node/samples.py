@@ -22,7 +22,7 @@ _END_KEY = b"\xff" * 33
 
 
 def _sample_live_rows(replica: ShardReplica, count: int, generator: np.random.Generator) -> list[int]:
-    live_rows = replica.rows.find_live_rows()
+    live_rows = replica.shared_rows.find_live_rows()
     rows: list[int] = generator.choice(live_rows, min(count, len(live_rows)), replace=False).tolist()
     return rows
 
@@ -101,7 +101,7 @@ class SiteSampler:
             if len(rows) == min(request.limit, PAGE_SIZE):
                 next_key = key
                 break
-            if (row := store.find_row(pair.document_id)) is not None:
+            if (row := store.find_row(pair.document_id)) is not None and store.shared_rows.is_live(row):
                 queries.append(pair.query)
                 rows.append(row)
         return PairsReply(list(zip(queries, _read_texts(replica, rows), strict=True)), next_key)

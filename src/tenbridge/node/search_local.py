@@ -189,7 +189,7 @@ class LocalSearcher:
             if not can_serve:
                 plan.failures.append(ShardResult([shard], failure="version_not_ready"))
                 continue
-            plan.snapshots[shard] = rows
+            plan.snapshots[shard] = rows if request.with_documents else replica.shared_rows
             if request.with_documents:
                 plan.readers[shard] = replica.open_reader()
         return plan

@@ -19,13 +19,16 @@ from tenbridge.storage.commands import Command, encode_command
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.rows import RowSnapshot
 from tenbridge.storage.shard_state import ShardState
+from tenbridge.terms.shard_terms import ShardTerms
 from tenbridge.transport.network import Network
 
 logger = logging.getLogger(__name__)
 
 
 class ShardReplica:
-    __slots__ = ("log", "members", "shard", "state")
+    __slots__ = ("log", "members", "shard", "state", "terms")
+
+    terms: ShardTerms  # Set by `TermMaintenance.start`.
 
     def __init__(self, shard: int, members: list[str], state: ShardState, log: Replica) -> None:
         self.shard = shard
@@ -36,6 +39,11 @@ class ShardReplica:
     @property
     def rows(self) -> RowSnapshot:
         return self.state.store.rows
+
+    @property
+    def shared_rows(self) -> RowSnapshot:
+        """`rows` without the private documents."""
+        return self.state.store.shared_rows
 
     @property
     def record(self) -> RolloutRecord | None:

@@ -7,7 +7,7 @@ from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct
 
-from tenbridge.limits import MAX_K, MAX_TIMEOUT_MS
+from tenbridge.limits import MAX_CASE_IDS, MAX_K, MAX_TIMEOUT_MS
 from tenbridge.protocol.status import BuildProgress, ReplicaStatus
 
 MissingReason = Literal["unreachable", "timeout", "incomplete", "version_not_ready", "overloaded", "refused"]
@@ -63,11 +63,12 @@ class SearchResponse(Struct, frozen=True):
 
 
 class DocumentLine(RequestBody, frozen=True):
-    """One line of `POST /v1/documents`."""
+    """One line of `POST /v1/documents`. Other sites and training never see a `private` document."""
 
     id: str
     text: str
     metadata: dict[str, Any] | None = None
+    private: bool = False
 
 
 class TrainingPairLine(RequestBody, frozen=True):
@@ -96,6 +97,7 @@ class BulkResponse(Struct, frozen=True):
 class PutDocumentRequest(RequestBody, frozen=True):
     text: str
     metadata: dict[str, Any] | None = None
+    private: bool = False
 
 
 class PutDocumentResponse(Struct, frozen=True):
@@ -103,19 +105,24 @@ class PutDocumentResponse(Struct, frozen=True):
     revision: int
 
 
-class DocumentResponse(Struct, frozen=True):
+class DocumentResponse(Struct, frozen=True, omit_defaults=True):
     id: str
     text: str
     metadata: dict[str, Any]
     revision: int
+    private: bool = False
 
 
 class DeletionRequest(RequestBody, frozen=True):
-    ids: list[str]
+    """Deletes `ids`, and the documents whose `metadata.case_id` is in `case_ids`, other than `except_ids`."""
+
+    ids: list[str] | None = None
+    case_ids: Annotated[list[str], Meta(max_length=MAX_CASE_IDS)] | None = None
+    except_ids: list[str] = []
 
 
 class DeletionResponse(Struct, frozen=True):
-    """`acknowledged` counts the ids of the request, unknown ones included."""
+    """`acknowledged` counts the ids and case ids of the request, unknown ones included."""
 
     acknowledged: int
 

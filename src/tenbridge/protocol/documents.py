@@ -18,11 +18,12 @@ def compute_shard(document_id: str, shard_count: int) -> int:
 
 
 class Document(Struct, frozen=True, array_like=True, gc=False):
-    """`metadata` is a JSON object in UTF-8."""
+    """`metadata` is a compact JSON object in UTF-8. A `private` document is for its own site only."""
 
     id: str
     text: str
     metadata: bytes = b"{}"
+    private: bool = False
 
 
 class TrainingPair(Struct, frozen=True, array_like=True, gc=False):
@@ -46,6 +47,15 @@ class DeleteRequest(Struct, frozen=True):
     shard: int
     key: bytes
     ids: list[str]
+
+
+class DeleteCasesRequest(Struct, frozen=True):
+    """Deletes the shard's documents whose `metadata.case_id` is in `case_ids`, other than `except_ids`."""
+
+    shard: int
+    key: bytes
+    case_ids: list[str]
+    except_ids: list[str]
 
 
 class AddPairsRequest(Struct, frozen=True):
@@ -72,5 +82,6 @@ class GetReply(Struct, frozen=True):
 
 PUT_DOCUMENTS = Method("put_documents", PutRequest, PutReply, Caller.OWN_GATEWAY, bulk=True)
 DELETE_DOCUMENTS = Method("delete_documents", DeleteRequest, Empty, Caller.OWN_GATEWAY)
+DELETE_CASES = Method("delete_cases", DeleteCasesRequest, Empty, Caller.OWN_GATEWAY, bulk=True)
 ADD_TRAINING_PAIRS = Method("add_pairs", AddPairsRequest, AddPairsReply, Caller.OWN_GATEWAY, bulk=True)
 GET_DOCUMENT = Method("get_document", GetRequest, GetReply, Caller.OWN_GATEWAY)

@@ -18,6 +18,7 @@ class PutCommand(BaseCommand, tag=1):
     ids: list[bytes]
     records: list[bytes]
     vectors: dict[str, bytes]
+    private_indexes: list[int] = []
 
 
 class DeleteCommand(BaseCommand, tag=2):
@@ -54,6 +55,13 @@ class StoreManifestCommand(BaseCommand, tag=8):
     request: StoreModelRequest
 
 
+class DeleteRowsCommand(BaseCommand, tag=15):
+    """Deletes the documents of those `rows` that are still live."""
+
+    key: bytes
+    rows: list[int]
+
+
 class SetPolicyCommand(BaseCommand, tag=20):
     policy: SitePolicy
 
@@ -69,6 +77,7 @@ class RevokeTokenCommand(BaseCommand, tag=22):
 Command = (
     PutCommand
     | DeleteCommand
+    | DeleteRowsCommand
     | AddPairsCommand
     | AdvanceKeyEpochCommand
     | FenceCommand

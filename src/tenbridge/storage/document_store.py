@@ -33,6 +33,7 @@ _RESULT = b"k"  # key epoch, idempotency key -> result
 _VALUE = b"m"  # name -> small value
 _PAIR = b"p"  # hash of id, hash of query -> TrainingPair
 _RECORD = b"r"  # live row -> Document
+_PRIVATE_ROWS = b"v"  # first row of a put -> its private rows
 _DEAD_ROWS = b"x"  # log index -> rows that the entry removed
 
 _pack_number = struct.Struct(">Q").pack
@@ -85,8 +86,12 @@ class DocumentStore:
         self._table = RowTable()
         for _, ids in scan_prefix(self._database, _IDS):
             self._table.append_rows(msgspec.msgpack.decode(ids))
+        for _, private_rows in scan_prefix(self._database, _PRIVATE_ROWS):
+            self._table.mark_private(msgspec.msgpack.decode(private_rows))
         self._table.remove_rows([row for _, rows in self.scan_dead_rows(0) for row in rows])
-        self.rows = self._table.create_snapshot()
+        # `shared_rows` are those that other sites and training may see.
+        self.rows, self.shared_rows = self._table.create_snapshots()
+        self._private_rows: list[int] = []
         self._new_ids: Sequence[bytes] = ()
         self._dead_rows: list[int] = []
 
@@ -99,11 +104,14 @@ class DocumentStore:
         self.applied_index, self.applied_term = index, term
         if self._new_ids or self._dead_rows:
             self._table.append_rows(self._new_ids)
+            self._table.mark_private(self._private_rows)
             self._table.remove_rows(self._dead_rows)
-            self.rows = self._table.create_snapshot()
-            self._new_ids, self._dead_rows = (), []
+            self.rows, self.shared_rows = self._table.create_snapshots()
+            self._new_ids, self._private_rows, self._dead_rows = (), [], []
 
-    def put_documents(self, ids: Sequence[bytes], records: Sequence[bytes]) -> int:
+    def put_documents(
+        self, ids: Sequence[bytes], records: Sequence[bytes], private_indexes: Sequence[int] = ()
+    ) -> int:
         """Assign consecutive rows and return the first. Of equal ids, the last wins."""
         first_row = self._table.row_count
         put = self._batch.put
@@ -117,6 +125,9 @@ class DocumentStore:
             put(_RECORD + packed_row, record)
         put(_IDS + _pack_number(first_row), _encode(ids))
         self._new_ids = ids
+        if private_indexes:
+            self._private_rows = [first_row + index for index in private_indexes]
+            put(_PRIVATE_ROWS + _pack_number(first_row), _encode(self._private_rows))
         return first_row
 
     def delete_documents(self, ids: Sequence[bytes]) -> None:

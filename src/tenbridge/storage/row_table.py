@@ -1,6 +1,7 @@
 """The in-memory ids and liveness bitmap of a shard's rows."""
 
 from collections.abc import Sequence
+from dataclasses import replace
 from itertools import accumulate
 from typing import TypeVar
 
@@ -20,14 +21,37 @@ def _reserve_capacity(array: NDArray[ScalarT], size: int) -> NDArray[ScalarT]:
     return larger
 
 
+def _set_bit_range(bitmap: NDArray[np.uint8], start: int, stop: int) -> NDArray[np.uint8]:
+    """Return `bitmap`, or a larger copy, with [start, stop) set. No later bit may be set yet."""
+    first_byte, stop_byte = start >> 3, (stop >> 3) + 1
+    bitmap = _reserve_capacity(bitmap, stop_byte)
+    bits = int(bitmap[first_byte]) | ((1 << stop - start) - 1) << (start & 7)
+    bitmap.data[first_byte:stop_byte] = bits.to_bytes(stop_byte - first_byte, "little")
+    return bitmap
+
+
+def _clear_bits(bitmap: NDArray[np.uint8], rows: Sequence[int]) -> int:
+    """Return how many of the bits were set."""
+    content, count = bitmap.data, 0
+    for row in rows:
+        count += content[row >> 3] >> (row & 7) & 1
+        content[row >> 3] &= ~(1 << (row & 7))
+    return count
+
+
 class RowTable:
     """Appends write beyond every published snapshot. Removals copy the bitmap first, so that a scan in
-    another thread never sees an overwritten document without either of its rows."""
+    another thread never sees an overwritten document without either of its rows.
+
+    A second bitmap, of the live rows that are not private, exists only while a private row is live.
+    """
 
     def __init__(self) -> None:
         self.row_count = 0
         self._live_count = 0
         self._liveness = np.zeros(64, np.uint8)
+        self._shared_count = 0
+        self._shared: NDArray[np.uint8] | None = None
         self._id_offsets = np.zeros(64, np.uint64)
         self._id_bytes = np.zeros(64, np.uint8)
 
@@ -39,22 +63,39 @@ class RowTable:
         self._id_bytes = _reserve_capacity(self._id_bytes, offsets[-1])
         self._id_bytes.data[offsets[0] : offsets[-1]] = b"".join(ids)
 
-        first_byte, stop_byte = start >> 3, (stop >> 3) + 1
-        self._liveness = _reserve_capacity(self._liveness, stop_byte)
-        bits = int(self._liveness[first_byte]) | ((1 << len(ids)) - 1) << (start & 7)
-        self._liveness.data[first_byte:stop_byte] = bits.to_bytes(stop_byte - first_byte, "little")
+        self._liveness = _set_bit_range(self._liveness, start, stop)
         self.row_count = stop
         self._live_count += len(ids)
+        if self._shared is not None:
+            self._shared = _set_bit_range(self._shared, start, stop)
+            self._shared_count += len(ids)
+
+    def mark_private(self, rows: Sequence[int]) -> None:
+        """`rows` must be in no snapshot yet."""
+        if not rows:
+            return
+        if self._shared is None:
+            self._shared, self._shared_count = self._liveness.copy(), self._live_count
+        self._shared_count -= _clear_bits(self._shared, rows)
 
     def remove_rows(self, rows: Sequence[int]) -> None:
         """`rows` must be live and distinct."""
         if not rows:
             return
         self._liveness = self._liveness.copy()
-        liveness = self._liveness.data
-        for row in rows:
-            liveness[row >> 3] &= ~(1 << (row & 7))
-        self._live_count -= len(rows)
+        self._live_count -= _clear_bits(self._liveness, rows)
+        if self._shared is not None:
+            self._shared = self._shared.copy()
+            self._shared_count -= _clear_bits(self._shared, rows)
+            if self._shared_count == self._live_count:
+                self._shared = None
 
     def create_snapshot(self) -> RowSnapshot:
         return RowSnapshot(self.row_count, self._live_count, self._liveness, self._id_offsets, self._id_bytes)
+
+    def create_snapshots(self) -> tuple[RowSnapshot, RowSnapshot]:
+        """Return the live rows, and those of them that are not private: the same object if all are."""
+        rows = self.create_snapshot()
+        if self._shared is None:
+            return rows, rows
+        return rows, replace(rows, live_count=self._shared_count, liveness=self._shared)

@@ -26,5 +26,8 @@ class RowSnapshot:
         bits = np.unpackbits(self.liveness[start >> 3 : (stop + 7) >> 3], bitorder="little")
         return np.flatnonzero(bits[start & 7 :][: max(stop - start, 0)]) + start
 
+    def get_id(self, row: int) -> bytes:
+        return self.id_bytes[self.id_offsets[row] : self.id_offsets[row + 1]].tobytes()
+
     def is_live(self, row: int) -> bool:
         return row < self.row_count and bool(self.liveness[row >> 3] >> (row & 7) & 1)

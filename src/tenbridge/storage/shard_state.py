@@ -19,6 +19,7 @@ from tenbridge.storage.commands import (
     AdvanceKeyEpochCommand,
     Command,
     DeleteCommand,
+    DeleteRowsCommand,
     FenceCommand,
     PutCommand,
     ReserveCommand,
@@ -31,6 +32,8 @@ from tenbridge.storage.database import DatabaseDirectory, translate_errors
 from tenbridge.storage.document_store import DocumentStore
 
 logger = logging.getLogger(__name__)
+
+KeyedCommand = PutCommand | DeleteCommand | DeleteRowsCommand | AddPairsCommand
 
 
 class ControlState(msgspec.Struct):
@@ -51,6 +54,8 @@ class ShardState:
 
     def __init__(self, directory: Path, *, is_replicated: bool) -> None:
         self.on_vectors: Callable[[int, int, dict[str, bytes]], None] = lambda first_row, count, vectors: None
+        self.on_records: Callable[[int, list[bytes]], None] = lambda first_row, records: None
+        self.on_snapshot: Callable[[], None] = lambda: None
         self.on_control_change: Callable[[], None] = lambda: None
         self.directory = DatabaseDirectory(directory)
         try:
@@ -69,7 +74,7 @@ class ShardState:
         command = decode_command(payload) if payload else None
         is_control_change = False
         with translate_errors(self._database_path):
-            if isinstance(command, PutCommand | DeleteCommand | AddPairsCommand):
+            if isinstance(command, KeyedCommand):
                 result = self._apply_once(command)
             elif command is not None:
                 result = self._apply_control(command)
@@ -90,7 +95,11 @@ class ShardState:
     def install_snapshot(self, directory: Path) -> None:
         self.directory.replace_current(directory)
         self._open_store()
+        self.on_snapshot()
         self.on_control_change()
+
+    def is_key_applied(self, key: bytes) -> bool:
+        return self.store.read_result(self.control.key_epoch, key) is not None
 
     def _open_store(self) -> None:
         self._database_path = self.directory.current_path
@@ -101,17 +110,21 @@ class ShardState:
         self.record = decode_signed(self.control.record, RolloutRecord) if self.control.record else None
         threading.Thread(target=self.directory.remove_old_generations).start()
 
-    def _apply_once(self, command: PutCommand | DeleteCommand | AddPairsCommand) -> object:
+    def _apply_once(self, command: KeyedCommand) -> object:
         if (earlier := self.store.read_result(self.control.key_epoch, command.key)) is not None:
             return earlier[0]
         result: int | list[int] | None = None
         if isinstance(command, PutCommand):
             if self.record is None or self.record.active.sha256 not in command.vectors:
                 return VersionNotReadyError("the active version changed while the documents were embedded")
-            result = self.store.put_documents(command.ids, command.records)
+            result = self.store.put_documents(command.ids, command.records, command.private_indexes)
+            self.on_records(result, command.records)
             self.on_vectors(result, len(command.ids), command.vectors)
         elif isinstance(command, DeleteCommand):
             self.store.delete_documents(command.ids)
+        elif isinstance(command, DeleteRowsCommand):
+            rows = self.store.rows
+            self.store.delete_documents([rows.get_id(row) for row in command.rows if rows.is_live(row)])
         else:
             result = self.store.add_pairs(command.pairs)
         self.store.write_result(self.control.key_epoch, command.key, result)

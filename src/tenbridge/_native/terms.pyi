@@ -1,0 +1,30 @@
+"""Posting segments, in the format of `terms_source/postings.h`. Inconsistent sizes raise ValueError.
+
+`ranges` holds inclusive key ranges as native uint64: (low field, low value, high field, high value).
+Texts must be normalised, except for the case of ASCII letters.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+def build_segment(
+    start: int, stop: int, documents: tuple[tuple[int, str, bytes], ...], classes: bytes, /
+) -> bytes:
+    """`documents` holds (row, text, metadata as compact JSON), in ascending order of rows."""
+
+def merge_segments(
+    segments: tuple[memoryview, ...], liveness: NDArray[np.uint8], live_count: int, /
+) -> bytes:
+    """Join consecutive segments and drop their dead rows."""
+
+def count_posting_bytes(segments: tuple[memoryview, ...], ranges: bytes, /) -> int:
+    """Return an upper bound of the number of rows that have a key in `ranges`."""
+
+def select_rows(
+    segments: tuple[memoryview, ...], ranges: bytes, mask: NDArray[np.uint8], row_count: int, /
+) -> tuple[bytes, int]:
+    """Return the bitmap and the number of the rows that are set in `mask` and have a key in `ranges`."""
+
+def hash_words(text: str, classes: bytes, /) -> list[int]: ...
+def list_metadata_keys(metadata: bytes, /) -> list[tuple[int, int]]:
+    """Return the (field, value) keys under which `build_segment` indexes `metadata`."""

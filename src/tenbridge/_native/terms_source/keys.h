@@ -1,0 +1,45 @@
+/* The keys under which a document is indexed. No function here needs the GIL.
+ * Hashes and key rules are part of the segment format and of the protocol between sites. */
+#pragma once
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+/* Ordered by field, then value, so a range of numbers or dates is a range of keys. */
+typedef struct {
+    uint64_t field, value;
+} Key;
+
+/* The low two bits of `field`. Words have field 0; the others add the hash of a metadata field's name. */
+enum { WORD_KIND, STRING_KIND, NUMBER_KIND, DATE_KIND };
+
+/* The storage of a Python string, and the `CharacterClass` table of encoder/features.py. */
+typedef struct {
+    const void *data;
+    size_t length;
+    int width;
+    const uint8_t *classes;
+    size_t class_count;
+} Text;
+
+typedef struct {
+    size_t start, stop, digit_count;
+    uint64_t hash;
+} Word;
+
+typedef void (*KeyConsumer)(void *context, Key key);
+
+static inline int compare_keys(Key left, Key right) {
+    if (left.field != right.field) return left.field < right.field ? -1 : 1;
+    return (left.value > right.value) - (left.value < right.value);
+}
+
+/* Advances `word`, which starts zeroed, to the next word. Returns false at the end of the text. */
+bool read_word(const Text *text, Word *word);
+
+/* Emits every word, and the concatenation of every run of words that could be one identifier. */
+void emit_text_keys(const Text *text, KeyConsumer consume, void *context);
+
+/* Emits the scalars of a compact JSON object that are values of its fields or elements of such arrays. */
+void emit_metadata_keys(const char *json, size_t length, KeyConsumer consume, void *context);

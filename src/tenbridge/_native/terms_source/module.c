@@ -1,0 +1,234 @@
+/* The Python boundary: validates every size, then works without the GIL. See terms.pyi. */
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+
+#include "postings.h"
+
+#define REQUIRE(condition, ...) ((condition) || (PyErr_Format(PyExc_ValueError, __VA_ARGS__), false))
+
+typedef struct {
+    Key low, high;
+} KeyRange;
+
+/* The caller's tuple keeps the segments alive, and they are immutable. Returns NULL with an exception set. */
+static Segment *parse_segments(PyObject *contents) {
+    Segment *segments = PyMem_New(Segment, PyTuple_GET_SIZE(contents));
+    if (!segments) return (Segment *)PyErr_NoMemory();
+    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(contents); i++) {
+        PyObject *content = PyTuple_GET_ITEM(contents, i);
+        const Py_buffer *view = PyMemoryView_Check(content) ? PyMemoryView_GET_BUFFER(content) : NULL;
+        if (!REQUIRE(view && PyBuffer_IsContiguous(view, 'C') && open_segment(&segments[i], view->buf, view->len),
+                     "segments[%zd] is not a memoryview of a valid segment", i)) {
+            PyMem_Free(segments);
+            return NULL;
+        }
+    }
+    return segments;
+}
+
+static bool parse_text(Text *text, PyObject *string, const char *classes, Py_ssize_t class_count) {
+    Py_ssize_t length = PyUnicode_GetLength(string);
+    if (length < 0) return false;
+    *text = (Text){PyUnicode_DATA(string), length, PyUnicode_KIND(string), (const uint8_t *)classes, class_count};
+    return true;
+}
+
+static PyObject *release_segment(Writer *writer, bool is_written) {
+    PyObject *content = is_written ? PyBytes_FromStringAndSize(NULL, measure_segment(writer)) : PyErr_NoMemory();
+    Py_BEGIN_ALLOW_THREADS
+    if (content) copy_segment(writer, PyBytes_AS_STRING(content));
+    free_writer(writer);
+    Py_END_ALLOW_THREADS
+    return content;
+}
+
+static bool parse_sources(Source *sources, const Header *header, PyObject *documents, const char *classes,
+                          Py_ssize_t class_count) {
+    long minimum_row = header->start;
+    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(documents); i++) {
+        PyObject *document = PyTuple_GET_ITEM(documents, i), *text;
+        Py_ssize_t metadata_length;
+        long row;
+        if (!REQUIRE(PyTuple_Check(document), "documents[%zd] is not a tuple", i) ||
+            !PyArg_ParseTuple(document, "lUy#", &row, &text, &sources[i].metadata, &metadata_length) ||
+            !REQUIRE(minimum_row <= row && row < header->stop, "row=%ld is outside [%ld, %u)", row, minimum_row,
+                     header->stop) ||
+            !parse_text(&sources[i].text, text, classes, class_count))
+            return false;
+        sources[i].row = row;
+        sources[i].metadata_length = metadata_length;
+        minimum_row = row + 1;
+    }
+    return true;
+}
+
+static PyObject *bind_build_segment(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    Writer writer = {0};
+    Header *header = &writer.header;
+    PyObject *documents, *result = NULL;
+    const char *classes;
+    Py_ssize_t class_count;
+    if (!PyArg_ParseTuple(arguments, "IIO!y#", &header->start, &header->stop, &PyTuple_Type, &documents, &classes,
+                          &class_count))
+        return NULL;
+    header->stored_count = PyTuple_GET_SIZE(documents);
+    Source *sources = PyMem_New(Source, header->stored_count);
+    if (!sources) return PyErr_NoMemory();
+    if (parse_sources(sources, header, documents, classes, class_count)) {
+        PyThreadState *thread = PyEval_SaveThread();
+        bool is_written = build_segment(&writer, sources, header->stored_count);
+        PyEval_RestoreThread(thread);
+        result = release_segment(&writer, is_written);
+    }
+    PyMem_Free(sources);
+    return result;
+}
+
+static bool check_merge(const Segment *segments, Py_ssize_t count, const Py_buffer *liveness) {
+    if (!REQUIRE(count > 0, "segments is empty")) return false;
+    for (Py_ssize_t i = 1; i < count; i++)
+        if (!REQUIRE(segments[i].header.start == segments[i - 1].header.stop, "segments[%zd] is not consecutive", i))
+            return false;
+    uint32_t stop = segments[count - 1].header.stop;
+    return REQUIRE(8 * liveness->len >= stop, "liveness has %zd bytes for stop=%u", liveness->len, stop);
+}
+
+static PyObject *bind_merge_segments(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    PyObject *contents, *result = NULL;
+    Py_buffer liveness;
+    Writer writer = {0};
+    if (!PyArg_ParseTuple(arguments, "O!y*I", &PyTuple_Type, &contents, &liveness, &writer.header.stored_count))
+        return NULL;
+    Py_ssize_t count = PyTuple_GET_SIZE(contents);
+    Segment *segments = parse_segments(contents);
+    if (segments && check_merge(segments, count, &liveness)) {
+        writer.header.start = segments[0].header.start;
+        writer.header.stop = segments[count - 1].header.stop;
+        PyThreadState *thread = PyEval_SaveThread();
+        bool is_written = merge_segments(&writer, segments, count, liveness.buf);
+        PyEval_RestoreThread(thread);
+        result = release_segment(&writer, is_written);
+    }
+    PyMem_Free(segments);
+    PyBuffer_Release(&liveness);
+    return result;
+}
+
+/* Returns the posting bytes of the keys in `ranges`. With a `bitmap`, also sets their rows below `row_count`. */
+static size_t visit_ranges(const Segment *segments, size_t segment_count, const char *ranges, size_t range_bytes,
+                           uint8_t *bitmap, size_t row_count) {
+    size_t posting_bytes = 0;
+    for (const Segment *segment = segments; segment < segments + segment_count; segment++) {
+        for (size_t offset = 0; offset + sizeof(KeyRange) <= range_bytes; offset += sizeof(KeyRange)) {
+            KeyRange range;
+            memcpy(&range, ranges + offset, sizeof range);
+            for (size_t index = find_key(segment, range.low);
+                 index < segment->header.key_count && compare_keys(segment->keys[index], range.high) <= 0; index++) {
+                PostingReader reader = open_postings(segment, index);
+                posting_bytes += reader.end - reader.next;
+                while (bitmap && read_posting(&reader) && reader.row < row_count)
+                    bitmap[reader.row >> 3] |= 1 << (reader.row & 7);
+            }
+        }
+    }
+    return posting_bytes;
+}
+
+static PyObject *count_posting_bytes(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    PyObject *contents;
+    const char *ranges;
+    Py_ssize_t range_bytes;
+    if (!PyArg_ParseTuple(arguments, "O!y#", &PyTuple_Type, &contents, &ranges, &range_bytes)) return NULL;
+    Segment *segments = parse_segments(contents);
+    if (!segments) return NULL;
+    size_t posting_bytes = visit_ranges(segments, PyTuple_GET_SIZE(contents), ranges, range_bytes, NULL, 0);
+    PyMem_Free(segments);
+    return PyLong_FromSize_t(posting_bytes);
+}
+
+/* Returns the number of bits that remain set in `bitmap`. */
+static size_t intersect_bitmaps(uint8_t *bitmap, const uint8_t *mask, size_t size) {
+    size_t count = 0;
+    for (size_t offset = 0; offset < size; offset += 8) {
+        uint64_t bits, mask_bits = 0;
+        memcpy(&bits, bitmap + offset, 8);
+        if (!bits) continue;
+        if (size - offset >= 8) memcpy(&mask_bits, mask + offset, 8);
+        else memcpy(&mask_bits, mask + offset, size - offset);
+        bits &= mask_bits;
+        memcpy(bitmap + offset, &bits, 8);
+        count += __builtin_popcountll(bits);
+    }
+    return count;
+}
+
+static PyObject *select_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    PyObject *contents, *bitmap = NULL, *result = NULL;
+    const char *ranges;
+    Py_ssize_t range_bytes;
+    unsigned int row_count;
+    Py_buffer mask;
+    if (!PyArg_ParseTuple(arguments, "O!y#y*I", &PyTuple_Type, &contents, &ranges, &range_bytes, &mask, &row_count))
+        return NULL;
+    Py_ssize_t size = ((Py_ssize_t)row_count + 7) / 8, padded_size = (size + 8) & ~(Py_ssize_t)7;
+    Segment *segments = parse_segments(contents);
+    if (segments && REQUIRE(mask.len >= size, "mask has %zd bytes for row_count=%u", mask.len, row_count) &&
+        (bitmap = PyBytes_FromStringAndSize(NULL, padded_size))) {
+        uint8_t *bits = (uint8_t *)PyBytes_AS_STRING(bitmap);
+        PyThreadState *thread = PyEval_SaveThread();
+        memset(bits, 0, padded_size);
+        visit_ranges(segments, PyTuple_GET_SIZE(contents), ranges, range_bytes, bits, row_count);
+        Py_ssize_t count = intersect_bitmaps(bits, mask.buf, size);
+        PyEval_RestoreThread(thread);
+        result = Py_BuildValue("Nn", bitmap, count);
+    }
+    PyMem_Free(segments);
+    PyBuffer_Release(&mask);
+    return result;
+}
+
+static void append_item(PyObject **list, PyObject *item) {
+    if (*list && (!item || PyList_Append(*list, item) < 0)) Py_CLEAR(*list);
+    Py_XDECREF(item);
+}
+
+static PyObject *hash_words(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    PyObject *string;
+    const char *classes;
+    Py_ssize_t class_count;
+    Text text;
+    if (!PyArg_ParseTuple(arguments, "Uy#", &string, &classes, &class_count) ||
+        !parse_text(&text, string, classes, class_count))
+        return NULL;
+    PyObject *hashes = PyList_New(0);
+    for (Word word = {0}; hashes && read_word(&text, &word);) append_item(&hashes, PyLong_FromUnsignedLongLong(word.hash));
+    return hashes;
+}
+
+static void append_key(void *context, Key key) {
+    if (*(PyObject **)context)
+        append_item(context, Py_BuildValue("KK", (unsigned long long)key.field, (unsigned long long)key.value));
+}
+
+static PyObject *list_metadata_keys(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    const char *json;
+    Py_ssize_t length;
+    if (!PyArg_ParseTuple(arguments, "y#", &json, &length)) return NULL;
+    PyObject *keys = PyList_New(0);
+    emit_metadata_keys(json, length, append_key, &keys);
+    return keys;
+}
+
+static PyMethodDef methods[] = {
+    {"build_segment", bind_build_segment, METH_VARARGS, NULL},
+    {"merge_segments", bind_merge_segments, METH_VARARGS, NULL},
+    {"count_posting_bytes", count_posting_bytes, METH_VARARGS, NULL},
+    {"select_rows", select_rows, METH_VARARGS, NULL},
+    {"hash_words", hash_words, METH_VARARGS, NULL},
+    {"list_metadata_keys", list_metadata_keys, METH_VARARGS, NULL},
+    {NULL, NULL, 0, NULL},
+};
+
+static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "terms", .m_methods = methods};
+
+PyMODINIT_FUNC PyInit_terms(void) { return PyModule_Create(&definition); }

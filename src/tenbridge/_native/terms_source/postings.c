@@ -1,0 +1,197 @@
+#include "postings.h"
+
+#include <stdlib.h>
+#include <string.h>
+
+#include "hash.h"
+
+enum { MAX_VARINT_BYTES = 5, MIN_SLOT_COUNT = 256 };
+
+bool open_segment(Segment *segment, const void *content, size_t size) {
+    if (size < sizeof(Header) || (uintptr_t)content % _Alignof(Key)) return false;
+    Header header = *(const Header *)content;
+    size_t posting_start = sizeof header + (size_t)header.key_count * (sizeof(Key) + sizeof(uint32_t)) + sizeof(uint32_t);
+    if (size < posting_start || header.start > header.stop) return false;
+    const Key *keys = (const Key *)((const Header *)content + 1);
+    *segment = (Segment){header, keys, (const uint32_t *)(keys + header.key_count),
+                         (const uint8_t *)content + posting_start, size - posting_start};
+    return true;
+}
+
+size_t find_key(const Segment *segment, Key key) {
+    size_t low = 0, high = segment->header.key_count;
+    while (low < high) {
+        size_t middle = (low + high) / 2;
+        if (compare_keys(segment->keys[middle], key) < 0) low = middle + 1;
+        else high = middle;
+    }
+    return low;
+}
+
+static inline bool reserve_bytes(Buffer *buffer, size_t size) {
+    if (buffer->size + size > buffer->capacity && !buffer->has_failed) {
+        size_t capacity = 2 * (buffer->size + size);
+        uint8_t *data = realloc(buffer->data, capacity);
+        if (data) buffer->data = data, buffer->capacity = capacity;
+        buffer->has_failed = !data;
+    }
+    return !buffer->has_failed;
+}
+
+static inline void append_bytes(Buffer *buffer, const void *content, size_t size) {
+    if (!reserve_bytes(buffer, size)) return;
+    memcpy(buffer->data + buffer->size, content, size);
+    buffer->size += size;
+}
+
+static inline void append_varint(Buffer *buffer, uint32_t value) {
+    if (!reserve_bytes(buffer, MAX_VARINT_BYTES)) return;
+    uint8_t *output = buffer->data + buffer->size;
+    for (; value >= 128; value >>= 7) *output++ = value | 128;
+    *output++ = value;
+    buffer->size = output - buffer->data;
+}
+
+/* Adds `key` for the postings appended since `offset`, if there are any. */
+static void finish_key(Writer *writer, Key key, uint32_t offset) {
+    if (offset == writer->postings.size) return;
+    append_bytes(&writer->keys, &key, sizeof key);
+    append_bytes(&writer->offsets, &offset, sizeof offset);
+    writer->header.key_count++;
+}
+
+static bool finish_segment(Writer *writer) {
+    uint32_t offset = writer->postings.size;
+    append_bytes(&writer->offsets, &offset, sizeof offset);
+    return offset == writer->postings.size &&
+           !(writer->keys.has_failed || writer->offsets.has_failed || writer->postings.has_failed);
+}
+
+size_t measure_segment(const Writer *writer) {
+    return sizeof(Header) + writer->keys.size + writer->offsets.size + writer->postings.size;
+}
+
+void copy_segment(const Writer *writer, char *output) {
+    memcpy(output, &writer->header, sizeof(Header));
+    output += sizeof(Header);
+    const Buffer *buffers[] = {&writer->keys, &writer->offsets, &writer->postings};
+    for (size_t i = 0; i < 3; output += buffers[i++]->size)
+        if (buffers[i]->size) memcpy(output, buffers[i]->data, buffers[i]->size);
+}
+
+void free_writer(Writer *writer) {
+    free(writer->keys.data);
+    free(writer->offsets.data);
+    free(writer->postings.data);
+}
+
+/* Building */
+
+/* Sources are read in descending order, so the chain from `head` has ascending rows. */
+typedef struct {
+    Key key;
+    uint32_t head, row; /* `head` is an occurrence's index plus 1, and 0 in an empty slot. */
+} Slot;
+
+typedef struct {
+    uint32_t row, next;
+} Occurrence;
+
+typedef struct {
+    Slot *slots;
+    size_t slot_count, key_count;
+    Buffer occurrences;
+    uint32_t row;
+} Builder;
+
+static inline Slot *find_slot(Slot *slots, size_t slot_count, Key key) {
+    size_t index = extend_hash(key.field, key.value ^ key.value >> 32) & (slot_count - 1);
+    while (slots[index].head && (slots[index].key.value != key.value || slots[index].key.field != key.field))
+        index = (index + 1) & (slot_count - 1);
+    return &slots[index];
+}
+
+static bool grow_table(Builder *builder) {
+    size_t slot_count = builder->slot_count ? 4 * builder->slot_count : MIN_SLOT_COUNT;
+    Slot *slots = calloc(slot_count, sizeof *slots);
+    if (!slots) return false;
+    for (size_t i = 0; i < builder->slot_count; i++)
+        if (builder->slots[i].head) *find_slot(slots, slot_count, builder->slots[i].key) = builder->slots[i];
+    free(builder->slots);
+    builder->slots = slots;
+    builder->slot_count = slot_count;
+    return true;
+}
+
+static void add_key(void *context, Key key) {
+    Builder *builder = context;
+    Buffer *occurrences = &builder->occurrences;
+    if (3 * builder->key_count >= 2 * builder->slot_count && !grow_table(builder)) occurrences->has_failed = true;
+    if (occurrences->has_failed) return;
+    Slot *slot = find_slot(builder->slots, builder->slot_count, key);
+    if (slot->head && slot->row == builder->row) return;
+    builder->key_count += !slot->head;
+    append_bytes(occurrences, &(Occurrence){builder->row, slot->head}, sizeof(Occurrence));
+    *slot = (Slot){key, occurrences->size / sizeof(Occurrence), builder->row};
+}
+
+static int compare_slots(const void *left, const void *right) {
+    return compare_keys(((const Slot *)left)->key, ((const Slot *)right)->key);
+}
+
+static void write_slots(Writer *writer, Builder *builder) {
+    size_t count = 0;
+    for (size_t i = 0; i < builder->slot_count; i++)
+        if (builder->slots[i].head) builder->slots[count++] = builder->slots[i];
+    if (count) qsort(builder->slots, count, sizeof(Slot), compare_slots);
+    const Occurrence *occurrences = (const Occurrence *)builder->occurrences.data;
+    for (size_t i = 0; i < count; i++) {
+        uint32_t offset = writer->postings.size, previous_row = writer->header.start;
+        for (uint32_t link = builder->slots[i].head; link; link = occurrences[link - 1].next) {
+            append_varint(&writer->postings, occurrences[link - 1].row - previous_row);
+            previous_row = occurrences[link - 1].row;
+        }
+        finish_key(writer, builder->slots[i].key, offset);
+    }
+}
+
+bool build_segment(Writer *writer, const Source *sources, size_t source_count) {
+    Builder builder = {0};
+    for (size_t i = source_count; i--;) {
+        builder.row = sources[i].row;
+        emit_text_keys(&sources[i].text, add_key, &builder);
+        emit_metadata_keys(sources[i].metadata, sources[i].metadata_length, add_key, &builder);
+    }
+    bool is_complete = !builder.occurrences.has_failed && builder.occurrences.size / sizeof(Occurrence) < UINT32_MAX;
+    if (is_complete) write_slots(writer, &builder);
+    free(builder.slots);
+    free(builder.occurrences.data);
+    return is_complete && finish_segment(writer);
+}
+
+/* Merging */
+
+bool merge_segments(Writer *writer, const Segment *segments, size_t segment_count, const uint8_t *liveness) {
+    size_t *cursors = calloc(segment_count, sizeof *cursors);
+    if (!cursors) return false;
+    for (;;) {
+        const Key *lowest = NULL;
+        for (size_t i = 0; i < segment_count; i++) {
+            const Key *key = segments[i].keys + cursors[i];
+            if (cursors[i] < segments[i].header.key_count && (!lowest || compare_keys(*key, *lowest) < 0)) lowest = key;
+        }
+        if (!lowest) break;
+        uint32_t offset = writer->postings.size, previous_row = writer->header.start;
+        for (size_t i = 0; i < segment_count; i++) {
+            if (cursors[i] == segments[i].header.key_count || compare_keys(segments[i].keys[cursors[i]], *lowest)) continue;
+            for (PostingReader reader = open_postings(&segments[i], cursors[i]++); read_posting(&reader);) {
+                if (!(liveness[reader.row >> 3] >> (reader.row & 7) & 1)) continue;
+                append_varint(&writer->postings, reader.row - previous_row);
+                previous_row = reader.row;
+            }
+        }
+        finish_key(writer, *lowest, offset);
+    }
+    free(cursors);
+    return finish_segment(writer);
+}

@@ -1,0 +1,79 @@
+/* Immutable posting segments. No function here needs the GIL.
+ *
+ *   segment = Header Key[key_count] offset:u32[key_count + 1] postings
+ *
+ * Keys ascend. A key's postings are its ascending rows, as varint differences that begin at `start`.
+ */
+#pragma once
+
+#include "keys.h"
+
+/* The segment covers the rows [start, stop), of which `stored_count` were live when it was written. */
+typedef struct {
+    uint32_t start, stop, stored_count, key_count;
+} Header;
+
+typedef struct {
+    Header header;
+    const Key *keys;
+    const uint32_t *offsets;
+    const uint8_t *postings;
+    size_t posting_bytes;
+} Segment;
+
+typedef struct {
+    const uint8_t *next, *end;
+    uint32_t row, stop;
+} PostingReader;
+
+/* A growable array. After a failed allocation, `has_failed` is set and appends do nothing. */
+typedef struct {
+    uint8_t *data;
+    size_t size, capacity;
+    bool has_failed;
+} Buffer;
+
+/* Start zeroed, with `start`, `stop` and `stored_count` set, and end with free_writer. */
+typedef struct {
+    Header header;
+    Buffer keys, offsets, postings;
+} Writer;
+
+typedef struct {
+    uint32_t row;
+    Text text;
+    const char *metadata;
+    size_t metadata_length;
+} Source;
+
+/* Returns false unless the sizes are consistent. Postings are checked as they are read. */
+bool open_segment(Segment *segment, const void *content, size_t size);
+
+/* Returns the index of the first key that is not below `key`. */
+size_t find_key(const Segment *segment, Key key);
+
+static inline PostingReader open_postings(const Segment *segment, size_t key_index) {
+    size_t start = segment->offsets[key_index], stop = segment->offsets[key_index + 1];
+    if (start > stop || stop > segment->posting_bytes) start = stop = 0;
+    return (PostingReader){segment->postings + start, segment->postings + stop, segment->header.start,
+                           segment->header.stop};
+}
+
+/* Advances `reader->row`, which is then below the segment's `stop`. Returns false at the end. */
+static inline bool read_posting(PostingReader *reader) {
+    for (unsigned shift = 0; reader->next < reader->end && shift < 32; shift += 7) {
+        uint8_t byte = *reader->next++;
+        reader->row += (uint32_t)(byte & 127) << shift;
+        if (byte < 128) return reader->row < reader->stop;
+    }
+    return false;
+}
+
+/* Both return false when out of memory, or if the postings exceed 4 GiB. `sources` have ascending rows. */
+bool build_segment(Writer *writer, const Source *sources, size_t source_count);
+/* `segments` are consecutive. Rows that are clear in `liveness` are dropped. */
+bool merge_segments(Writer *writer, const Segment *segments, size_t segment_count, const uint8_t *liveness);
+
+size_t measure_segment(const Writer *writer);
+void copy_segment(const Writer *writer, char *output);
+void free_writer(Writer *writer);

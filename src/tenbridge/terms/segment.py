@@ -1,0 +1,116 @@
+"""The two kinds of part of a shard's term index: built segments, and rows that await a build."""
+
+import mmap
+import struct
+import threading
+import time
+import zlib
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+import msgspec
+
+from tenbridge._native import terms as native
+from tenbridge.encoder.features import get_character_classes, normalize_text
+from tenbridge.errors import CorruptionError
+from tenbridge.files import write_atomically
+from tenbridge.index.bitmaps import count_set_bits
+from tenbridge.protocol.documents import Document
+from tenbridge.storage.rows import RowSnapshot
+
+# The number is the format version. Files of another version are deleted and built again.
+FILE_SUFFIX = ".terms1"
+MAX_BUILD_CHARACTERS = 8 * 1024 * 1024
+
+_HEADER = struct.Struct("=III")
+_CHECKSUM_BYTES = 4
+_ROWS_PER_YIELD = 1024
+_decode_document = msgspec.msgpack.Decoder(Document).decode
+
+
+class Segment:
+    """The postings of the rows [start, stop), of which `stored_count` were live at the build."""
+
+    __slots__ = ("content", "path", "start", "stop", "stored_count")
+
+    start: int
+    stop: int
+    stored_count: int
+
+    def __init__(self, content: memoryview, path: Path | None = None) -> None:
+        self.content = content
+        self.path = path
+        self.start, self.stop, self.stored_count = _HEADER.unpack_from(content)
+
+    def get_content(self) -> memoryview:
+        return self.content
+
+
+class PendingRows:
+    """`read_records` returns the rows that were live when this was created, and their encoded documents."""
+
+    __slots__ = ("_content", "_lock", "read_records", "start", "stop")
+
+    def __init__(
+        self, start: int, stop: int, read_records: Callable[[], tuple[Sequence[int], Sequence[bytes]]]
+    ) -> None:
+        self.start, self.stop, self.read_records = start, stop, read_records
+        self._content: memoryview | None = None
+        self._lock = threading.Lock()
+
+    @property
+    def is_built(self) -> bool:
+        return self._content is not None
+
+    def get_content(self) -> memoryview:
+        """Build a temporary segment for the first search that needs these rows. Thread-safe."""
+        with self._lock:
+            if self._content is None:
+                self._content = build_segment([self]).content
+            return self._content
+
+
+def build_segment(parts: Sequence[PendingRows]) -> Segment:
+    """Index the first of consecutive `parts`, and as many more as MAX_BUILD_CHARACTERS allows."""
+    documents: list[tuple[int, str, bytes]] = []
+    character_count = 0
+    for part in parts:
+        rows, records = part.read_records()
+        for row, document in zip(rows, map(_decode_document, records), strict=True):
+            text = document.text
+            documents.append((row, text if text.isascii() else normalize_text(text), document.metadata))
+            if len(documents) % _ROWS_PER_YIELD == 0:
+                time.sleep(0)  # Lets the event loop take the GIL.
+        character_count += sum(map(len, records))
+        if character_count >= MAX_BUILD_CHARACTERS:
+            break
+    content = native.build_segment(parts[0].start, part.stop, tuple(documents), get_character_classes())
+    return Segment(memoryview(content))
+
+
+def merge_segments(segments: Sequence[Segment], rows: RowSnapshot) -> Segment:
+    """Join consecutive `segments`, which `rows` covers, and drop their dead rows."""
+    live_count = count_set_bits(rows.liveness, segments[0].start, segments[-1].stop)
+    contents = tuple(segment.content for segment in segments)
+    return Segment(memoryview(native.merge_segments(contents, rows.liveness, live_count)))
+
+
+def save_segment(directory: Path, segment: Segment) -> Segment:
+    """Return the same segment, mapped from its new file."""
+    path = directory / f"{segment.start}-{segment.stop}{FILE_SUFFIX}"
+    write_atomically(path, b"".join((segment.content, zlib.crc32(segment.content).to_bytes(_CHECKSUM_BYTES))))
+    return Segment(_map_file(path)[:-_CHECKSUM_BYTES], path)
+
+
+def load_segment(path: Path) -> Segment:
+    if path.suffix != FILE_SUFFIX or path.stat().st_size < _HEADER.size + _CHECKSUM_BYTES:
+        raise CorruptionError(f"path={path} is not a term segment")
+    content = _map_file(path)
+    if zlib.crc32(content[:-_CHECKSUM_BYTES]) != int.from_bytes(content[-_CHECKSUM_BYTES:]):
+        raise CorruptionError(f"term segment path={path} does not match its checksum")
+    return Segment(content[:-_CHECKSUM_BYTES], path)
+
+
+def _map_file(path: Path) -> memoryview:
+    with path.open("rb") as file:
+        return memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))

@@ -1,0 +1,226 @@
+"""One shard's term index: a chain of immutable parts that covers every applied row."""
+
+import logging
+import time
+from collections.abc import Callable, Sequence
+from functools import cached_property, partial
+from itertools import takewhile
+from pathlib import Path
+from typing import Protocol
+
+from tenbridge.errors import CorruptionError, UnavailableError
+from tenbridge.index.bitmaps import count_set_bits
+from tenbridge.storage.document_store import DocumentReader
+from tenbridge.storage.rows import RowSnapshot
+from tenbridge.terms.segment import (
+    PendingRows,
+    Segment,
+    build_segment,
+    load_segment,
+    merge_segments,
+    save_segment,
+)
+
+logger = logging.getLogger(__name__)
+
+Part = Segment | PendingRows
+# Blocks, and returns the segment that replaces the parts in its row range.
+TermJob = Callable[[], Segment]
+
+# Searches index fewer pending rows than these themselves, which costs less than a job.
+MIN_JOB_PARTS = 16
+MIN_JOB_ROWS = 64
+# A replica with more pending rows leaves term searches to its peers.
+MAX_PENDING_ROWS = 65_536
+# Beyond this, pending rows are read from the store again instead of being held in memory.
+MAX_HELD_BYTES = 64 * 1024 * 1024
+# A smaller segment stays in memory, and is built again after a restart.
+MIN_FILE_ROWS = 1_024
+MAX_MERGE_BYTES = 128 * 1024 * 1024
+MAX_DEAD_SHARE = 0.3
+ROWS_PER_STORED_PART = 1_024
+_ROWS_PER_READ = 128
+
+
+class RowSource(Protocol):
+    @property
+    def rows(self) -> RowSnapshot: ...
+
+    def open_reader(self) -> DocumentReader: ...
+
+
+class TermView:
+    """Finds every row that was live when the view was taken. Safe to use from any thread."""
+
+    def __init__(self, parts: tuple[Part, ...]) -> None:
+        self.parts = parts
+        self._segments: tuple[memoryview, ...] | None = None
+
+    @cached_property
+    def pending_parts(self) -> list[PendingRows]:
+        return [part for part in self.parts if isinstance(part, PendingRows)]
+
+    @cached_property
+    def pending_row_count(self) -> int:
+        return sum(part.stop - part.start for part in self.pending_parts)
+
+    @property
+    def is_searchable(self) -> bool:
+        return self.pending_row_count <= MAX_PENDING_ROWS
+
+    def count_unbuilt_rows(self) -> int:
+        """Return the number of rows that `get_segments` would have to index first."""
+        if self._segments is not None:
+            return 0
+        return sum(part.stop - part.start for part in self.pending_parts if not part.is_built)
+
+    def get_segments(self) -> tuple[memoryview, ...]:
+        if self._segments is None:
+            self._segments = tuple([part.get_content() for part in self.parts])
+        return self._segments
+
+
+class ShardTerms:
+    """`__init__` and jobs block. One thread calls all other methods, and runs one job at a time.
+
+    Rows are immutable, so a segment stays valid across restarts and snapshots. Any row range without a valid
+    file is pending, and is indexed from the store.
+    """
+
+    def __init__(self, directory: Path, source: RowSource) -> None:
+        directory.mkdir(parents=True, exist_ok=True)
+        self._directory = directory
+        self._source = source
+        self._view = TermView(())
+        self._stop = 0
+        self._held_bytes: dict[Part, int] = {}
+        self._held_total = 0
+        for segment in sorted(_load_segments(directory), key=lambda each: (each.start, -each.stop)):
+            # After a crash, the store can be behind the segments until it has replayed the log.
+            if self._stop <= segment.start <= max(self._stop, source.rows.row_count):
+                self._cover_stored_rows(segment.start)
+                self._append_parts([segment])
+            elif segment.path is not None:
+                segment.path.unlink()
+
+    def get_view(self) -> TermView:
+        """Return the view that belongs to the source's present `rows`."""
+        self._cover_stored_rows(self._source.rows.row_count)
+        return self._view
+
+    def add_records(self, first_row: int, records: Sequence[bytes]) -> None:
+        """Take note of the rows that the source is about to publish."""
+        self._cover_stored_rows(first_row)
+        start, stop = self._stop, first_row + len(records)
+        if start < stop and self._held_total < MAX_HELD_BYTES:
+            new_records = records[start - first_row :]
+            part = PendingRows(start, stop, lambda: (range(start, stop), new_records))
+            self._held_bytes[part] = sum(map(len, new_records))
+            self._held_total += self._held_bytes[part]
+            self._append_parts([part])
+
+    def is_build_due(self) -> bool:
+        view = self._view
+        return view.pending_row_count >= MIN_JOB_ROWS or len(view.pending_parts) >= MIN_JOB_PARTS
+
+    def plan_job(self, purged_rows: RowSnapshot | None = None) -> TermJob | None:
+        """Return the next job, or None. With `purged_rows`, the jobs drop the rows that are dead in it."""
+        view, rows = self.get_view(), self._source.rows
+        if self._stop > rows.row_count:
+            if purged_rows is not None:
+                raise UnavailableError(
+                    f"row_count={rows.row_count} is behind the term index; replay is running"
+                )
+            return None
+        pending = view.pending_parts
+        if pending and (
+            self.is_build_due() if purged_rows is None else pending[0].start < purged_rows.row_count
+        ):
+            index = view.parts.index(pending[0])
+            run_length = len(list(takewhile(lambda part: isinstance(part, PendingRows), view.parts[index:])))
+            earlier = [part for part in view.parts[:index] if isinstance(part, Segment)]
+            return partial(self._build_rows, earlier, pending[:run_length], rows)
+        for part in view.parts:
+            if isinstance(part, Segment) and _is_stale(part, rows, purged_rows):
+                return partial(self._merge_segments, [part], rows)
+        return None
+
+    def install_segment(self, segment: Segment) -> list[Part]:
+        """Return the replaced parts for `remove_files`. Earlier views keep their mappings."""
+        parts = self._view.parts
+        before = [part for part in parts if part.stop <= segment.start]
+        after = [part for part in parts if part.start >= segment.stop]
+        replaced = list(parts[len(before) : len(parts) - len(after)])
+        self._view = TermView((*before, segment, *after))
+        self._held_total -= sum(self._held_bytes.pop(part, 0) for part in replaced)
+        return replaced
+
+    def remove_files(self, replaced: list[Part], segment: Segment) -> None:
+        """Blocks, because the last reference to a large deleted file frees its pages."""
+        while replaced:
+            part = replaced.pop()
+            if isinstance(part, Segment) and part.path is not None and part.path != segment.path:
+                part.path.unlink(missing_ok=True)
+
+    def _append_parts(self, parts: Sequence[Part]) -> None:
+        self._view = TermView((*self._view.parts, *parts))
+        self._stop = parts[-1].stop
+
+    def _cover_stored_rows(self, stop: int) -> None:
+        if self._stop < stop:
+            read_range = partial(_read_stored_records, self._source.rows, self._source.open_reader())
+            starts = range(self._stop, stop, ROWS_PER_STORED_PART)
+            ranges = zip(starts, [*starts[1:], stop], strict=True)
+            self._append_parts([PendingRows(*each, partial(read_range, *each)) for each in ranges])
+
+    def _build_rows(self, earlier: list[Segment], run: list[PendingRows], rows: RowSnapshot) -> Segment:
+        """A segment absorbs its predecessors until one covers more rows, so n rows need O(log n) segments."""
+        segments = [build_segment(run)]
+        size = len(segments[0].content)
+        for segment in reversed(earlier):
+            size += len(segment.content)
+            if segment.stop - segment.start > segments[-1].stop - segment.stop or size > MAX_MERGE_BYTES:
+                break
+            segments.insert(0, segment)
+        return self._merge_segments(segments, rows)
+
+    def _merge_segments(self, segments: list[Segment], rows: RowSnapshot) -> Segment:
+        segment = merge_segments(segments, rows)
+        return (
+            segment
+            if segment.stop - segment.start < MIN_FILE_ROWS
+            else save_segment(self._directory, segment)
+        )
+
+
+def _is_stale(segment: Segment, rows: RowSnapshot, purged_rows: RowSnapshot | None) -> bool:
+    """A segment that reaches beyond `purged_rows` was written later, and so lacks the rows dead in it."""
+    if purged_rows is None:
+        live_count = count_set_bits(rows.liveness, segment.start, segment.stop)
+        return live_count < (1 - MAX_DEAD_SHARE) * segment.stored_count
+    return (
+        segment.stop <= purged_rows.row_count
+        and count_set_bits(purged_rows.liveness, segment.start, segment.stop) < segment.stored_count
+    )
+
+
+def _load_segments(directory: Path) -> list[Segment]:
+    segments = []
+    for path in directory.iterdir():
+        try:
+            segments.append(load_segment(path))
+        except CorruptionError as error:
+            logger.warning("discarding a file: %s", error)
+            path.unlink()
+    return segments
+
+
+def _read_stored_records(
+    snapshot: RowSnapshot, reader: DocumentReader, start: int, stop: int
+) -> tuple[list[int], list[bytes]]:
+    rows: list[int] = snapshot.find_live_rows(start, stop).tolist()
+    records: list[bytes] = []
+    for offset in range(0, len(rows), _ROWS_PER_READ):
+        records += reader.read_records(rows[offset : offset + _ROWS_PER_READ])
+        time.sleep(0)  # Lets the event loop take the GIL.
+    return rows, records
