@@ -13,13 +13,13 @@ file with one digest, which sites without hub access load on the coordinator's w
 - **Import by comparing outputs.** The importer does not interpret the source's pooling configuration. It tries mean
   and CLS pooling, and accepts the one that reproduces sentence-transformers' vectors. A model with a further step,
   such as a dense projection, is refused instead of being imported wrongly.
-- **float32 weights** (91 MB for `all-MiniLM-L6-v2`). An Adam step of 0.0001 is close to float16's resolution for
+- **float32 weights** (91 MB for `all-MiniLM-L6-v2`). An Adam step of 0.00002 is close to float16's resolution for
   typical weights. float16 was not measured.
 - **No dropout in training.** It draws from a global generator, so an update would not follow from its seed.
 
 ## Measurements
 
-`all-MiniLM-L6-v2` on Banking77, one thread of a shared AMD EPYC, single runs. The learning rate was not tuned.
+`all-MiniLM-L6-v2` on Banking77, one thread of a shared AMD EPYC, single runs. The first learning rate was 0.0001:
 
 | nDCG@10, test queries | Round 0 | Round 1 |
 |---|---|---|
@@ -37,5 +37,22 @@ pass through the network in groups of similar length:
 | 32 (the whole training batch) | 105 | 8.6 |
 | 16 | 125 | 10.8 |
 | **8** | 121 | 12.1 |
+
+## The learning rate
+
+The table of nDCG hid a problem that the first run through a cluster showed (3 sites, one pair per query, dev
+queries). The cutover from 128 to 384 dimensions worked and scored 0.845, but the release gate rejected round 1.
+The lower rates were then measured in one process, with the same sites and the gate's own code.
+
+| Rate | nDCG@10 after round 1 | Identifier MRR | Gate |
+|---|---|---|---|
+| 0.0001 (cluster) | not released | 0.342 -> 0.213 | Rejected |
+| **0.00002** | 0.864 | 0.371 -> 0.397 | Passed |
+| 0.00001 | 0.859 | 0.371 -> 0.395 | Passed |
+
+The chosen rate has not been run through a cluster, nor for more than one round. A site with many more pairs takes
+more steps, and may meet the gate again.
+
+## Not measured
 
 No GPU was available. The CUDA path and its group size of 64 are untested.

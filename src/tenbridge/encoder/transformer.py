@@ -17,7 +17,8 @@ from tenbridge.encoder.model_file import ModelFile, check_vector_size
 from tenbridge.validation import convert_value
 
 TEMPERATURE = 0.05
-LEARNING_RATE = 1e-4
+# At 1e-4 the release gate rejected the first round (journal/transformer-encoder.md).
+LEARNING_RATE = 2e-5
 MAX_UPDATE_NORM = 20.0
 
 _GROUP_SIZE_BY_DEVICE = {"cpu": 8, "cuda": 64}
