@@ -5,7 +5,7 @@ import sys
 
 import typer
 
-from tenbridge.cli import cluster, documents, load, models, provision, servers, status
+from tenbridge.cli import access_requests, cluster, documents, load, models, provision, servers, status
 from tenbridge.cli.output import print_diagnostic
 from tenbridge.errors import TenbridgeError
 
@@ -18,6 +18,7 @@ app = typer.Typer(
 )
 for module in (load, documents, status, models, servers):
     app.add_typer(module.app)
+app.add_typer(access_requests.app, name="access")
 app.add_typer(cluster.app, name="cluster")
 app.add_typer(provision.app, name="provision")
 app.command("preflight")(provision.run_preflight)

@@ -5,6 +5,7 @@ from itertools import islice
 from typing import Any
 from urllib.parse import quote
 
+from tenbridge.client import access_requests
 from tenbridge.client.batching import DEFAULT_BATCH_SIZE, check_bulk_arguments, encode_json, split_batches
 from tenbridge.client.drivers import AsyncDriver, SyncDriver, create_async_method, create_sync_method
 from tenbridge.client.session import Call, Operation, Session, create_write
@@ -206,6 +207,13 @@ class Client(SyncDriver):
     delete_documents = create_sync_method(delete_documents)
     delete_cases = create_sync_method(delete_cases)
     get_status = create_sync_method(get_status)
+    request_access = create_sync_method(access_requests.request_access)
+    list_access_requests = create_sync_method(access_requests.list_access_requests)
+    get_access_request = create_sync_method(access_requests.get_access_request)
+    list_access_inbox = create_sync_method(access_requests.list_access_inbox)
+    review_access_request = create_sync_method(access_requests.review_access_request)
+    approve_access_request = create_sync_method(access_requests.approve_access_request)
+    decline_access_request = create_sync_method(access_requests.decline_access_request)
 
 
 class AsyncClient(AsyncDriver):
@@ -220,3 +228,10 @@ class AsyncClient(AsyncDriver):
     delete_documents = create_async_method(delete_documents)
     delete_cases = create_async_method(delete_cases)
     get_status = create_async_method(get_status)
+    request_access = create_async_method(access_requests.request_access)
+    list_access_requests = create_async_method(access_requests.list_access_requests)
+    get_access_request = create_async_method(access_requests.get_access_request)
+    list_access_inbox = create_async_method(access_requests.list_access_inbox)
+    review_access_request = create_async_method(access_requests.review_access_request)
+    approve_access_request = create_async_method(access_requests.approve_access_request)
+    decline_access_request = create_async_method(access_requests.decline_access_request)

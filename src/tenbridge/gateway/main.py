@@ -10,6 +10,7 @@ from prometheus_client import CollectorRegistry
 
 from tenbridge.audit.log import AuditLog
 from tenbridge.config import Consortium, GatewayConfig, load_config
+from tenbridge.gateway.access_request_routes import AccessRequestRoutes
 from tenbridge.gateway.document_routes import DocumentRoutes
 from tenbridge.gateway.models import ModelSlots
 from tenbridge.gateway.search_route import SearchRoute
@@ -41,6 +42,7 @@ def create_gateway(
     routes = [
         *SearchRoute(engine, site, metrics).list_routes(),
         *DocumentRoutes(site, consortium.settings.lease_duration_s).list_routes(),
+        *AccessRequestRoutes(network, consortium, audit).list_routes(),
         *StatusRoutes(engine, versions, site, registry).list_routes(),
     ]
     return create_application(routes, TokenVerifier(config.tokens), "Tenbridge gateway")

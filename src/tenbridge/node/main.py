@@ -9,6 +9,7 @@ from pathlib import Path
 from tenbridge.audit.log import AuditLog
 from tenbridge.config import Consortium, NodeConfig, load_config
 from tenbridge.errors import ConfigurationError
+from tenbridge.node.access_requests import ForeignAccessService, ShardAccessService
 from tenbridge.node.backfill import Backfill
 from tenbridge.node.case_deletion import CaseDeletionService
 from tenbridge.node.control import SiteControl
@@ -77,6 +78,8 @@ async def _run_services(
     DocumentService(network, shards, slots, control, tasks)
     CaseDeletionService(network, shards)
     SearchService(network, consortium, shards, control, PolicyService(network, shards, tasks), audit)
+    ForeignAccessService(network, audit)
+    ShardAccessService(network, shards)
     StatusService(network, shards, slots, backfill, embedder)
     TrainingService(network, config, consortium, sampler, worker, models)
     repair = DatabaseRepair(network, shards, tasks, stop_requested.set)

@@ -55,7 +55,7 @@ ANNOUNCE_POLICY = Method("announce_policy", SitePolicy, Empty, Caller.OWN_NODE)
 REPORT_QUOTA_USAGE = Method("report_quota_usage", dict[str, int], Empty, Caller.OWN_NODE)
 
 # Served by the replicas of shard 0. `READ_ACCESS` takes the caller's token revision, `REVOKE_TOKEN` a digest.
-READ_ACCESS = Method("read_access", int, AccessReply, Caller.OWN_GATEWAY)
+READ_ACCESS = Method("read_access", int, AccessReply, Caller.OWN_GATEWAY | Caller.OWN_NODE)
 COMMIT_POLICY = Method("commit_policy", SitePolicy, Empty, Caller.OWN_GATEWAY)
 ADD_TOKEN = Method("add_token", StoredToken, Empty, Caller.OWN_GATEWAY)
 REVOKE_TOKEN = Method("revoke_token", str, Empty, Caller.OWN_GATEWAY)

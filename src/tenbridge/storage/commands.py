@@ -2,6 +2,8 @@
 
 import msgspec
 
+from tenbridge.protocol.access_api import AccessRequest
+from tenbridge.protocol.access_requests import Decision
 from tenbridge.protocol.documents import TrainingPair
 from tenbridge.protocol.policy import SitePolicy, StoredToken
 from tenbridge.protocol.versions import Reservation, Signed, StoreModelRequest
@@ -74,8 +76,18 @@ class RevokeTokenCommand(BaseCommand, tag=22):
     sha256: str
 
 
+class AddAccessRequestCommand(BaseCommand, tag=30):
+    request: AccessRequest
+
+
+class DecideAccessRequestCommand(BaseCommand, tag=31):
+    decision: Decision
+
+
 Command = (
     PutCommand
+    | AddAccessRequestCommand
+    | DecideAccessRequestCommand
     | DeleteCommand
     | DeleteRowsCommand
     | AddPairsCommand

@@ -186,6 +186,21 @@ class DocumentStore:
     def write_value(self, name: str, value: object) -> None:
         self._batch.put(_VALUE + name.encode(), _encode(value))
 
+    def read_entry(self, key: bytes) -> bytes | None:
+        """Entries belong to other parts of the state machine. Their keys start with a capital letter."""
+        with translate_errors(self._directory):
+            return self._get_values([key])[0]
+
+    def scan_entries(self, prefix: bytes) -> Iterator[bytes]:
+        return (value for _, value in scan_prefix(self._database, prefix))
+
+    def write_entry(self, key: bytes, value: bytes | None) -> None:
+        """None deletes the entry."""
+        if value is None:
+            self._batch.delete(key)
+        else:
+            self._batch.put(key, value)
+
     def flush(self) -> None:
         with translate_errors(self._directory):
             self._database.flush()

@@ -11,13 +11,16 @@ from tenbridge.errors import ConflictError, CorruptionError, TenbridgeError, Ver
 from tenbridge.protocol.versions import RolloutRecord, Signed
 from tenbridge.rollout.signing import decode_signed
 from tenbridge.rollout.witness import WitnessState
+from tenbridge.storage.access_requests import AccessRequestStore
 from tenbridge.storage.access_state import AccessState
 from tenbridge.storage.commands import (
+    AddAccessRequestCommand,
     AddPairsCommand,
     AddTokenCommand,
     AdoptRecordCommand,
     AdvanceKeyEpochCommand,
     Command,
+    DecideAccessRequestCommand,
     DeleteCommand,
     DeleteRowsCommand,
     FenceCommand,
@@ -76,6 +79,8 @@ class ShardState:
         with translate_errors(self._database_path):
             if isinstance(command, KeyedCommand):
                 result = self._apply_once(command)
+            elif isinstance(command, AddAccessRequestCommand | DecideAccessRequestCommand):
+                result = self.access_requests.apply_command(command)
             elif command is not None:
                 result = self._apply_control(command)
                 self.store.write_value("control", self.control)
@@ -106,6 +111,7 @@ class ShardState:
         with translate_errors(self._database_path, is_opening=True):
             self.store = DocumentStore(self._database_path)
             self.control = self.store.read_value("control", ControlState, ControlState())
+            self.access_requests = AccessRequestStore(self.store)
         self.applied_index, self.applied_term = self.store.applied_index, self.store.applied_term
         self.record = decode_signed(self.control.record, RolloutRecord) if self.control.record else None
         threading.Thread(target=self.directory.remove_old_generations).start()
@@ -118,17 +124,22 @@ class ShardState:
             if self.record is None or self.record.active.sha256 not in command.vectors:
                 return VersionNotReadyError("the active version changed while the documents were embedded")
             result = self.store.put_documents(command.ids, command.records, command.private_indexes)
+            self.access_requests.handle_puts(command)
             self.on_records(result, command.records)
             self.on_vectors(result, len(command.ids), command.vectors)
         elif isinstance(command, DeleteCommand):
-            self.store.delete_documents(command.ids)
+            self._delete_documents(command.ids)
         elif isinstance(command, DeleteRowsCommand):
             rows = self.store.rows
-            self.store.delete_documents([rows.get_id(row) for row in command.rows if rows.is_live(row)])
+            self._delete_documents([rows.get_id(row) for row in command.rows if rows.is_live(row)])
         else:
             result = self.store.add_pairs(command.pairs)
         self.store.write_result(self.control.key_epoch, command.key, result)
         return result
+
+    def _delete_documents(self, ids: list[bytes]) -> None:
+        self.store.delete_documents(ids)
+        self.access_requests.end_requests(ids)
 
     def _apply_control(self, command: Command) -> object | TenbridgeError:
         control = self.control

@@ -35,5 +35,14 @@ def decode_json(body: bytes, target_type: type[T]) -> T:
     return value
 
 
+def decode_query(request: web.Request, target_type: type[T]) -> T:
+    """Convert the query parameters, or raise InvalidRequestError naming the offending one."""
+    parameters = dict(request.query)
+    try:
+        return msgspec.convert(parameters, target_type, strict=False)
+    except msgspec.ValidationError as error:
+        raise InvalidRequestError(describe_validation_error(error, parameters)) from error
+
+
 def create_json_response(value: object, status: int = 200) -> web.Response:
     return web.Response(body=_encode_json(value), status=status, content_type=JSON_MEDIA_TYPE)

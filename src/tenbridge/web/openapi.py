@@ -44,6 +44,12 @@ def _describe_operation(route: Route, schemas_by_type: dict[Any, dict[str, Any]]
         {"name": name, "in": "path", "required": True, "schema": {"type": "string"}}
         for name in _PATH_PARAMETER.findall(route.path)
     ]
+    if route.query_type:
+        query_schema = msgspec.json.schema(route.query_type)["$defs"][route.query_type.__name__]
+        parameters += [
+            {"name": name, "in": "query", "schema": schema}
+            for name, schema in query_schema["properties"].items()
+        ]
     if route.accepts_idempotency_key:
         parameters.append({"name": "Idempotency-Key", "in": "header", "schema": {"type": "string"}})
     operation: dict[str, Any] = {

@@ -27,3 +27,4 @@ class Route:
     request_media_type: str = JSON_MEDIA_TYPE
     response_media_type: str = JSON_MEDIA_TYPE
     accepts_idempotency_key: bool = False
+    query_type: Any = None

@@ -1,0 +1,161 @@
+"""Commands that ask for foreign documents and decide other sites' requests."""
+
+import time
+from typing import TYPE_CHECKING, Annotated, Any
+
+import msgspec
+import typer
+
+from tenbridge.cli.connection import Connection, JsonFlag, add_connection_options
+from tenbridge.cli.output import print_json, print_table, print_text
+
+if TYPE_CHECKING:
+    from tenbridge.protocol.access_api import AccessRequest, AccessRequestPage
+
+app = typer.Typer(help="Ask for foreign documents, and decide other sites' requests.", no_args_is_help=True)
+
+RequestId = Annotated[str, typer.Argument(metavar="REQUEST_ID")]
+Note = Annotated[str | None, typer.Option(help="A message to the requester.")]
+Limit = Annotated[int, typer.Option(help="Requests per page.")]
+Cursor = Annotated[str | None, typer.Option(help="Continue after the previous page.")]
+# The gateway validates the value and names the valid ones.
+State = Annotated[
+    Any, typer.Option(parser=str, metavar="STATE", help="pending, approved, declined or ended.")
+]
+
+
+@app.command("request")
+@add_connection_options
+def request_access(
+    connection: Connection,
+    owner: Annotated[str, typer.Argument(help="The site of the hit.")],
+    document_id: Annotated[str, typer.Argument(metavar="ID")],
+    justification: Annotated[str, typer.Option(help="Why you need it; the owner's approver reads this.")],
+    as_json: JsonFlag = False,
+) -> None:
+    """Ask another site for a document."""
+    with connection.open_gateway("analyst") as client:
+        _print_request(client.request_access(owner, document_id, justification), as_json)
+
+
+@app.command("list")
+@add_connection_options
+def list_requests(
+    connection: Connection,
+    state: State = None,
+    limit: Limit = 50,
+    cursor: Cursor = None,
+    as_json: JsonFlag = False,
+) -> None:
+    """List your own requests, newest first."""
+    with connection.open_gateway("analyst") as client:
+        _print_page(client.list_access_requests(state, limit=limit, cursor=cursor), as_json)
+
+
+@app.command("show")
+@add_connection_options
+def show_request(connection: Connection, request_id: RequestId, as_json: JsonFlag = False) -> None:
+    """Print one of your requests, with the content that the owner released."""
+    with connection.open_gateway("analyst") as client:
+        _print_request(client.get_access_request(request_id), as_json)
+
+
+@app.command("inbox")
+@add_connection_options
+def list_inbox(
+    connection: Connection,
+    state: State = None,
+    limit: Limit = 50,
+    cursor: Cursor = None,
+    as_json: JsonFlag = False,
+) -> None:
+    """List the requests for your site's documents, newest first."""
+    with connection.open_gateway("approver") as client:
+        _print_page(client.list_access_inbox(state, limit=limit, cursor=cursor), as_json)
+
+
+@app.command("review")
+@add_connection_options
+def review_request(connection: Connection, request_id: RequestId, as_json: JsonFlag = False) -> None:
+    """Print a request of the inbox and the document that it asks for."""
+    with connection.open_gateway("approver") as client:
+        review = client.review_access_request(request_id)
+    if as_json:
+        print_json(review)
+        return
+    _print_request(review.request, as_json=False)
+    if (document := review.document) is not None:
+        _print_content(f"Document, revision {document.revision}", document.metadata, document.text)
+
+
+@app.command("approve")
+@add_connection_options
+def approve_request(
+    connection: Connection,
+    request_id: RequestId,
+    revision: Annotated[int, typer.Option(help="The revision that `review` printed.")],
+    full_text: Annotated[bool, typer.Option("--full-text", help="Release the whole text.")] = False,
+    excerpt: Annotated[str | None, typer.Option(help="Release this text instead.")] = None,
+    field: Annotated[list[str] | None, typer.Option(help="Release this metadata field. Repeatable.")] = None,
+    note: Note = None,
+    as_json: JsonFlag = False,
+) -> None:
+    """Release chosen content to the requester."""
+    with connection.open_gateway("approver") as client:
+        request = client.approve_access_request(
+            request_id, revision, full_text=full_text, excerpt=excerpt, metadata_fields=field or (), note=note
+        )
+    _print_request(request, as_json)
+
+
+@app.command("decline")
+@add_connection_options
+def decline_request(
+    connection: Connection, request_id: RequestId, note: Note = None, as_json: JsonFlag = False
+) -> None:
+    """Decline a request, or withdraw its approval."""
+    with connection.open_gateway("approver") as client:
+        _print_request(client.decline_access_request(request_id, note), as_json)
+
+
+def _print_rows(requests: "list[AccessRequest]") -> None:
+    rows = [
+        (
+            request.request_id,
+            request.state,
+            time.strftime("%Y-%m-%d %H:%M", time.gmtime(request.created_at)),
+            f"{request.requester}@{request.requester_site}",
+            request.document_id,
+            request.justification,
+        )
+        for request in requests
+    ]
+    print_table(("request id", "state", "created (UTC)", "requester", "document", "justification"), rows)
+
+
+def _print_page(page: "AccessRequestPage", as_json: bool) -> None:
+    if as_json:
+        print_json(page)
+        return
+    _print_rows(page.requests)
+    if page.next_cursor is not None:
+        print_text(f"More: --cursor {page.next_cursor}")
+    for missing in page.missing_sites:
+        print_text(f"NOT LISTED: {missing.site} ({missing.reason})")
+
+
+def _print_request(request: "AccessRequest", as_json: bool) -> None:
+    if as_json:
+        print_json(request)
+        return
+    _print_rows([request])
+    if request.note:
+        print_text(f"\nNote: {request.note}")
+    if (content := request.content) is not None:
+        _print_content(
+            "Released excerpt" if content.is_excerpt else "Released", content.metadata, content.text
+        )
+
+
+def _print_content(title: str, metadata: dict[str, Any], text: str | None) -> None:
+    print_text(f"\n{title}: {msgspec.json.encode(metadata).decode()}\n{text or ''}")

@@ -1,0 +1,87 @@
+"""JSON bodies of the access request routes, described in docs/access-requests.md."""
+
+from typing import Annotated, Any, Literal
+
+from msgspec import Meta, Struct
+
+from tenbridge.protocol.api import DocumentResponse, MissingSite, RequestBody
+
+MAX_PAGE_SIZE = 200
+
+AccessRequestState = Literal["pending", "approved", "declined", "ended"]
+Remark = Annotated[str, Meta(max_length=2_000)]
+
+
+class NewAccessRequest(RequestBody, frozen=True):
+    """`site` and `id` are those of a hit."""
+
+    site: str
+    id: str
+    justification: Remark
+
+
+class Approval(RequestBody, frozen=True):
+    """`revision` is that of the reviewed document. `full_text` and `excerpt` exclude each other."""
+
+    revision: Annotated[int, Meta(ge=1, le=2**62)]
+    full_text: bool = False
+    excerpt: str | None = None
+    metadata_fields: Annotated[tuple[str, ...], Meta(max_length=1_000)] = ()
+    note: Remark | None = None
+
+
+class Denial(RequestBody, frozen=True):
+    note: Remark | None = None
+
+
+class PageQuery(RequestBody, frozen=True):
+    """`cursor` is the previous page's `next_cursor`."""
+
+    state: AccessRequestState | None = None
+    limit: Annotated[int, Meta(ge=1, le=MAX_PAGE_SIZE)] = 50
+    cursor: Annotated[str, Meta(max_length=200)] | None = None
+
+
+class ReleasedContent(Struct, frozen=True):
+    text: str | None
+    is_excerpt: bool
+    metadata: dict[str, Any]
+
+
+class AccessRequest(Struct, frozen=True, kw_only=True):
+    """`site` owns the document. Times are in seconds since the epoch, by the owner's clocks.
+
+    An `ended` request has lost its `justification`, `note` and `content`. Lists omit `content`.
+    """
+
+    request_id: str
+    site: str
+    document_id: str
+    requester_site: str
+    requester: str
+    state: AccessRequestState
+    created_at: float
+    decided_at: float | None = None
+    justification: str | None = None
+    note: str | None = None
+    content: ReleasedContent | None = None
+
+    @property
+    def cursor(self) -> str:
+        """Sorts requests by creation time."""
+        return f"{round(self.created_at * 1e6):020d}-{self.request_id}"
+
+
+class AccessRequestPage(Struct, frozen=True):
+    """Newest first. Requests to `missing_sites` are absent."""
+
+    requests: list[AccessRequest]
+    next_cursor: str | None
+    missing_sites: list[MissingSite]
+
+
+class AccessReview(Struct, frozen=True):
+    """`document` is the current revision, or null once the request is declined or has ended."""
+
+    request: AccessRequest
+    document: DocumentResponse | None

@@ -1,0 +1,88 @@
+"""Access requests between sites. A request is stored only at the owner, in its document's shard."""
+
+import re
+import reprlib
+from collections.abc import Iterable
+
+from msgspec import Struct
+
+from tenbridge.errors import NotFoundError
+from tenbridge.protocol.access_api import AccessRequest, Approval, Denial, PageQuery
+from tenbridge.protocol.method import Caller, Method
+
+_REQUEST_ID = re.compile(r"([a-z0-9-]{1,63})\.([0-9]{1,2})\.[0-9a-f]{32}")
+
+
+def format_request_id(site: str, shard: int, digest: bytes) -> str:
+    return f"{site}.{shard}.{digest[:16].hex()}"
+
+
+def parse_request_id(request_id: str) -> tuple[str, int]:
+    """Return the owning site and the shard."""
+    if (match := _REQUEST_ID.fullmatch(request_id)) is None:
+        raise create_unknown_request_error(request_id)
+    return match[1], int(match[2])
+
+
+def create_unknown_request_error(request_id: str) -> NotFoundError:
+    return NotFoundError(f"request_id={reprlib.repr(request_id)} names no access request that you may read")
+
+
+def select_newest(requests: Iterable[AccessRequest], limit: int) -> list[AccessRequest]:
+    return sorted(requests, key=lambda request: request.cursor, reverse=True)[:limit]
+
+
+class Submission(Struct, frozen=True):
+    """Equal `key`s from one user name one request. `audit_id` is the id of the HTTP request."""
+
+    requester: str
+    audit_id: str
+    key: bytes
+    document_id: str
+    justification: str
+
+
+class OwnRequestQuery(Struct, frozen=True):
+    requester: str
+    audit_id: str
+    request_id: str
+
+
+class OwnPageQuery(Struct, frozen=True):
+    requester: str
+    page: PageQuery
+
+
+class ShardPageQuery(Struct, frozen=True):
+    """`requester` is a site and a user name; None selects everyone's requests."""
+
+    shard: int
+    requester: tuple[str, str] | None
+    page: PageQuery
+
+
+class Decision(Struct, frozen=True):
+    """Exactly one of `approval` and `denial` is set."""
+
+    request_id: str
+    decided_at: float
+    approval: Approval | None = None
+    denial: Denial | None = None
+
+
+_FOREIGN, _OWN = Caller.FOREIGN_GATEWAY, Caller.OWN_GATEWAY | Caller.OWN_NODE
+
+# A `bytes` reply is an `AccessRequest` or `AccessReview` in JSON: MessagePack cannot hold every number that
+# metadata may contain.
+
+# Served by any node, which takes the requesting site from the caller's certificate.
+SUBMIT_ACCESS_REQUEST = Method("submit_access_request", Submission, AccessRequest, _FOREIGN)
+READ_OWN_ACCESS_REQUEST = Method("read_own_access_request", OwnRequestQuery, bytes, _FOREIGN)
+LIST_OWN_ACCESS_REQUESTS = Method("list_own_access_requests", OwnPageQuery, list[AccessRequest], _FOREIGN)
+
+# Served by the replicas of one shard. A list holds up to `page.limit + 1` requests.
+ADD_ACCESS_REQUEST = Method("add_access_request", AccessRequest, AccessRequest, Caller.OWN_NODE)
+READ_ACCESS_REQUEST = Method("read_access_request", str, bytes, Caller.OWN_NODE)
+REVIEW_ACCESS_REQUEST = Method("review_access_request", str, bytes, Caller.OWN_GATEWAY)
+DECIDE_ACCESS_REQUEST = Method("decide_access_request", Decision, bytes, Caller.OWN_GATEWAY)
+LIST_ACCESS_REQUESTS = Method("list_access_requests", ShardPageQuery, list[AccessRequest], _OWN)

@@ -1,0 +1,199 @@
+"""The access requests for one shard's documents, as part of its state machine.
+
+A change is written in the document store's batch, so a delete and the end of its requests are one entry.
+"""
+
+import hashlib
+import heapq
+import reprlib
+from collections import defaultdict
+from collections.abc import Iterable
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from tenbridge.errors import ConflictError, InvalidRequestError, LimitExceededError, NotFoundError
+from tenbridge.protocol.access_api import AccessRequest, Approval, PageQuery, ReleasedContent
+from tenbridge.protocol.access_requests import Decision, create_unknown_request_error
+from tenbridge.protocol.documents import Document
+from tenbridge.storage.commands import AddAccessRequestCommand, DecideAccessRequestCommand, PutCommand
+from tenbridge.storage.document_store import DocumentStore
+
+# Per member and shard. Beyond `MAX_STORED_REQUESTS`, the oldest request that is not pending is removed.
+MAX_PENDING_REQUESTS = 128
+MAX_STORED_REQUESTS = 512
+
+_HEADER = b"Ah"  # request id -> _Header
+_REMARKS = b"Ar"  # request id -> justification, note
+_CONTENT = b"Ac"  # request id -> ReleasedContent as JSON, which keeps numbers of any size
+
+_encode = msgspec.msgpack.Encoder().encode
+
+
+class _Header(msgspec.Struct, frozen=True, array_like=True):
+    """The part of a request that stays in memory. `request` holds no remarks and no content."""
+
+    request: AccessRequest
+    cursor: str
+    decision_digest: bytes = b""
+    record_digest: bytes = b""
+
+
+class AccessRequestStore:
+    def __init__(self, store: DocumentStore) -> None:
+        self._store = store
+        self._headers: dict[str, _Header] = {}
+        self._ids_by_member: defaultdict[str, set[str]] = defaultdict(set)
+        # The requests that have not ended, by encoded document id.
+        self._open_ids: dict[bytes, set[str]] = {}
+        for value in store.scan_entries(_HEADER):
+            self._index_header(msgspec.msgpack.decode(value, type=_Header))
+
+    def apply_command(self, command: AddAccessRequestCommand | DecideAccessRequestCommand) -> object:
+        """Return None, or the error of a refused command, which has changed nothing."""
+        try:
+            if isinstance(command, AddAccessRequestCommand):
+                self._add_request(command.request)
+            else:
+                self._decide_request(command.decision)
+        except (ConflictError, InvalidRequestError, NotFoundError) as error:
+            return error
+        return None
+
+    def _add_request(self, request: AccessRequest) -> None:
+        if request.request_id in self._headers:
+            return
+        # The limit comes first, so that a refusal for it says nothing about the document.
+        stored = [self._headers[request_id] for request_id in self._ids_by_member[request.requester_site]]
+        finished = [header for header in stored if header.request.state != "pending"]
+        if len(stored) - len(finished) >= MAX_PENDING_REQUESTS:
+            raise LimitExceededError(
+                f"site={request.requester_site!r} has reached the limit of {MAX_PENDING_REQUESTS} pending "
+                f"requests per shard at site={request.site!r}"
+            )
+        if self.find_document(request.document_id) is None:
+            raise NotFoundError(f"id={request.document_id!r} names no document that this site shares")
+        if len(stored) >= MAX_STORED_REQUESTS:
+            self._remove_request(min(finished, key=lambda header: header.cursor).request)
+        self._write_header(_Header(replace(request, justification=None), request.cursor))
+        self._store.write_entry(
+            _REMARKS + request.request_id.encode(), _encode((request.justification, None))
+        )
+
+    def _decide_request(self, decision: Decision) -> None:
+        """Repeating a decision changes nothing. A denial also withdraws an approval."""
+        header = self._get_header(decision.request_id)
+        request, approval, key = header.request, decision.approval, decision.request_id.encode()
+        choice = approval or decision.denial
+        decision_digest = hashlib.sha256(_encode(choice)).digest()
+        if choice is None or decision_digest == header.decision_digest:
+            return
+        if request.state != "pending" and (approval is not None or request.state != "approved"):
+            raise ConflictError(f"request_id={request.request_id!r} already has state={request.state!r}")
+        content, record_digest = (None, b"") if approval is None else self._release(request, approval)
+        request = replace(
+            request, state="approved" if approval else "declined", decided_at=decision.decided_at
+        )
+        self._write_header(_Header(request, header.cursor, decision_digest, record_digest))
+        justification = self._add_remarks(request).justification
+        self._store.write_entry(_REMARKS + key, _encode((justification, choice.note)))
+        self._store.write_entry(_CONTENT + key, content)
+
+    def end_requests(self, ids: Iterable[bytes]) -> None:
+        for document_id in self._open_ids.keys() & ids:
+            for request_id in list(self._open_ids[document_id]):
+                self._end_request(request_id)
+
+    def handle_puts(self, command: PutCommand) -> None:
+        """A changed document ends its approved requests, whose content is a copy of the old text."""
+        if self._open_ids.keys().isdisjoint(command.ids):
+            return
+        self.end_requests(command.ids[index] for index in command.private_indexes)
+        for document_id, record in zip(command.ids, command.records, strict=True):
+            for request_id in list(self._open_ids.get(document_id, ())):
+                released_digest = self._headers[request_id].record_digest
+                if released_digest not in (b"", hashlib.sha256(record).digest()):
+                    self._end_request(request_id)
+
+    def find_document(self, document_id: str) -> tuple[Document, int] | None:
+        """Return a document that other sites may ask for, and its revision."""
+        if (row := self._store.find_row(document_id)) is None or not self._store.shared_rows.is_live(row):
+            return None
+        return self._store.open_reader().read_documents([row])[0], row + 1
+
+    def read_request(self, request_id: str) -> AccessRequest:
+        request = self._add_remarks(self._get_header(request_id).request)
+        if (content := self._store.read_entry(_CONTENT + request_id.encode())) is None:
+            return request
+        return replace(request, content=msgspec.json.decode(content, type=ReleasedContent))
+
+    def list_requests(self, requester: tuple[str, str] | None, page: PageQuery) -> list[AccessRequest]:
+        """Return one request more than `page.limit`, which tells that another page exists."""
+        request_ids = self._headers if requester is None else self._ids_by_member.get(requester[0], ())
+        matches = (
+            header
+            for header in map(self._headers.__getitem__, request_ids)
+            if page.state in (None, header.request.state)
+            and (page.cursor is None or header.cursor < page.cursor)
+            and (requester is None or header.request.requester == requester[1])
+        )
+        newest = heapq.nlargest(page.limit + 1, matches, key=lambda header: header.cursor)
+        return [self._add_remarks(header.request) for header in newest]
+
+    def _release(self, request: AccessRequest, approval: Approval) -> tuple[bytes, bytes]:
+        """Return the encoded content, and the digest of the record that it was taken from."""
+        document, revision = self.find_document(request.document_id) or (None, 0)
+        if document is None or revision != approval.revision:
+            raise ConflictError(
+                f"revision={approval.revision} is not the document's current revision={revision}; "
+                "review it again"
+            )
+        metadata = msgspec.json.decode(document.metadata, type=dict[str, Any])
+        if unknown_fields := [name for name in approval.metadata_fields if name not in metadata]:
+            raise InvalidRequestError(
+                f"metadata_fields={reprlib.repr(unknown_fields)} are not in the document"
+            )
+        content = ReleasedContent(
+            document.text if approval.full_text else approval.excerpt,
+            approval.excerpt is not None,
+            {name: metadata[name] for name in approval.metadata_fields},
+        )
+        record = self._store.open_reader().read_records([revision - 1])[0]
+        return msgspec.json.encode(content), hashlib.sha256(record).digest()
+
+    def _get_header(self, request_id: str) -> _Header:
+        if request_id not in self._headers:
+            raise create_unknown_request_error(request_id)
+        return self._headers[request_id]
+
+    def _add_remarks(self, request: AccessRequest) -> AccessRequest:
+        if (remarks := self._store.read_entry(_REMARKS + request.request_id.encode())) is None:
+            return request
+        justification, note = msgspec.msgpack.decode(remarks)
+        return replace(request, justification=justification, note=note)
+
+    def _end_request(self, request_id: str) -> None:
+        header = self._headers[request_id]
+        self._write_header(_Header(replace(header.request, state="ended"), header.cursor))
+        for prefix in (_REMARKS, _CONTENT):
+            self._store.write_entry(prefix + request_id.encode(), None)
+
+    def _remove_request(self, request: AccessRequest) -> None:
+        self._end_request(request.request_id)
+        self._store.write_entry(_HEADER + request.request_id.encode(), None)
+        del self._headers[request.request_id]
+        self._ids_by_member[request.requester_site].remove(request.request_id)
+
+    def _write_header(self, header: _Header) -> None:
+        self._store.write_entry(_HEADER + header.request.request_id.encode(), _encode(header))
+        self._index_header(header)
+
+    def _index_header(self, header: _Header) -> None:
+        request, document_id = header.request, header.request.document_id.encode()
+        self._headers[request.request_id] = header
+        self._ids_by_member[request.requester_site].add(request.request_id)
+        if request.state != "ended":
+            self._open_ids.setdefault(document_id, set()).add(request.request_id)
+        elif remaining_ids := self._open_ids.pop(document_id, set()) - {request.request_id}:
+            self._open_ids[document_id] = remaining_ids
