@@ -1,4 +1,6 @@
 import asyncio
+import itertools
+import math
 from types import SimpleNamespace
 
 import numpy as np
@@ -6,7 +8,7 @@ import pytest
 
 from tenbridge.errors import ConfigurationError, InvalidRequestError, OverloadedError, UnreachableError
 from tenbridge.index.hits import select_hits
-from tenbridge.node import search_local
+from tenbridge.node import search_local, search_router, search_service
 from tenbridge.node.search_local import STALL_VARIABLE, ScanPool, read_stall_fraction
 from tenbridge.node.search_service import SearchService
 from tenbridge.protocol.documents import Document
@@ -38,6 +40,14 @@ class FakeReplica:
         self.is_leased, self.confirmation = True, asyncio.Event()
         self._ids = shards.ids[shard]
 
+    @property
+    def lease(self):
+        return self
+
+    @property
+    def expiry(self):
+        return math.inf if self.is_leased else -math.inf
+
     def has_lease(self, now):
         return self.is_leased
 
@@ -58,6 +68,7 @@ class Node:
         self.replicas = {shard: FakeReplica(shards, shard) for shard in (0, 1)}
         self.record, self.signed_record = create_record(1), Signed(b"record", b"")
         self.policy, self.audit_records = SitePolicy(), []
+        self.search_cache = {}
         self.add_record = self.audit_records.append
         self.get_index = {"digest-1": shards.index}.get
         SearchService(self.network, self.network.consortium, self, None, self, self)
@@ -96,6 +107,33 @@ def test_local_search_is_inline_and_only_the_own_site_gets_text(run_scenario):
         node.check_reply(foreign)
         assert foreign.documents == []
         assert {document.id for document in own.documents} == set(node.expected_ids)
+
+    run_scenario(scenario)
+
+
+def test_cached_plan_is_not_used_after_a_lease_lapses(run_scenario):
+    async def scenario(node):
+        node.check_reply(node.start_search().future.result())
+        assert node.search_cache and not node.list_peer_requests()
+        node.replicas[1].is_leased = False
+        node.check_reply(await node.start_search().future)
+        assert [request.shards for request in node.list_peer_requests()] == [[1]]
+
+    run_scenario(scenario)
+
+
+def test_inline_searches_earn_the_tokens_of_later_hedges(run_scenario, monkeypatch):
+    """One stall in 20 searches is within the budget, but 600 of them exceed the tokens saved at the start."""
+    stalls = itertools.cycle([[0]] + [[]] * 19)
+    monkeypatch.setattr(search_local.LocalSearcher, "draw_stalls", lambda self, shards: next(stalls))
+    monkeypatch.setattr(search_router, "STALL_S", 1_000)
+    monkeypatch.setattr(search_service, "MIN_SHARD_HEDGE_DELAY_S", 0.001)
+    monkeypatch.setattr(search_router, "RANKING_INTERVAL_S", 0)
+
+    async def scenario(node):
+        for _ in range(20 * 600):
+            assert (await node.start_search(timeout_s=5).future).failure is None
+        assert [request.is_hedge for request in node.list_peer_requests()] == [True] * 600
 
     run_scenario(scenario)
 

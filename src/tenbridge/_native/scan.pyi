@@ -35,7 +35,7 @@ class SegmentView:
 def search(
     shards: tuple[ShardView, ...],
     segments: tuple[SegmentView, ...],
-    queries: NDArray[np.float32],
+    queries: bytes | memoryview | NDArray[np.float32],
     dimension: int,
     limits: tuple[int, ...],
     floors: tuple[float, ...],

@@ -5,6 +5,7 @@ import math
 import threading
 from collections.abc import Mapping, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -40,6 +41,24 @@ class _SegmentChain:
         }
         self.stored_count = sum(self.stored_counts.values())
         self.search_seconds = sum(header.search_seconds for header in headers)
+
+
+class PreparedScan(NamedTuple):
+    """Everything that searches of the same snapshots share. Any thread may use it."""
+
+    shards: tuple[scan.ShardView, ...]
+    segments: tuple[scan.SegmentView, ...]
+    seconds_per_query: float
+    dimension: int
+
+    def search(
+        self, queries: bytes | memoryview, limits: tuple[int, ...], floors: tuple[float, ...]
+    ) -> bytes:
+        """`queries` holds float32 rows. See `VersionIndex.search`."""
+        try:
+            return scan.search(self.shards, self.segments, queries, self.dimension, limits, floors)[0]
+        except ValueError as error:
+            raise InvalidRequestError(str(error)) from error
 
 
 class VersionIndex:
@@ -148,14 +167,12 @@ class VersionIndex:
         `floors[i]`, if given, is the score below which the caller expects to discard the hits of query i.
         The recall target then applies only above it. Lists stay full and scores stay exact.
         """
-        columns = self._columns
-        views = tuple([columns[shard].get_view(snapshot) for shard, snapshot in snapshots.items()])
-        segments = self._choose_segments(snapshots, exact)[0]
         queries = np.ascontiguousarray(queries, np.float32)
-        try:
-            return scan.search(views, segments, queries, self._dimension, tuple(limits), tuple(floors))[0]
-        except ValueError as error:
-            raise InvalidRequestError(str(error)) from error
+        return self.prepare_scan(snapshots, exact).search(queries.data, tuple(limits), tuple(floors))
+
+    def prepare_scan(self, snapshots: Mapping[int, RowSnapshot], exact: bool) -> PreparedScan:
+        views = tuple([self._columns[shard].get_view(snapshot) for shard, snapshot in snapshots.items()])
+        return PreparedScan(views, *self._choose_segments(snapshots, exact), self._dimension)
 
     def close(self) -> None:
         for column in self._columns.values():

@@ -49,4 +49,5 @@ class IndexMaintenance:
         )
         if self._shards.get_index(sha256) is index:
             index.install_job(job)
+            self._shards.search_cache.clear()
         return True

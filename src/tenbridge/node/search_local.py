@@ -5,19 +5,18 @@ import logging
 import os
 import random
 import threading
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
-import numpy as np
-
 from tenbridge.clock import read_clock
-from tenbridge.errors import ConfigurationError, OverloadedError, TenbridgeError
+from tenbridge.errors import ConfigurationError, InvalidRequestError, OverloadedError, TenbridgeError
 from tenbridge.index.hits import list_hit_rows
-from tenbridge.index.version_index import VersionIndex
+from tenbridge.index.version_index import PreparedScan
 from tenbridge.node.shards import LocalShards
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.search import QueryBatch, SearchCounters, ShardRequest, ShardResult
+from tenbridge.replication.leases import ReadLease
 from tenbridge.search.hedging import classify_error
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.rows import RowSnapshot
@@ -26,6 +25,7 @@ logger = logging.getLogger(__name__)
 
 # Handing a shorter scan to a thread costs more than the event loop gains.
 MAX_INLINE_S = 0.002
+MAX_CACHED_PLANS = 256
 DOCUMENT_READ_S = 10e-6
 DOCUMENTS_PER_READ = 32
 # Keeps a reply far below the frame limit. The gateway fetches the documents that a reply omits.
@@ -88,10 +88,11 @@ class ScanPool:
 
 
 @dataclass(slots=True)
-class _Plan:
+class SearchPlan:
     """The shards of a request, by what each can do at this moment."""
 
-    index: VersionIndex | None
+    scan: PreparedScan | None = None
+    leases: list[ReadLease] = field(default_factory=list)
     snapshots: dict[int, RowSnapshot] = field(default_factory=dict)
     readers: dict[int, DocumentReader] = field(default_factory=dict)
     unconfirmed_shards: list[int] = field(default_factory=list)
@@ -115,11 +116,36 @@ class LocalSearcher:
         self._counters.injected_stalls += len(stalled_shards)
         return stalled_shards
 
-    def search_inline(self, request: ShardRequest) -> ShardResult | None:
-        """Return the result of all shards if every one can serve now and the scan is short."""
-        plan = self._plan_search(request, request.shards, is_confirmed=False)
-        if len(plan.snapshots) < len(request.shards) or self._estimate_seconds(request, plan) > MAX_INLINE_S:
+    def plan_inline_search(self, request: ShardRequest, shards: Sequence[int]) -> SearchPlan | None:
+        """Return a plan for `run_inline` if every one of `shards` can serve now and the scan is short.
+
+        A plan stays valid, but for its leases, until the node applies an entry. It is cached until then.
+        """
+        batch, cache = request.batch, self._shards.search_cache
+        if not batch.limits:
             return None
+        key = (
+            batch.version,
+            batch.sha256,
+            batch.options,
+            request.with_documents,
+            request.policy_revision,
+            *shards,
+        )
+        plan: SearchPlan | None = cache.get(key)
+        if plan is None:
+            plan = self._plan_search(request, shards, is_confirmed=False)
+            if len(plan.snapshots) < len(shards):
+                return None
+            if len(cache) < MAX_CACHED_PLANS:
+                cache[key] = plan
+        now = read_clock()
+        for lease in plan.leases:
+            if now >= lease.expiry:
+                return None
+        return plan if _estimate_seconds(batch, plan) <= MAX_INLINE_S else None
+
+    def run_inline(self, request: ShardRequest, plan: SearchPlan) -> ShardResult:
         self._count_scans(request, plan)
         return _scan_shards(request.batch, plan)
 
@@ -154,16 +180,19 @@ class LocalSearcher:
                 group.create_task(search_after_stall())
             await search_part([shard for shard in request.shards if shard not in stalled_shards])
 
-    def _plan_search(self, request: ShardRequest, shards: list[int], is_confirmed: bool) -> _Plan:
+    def _plan_search(self, request: ShardRequest, shards: Sequence[int], is_confirmed: bool) -> SearchPlan:
         """The lease is checked after the request arrived and before the liveness bitmap is read (P3)."""
         batch, local = request.batch, self._shards
         version = batch.version
-        plan = _Plan(local.get_index(batch.sha256))
+        plan = SearchPlan()
+        index = local.get_index(batch.sha256)
         if local.record is not None and local.record.active.version > version:
-            plan.failures.append(ShardResult(shards, failure="version_not_ready", record=local.signed_record))
+            plan.failures.append(
+                ShardResult(list(shards), failure="version_not_ready", record=local.signed_record)
+            )
             return plan
         if request.policy_revision is not None and request.policy_revision != local.policy.revision:
-            plan.failures.append(ShardResult(shards, failure="incomplete"))
+            plan.failures.append(ShardResult(list(shards), failure="incomplete"))
             return plan
         now = read_clock()
         for shard in shards:
@@ -183,35 +212,31 @@ class LocalSearcher:
                 can_serve = (
                     record is not None
                     and any(each.version == version and each.sha256 == batch.sha256 for each in record.models)
-                    and plan.index is not None
-                    and plan.index.is_complete(shard, rows)
+                    and index is not None
+                    and index.is_complete(shard, rows)
                 )
             if not can_serve:
                 plan.failures.append(ShardResult([shard], failure="version_not_ready"))
                 continue
             plan.snapshots[shard] = rows if request.with_documents else replica.shared_rows
+            plan.leases.append(replica.log.lease)
             if request.with_documents:
                 plan.readers[shard] = replica.open_reader()
+        if index is not None and plan.snapshots and batch.limits:
+            plan.scan = index.prepare_scan(plan.snapshots, batch.options.exact)
         return plan
 
-    def _estimate_seconds(self, request: ShardRequest, plan: _Plan) -> float:
-        batch = request.batch
-        if plan.index is None or not batch.limits:
-            return 0.0
-        scan_s = plan.index.estimate_search_seconds(plan.snapshots, len(batch.limits), batch.options.exact)
-        return scan_s + DOCUMENT_READ_S * sum(batch.limits) if request.with_documents else scan_s
-
-    def _count_scans(self, request: ShardRequest, plan: _Plan) -> None:
+    def _count_scans(self, request: ShardRequest, plan: SearchPlan) -> None:
         scan_count = len(plan.snapshots) * len(request.batch.limits)
         self._counters.shard_scans += scan_count
         if request.is_hedge:
             self._counters.hedged_shard_scans += scan_count
 
-    async def _run_plan(self, request: ShardRequest, plan: _Plan) -> ShardResult:
-        estimated_s = self._estimate_seconds(request, plan)
-        self._count_scans(request, plan)
+    async def _run_plan(self, request: ShardRequest, plan: SearchPlan) -> ShardResult:
+        estimated_s = _estimate_seconds(request.batch, plan)
         if estimated_s <= MAX_INLINE_S:
-            return _scan_shards(request.batch, plan)
+            return self.run_inline(request, plan)
+        self._count_scans(request, plan)
         pool = self._exact_pool if request.batch.options.exact else self._pool
         try:
             return await pool.run_scan(lambda: _scan_shards(request.batch, plan), estimated_s)
@@ -219,15 +244,21 @@ class LocalSearcher:
             return ShardResult(list(plan.snapshots), failure="overloaded")
 
 
-def _scan_shards(batch: QueryBatch, plan: _Plan) -> ShardResult:
+def _estimate_seconds(batch: QueryBatch, plan: SearchPlan) -> float:
+    scan_s = 0.0 if plan.scan is None else plan.scan.seconds_per_query * len(batch.limits)
+    return scan_s + DOCUMENT_READ_S * sum(batch.limits) if plan.readers else scan_s
+
+
+def _scan_shards(batch: QueryBatch, plan: SearchPlan) -> ShardResult:
     """Thread-safe. A local failure becomes a failed result, so that another replica answers."""
     shards = list(plan.snapshots)
-    if plan.index is None or not batch.limits:
+    if plan.scan is None:
         return ShardResult(shards)
     try:
-        queries = np.frombuffer(batch.vectors, np.float32).reshape(len(batch.limits), -1)
-        block = plan.index.search(plan.snapshots, queries, batch.limits, batch.options.exact)
+        block = plan.scan.search(batch.vectors, batch.limits, batch.floors)
         documents = limit_documents(_read_hit_documents(block, plan.readers)) if plan.readers else []
+    except InvalidRequestError:
+        return ShardResult(shards, failure="refused")
     except Exception:
         logger.exception("search failed: shards=%s version=%d", shards, batch.version)
         return ShardResult(shards, failure="incomplete")

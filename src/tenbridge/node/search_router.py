@@ -14,7 +14,7 @@ from tenbridge.clock import read_clock
 from tenbridge.config import SiteEntry
 from tenbridge.errors import TenbridgeError
 from tenbridge.index.hits import merge_hit_blocks
-from tenbridge.node.search_local import LocalSearcher, limit_documents
+from tenbridge.node.search_local import STALL_S, LocalSearcher, limit_documents
 from tenbridge.protocol.search import SEARCH_SHARDS, SearchCounters, ShardRequest, ShardResult
 from tenbridge.search.driver import FanoutTimer, create_peer_target
 from tenbridge.search.hedging import Attempt, AttemptKind, Fanout, classify_error, combine_reasons
@@ -52,6 +52,8 @@ class ShardRoutes:
             for shard in range(site.shard_count)
         ]
         self._ranking_time = -math.inf
+        # Queries that needed no routing. They earn hedge tokens like the others.
+        self.inline_query_count = 0
 
     def get_routes(self, now: float) -> list[Route]:
         """Ties are drawn again regularly, which spreads this node's requests over equivalent peers."""
@@ -60,6 +62,8 @@ class ShardRoutes:
             ranking = self._rank_targets()
             for route in self._routes:
                 route.targets.sort(key=ranking.index)
+                route.query_count += self.inline_query_count
+            self.inline_query_count = 0
         return self._routes
 
     def _rank_targets(self) -> list[Target]:
@@ -88,7 +92,8 @@ class RouterContext:
 class SiteSearch:
     """Calls `finish` once, unless cancelled, with the merged result of `request.shards` or with a failure.
 
-    `request.shards` must be 0 to n - 1. `stalled_shards` were drawn already for the first local attempt.
+    `stalled_shards` were drawn already for the first local attempt. The caller may search further shards
+    itself, and pass them to `add_result` before it returns to the event loop.
     """
 
     def __init__(
@@ -106,15 +111,23 @@ class SiteSearch:
         self._deadline = now + DEADLINE_FRACTION * (deadline - now)
         self._finish = finish
         self._results: list[ShardResult] = []
-        self._local_tasks: dict[Attempt, asyncio.Task[None]] = {}
+        self._local_tasks: dict[Attempt, asyncio.Task[None] | asyncio.TimerHandle] = {}
         self._timer = FanoutTimer(self._handle_timer)
-        routes = context.routes.get_routes(now)[: len(request.shards)]
-        self._fanout = Fanout(routes, context.routes.policy, self, len(request.batch.limits))
+        routes = context.routes.get_routes(now)
+        self._fanout = Fanout(
+            [routes[shard] for shard in request.shards],
+            context.routes.policy,
+            self,
+            len(request.batch.limits),
+        )
 
     def start(self) -> None:
         now = read_clock()
         self._fanout.start(now)
         self._timer.schedule(min(now + self._context.routes.policy.min_delay_s, self._deadline), now)
+
+    def add_result(self, result: ShardResult) -> None:
+        self._results.append(result)
 
     def cancel(self) -> None:
         self._timer.cancel()
@@ -128,7 +141,7 @@ class SiteSearch:
             context.counters.shard_failovers += len(attempt.units)
         request = ShardRequest(
             self._request.batch,
-            list(attempt.units),
+            [self._request.shards[unit] for unit in attempt.units],
             self._request.with_documents,
             is_hedge=kind is AttemptKind.HEDGE,
             wait_for_lease=kind is AttemptKind.RETRY,
@@ -139,10 +152,13 @@ class SiteSearch:
             stalled_shards = (
                 self._stalled_shards if is_first else context.searcher.draw_stalls(request.shards)
             )
-            self._local_tasks[attempt] = context.tasks.spawn(
-                context.searcher.search(request, stalled_shards, partial(self._handle_result, attempt)),
-                "search local shards",
-            )
+            if len(stalled_shards) == len(request.shards):
+                # A timer is much cheaper to cancel than a task, and a hedge nearly always cancels this one.
+                self._local_tasks[attempt] = asyncio.get_running_loop().call_later(
+                    STALL_S, self._start_local_search, attempt, request, ()
+                )
+            else:
+                self._start_local_search(attempt, request, stalled_shards)
         else:
             attempt.call_id = context.network.get_peer(attempt.target.name).start_call(
                 SEARCH_SHARDS,
@@ -150,6 +166,12 @@ class SiteSearch:
                 self._deadline - attempt.send_time,
                 partial(self._handle_reply, attempt),
             )
+
+    def _start_local_search(
+        self, attempt: Attempt, request: ShardRequest, stalled_shards: Collection[int]
+    ) -> None:
+        search = self._context.searcher.search(request, stalled_shards, partial(self._handle_result, attempt))
+        self._local_tasks[attempt] = self._context.tasks.spawn(search, "search local shards")
 
     def cancel_attempt(self, attempt: Attempt) -> None:
         if attempt in self._local_tasks:
@@ -159,7 +181,8 @@ class SiteSearch:
 
     def _handle_reply(self, attempt: Attempt, reply: list[ShardResult] | TenbridgeError) -> None:
         if isinstance(reply, TenbridgeError):
-            reply = [ShardResult(list(attempt.units), failure=classify_error(reply))]
+            shards = [self._request.shards[unit] for unit in attempt.units]
+            reply = [ShardResult(shards, failure=classify_error(reply))]
         for result in reply:
             self._handle_result(attempt, result)
 
@@ -170,9 +193,10 @@ class SiteSearch:
         if result.record is not None:
             self._complete(result)
             return
+        units = list(map(self._request.shards.index, result.shards))
         if result.failure is not None:
-            fanout.record_failure(attempt, result.shards, result.failure, read_clock(), result.needs_lease)
-        elif fanout.record_success(attempt, result.shards, read_clock()):
+            fanout.record_failure(attempt, units, result.failure, read_clock(), result.needs_lease)
+        elif fanout.record_success(attempt, units, read_clock()):
             self._results.append(result)
         if fanout.failures.keys() - fanout.pending.keys():
             self._fail()
@@ -189,6 +213,8 @@ class SiteSearch:
         results = self._results
         if len(results) == 1:
             return results[0]
+        if failed_result := next((result for result in results if result.failure is not None), None):
+            return failed_result
         block = merge_hit_blocks([result.block for result in results], self._request.batch.limits)
         documents = limit_documents(chain.from_iterable(result.documents for result in results))
         return ShardResult(self._request.shards, block, documents)

@@ -3,6 +3,7 @@
 import time
 
 import numpy as np
+from msgspec.structs import replace
 
 from tenbridge.audit.log import AuditLog
 from tenbridge.config import Consortium
@@ -51,6 +52,7 @@ class SearchService:
         self._site_policy = site_policy
         self._audit = audit
         self._all_shards = list(range(site.shard_count))
+        self._local_shards = sorted(shards.replicas)
         self._counters = SearchCounters()
         self._searcher = LocalSearcher(shards, self._counters)
         # Every task belongs to an incoming call, and is cancelled when that call's connection closes.
@@ -62,13 +64,12 @@ class SearchService:
             routes = ShardRoutes(network, site, policy)
             self._contexts[exact] = RouterContext(network, routes, self._searcher, self._counters, tasks)
         network.register_callback(SEARCH_SITE, self._search_site)
-        network.register(SEARCH_SHARDS, self._search_shards)
+        network.register_callback(SEARCH_SHARDS, self._search_shards)
         network.register_callback(PING_SEARCH, lambda call, _: call.reply(Empty()))
         network.register_callback(GET_SEARCH_COUNTERS, lambda call, _: call.reply(self._counters))
 
     def _search_site(self, call: IncomingCall, site_request: SiteRequest) -> None:
         batch = site_request.batch
-        self._check_vectors(batch)
         if site_request.record is not None:
             self._control.offer_record(site_request.record)
         # Shard 0 alone decides whether the site has retired a version, so a version probe asks only it.
@@ -82,13 +83,23 @@ class SearchService:
             return
         revision = self._shards.policy.revision if is_foreign else None
         request = ShardRequest(batch, shards, with_documents, policy_revision=revision)
-        local_shards = [shard for shard in shards if shard in self._shards.replicas]
-        stalled_shards = self._searcher.draw_stalls(local_shards)
-        if len(local_shards) == len(shards) and not stalled_shards:
-            result = self._searcher.search_inline(request)
-            if result is not None and result.failure is None:
+        context = self._contexts[batch.options.exact]
+        local_shards = self._local_shards
+        stalled_shards = self._searcher.draw_stalls(local_shards) if batch.limits else ()
+        if stalled_shards:
+            local_shards = [shard for shard in local_shards if shard not in stalled_shards]
+        plan = self._searcher.plan_inline_search(request, local_shards) if local_shards else None
+        if plan is not None:
+            context.routes.inline_query_count += len(batch.limits)
+        if plan is not None and len(local_shards) == len(shards):
+            result = self._searcher.run_inline(request, plan)
+            if result.failure is None:
                 self._send_reply(call, result)
                 return
+            plan = None
+        self._check_vectors(batch)
+        if plan is not None:
+            request = replace(request, shards=[shard for shard in shards if shard not in local_shards])
 
         routed_calls = self._routed_calls.setdefault(call.caller.site, set())
         if len(routed_calls) >= MAX_ROUTED_BATCHES_PER_SITE:
@@ -102,11 +113,12 @@ class SearchService:
             routed_calls.discard(call)
             search.cancel()
 
-        context = self._contexts[batch.options.exact]
         search = SiteSearch(context, request, stalled_shards, call.deadline, finish_search)
         routed_calls.add(call)
         call.on_cancel = cancel_search
         search.start()
+        if plan is not None:
+            search.add_result(self._searcher.run_inline(request, plan))
 
     def _admit_foreign_batch(self, caller: Identity, request: SiteRequest) -> bool:
         query_count = len(request.batch.limits)
@@ -116,12 +128,20 @@ class SearchService:
         )
         return is_admitted
 
-    async def _search_shards(self, caller: Identity, request: ShardRequest) -> list[ShardResult]:
+    def _search_shards(self, call: IncomingCall, request: ShardRequest) -> None:
         if not self._shards.replicas.keys() >= set(request.shards):
             raise InvalidRequestError(f"this node does not host all of shards={request.shards}")
-        results: list[ShardResult] = []
-        await self._searcher.search(request, self._searcher.draw_stalls(request.shards), results.append)
-        return results
+        stalled_shards = self._searcher.draw_stalls(request.shards)
+        if not stalled_shards and (plan := self._searcher.plan_inline_search(request, request.shards)):
+            call.reply([self._searcher.run_inline(request, plan)])
+            return
+
+        async def collect_results() -> list[ShardResult]:
+            results: list[ShardResult] = []
+            await self._searcher.search(request, stalled_shards, results.append)
+            return results
+
+        call.answer_in_task(collect_results)
 
     def _check_vectors(self, batch: QueryBatch) -> None:
         record = self._shards.record

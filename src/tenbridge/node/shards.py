@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Hashable
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -76,6 +77,8 @@ class LocalShards:
         self.signed_record: Signed | None = None
         self.policy = SitePolicy()
         self.indexes: dict[str, VersionIndex] = {}
+        # Holds what searches derive from the state of the shards and indexes. Every change clears it.
+        self.search_cache: dict[Hashable, Any] = {}
         self._change_events: list[asyncio.Event] = []
 
         name = network.identity.name
@@ -85,6 +88,7 @@ class LocalShards:
             if name in members:
                 state = ShardState(directory / "documents" / f"shard-{shard}", is_replicated=len(members) > 1)
                 state.on_vectors = partial(self._store_vectors, shard)
+                state.on_change = self.search_cache.clear
                 state.on_control_change = partial(self._handle_control_change, state)
                 self._handle_control_change(state)
                 groups[shard] = (members, state)
@@ -125,6 +129,7 @@ class LocalShards:
         return self._change_events[-1]
 
     def report_change(self) -> None:
+        self.search_cache.clear()
         for event in self._change_events:
             event.set()
 
@@ -138,6 +143,7 @@ class LocalShards:
         """Take note of a policy that the site's shard 0 has committed."""
         if policy.revision > self.policy.revision:
             self.policy = policy
+            self.search_cache.clear()
 
     def _handle_control_change(self, state: ShardState) -> None:
         self.learn_policy(state.control.access.policy)

@@ -89,6 +89,7 @@ class VersionSlots:
             return
         for sha256 in indexes.keys() - dimensions.keys():
             indexes.pop(sha256).close()
+            self._shards.report_change()
         retired_paths = [path for path in self.directory.iterdir() if path.name not in dimensions]
         retired_paths.sort(key=lambda path: path.stat().st_mtime, reverse=True)
         for path in retired_paths[SLOT_COUNT - len(dimensions) :]:

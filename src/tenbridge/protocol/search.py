@@ -30,8 +30,9 @@ class QueryBatch(Struct, frozen=True, array_like=True, gc=False):
     version: int
     sha256: str
     vectors: bytes
-    limits: Annotated[list[Annotated[int, Meta(ge=1, le=MAX_K)]], Meta(max_length=MAX_BATCH_QUERIES)]
+    limits: Annotated[tuple[Annotated[int, Meta(ge=1, le=MAX_K)], ...], Meta(max_length=MAX_BATCH_QUERIES)]
     options: SearchOptions
+    floors: tuple[float, ...] = ()
 
 
 class SiteRequest(Struct, frozen=True, array_like=True, gc=False):

@@ -39,12 +39,12 @@ class ReadLease:
         self._peer_probe_ids = dict.fromkeys(peers, 0)
         self._urgent_peers: list[str] = []
         # `granted_expiry` ignores `revoke`, so it tells whether the replica keeps up with its group.
-        self._expiry = self.granted_expiry = float("-inf")
+        self.expiry = self.granted_expiry = float("-inf")
         # An earlier process may have received a probe until just now.
         self.probe_arrival_times = dict.fromkeys(peers, now)
 
     def is_held(self, now: float) -> bool:
-        return now < self._expiry
+        return now < self.expiry
 
     def request_probe(self) -> int:
         """Return the id of a probe that will be sent after this call, without waiting for a heartbeat."""
@@ -53,7 +53,7 @@ class ReadLease:
 
     def revoke(self) -> None:
         """Drop the lease and every probe in flight, whose send times cannot be trusted."""
-        self._expiry = float("-inf")
+        self.expiry = float("-inf")
         self._send_times.clear()
         self._unsatisfied.clear()
         self._answered_id = self._probe_id
@@ -108,7 +108,7 @@ class ReadLease:
         """Extend the lease by the probes that `applied_index` satisfies."""
         while self._unsatisfied and self._unsatisfied[0].target_index <= applied_index:
             self.satisfied_id, _, self.granted_expiry = self._unsatisfied.popleft()
-            self._expiry = self.granted_expiry
+            self.expiry = self.granted_expiry
 
 
 @dataclass(slots=True)

@@ -70,7 +70,7 @@ class Replica:
         self.transfers = SnapshotTransfers(self.core, self.storage, directory / "snapshots", runtime)
         self._state_machine = state_machine
         self._runtime = runtime
-        self._lease = self.core.lease
+        self.lease = self.core.lease
         self._is_stopped = False
         # By index: whether the entry is a barrier, and its caller. All are from `_proposal_term`.
         self._proposals: dict[int, tuple[bool, asyncio.Future[object]]] = {}
@@ -90,7 +90,7 @@ class Replica:
 
     def has_lease(self, now: float) -> bool:
         """Return whether a read may be served alone. `now` is `read_clock()` after the request arrived."""
-        return self._lease.is_held(now)
+        return self.lease.is_held(now)
 
     def get_status(self) -> ReplicationStatus:
         return ReplicationStatus(
@@ -98,7 +98,7 @@ class Replica:
             leader=self.leader,
             term=self.core.term,
             applied_index=self.core.log.applied_index,
-            caught_up=read_clock() < self._lease.granted_expiry,
+            caught_up=read_clock() < self.lease.granted_expiry,
             awaited_peers=self.core.recovery.get_awaited_peers(),
         )
 
@@ -117,7 +117,7 @@ class Replica:
     async def confirm_read(self) -> None:
         """Return once a probe sent after this call is satisfied: every acknowledged entry is then applied."""
         future = self._create_future()
-        self._reads[future] = self._lease.request_probe()
+        self._reads[future] = self.lease.request_probe()
         try:
             await future
         finally:
@@ -186,7 +186,7 @@ class Replica:
             _resolve_future(future, result)
         outbox = core.take_messages(now)
         for future, probe_id in self._reads.items():
-            if probe_id > self._lease.satisfied_id:
+            if probe_id > self.lease.satisfied_id:
                 break
             _resolve_future(future, None)
         self.storage.start_due_work(now)
@@ -196,7 +196,7 @@ class Replica:
 
     def stop(self) -> None:
         self._is_stopped = True
-        self._lease.revoke()
+        self.lease.revoke()
         entry_waiters = (*self._proposals.values(), *self._applied_barriers.values())
         for future in (*(future for _, future in entry_waiters), *self._reads, *self._erasures):
             _fail_future(future, self._create_stopped_error())

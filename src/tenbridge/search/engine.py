@@ -201,7 +201,7 @@ class SearchEngine:
         self, record: RolloutRecord, deadline: float
     ) -> "asyncio.Future[tuple[Outcome, int] | None]":
         options = SearchOptions()
-        batch = QueryBatch(record.active.version, record.active.sha256, b"", [], options)
+        batch = QueryBatch(record.active.version, record.active.sha256, b"", (), options)
         waiter = Waiter(0, record.required, deadline, asyncio.get_running_loop().create_future())
         Scatter(self._contexts[options], record, batch, [waiter]).start()
         return waiter.future
@@ -237,7 +237,7 @@ class SearchEngine:
             vectors = encoder.encode_queries(texts)
         else:
             vectors = await asyncio.to_thread(encoder.encode_queries, texts)
-        limits = [query.request.k for query in queries]
+        limits = tuple([query.request.k for query in queries])
         batch = QueryBatch(record.active.version, record.active.sha256, vectors.tobytes(), limits, options)
         waiters = [
             Waiter(index, count_required_sites(record, each.request.min_coverage), each.deadline, each.future)

@@ -59,6 +59,7 @@ class ShardState:
         self.on_vectors: Callable[[int, int, dict[str, bytes]], None] = lambda first_row, count, vectors: None
         self.on_records: Callable[[int, list[bytes]], None] = lambda first_row, records: None
         self.on_snapshot: Callable[[], None] = lambda: None
+        self.on_change: Callable[[], None] = lambda: None
         self.on_control_change: Callable[[], None] = lambda: None
         self.directory = DatabaseDirectory(directory)
         try:
@@ -87,6 +88,7 @@ class ShardState:
                 is_control_change = True
             self.store.commit(index, term)
         self.applied_index, self.applied_term = index, term
+        self.on_change()
         if is_control_change:
             self.on_control_change()
         return result

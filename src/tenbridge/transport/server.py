@@ -4,6 +4,7 @@ import asyncio
 import logging
 import ssl
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -28,12 +29,14 @@ logger = logging.getLogger(__name__)
 MAX_CALLS_PER_CONNECTION = 4_096
 
 _encode = msgspec.msgpack.Encoder().encode
+# The event loop holds only weak references to tasks.
+_running_tasks: set[asyncio.Task[None]] = set()
 
 
 class IncomingCall:
     """A request that awaits `reply` or `fail`. Both do nothing once the call has ended."""
 
-    __slots__ = ("_call_id", "_clock_offset", "_connection", "caller", "deadline", "on_cancel")
+    __slots__ = ("_call_id", "_clock_offset", "_connection", "caller", "deadline", "method_name", "on_cancel")
 
     def __init__(
         self, connection: "ServerConnection", call_id: int, deadline: float, clock_offset: float
@@ -43,7 +46,8 @@ class IncomingCall:
         self._clock_offset = clock_offset
         self.caller = connection.caller
         self.deadline = deadline
-        self.on_cancel: Callable[[], None] | None = None
+        self.method_name = ""
+        self.on_cancel: Callable[[], object] | None = None
 
     @property
     def is_abandoned(self) -> bool:
@@ -54,6 +58,21 @@ class IncomingCall:
 
     def fail(self, error: TenbridgeError) -> None:
         self._finish_call(ERROR, encode_error(error))
+
+    def answer_in_task(self, compute_reply: Callable[[], Awaitable[object]]) -> None:
+        """The task is cancelled at the deadline, or when the caller stops waiting."""
+
+        async def answer_call() -> None:
+            try:
+                async with asyncio.timeout(self.deadline - read_clock()):
+                    self.reply(await compute_reply())
+            except Exception as error:
+                self.fail(translate_error(self.method_name, error))
+
+        task = asyncio.create_task(answer_call(), name=self.method_name)
+        _running_tasks.add(task)
+        task.add_done_callback(_running_tasks.discard)
+        self.on_cancel = task.cancel
 
     def _finish_call(self, kind: int, body: bytes) -> None:
         self.on_cancel = None
@@ -78,7 +97,6 @@ class Dispatcher:
         self.handlers: dict[int, tuple[Method[Any, Any], CallHandler]] = {}
         self.connections: set[ServerConnection] = set()
         self.on_sender_clock: Callable[[str, float], None] | None = None
-        self._tasks: set[asyncio.Task[None]] = set()
 
     def add_callback(self, method: Method[Any, Any], handler: CallHandler) -> None:
         if method.code in self.handlers:
@@ -88,30 +106,19 @@ class Dispatcher:
     def add_coroutine(
         self, method: Method[Any, Any], handler: Callable[[Identity, Any], Awaitable[Any]]
     ) -> None:
-        async def run_handler(call: IncomingCall, request: Any) -> None:
-            try:
-                async with asyncio.timeout(call.deadline - read_clock()):
-                    call.reply(await handler(call.caller, request))
-            except Exception as error:
-                call.fail(translate_error(method, error))
-
-        def start_handler(call: IncomingCall, request: Any) -> None:
-            task = asyncio.create_task(run_handler(call, request), name=method.name)
-            self._tasks.add(task)
-            task.add_done_callback(self._tasks.discard)
-            call.on_cancel = task.cancel  # type: ignore[assignment]
-
-        self.add_callback(method, start_handler)
+        self.add_callback(
+            method, lambda call, request: call.answer_in_task(partial(handler, call.caller, request))
+        )
 
 
-def translate_error(method: Method[Any, Any], error: Exception) -> TenbridgeError:
+def translate_error(method_name: str, error: Exception) -> TenbridgeError:
     """An unexpected error stays in the local log: its text could hold data of this site."""
     if isinstance(error, TenbridgeError):
         return error
     if isinstance(error, TimeoutError):
-        return DeadlineExceededError(f"method={method.name} did not finish before its deadline")
-    logger.error("method=%s failed", method.name, exc_info=error)
-    return UnavailableError(f"method={method.name} failed with {type(error).__name__}")
+        return DeadlineExceededError(f"method={method_name} did not finish before its deadline")
+    logger.error("method=%s failed", method_name, exc_info=error)
+    return UnavailableError(f"method={method_name} failed with {type(error).__name__}")
 
 
 class ServerConnection(Connection):
@@ -160,10 +167,11 @@ class ServerConnection(Connection):
         except (ValueError, RecursionError) as error:
             call.fail(InvalidRequestError(f"malformed request: {error}"))
             return
+        call.method_name = method.name
         try:
             handler(call, request)
         except Exception as error:
-            call.fail(translate_error(method, error))
+            call.fail(translate_error(method.name, error))
 
     def _authorize_method(self, method_code: int) -> tuple[Method[Any, Any], CallHandler]:
         entry = self._dispatcher.handlers.get(method_code)
