@@ -121,9 +121,28 @@ class NodeConfig(SiteProcessConfig, kw_only=True, frozen=True):
     excluded_terms: tuple[str, ...] = ()
 
 
+class OidcConfig(Section, kw_only=True, frozen=True):
+    """`roles` maps values of `role_claim` to roles. `ca_file` replaces the trust roots for `jwks_url`."""
+
+    issuer: Annotated[str, Meta(min_length=1)]
+    audience: Annotated[str, Meta(min_length=1)]
+    jwks_url: Annotated[str, Meta(pattern=r"^https://")]
+    roles: dict[str, TokenRole]
+    role_claim: str = "roles"
+    name_claim: str = "sub"
+    ca_file: Path | None = None
+
+
 class GatewayConfig(SiteProcessConfig, kw_only=True, frozen=True):
+    """A site's gateways share the secret `pseudonym_key`. Without it, pseudonyms change at each start."""
+
     https_address: Address
     tokens: tuple[TokenEntry, ...]
+    oidc: OidcConfig | None = None
+    pseudonym_key: Annotated[str, Meta(min_length=32)] | None = None
+    # Shows auditors what was searched for. It is off because erasure cannot remove text from a hash chain.
+    # Turn it on where retention rules require the text (journal/audit-log.md).
+    record_query_text: bool = False
 
 
 class EtcdConfig(Section, kw_only=True, frozen=True):

@@ -9,8 +9,10 @@ from typing import Any
 import msgspec
 
 from tenbridge.audit.chain import ChainWriter
+from tenbridge.audit.reading import read_chunk
 from tenbridge.config import Principal, SiteProcessConfig
-from tenbridge.protocol.audit import Event, ServedBatch
+from tenbridge.protocol.admin_api import AuditQuery
+from tenbridge.protocol.audit import AuditChunk, Event, ServedBatch
 from tenbridge.service import TaskSet
 
 FLUSH_INTERVAL_S = 1.0
@@ -30,7 +32,8 @@ class AuditLog:
         self._pending = bytearray()
         self._pending_count = 0
         self._dropped_count = 0
-        self._lock = asyncio.Lock()
+        self._write_lock = asyncio.Lock()
+        self._read_lock = asyncio.Lock()
 
     def record_event(self, kind: str, token: Principal | None, request_id: str | None, **fields: Any) -> None:
         """`fields` must be JSON-compatible and hold no document text."""
@@ -48,6 +51,17 @@ class AuditLog:
         """Return once every earlier record is durable. A cancelled call still completes its write."""
         await asyncio.shield(self._write_block())
 
+    async def read_chunk(self, query: AuditQuery) -> AuditChunk:
+        """Return this log's part of a page. Reads run one at a time, to limit their effect on searches."""
+        first_sequence = (query.cursor or {}).get(self.process_name, 0)
+        async with self._read_lock:
+            # A full disk must not hide the records that are already on it.
+            with contextlib.suppress(OSError):
+                await self.flush()
+            return await asyncio.to_thread(
+                read_chunk, self.directory, self.process_name, query, first_sequence
+            )
+
     @contextlib.asynccontextmanager
     async def run_writer(self) -> AsyncIterator[None]:
         """A `start` record that follows no `stop` record marks a crash, and so a possible loss."""
@@ -62,7 +76,7 @@ class AuditLog:
             await self.flush()
 
     async def _write_block(self) -> None:
-        async with self._lock:
+        async with self._write_lock:
             record_count, byte_count = self._pending_count, len(self._pending)
             if not record_count:
                 return

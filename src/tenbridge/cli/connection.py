@@ -59,6 +59,9 @@ class Connection:
         """`role` selects the token of a local cluster."""
         from tenbridge.client import Client
 
+        return Client(*self.get_gateway_endpoint(role), **options)
+
+    def get_gateway_endpoint(self, role: str) -> Endpoint:
         if (cluster := self.load_local_cluster(GATEWAY_PREFIX)) is not None:
             site = cluster.get_site(self.site)
             defaults = Endpoint(site.gateway_urls, site.tokens[role], cluster.ca_file)
@@ -66,7 +69,7 @@ class Connection:
             raise ConfigurationError(f"--site {self.site} needs --directory; a URL already selects its site")
         else:
             defaults = _read_environment(GATEWAY_PREFIX)
-        return Client(*self._apply_options(defaults, GATEWAY_PREFIX), **options)
+        return self._apply_options(defaults, GATEWAY_PREFIX)
 
     def open_coordinator(self, **options: Any) -> "CoordinatorClient":
         from tenbridge.client import CoordinatorClient

@@ -5,7 +5,18 @@ import sys
 
 import typer
 
-from tenbridge.cli import access_requests, cluster, documents, load, models, provision, servers, status
+from tenbridge.cli import (
+    access_requests,
+    administration,
+    audit,
+    cluster,
+    documents,
+    load,
+    models,
+    provision,
+    servers,
+    status,
+)
 from tenbridge.cli.output import print_diagnostic
 from tenbridge.errors import TenbridgeError
 
@@ -20,6 +31,9 @@ for module in (load, documents, status, models, servers):
     app.add_typer(module.app)
 app.add_typer(access_requests.app, name="access")
 app.add_typer(cluster.app, name="cluster")
+app.add_typer(administration.policy_app, name="policy")
+app.add_typer(administration.token_app, name="token")
+app.add_typer(audit.app, name="audit")
 app.add_typer(provision.app, name="provision")
 app.command("preflight")(provision.run_preflight)
 

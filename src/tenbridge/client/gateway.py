@@ -5,7 +5,7 @@ from itertools import islice
 from typing import Any
 from urllib.parse import quote
 
-from tenbridge.client import access_requests
+from tenbridge.client import access_requests, administration
 from tenbridge.client.batching import DEFAULT_BATCH_SIZE, check_bulk_arguments, encode_json, split_batches
 from tenbridge.client.drivers import AsyncDriver, SyncDriver, create_async_method, create_sync_method
 from tenbridge.client.session import Call, Operation, Session, create_write
@@ -199,6 +199,12 @@ class Client(SyncDriver):
     """Searches the consortium and writes to one site, through that site's gateways."""
 
     search = create_sync_method(search)
+    get_policy = create_sync_method(administration.get_policy)
+    change_policy = create_sync_method(administration.change_policy)
+    create_token = create_sync_method(administration.create_token)
+    list_tokens = create_sync_method(administration.list_tokens)
+    revoke_token = create_sync_method(administration.revoke_token)
+    query_audit = create_sync_method(administration.query_audit)
     put_documents = create_sync_method(put_documents)
     put_training_pairs = create_sync_method(put_training_pairs)
     put_document = create_sync_method(put_document)
@@ -220,6 +226,12 @@ class AsyncClient(AsyncDriver):
     """`Client` for asyncio."""
 
     search = create_async_method(search)
+    get_policy = create_async_method(administration.get_policy)
+    change_policy = create_async_method(administration.change_policy)
+    create_token = create_async_method(administration.create_token)
+    list_tokens = create_async_method(administration.list_tokens)
+    revoke_token = create_async_method(administration.revoke_token)
+    query_audit = create_async_method(administration.query_audit)
     put_documents = create_async_method(put_documents)
     put_training_pairs = create_async_method(put_training_pairs)
     put_document = create_async_method(put_document)

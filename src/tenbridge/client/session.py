@@ -166,6 +166,8 @@ def _decode_problem(response: httpx.Response) -> TenbridgeError:
     fields = {name: value for name, value in problem.items() if name not in _PROBLEM_MEMBERS}
     if (retry_after := response.headers.get("Retry-After", "")).isdecimal():
         fields["retry_after_s"] = int(retry_after)
+    if request_id := response.headers.get("X-Request-Id"):
+        fields["request_id"] = request_id
     detail = problem.get("detail") or f"host={response.url.host} answered status={response.status_code}"
     error = restore_error(str(problem.get("code")), str(detail), fields)
     if type(error) is not TenbridgeError:

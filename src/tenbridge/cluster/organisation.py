@@ -16,7 +16,7 @@ from tenbridge.errors import ConfigurationError
 from tenbridge.files import write_atomically
 from tenbridge.security import certificates
 from tenbridge.security.certificates import CertificateAuthority
-from tenbridge.security.tokens import create_token
+from tenbridge.security.tokens import create_secret, create_token
 
 # File names within a kit.
 CA_FILE = "ca.pem"
@@ -35,6 +35,7 @@ class IssuedTokens(Section, frozen=True, kw_only=True):
 
     secrets: dict[str, str]
     entries: tuple[TokenEntry, ...]
+    pseudonym_key: str | None = None
 
 
 class OrganisationDirectory:
@@ -86,6 +87,7 @@ class OrganisationDirectory:
             tokens = IssuedTokens(
                 secrets={role: secret for role, (secret, _) in created.items()},
                 entries=tuple(entry for _, entry in created.values()),
+                pseudonym_key=create_secret(),
             )
             write_atomically(self.tokens_file, encode_config(tokens))
         return self.load_tokens().entries

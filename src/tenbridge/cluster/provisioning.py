@@ -8,7 +8,7 @@
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import Any, get_args
+from typing import Any
 
 import msgspec
 from cryptography import x509
@@ -33,6 +33,7 @@ from tenbridge.cluster.organisation import (
 from tenbridge.cluster.placement import place_shards
 from tenbridge.cluster.services import create_unit_file
 from tenbridge.config import (
+    ALL_ROLES,
     OPERATOR,
     Consortium,
     CoordinatorConfig,
@@ -71,14 +72,17 @@ def provision_site(
     )
     if directory.entry_file.exists():
         _check_same_placement(load_config(directory.entry_file, SiteEntry), entry)
-    tokens = directory.ensure_tokens(get_args(TokenRole))
+    tokens = directory.ensure_tokens(ALL_ROLES)
+    pseudonym_key = directory.load_tokens().pseudonym_key
     for process in site.processes:
         common = _get_common_fields(site, process, consortium_file)
         address = process.get_listen_address(process.address)
         config = (
             NodeConfig(**common, site=site.name, listen_address=address)
             if process.role == "node"
-            else GatewayConfig(**common, site=site.name, https_address=address, tokens=tokens)
+            else GatewayConfig(
+                **common, site=site.name, https_address=address, tokens=tokens, pseudonym_key=pseudonym_key
+            )
         )
         directory.ensure_kit(
             site, process, {CONFIG_FILE: encode_config(config), **create_unit_file(site, process)}

@@ -23,10 +23,11 @@ from tenbridge.protocol.api import (
 from tenbridge.protocol.documents import GET_DOCUMENT, GetReply, GetRequest, compute_shard
 from tenbridge.transport.network import SiteClient
 from tenbridge.web.json import JSON_MEDIA_TYPE, create_json_response, decode_json
-from tenbridge.web.routes import Route
+from tenbridge.web.routes import Route, annotate_request
 
 NDJSON_MEDIA_TYPE = "application/x-ndjson"
 READ_TIMEOUT_S = 5.0
+MAX_AUDITED_IDS = 1_000
 # The id may hold slashes and line breaks.
 _DOCUMENT_PATH = r"/v1/documents/{id:[\s\S]+}"
 
@@ -111,7 +112,10 @@ class DocumentRoutes:
             # Two spellings of one id must lead to the same idempotency key.
             key_path = f"/v1/documents/{_read_path_id(request)}" if path == _DOCUMENT_PATH else path
             async with self._admission.read_request(request, key_path) as write:
-                return create_json_response(await apply_write(request, write))
+                result = await apply_write(request, write)
+            if isinstance(result, BulkResponse):
+                annotate_request(request, acknowledged=result.acknowledged, error_count=len(result.errors))
+            return create_json_response(result)
 
         return Route(
             method,
@@ -150,6 +154,12 @@ class DocumentRoutes:
                 check_id(value, f"{field_name}[{index}]")
                 if index % SLICE_LINES == 0:
                     await asyncio.sleep(0)
+        annotate_request(
+            request,
+            id_count=len(ids) + len(case_ids),
+            ids=ids[:MAX_AUDITED_IDS],
+            case_ids=case_ids[:MAX_AUDITED_IDS],
+        )
         await self._writer.delete_documents(write, ids)
         if case_ids:
             await self._writer.delete_cases(write, case_ids, body.except_ids)

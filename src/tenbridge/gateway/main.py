@@ -9,8 +9,12 @@ from aiohttp import web
 from prometheus_client import CollectorRegistry
 
 from tenbridge.audit.log import AuditLog
+from tenbridge.audit.origins import SearchAuditor
 from tenbridge.config import Consortium, GatewayConfig, load_config
 from tenbridge.gateway.access_request_routes import AccessRequestRoutes
+from tenbridge.gateway.admin_routes import AdminRoutes
+from tenbridge.gateway.audit_routes import AuditRoutes
+from tenbridge.gateway.authentication import GatewayAuthenticator, NamedTokens
 from tenbridge.gateway.document_routes import DocumentRoutes
 from tenbridge.gateway.models import ModelSlots
 from tenbridge.gateway.search_route import SearchRoute
@@ -19,7 +23,6 @@ from tenbridge.rollout.signing import Verifier
 from tenbridge.search.engine import SearchEngine
 from tenbridge.search.metrics import SearchMetrics
 from tenbridge.search.versions import VersionTracker
-from tenbridge.security.tokens import TokenVerifier
 from tenbridge.service import TaskSet, run_service
 from tenbridge.transport.network import Network
 from tenbridge.web.routes import create_application
@@ -39,13 +42,16 @@ def create_gateway(
     engine = SearchEngine(network, consortium, versions, metrics, tasks)
     engine.routes.connect_entry_nodes()
     ModelSlots(config.data_directory, site, versions).start(tasks)
+    named_tokens = NamedTokens(site, tasks)
     routes = [
-        *SearchRoute(engine, site, metrics).list_routes(),
+        *SearchRoute(engine, site, metrics, SearchAuditor(config)).list_routes(),
+        *AdminRoutes(config, consortium, site, named_tokens, audit).list_routes(),
+        *AuditRoutes(audit, site).list_routes(),
         *DocumentRoutes(site, consortium.settings.lease_duration_s).list_routes(),
         *AccessRequestRoutes(network, consortium, audit).list_routes(),
         *StatusRoutes(engine, versions, site, registry).list_routes(),
     ]
-    return create_application(routes, TokenVerifier(config.tokens), "Tenbridge gateway")
+    return create_application(routes, GatewayAuthenticator(config, named_tokens), "Tenbridge gateway", audit)
 
 
 async def serve(config: GatewayConfig, stop_requested: asyncio.Event) -> None:

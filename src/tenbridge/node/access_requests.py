@@ -25,8 +25,8 @@ from tenbridge.protocol.access_requests import (
 )
 from tenbridge.protocol.api import DocumentResponse
 from tenbridge.protocol.documents import compute_shard
-from tenbridge.protocol.method import Identity
-from tenbridge.protocol.policy import READ_ACCESS
+from tenbridge.protocol.method import Empty, Identity
+from tenbridge.protocol.policy import READ_POLICY
 from tenbridge.storage.commands import AddAccessRequestCommand, DecideAccessRequestCommand
 from tenbridge.transport.network import Network
 
@@ -40,7 +40,6 @@ class ForeignAccessService:
     def __init__(self, network: Network, audit: AuditLog) -> None:
         self._site = network.get_site(network.identity.site)
         self._audit = audit
-        self._token_revision = 0
         network.register(methods.SUBMIT_ACCESS_REQUEST, self._submit_request)
         network.register(methods.READ_OWN_ACCESS_REQUEST, self._read_request)
         network.register(methods.LIST_OWN_ACCESS_REQUESTS, self._list_requests)
@@ -103,9 +102,8 @@ class ForeignAccessService:
         return select_newest((each for requests in shard_lists for each in requests), query.page.limit + 1)
 
     async def _require_service(self, caller: Identity) -> None:
-        reply = await self._site.call_any(READ_ACCESS, self._token_revision, CALL_TIMEOUT_S, 0)
-        self._token_revision = reply.token_revision
-        if not reply.policy.is_serving(caller.site):
+        policy = await self._site.call_any(READ_POLICY, Empty(), CALL_TIMEOUT_S, 0)
+        if not policy.is_serving(caller.site):
             raise PermissionDeniedError(f"site={self._site.entry.name!r} does not serve site={caller.site!r}")
 
     def _record_event(self, kind: str, audit_id: str, request: AccessRequest, **fields: str) -> None:

@@ -27,6 +27,7 @@ from tenbridge.node.status import StatusService
 from tenbridge.node.term_indexing import TermMaintenance
 from tenbridge.node.training_service import TrainingService
 from tenbridge.node.worker_client import WorkerClient
+from tenbridge.protocol.audit import READ_AUDIT
 from tenbridge.rollout.signing import Verifier
 from tenbridge.service import TaskSet, run_service
 from tenbridge.transport.network import Network
@@ -81,6 +82,7 @@ async def _run_services(
     ForeignAccessService(network, audit)
     ShardAccessService(network, shards)
     StatusService(network, shards, slots, backfill, embedder)
+    network.register(READ_AUDIT, lambda _, query: audit.read_chunk(query))
     TrainingService(network, config, consortium, sampler, worker, models)
     repair = DatabaseRepair(network, shards, tasks, stop_requested.set)
 

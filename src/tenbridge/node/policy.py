@@ -12,13 +12,16 @@ from tenbridge.protocol.policy import (
     ADD_TOKEN,
     ANNOUNCE_POLICY,
     COMMIT_POLICY,
-    READ_ACCESS,
+    READ_POLICY,
+    READ_TOKENS,
     REPORT_QUOTA_USAGE,
     REVOKE_TOKEN,
-    AccessReply,
+    SitePolicy,
+    TokensReply,
 )
 from tenbridge.security.quotas import QuotaLedger
 from tenbridge.service import TaskSet
+from tenbridge.storage.access_state import AccessState
 from tenbridge.storage.commands import AddTokenCommand, Command, RevokeTokenCommand, SetPolicyCommand
 from tenbridge.transport.network import IncomingCall, Network
 
@@ -31,7 +34,8 @@ class PolicyService:
         self._quotas = QuotaLedger()
         site = network.get_site(network.identity.site)
         self._peers = [peer for peer in site.peers if peer.name != network.identity.name]
-        network.register(READ_ACCESS, self._read_access)
+        network.register(READ_POLICY, self._read_policy)
+        network.register(READ_TOKENS, self._read_tokens)
         network.register(COMMIT_POLICY, lambda _, policy: self._commit_barrier(SetPolicyCommand(policy)))
         network.register(ADD_TOKEN, lambda _, token: self._commit_barrier(AddTokenCommand(token)))
         network.register(REVOKE_TOKEN, lambda _, sha256: self._commit_barrier(RevokeTokenCommand(sha256)))
@@ -51,13 +55,19 @@ class PolicyService:
         await self._shards.get_replica(0).commit_command(command, barrier=True)
         return Empty()
 
-    async def _read_access(self, caller: Identity, known_token_revision: int) -> AccessReply:
+    async def _read_state(self) -> AccessState:
         replica = self._shards.get_replica(0)
         if not replica.log.has_lease(read_clock()):
             await replica.log.confirm_read()
-        state = replica.state.control.access
+        return replica.state.control.access
+
+    async def _read_policy(self, caller: Identity, request: Empty) -> SitePolicy:
+        return (await self._read_state()).policy
+
+    async def _read_tokens(self, caller: Identity, known_token_revision: int) -> TokensReply:
+        state = await self._read_state()
         tokens = None if state.token_revision == known_token_revision else list(state.tokens.values())
-        return AccessReply(state.policy, state.token_revision, tokens)
+        return TokensReply(state.token_revision, tokens)
 
     def _add_peer_usage(self, call: IncomingCall, usage: dict[str, int]) -> None:
         self._quotas.add_peer_usage(usage, self._shards.policy, read_clock())

@@ -60,6 +60,7 @@ class SearchResponse(Struct, frozen=True):
     coverage: Coverage
     missing_sites: list[MissingSite]
     took_ms: float
+    request_id: str = ""
 
 
 class DocumentLine(RequestBody, frozen=True):

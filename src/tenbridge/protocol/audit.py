@@ -4,6 +4,9 @@ from typing import Any
 
 from msgspec import Struct
 
+from tenbridge.protocol.admin_api import AuditQuery, AuditRecord
+from tenbridge.protocol.method import Caller, Method
+
 
 class Event(Struct, array_like=True, gc=False, tag=1):
     """`time` is in seconds since the epoch."""
@@ -33,3 +36,13 @@ class ServedBatch(Struct, array_like=True, gc=False, tag=2):
     is_admitted: bool
     query_count: int
     origins: bytes
+
+
+class AuditChunk(Struct, frozen=True):
+    """One process's part of a page. `next_block` is None at the end of its log."""
+
+    records: list[AuditRecord]
+    next_block: int | None
+
+
+READ_AUDIT = Method("read_audit", AuditQuery, AuditChunk, Caller.OWN_GATEWAY, bulk=True)

@@ -42,10 +42,9 @@ class StoredToken(Struct, frozen=True, kw_only=True):
     is_revoked: bool = False
 
 
-class AccessReply(Struct, frozen=True):
+class TokensReply(Struct, frozen=True):
     """`tokens` is None when the caller already has `token_revision`."""
 
-    policy: SitePolicy
     token_revision: int
     tokens: list[StoredToken] | None
 
@@ -54,8 +53,9 @@ ANNOUNCE_POLICY = Method("announce_policy", SitePolicy, Empty, Caller.OWN_NODE)
 # The queries that the sender has answered since its last report, by member with a quota.
 REPORT_QUOTA_USAGE = Method("report_quota_usage", dict[str, int], Empty, Caller.OWN_NODE)
 
-# Served by the replicas of shard 0. `READ_ACCESS` takes the caller's token revision, `REVOKE_TOKEN` a digest.
-READ_ACCESS = Method("read_access", int, AccessReply, Caller.OWN_GATEWAY | Caller.OWN_NODE)
+# Served by the replicas of shard 0. `READ_TOKENS` takes the caller's token revision, `REVOKE_TOKEN` a digest.
+READ_POLICY = Method("read_policy", Empty, SitePolicy, Caller.OWN_GATEWAY | Caller.OWN_NODE)
+READ_TOKENS = Method("read_tokens", int, TokensReply, Caller.OWN_GATEWAY)
 COMMIT_POLICY = Method("commit_policy", SitePolicy, Empty, Caller.OWN_GATEWAY)
 ADD_TOKEN = Method("add_token", StoredToken, Empty, Caller.OWN_GATEWAY)
 REVOKE_TOKEN = Method("revoke_token", str, Empty, Caller.OWN_GATEWAY)

@@ -16,6 +16,7 @@ from tenbridge.errors import (
     VersionNotReadyError,
 )
 from tenbridge.protocol.api import SearchRequest
+from tenbridge.protocol.audit import QueryOrigin
 from tenbridge.protocol.search import QueryBatch, SearchOptions
 from tenbridge.protocol.versions import RolloutRecord
 from tenbridge.rollout.quorums import compute_required
@@ -43,6 +44,7 @@ PROBE_TIMEOUT_S = 0.25
 @dataclass(frozen=True, slots=True)
 class _Query:
     request: SearchRequest
+    origin: QueryOrigin | None
     deadline: float
     future: "asyncio.Future[tuple[Outcome, int] | None]"
 
@@ -88,16 +90,18 @@ class SearchEngine:
         self._version_waiter_count = 0
         self._probe_task: asyncio.Task[None] | None = None
 
-    async def search(self, request: SearchRequest, arrival_time: float) -> SearchResult:
+    async def search(
+        self, request: SearchRequest, arrival_time: float, origin: QueryOrigin | None = None
+    ) -> SearchResult:
         """Return hits under one released version from enough sites, or raise an UnavailableError."""
         default_timeout_ms = DEFAULT_EXACT_TIMEOUT_MS if request.exact else DEFAULT_TIMEOUT_MS
         timeout_s = (request.timeout_ms or default_timeout_ms) / 1000
         deadline = arrival_time + timeout_s - min(DEADLINE_MARGIN_FRACTION * timeout_s, MAX_DEADLINE_MARGIN_S)
         if request.exact:
-            return await self._run_exact_query(request, deadline)
+            return await self._run_exact_query(request, origin, deadline)
         self._admission.admit_query(arrival_time)
         try:
-            return await self._run_query(request, deadline)
+            return await self._run_query(request, origin, deadline)
         finally:
             self._admission.release_query()
 
@@ -112,14 +116,16 @@ class SearchEngine:
                 return version if is_current and await self._wait_for_release(version, deadline) else None
         return None
 
-    async def _run_exact_query(self, request: SearchRequest, deadline: float) -> SearchResult:
+    async def _run_exact_query(
+        self, request: SearchRequest, origin: QueryOrigin | None, deadline: float
+    ) -> SearchResult:
         if self._exact_query_count >= MAX_ADMITTED_EXACT_QUERIES:
             raise OverloadedError(f"the limit of {MAX_ADMITTED_EXACT_QUERIES} exact searches is reached")
         self._exact_query_count += 1
         try:
             async with asyncio.timeout(deadline - read_clock()) as queue_timeout, self._exact_slots:
                 queue_timeout.reschedule(None)
-                return await self._run_query(request, deadline)
+                return await self._run_query(request, origin, deadline)
         except TimeoutError as error:
             raise OverloadedError(
                 f"{MAX_RUNNING_EXACT_QUERIES} other exact searches were running until the deadline"
@@ -127,11 +133,13 @@ class SearchEngine:
         finally:
             self._exact_query_count -= 1
 
-    async def _run_query(self, request: SearchRequest, deadline: float) -> SearchResult:
+    async def _run_query(
+        self, request: SearchRequest, origin: QueryOrigin | None, deadline: float
+    ) -> SearchResult:
         batcher = self._batchers[SearchOptions(request.exact)]
         while True:
             await self._wait_for_model(request.min_version or 0, deadline)
-            query = _Query(request, deadline, asyncio.get_running_loop().create_future())
+            query = _Query(request, origin, deadline, asyncio.get_running_loop().create_future())
             batcher.add_item(query, request.k)
             if (result := await query.future) is not None:
                 break
@@ -249,4 +257,5 @@ class SearchEngine:
             if not options.exact:
                 self._admission.record_delay(covered_time - dispatch_time)
 
-        Scatter(self._contexts[options], record, batch, waiters, report_covered).start()
+        origins = msgspec.msgpack.encode([query.origin for query in queries])
+        Scatter(self._contexts[options], record, batch, waiters, report_covered, origins).start()

@@ -78,6 +78,7 @@ class Scatter:
         batch: QueryBatch,
         waiters: Sequence[Waiter],
         report_covered: Callable[[float], None] | None = None,
+        origins: bytes = b"",
     ) -> None:
         self._context = context
         self._record = record
@@ -85,7 +86,8 @@ class Scatter:
         self._waiters = waiters
         self._report_covered = report_covered
         self._sites = sorted(record.members)
-        self._body = _encode(SiteRequest(batch))
+        self._origins = origins
+        self._body = _encode(SiteRequest(batch, origins=origins))
         self._body_with_record: bytes | None = None
         self._replies: dict[int, SiteReply] = {}
         self._start_time = read_clock()
@@ -111,7 +113,9 @@ class Scatter:
         body = self._body
         if context.versions.site_versions.get(self._sites[attempt.units[0]], 0) < self._batch.version:
             if self._body_with_record is None:
-                self._body_with_record = _encode(SiteRequest(self._batch, context.versions.signed_record))
+                self._body_with_record = _encode(
+                    SiteRequest(self._batch, context.versions.signed_record, origins=self._origins)
+                )
             body = self._body_with_record
         if attempt.kind is not AttemptKind.FIRST:
             metrics = context.metrics

@@ -2,30 +2,49 @@
 
 import hashlib
 import secrets
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
+from typing import Protocol
 
-from tenbridge.config import TokenEntry, TokenRole
+from tenbridge.config import Principal, TokenEntry, TokenRole
 from tenbridge.errors import AuthenticationError
+
+BOOTSTRAP_PREFIX = "tb_"
+NAMED_PREFIX = "tbn_"
+
+
+class Authenticator(Protocol):
+    async def authenticate(self, secret: str, allowed_roles: Collection[str]) -> Principal:
+        """Return the user or raise AuthenticationError. Of several roles, an allowed one is preferred."""
 
 
 def hash_token(secret: str) -> str:
     return hashlib.sha256(secret.encode(errors="replace")).hexdigest()
 
 
+def create_secret(prefix: str = "") -> str:
+    return prefix + secrets.token_urlsafe(32)
+
+
 def create_token(name: str, role: TokenRole) -> tuple[str, TokenEntry]:
-    secret = f"tb_{secrets.token_urlsafe(32)}"
+    secret = create_secret(BOOTSTRAP_PREFIX)
     return secret, TokenEntry(name=name, role=role, sha256=hash_token(secret))
 
 
+def parse_authorization(header: str | None) -> str:
+    scheme, _, secret = (header or "").partition(" ")
+    if scheme.lower() != "bearer":
+        raise AuthenticationError("the Authorization header must be 'Bearer TOKEN'")
+    return secret.strip()
+
+
 class TokenVerifier:
+    """Accepts the tokens of a configuration file."""
+
     def __init__(self, entries: Iterable[TokenEntry]) -> None:
         self._entries = {entry.sha256: entry for entry in entries}
 
-    def authenticate(self, authorization_header: str | None) -> TokenEntry:
-        scheme, _, secret = (authorization_header or "").partition(" ")
-        if scheme.lower() != "bearer":
-            raise AuthenticationError("the Authorization header must be 'Bearer TOKEN'")
-        entry = self._entries.get(hash_token(secret.strip()))
+    async def authenticate(self, secret: str, allowed_roles: Collection[str]) -> Principal:
+        entry = self._entries.get(hash_token(secret))
         if entry is None:
             raise AuthenticationError("the bearer token is not valid at this server")
         return entry

@@ -1,6 +1,5 @@
 """The OpenAPI 3.1 document, generated from the routes and their types."""
 
-import re
 from collections.abc import Sequence
 from importlib.metadata import version
 from typing import Any
@@ -8,10 +7,7 @@ from typing import Any
 import msgspec
 
 from tenbridge.web.problems import PROBLEM_MEDIA_TYPE, Problem
-from tenbridge.web.route import Route
-
-# Matches `{name}` and aiohttp's `{name:pattern}`.
-_PATH_PARAMETER = re.compile(r"\{(\w+)[^}]*\}")
+from tenbridge.web.route import PATH_PARAMETER, Route
 
 
 def create_openapi_document(routes: Sequence[Route], title: str) -> dict[str, Any]:
@@ -23,7 +19,7 @@ def create_openapi_document(routes: Sequence[Route], title: str) -> dict[str, An
     schemas_by_type = dict(zip(body_types, schemas, strict=True))
     paths: dict[str, dict[str, Any]] = {}
     for route in routes:
-        operations = paths.setdefault(_PATH_PARAMETER.sub(r"{\1}", route.path), {})
+        operations = paths.setdefault(route.template, {})
         operations[route.method.lower()] = _describe_operation(route, schemas_by_type)
     return {
         "openapi": "3.1.0",
@@ -42,7 +38,7 @@ def _describe_operation(route: Route, schemas_by_type: dict[Any, dict[str, Any]]
 
     parameters: list[dict[str, Any]] = [
         {"name": name, "in": "path", "required": True, "schema": {"type": "string"}}
-        for name in _PATH_PARAMETER.findall(route.path)
+        for name in PATH_PARAMETER.findall(route.path)
     ]
     if route.query_type:
         query_schema = msgspec.json.schema(route.query_type)["$defs"][route.query_type.__name__]

@@ -14,6 +14,7 @@ from tenbridge.errors import (
     RequestTooLargeError,
     TenbridgeError,
 )
+from tenbridge.web.request_ids import get_request_id
 
 logger = logging.getLogger(__name__)
 
@@ -75,5 +76,9 @@ async def problem_middleware(request: web.Request, handler: Handler) -> web.Stre
     except (web.HTTPException, ConnectionResetError):
         raise
     except Exception:
-        logger.exception("handler failed: route=%s", request.match_info.route.resource)
+        logger.exception(
+            "handler failed: route=%s",
+            request.match_info.route.resource,
+            extra={"request_id": get_request_id(request)},
+        )
         return create_problem_response(TenbridgeError("unexpected error; the server log has the details"))

@@ -15,3 +15,7 @@ def get_request_id(request: web.Request) -> str:
     if request_id is None:
         request_id = request[_REQUEST_ID_KEY] = os.urandom(16).hex()
     return request_id
+
+
+async def add_request_id_header(request: web.Request, response: web.StreamResponse) -> None:
+    response.headers[REQUEST_ID_HEADER] = get_request_id(request)

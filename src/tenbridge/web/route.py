@@ -1,5 +1,6 @@
 """The description of one HTTP route."""
 
+import re
 from collections.abc import Collection
 from dataclasses import dataclass
 from typing import Any
@@ -7,6 +8,9 @@ from typing import Any
 from aiohttp.typedefs import Handler
 
 from tenbridge.web.json import JSON_MEDIA_TYPE
+
+# Matches `{name}` and aiohttp's `{name:pattern}`.
+PATH_PARAMETER = re.compile(r"\{(\w+)[^}]*\}")
 
 
 @dataclass(frozen=True)
@@ -28,3 +32,8 @@ class Route:
     response_media_type: str = JSON_MEDIA_TYPE
     accepts_idempotency_key: bool = False
     query_type: Any = None
+
+    @property
+    def template(self) -> str:
+        """The path without the patterns of its parameters."""
+        return PATH_PARAMETER.sub(r"{\1}", self.path)

@@ -2,24 +2,40 @@
 
 from collections.abc import Sequence
 from functools import cache
+from typing import Any
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_latest
 
+from tenbridge.audit.log import AuditLog
 from tenbridge.config import Principal
-from tenbridge.errors import PermissionDeniedError, RequestTooLargeError
+from tenbridge.errors import PermissionDeniedError, RequestTooLargeError, TenbridgeError
 from tenbridge.limits import MAX_BODY_BYTES
-from tenbridge.security.tokens import TokenVerifier
+from tenbridge.security.tokens import Authenticator, parse_authorization
 from tenbridge.web.json import create_json_response
 from tenbridge.web.openapi import create_openapi_document
 from tenbridge.web.problems import problem_middleware
-from tenbridge.web.request_ids import get_request_id
+from tenbridge.web.request_ids import add_request_id_header, get_request_id
 from tenbridge.web.route import Route
 
-__all__ = ["Route", "create_application", "create_metrics_route", "get_request_id", "get_token", "read_body"]
+__all__ = [
+    "Route",
+    "annotate_request",
+    "create_application",
+    "create_metrics_route",
+    "get_request_id",
+    "get_token",
+    "read_body",
+]
 
 _TOKEN_KEY = web.RequestKey("token", Principal)
+_AUDIT_FIELDS_KEY: web.RequestKey[dict[str, Any]] = web.RequestKey("audit_fields", dict)
+
+
+def annotate_request(request: web.Request, **fields: Any) -> None:
+    """Add `fields` to the request's audit record, on a route that has roles."""
+    request[_AUDIT_FIELDS_KEY].update(fields)
 
 
 def get_token(request: web.Request) -> Principal:
@@ -48,7 +64,9 @@ def create_metrics_route(registry: CollectorRegistry) -> Route:
     return Route("GET", "/metrics", get_metrics, "Prometheus metrics", (), response_media_type="text/plain")
 
 
-def create_application(routes: Sequence[Route], token_verifier: TokenVerifier, title: str) -> web.Application:
+def create_application(
+    routes: Sequence[Route], authenticator: Authenticator, title: str, audit: AuditLog | None = None
+) -> web.Application:
     @cache
     def describe_routes() -> object:
         return create_openapi_document(all_routes, title)
@@ -65,21 +83,40 @@ def create_application(routes: Sequence[Route], token_verifier: TokenVerifier, t
         Route("GET", "/openapi.json", get_openapi_document, "This document", ()),
     ]
     application = web.Application(middlewares=[problem_middleware], client_max_size=MAX_BODY_BYTES)
+    application.on_response_prepare.append(add_request_id_header)
     for route in all_routes:
-        handler = _require_role(route, token_verifier) if route.roles else route.handler
+        handler = _require_role(route, authenticator, audit) if route.roles else route.handler
         application.router.add_route(route.method, route.path, handler)
     return application
 
 
-def _require_role(route: Route, token_verifier: TokenVerifier) -> Handler:
+def _require_role(route: Route, authenticator: Authenticator, audit: AuditLog | None) -> Handler:
+    """Each request leaves one audit record, also when it is refused or its client disconnects."""
+    route_name = f"{route.method} {route.template}"
+
     async def handle_request(request: web.Request) -> web.StreamResponse:
-        token = token_verifier.authenticate(request.headers.get("Authorization"))
-        if token.role not in route.roles:
-            raise PermissionDeniedError(
-                f"role={token.role!r} may not call {route.method} {route.path}; "
-                f"allowed roles: {', '.join(sorted(route.roles))}"
-            )
-        request[_TOKEN_KEY] = token
-        return await route.handler(request)
+        token = None
+        fields = request[_AUDIT_FIELDS_KEY] = {"route": route_name, "status": None}
+        try:
+            secret = parse_authorization(request.headers.get("Authorization"))
+            token = request[_TOKEN_KEY] = await authenticator.authenticate(secret, route.roles)
+            if token.role not in route.roles:
+                raise PermissionDeniedError(
+                    f"role={token.role!r} may not call {route_name}; "
+                    f"allowed roles: {', '.join(sorted(route.roles))}"
+                )
+            response = await route.handler(request)
+            fields["status"] = response.status
+            return response
+        except TenbridgeError as error:
+            fields.update(status=error.http_status, code=error.code)
+            raise
+        finally:
+            if audit is not None:
+                if token is not None and request.match_info:
+                    fields["path"] = request.rel_url.raw_path.encode(errors="replace").decode()
+                audit.record_event(
+                    "request", token, get_request_id(request), address=request.remote, **fields
+                )
 
     return handle_request

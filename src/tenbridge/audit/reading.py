@@ -1,0 +1,154 @@
+"""Verifies and queries the files of an audit log. Every function blocks."""
+
+import contextlib
+from collections.abc import Iterator
+from datetime import UTC, datetime
+from pathlib import Path
+
+import msgspec
+
+from tenbridge.audit.chain import GENESIS_DIGEST, Block, TruncatedBlockError, list_files, read_blocks
+from tenbridge.errors import CorruptionError, NotFoundError
+from tenbridge.protocol.admin_api import AuditQuery, AuditRecord
+from tenbridge.protocol.audit import AuditChunk, Event, QueryOrigin, ServedBatch
+
+# These bound the time that one page takes from a process that also serves searches.
+MAX_SCANNED_BYTES = 64 * 1024 * 1024
+MAX_DECODED_BYTES = 1024 * 1024
+# A block is written up to this long after its oldest record, unless the disk stalls.
+MAX_WRITE_DELAY_S = 3_600.0
+
+_decode_payload = msgspec.msgpack.Decoder(list[Event | ServedBatch]).decode
+_decode_origins = msgspec.msgpack.Decoder(list[QueryOrigin]).decode
+
+
+class ChainSummary(msgspec.Struct, kw_only=True):
+    """`first_block` is above 0 when older files were removed. `head` is the last block's digest."""
+
+    first_block: int = 0
+    block_count: int = 0
+    record_count: int = 0
+    dropped_record_count: int = 0
+    unclean_stop_count: int = 0
+    head: str = GENESIS_DIGEST.hex()
+
+
+def iterate_chain(directory: Path, first_sequence: int = 0, since: float = 0.0) -> Iterator[Block]:
+    """Yield the blocks in order, checking each digest and link. The last file may end in a partial block."""
+    paths = list_files(directory)
+    previous: Block | None = None
+    for path, next_path in zip(paths, [*paths[1:], None], strict=False):
+        if next_path is not None and int(next_path.stem) <= first_sequence:
+            continue
+        with contextlib.suppress(*([] if next_path else [TruncatedBlockError])):
+            for block in read_blocks(path, first_sequence, since):
+                if previous is not None and (
+                    block.sequence != previous.sequence + 1 or block.previous_digest != previous.digest
+                ):
+                    raise CorruptionError(
+                        f"{path}: block={block.sequence} does not continue block={previous.sequence}"
+                    )
+                previous, since = block, 0.0
+                yield block
+
+
+def verify_chain(directory: Path, expected_head: str | None = None) -> ChainSummary:
+    """`expected_head` is the head of an earlier verification. It exposes truncation and rewriting."""
+    if not list_files(directory):
+        raise NotFoundError(f"directory={directory} holds no audit file")
+    summary = ChainSummary()
+    is_running = has_expected_head = False
+    for block in iterate_chain(directory):
+        if not summary.block_count:
+            summary.first_block = block.sequence
+        summary.block_count += 1
+        summary.head = block.digest.hex()
+        has_expected_head |= expected_head in (summary.head, block.previous_digest.hex())
+        for record in _decode_block(block):
+            summary.record_count += 1
+            if isinstance(record, Event) and record.kind in ("start", "stop"):
+                summary.unclean_stop_count += is_running and record.kind == "start"
+                is_running = record.kind == "start"
+            elif isinstance(record, Event) and record.kind == "records_dropped":
+                summary.dropped_record_count += record.fields["record_count"]
+    if expected_head is not None and not has_expected_head:
+        raise CorruptionError(
+            f"{directory}: no block has head={expected_head}; the log was truncated or rewritten"
+        )
+    return summary
+
+
+def read_chunk(directory: Path, process: str, query: AuditQuery, first_sequence: int) -> AuditChunk:
+    """Return the matching records of the blocks from `first_sequence` on, within the limits of one page."""
+    records: list[AuditRecord] = []
+    scanned_bytes = decoded_bytes = 0
+    request_id = query.request_id
+    patterns = (request_id.encode(), bytes.fromhex(request_id)) if request_id else (b"",)
+    for block in iterate_chain(directory, first_sequence, query.since.timestamp() if query.since else 0.0):
+        if query.until is not None and block.write_time > query.until.timestamp() + MAX_WRITE_DELAY_S:
+            break
+        if (
+            len(records) >= query.limit
+            or scanned_bytes > MAX_SCANNED_BYTES
+            or decoded_bytes > MAX_DECODED_BYTES
+        ):
+            return AuditChunk(records, block.sequence)
+        scanned_bytes += len(block.payload)
+        if any(pattern in block.payload for pattern in patterns):
+            decoded_bytes += len(block.payload)
+            records += (record for record in _expand_block(block, process) if _is_match(record, query))
+    return AuditChunk(records, None)
+
+
+def _decode_block(block: Block) -> list[Event | ServedBatch]:
+    try:
+        return _decode_payload(block.payload)
+    except (ValueError, RecursionError) as error:
+        raise CorruptionError(f"block={block.sequence} holds a malformed record: {error}") from error
+
+
+def _expand_block(block: Block, process: str) -> Iterator[AuditRecord]:
+    for record in _decode_block(block):
+        for event in [record] if isinstance(record, Event) else _expand_batch(record):
+            yield AuditRecord(
+                time=datetime.fromtimestamp(event.time, UTC),
+                process=process,
+                block=block.sequence,
+                kind=event.kind,
+                request_id=event.request_id,
+                user=event.user,
+                role=event.role,
+                fields=event.fields,
+            )
+
+
+def _expand_batch(batch: ServedBatch) -> list[Event]:
+    """Return one event per query. A caller that misstates its origins cannot hide how many it sent."""
+    fields = {"site": batch.site, "gateway": batch.gateway, "admitted": batch.is_admitted}
+    try:
+        origins = _decode_origins(batch.origins)
+    except (ValueError, RecursionError):
+        origins = []
+    if len(origins) != batch.query_count:
+        return [Event(batch.time, "foreign_search", None, None, None, fields)] * batch.query_count
+    return [
+        Event(
+            batch.time,
+            "foreign_search",
+            each.request_id.hex(),
+            each.pseudonym.hex(),
+            None,
+            fields | {"purpose": each.purpose},
+        )
+        for each in origins
+    ]
+
+
+def _is_match(record: AuditRecord, query: AuditQuery) -> bool:
+    return (
+        query.request_id in (None, record.request_id)
+        and query.kind in (None, record.kind)
+        and query.user in (None, record.user)
+        and (query.since is None or record.time >= query.since)
+        and (query.until is None or record.time < query.until)
+    )

@@ -1,0 +1,162 @@
+"""Commands for a site's policy and named tokens."""
+
+from typing import TYPE_CHECKING, Annotated, Any, cast
+
+import typer
+
+from tenbridge.cli.connection import Connection, JsonFlag, add_connection_options
+from tenbridge.cli.output import print_diagnostic, print_json, print_table, print_text
+from tenbridge.config import ALL_ROLES, TokenRole
+from tenbridge.errors import InvalidRequestError
+
+if TYPE_CHECKING:
+    from tenbridge.protocol.admin_api import PolicyResponse
+
+policy_app = typer.Typer(help="Decide what other members get from your site.", no_args_is_help=True)
+token_app = typer.Typer(help="Manage your site's named tokens.", no_args_is_help=True)
+
+Members = Annotated[list[str] | None, typer.Argument(metavar="[MEMBER]...")]
+
+_SECONDS_PER_DAY = 86_400
+
+
+@policy_app.command("show")
+@add_connection_options
+def show_policy(connection: Connection, as_json: JsonFlag = False) -> None:
+    """Print the policy."""
+    with connection.open_gateway("admin") as client:
+        _print_policy(client.get_policy(), as_json)
+
+
+@policy_app.command("release")
+@add_connection_options
+def release_fields(
+    connection: Connection,
+    fields: Annotated[list[str] | None, typer.Argument(metavar="[FIELD]...")] = None,
+    release_none: Annotated[bool, typer.Option("--none", help="Release no field.")] = False,
+    as_json: JsonFlag = False,
+) -> None:
+    """Replace the list of metadata fields that other members see and filter on."""
+    if bool(fields) == release_none:
+        raise InvalidRequestError("pass either field names or --none")
+    _change_policy(connection, as_json, released_fields=fields or [])
+
+
+@policy_app.command("block")
+@add_connection_options
+def block_members(
+    connection: Connection,
+    members: Members = None,
+    all_members: Annotated[bool, typer.Option("--all", help="Stop serving every member.")] = False,
+    as_json: JsonFlag = False,
+) -> None:
+    """Stop answering the searches of some members or all. It is in effect when the command returns."""
+    _check_selection(members, all_members)
+    _change_policy(connection, as_json, **({"block_sites": members} if members else {"serve_foreign": False}))
+
+
+@policy_app.command("unblock")
+@add_connection_options
+def unblock_members(
+    connection: Connection,
+    members: Members = None,
+    all_members: Annotated[bool, typer.Option("--all", help="Undo `block --all`.")] = False,
+    as_json: JsonFlag = False,
+) -> None:
+    """Undo a block. Members that were blocked by name stay blocked after --all."""
+    _check_selection(members, all_members)
+    _change_policy(
+        connection, as_json, **({"unblock_sites": members} if members else {"serve_foreign": True})
+    )
+
+
+@policy_app.command("quota")
+@add_connection_options
+def set_quota(
+    connection: Connection,
+    quota: Annotated[str, typer.Argument(help="Queries per minute, or 'none'.")],
+    members: Members = None,
+    as_json: JsonFlag = False,
+) -> None:
+    """Set the quota of some members or, without names, the default for each member."""
+    try:
+        value = None if quota.lower() == "none" else int(quota)
+    except ValueError as error:
+        raise InvalidRequestError(f"quota={quota!r} must be an integer or 'none'") from error
+    if members:
+        _change_policy(connection, as_json, quotas=dict.fromkeys(members, value))
+    else:
+        _change_policy(connection, as_json, default_quota=value)
+
+
+@token_app.command("create")
+@add_connection_options
+def create_token(
+    connection: Connection,
+    name: str,
+    role: Annotated[str, typer.Option(help=f"One of: {', '.join(ALL_ROLES)}.")],
+    days: Annotated[float, typer.Option(help="Lifetime.")] = 90,
+    as_json: JsonFlag = False,
+) -> None:
+    """Create a token and print its secret, which cannot be shown again."""
+    with connection.open_gateway("admin") as client:
+        token = client.create_token(name, cast(TokenRole, role.lower()), days * _SECONDS_PER_DAY)
+    if as_json:
+        print_json(token)
+    else:
+        print_diagnostic(
+            f"Created {token.name} with role {token.role}, valid until {token.expires_at:%F %R} UTC."
+        )
+        print_text(token.secret)
+
+
+@token_app.command("list")
+@add_connection_options
+def list_tokens(connection: Connection, as_json: JsonFlag = False) -> None:
+    """List the named tokens. Bootstrap tokens are in the gateways' configuration files."""
+    with connection.open_gateway("admin") as client:
+        tokens = client.list_tokens()
+    if as_json:
+        print_json(tokens)
+    else:
+        rows = [
+            (each.name, each.role, each.state, f"{each.expires_at:%F %R}", each.created_by) for each in tokens
+        ]
+        print_table(("name", "role", "state", "expires (utc)", "created by"), rows)
+
+
+@token_app.command("revoke")
+@add_connection_options
+def revoke_token(connection: Connection, name: str, as_json: JsonFlag = False) -> None:
+    """Revoke a token at all of the site's gateways, within three seconds."""
+    with connection.open_gateway("admin") as client:
+        token = client.revoke_token(name)
+    if as_json:
+        print_json(token)
+    else:
+        print_text(f"Revoked {token.name}.")
+
+
+def _check_selection(members: list[str] | None, all_members: bool) -> None:
+    if bool(members) == all_members:
+        raise InvalidRequestError("pass either member names or --all")
+
+
+def _change_policy(connection: Connection, as_json: bool, **change: Any) -> None:
+    with connection.open_gateway("admin") as client:
+        _print_policy(client.change_policy(**change), as_json)
+
+
+def _print_policy(policy: "PolicyResponse", as_json: bool) -> None:
+    if as_json:
+        print_json(policy)
+        return
+    rows = [
+        ("revision", policy.revision),
+        ("serving other members", "yes" if policy.serve_foreign else "NO"),
+        ("blocked members", ", ".join(policy.blocked_sites) or None),
+        ("released fields", ", ".join(policy.released_fields) or None),
+        ("queries per minute, default", policy.default_quota or "unlimited"),
+        *((f"queries per minute, {site}", quota) for site, quota in policy.quotas.items()),
+    ]
+    print_table(("setting", "value"), rows)

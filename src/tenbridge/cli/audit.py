@@ -1,0 +1,123 @@
+"""Commands that verify and export audit logs."""
+
+from collections.abc import Iterable, Iterator
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any
+
+import msgspec
+import typer
+
+from tenbridge.cli.connection import Connection, JsonFlag, add_connection_options
+from tenbridge.cli.output import print_diagnostic, print_json, print_table, print_text
+from tenbridge.errors import InvalidRequestError
+from tenbridge.validation import convert_value
+
+if TYPE_CHECKING:
+    from tenbridge.protocol.admin_api import AuditQuery, AuditRecord
+
+app = typer.Typer(help="Verify and export audit logs.", no_args_is_help=True)
+
+
+@app.command("verify")
+def verify_logs(
+    path: Annotated[Path, typer.Argument(help="An audit directory, or a directory that contains some.")],
+    head: Annotated[str | None, typer.Option(help="An earlier head, which the log must contain.")] = None,
+    as_json: JsonFlag = False,
+) -> None:
+    """Check the hash chains of the logs under PATH. Store each head elsewhere, for later use with --head."""
+    from tenbridge.audit.reading import verify_chain
+
+    directories = _find_logs(path)
+    if head is not None and len(directories) > 1:
+        raise InvalidRequestError(f"--head applies to one log, but path={path} holds {len(directories)}")
+    summaries = {str(each): verify_chain(each, head and head.strip().lower()) for each in directories}
+    if as_json:
+        print_json(summaries)
+    else:
+        headers = ("log", "first block", "blocks", "records", "dropped", "crashes", "head")
+        print_table(headers, [(name, *msgspec.structs.astuple(each)) for name, each in summaries.items()])
+
+
+@app.command("export")
+@add_connection_options
+def export_records(
+    connection: Connection,
+    path: Annotated[Path | None, typer.Argument(help="Read the logs under PATH instead of a site's.")] = None,
+    request_id: Annotated[str | None, typer.Option(help="Only this request.")] = None,
+    kind: Annotated[str | None, typer.Option(help="Only this kind of record.")] = None,
+    user: Annotated[str | None, typer.Option(help="Only this user or pseudonym.")] = None,
+    since: Annotated[str | None, typer.Option(help="ISO 8601, inclusive; UTC without an offset.")] = None,
+    until: Annotated[str | None, typer.Option(help="ISO 8601, exclusive. Default: now.")] = None,
+) -> None:
+    """Print audit records as JSON lines. The exit status is 1 if a log could not be read."""
+    from tenbridge.protocol.admin_api import AuditQuery
+
+    try:
+        filters = {
+            "request_id": request_id and request_id.strip().lower(),
+            "kind": kind,
+            "user": user,
+            "since": since and _parse_time("since", since),
+            "until": _parse_time("until", until) if until else datetime.now(UTC),
+        }
+        query = convert_value(filters, AuditQuery)
+    except ValueError as error:
+        raise InvalidRequestError(str(error)) from error
+    problems: dict[str, str] = {}
+    for records in _read_site(connection, query, problems) if path is None else _read_files(path, query):
+        _print_records(records)
+    for process, detail in problems.items():
+        print_diagnostic(f"error: the log of {process} is incomplete: {detail}")
+    if problems:
+        raise typer.Exit(1)
+
+
+def _read_site(
+    connection: Connection, query: "AuditQuery", problems: dict[str, str]
+) -> Iterator[list["AuditRecord"]]:
+    """Each gateway serves only its own log, and the first also reads those of the nodes."""
+    from tenbridge.client import Client
+
+    endpoint = connection.get_gateway_endpoint("auditor")
+    for index, url in enumerate(endpoint.urls):
+        arguments: dict[str, Any] = msgspec.structs.asdict(query) | {"include_nodes": index == 0}
+        with Client(url, endpoint.token, endpoint.ca_file) as client:
+            while True:
+                page = client.query_audit(**arguments)
+                problems.update(page.problems)
+                yield page.records
+                if page.cursor is None:
+                    break
+                arguments["cursor"] = page.cursor
+
+
+def _read_files(path: Path, query: "AuditQuery") -> Iterator[list["AuditRecord"]]:
+    from tenbridge.audit.reading import read_chunk
+
+    for directory in _find_logs(path):
+        next_block: int | None = 0
+        while next_block is not None:
+            chunk = read_chunk(directory, str(directory), query, next_block)
+            next_block = chunk.next_block
+            yield chunk.records
+
+
+def _print_records(records: Iterable["AuditRecord"]) -> None:
+    if lines := msgspec.json.Encoder().encode_lines(records):
+        print_text(lines.decode().removesuffix("\n"))
+
+
+def _find_logs(path: Path) -> list[Path]:
+    directories = sorted({file.parent for file in path.rglob("*.audit")})
+    if not directories:
+        raise InvalidRequestError(f"path={path} is not a directory with audit files")
+    return directories
+
+
+def _parse_time(parameter: str, text: str) -> datetime:
+    try:
+        value = datetime.fromisoformat(text.strip())
+    except ValueError as error:
+        raise ValueError(f"{parameter}={text!r} is not an ISO 8601 date or time") from error
+    return value if value.tzinfo else value.replace(tzinfo=UTC)

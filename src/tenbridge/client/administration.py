@@ -1,0 +1,109 @@
+"""Operations on a site's policy, named tokens and audit logs."""
+
+from collections.abc import Mapping, Sequence
+from datetime import datetime
+from urllib.parse import quote
+
+from msgspec import UNSET, UnsetType
+
+from tenbridge.client.batching import encode_json
+from tenbridge.client.session import Call, Operation, Session
+from tenbridge.config import TokenRole
+from tenbridge.errors import InvalidRequestError
+from tenbridge.protocol.admin_api import (
+    DEFAULT_TOKEN_LIFETIME_S,
+    AuditPage,
+    AuditQuery,
+    PolicyChange,
+    PolicyResponse,
+    TokenList,
+    TokenRequest,
+    TokenResponse,
+    TokenSummary,
+)
+
+
+def get_policy(session: Session, /) -> Operation[PolicyResponse]:
+    """Return what the site gives to other members."""
+    return session.fetch_json(Call("GET", "/v1/policy"), PolicyResponse)
+
+
+def change_policy(
+    session: Session,
+    /,
+    *,
+    released_fields: Sequence[str] | UnsetType = UNSET,
+    serve_foreign: bool | UnsetType = UNSET,
+    block_sites: Sequence[str] = (),
+    unblock_sites: Sequence[str] = (),
+    default_quota: int | UnsetType | None = UNSET,
+    quotas: Mapping[str, int | None] | None = None,
+    if_revision: int | None = None,
+) -> Operation[PolicyResponse]:
+    """Change the given settings. Every search that is sent after the return obeys them.
+
+    Quotas are in queries per minute, and None removes one.
+    """
+    change = PolicyChange(
+        released_fields=UNSET
+        if released_fields is UNSET
+        else _list_names("released_fields", released_fields),
+        serve_foreign=serve_foreign,
+        block_sites=_list_names("block_sites", block_sites),
+        unblock_sites=_list_names("unblock_sites", unblock_sites),
+        default_quota=default_quota,
+        quotas=dict(quotas or {}),
+        if_revision=if_revision,
+    )
+    return session.fetch_json(Call("PATCH", "/v1/policy", encode_json(change)), PolicyResponse)
+
+
+def create_token(
+    session: Session, /, name: str, role: TokenRole, lifetime_s: float = DEFAULT_TOKEN_LIFETIME_S
+) -> Operation[TokenResponse]:
+    """Create a token for all of the site's gateways. If the reply is lost, revoke `name` and repeat."""
+    body = encode_json(TokenRequest(name, role, lifetime_s))
+    return session.fetch_json(Call("POST", "/v1/tokens", body), TokenResponse)
+
+
+def list_tokens(session: Session, /) -> Operation[list[TokenSummary]]:
+    """Return the named tokens, oldest first."""
+    return (yield from session.fetch_json(Call("GET", "/v1/tokens"), TokenList)).tokens
+
+
+def revoke_token(session: Session, /, name: str) -> Operation[TokenSummary]:
+    """Revoke a named token. No gateway accepts it more than three seconds after the return."""
+    return session.fetch_json(Call("DELETE", f"/v1/tokens/{quote(name, safe='')}"), TokenSummary)
+
+
+def query_audit(
+    session: Session,
+    /,
+    *,
+    request_id: str | None = None,
+    kind: str | None = None,
+    user: str | None = None,
+    since: datetime | None = None,
+    until: datetime | None = None,
+    limit: int = 1_000,
+    include_nodes: bool = True,
+    cursor: dict[str, int] | None = None,
+) -> Operation[AuditPage]:
+    """Return one page of the logs of one gateway and the site's nodes. Pass its `cursor` for the next."""
+    query = AuditQuery(
+        request_id=request_id,
+        kind=kind,
+        user=user,
+        since=since,
+        until=until,
+        limit=limit,
+        include_nodes=include_nodes,
+        cursor=cursor,
+    )
+    return session.fetch_json(Call("POST", "/v1/audit/query", encode_json(query)), AuditPage)
+
+
+def _list_names(parameter: str, names: Sequence[str]) -> list[str]:
+    if isinstance(names, str):
+        raise InvalidRequestError(f"{parameter}={names!r} must be a list of names, not one string")
+    return list(names)

@@ -1,0 +1,57 @@
+"""The auditor's route: one query over the logs of this gateway and of the site's nodes."""
+
+import asyncio
+
+import msgspec
+from aiohttp import web
+
+from tenbridge.audit.log import AuditLog
+from tenbridge.errors import TenbridgeError
+from tenbridge.protocol.admin_api import AuditPage, AuditQuery, AuditRecord
+from tenbridge.protocol.audit import READ_AUDIT
+from tenbridge.transport.network import SiteClient
+from tenbridge.web.json import create_json_response, decode_json
+from tenbridge.web.routes import Route, annotate_request, read_body
+
+MAX_BODY_BYTES = 64 * 1024
+READ_TIMEOUT_S = 10.0
+
+
+class AuditRoutes:
+    def __init__(self, audit: AuditLog, site: SiteClient) -> None:
+        self._audit = audit
+        self._peers = {peer.name: peer for peer in site.peers}
+
+    def list_routes(self) -> list[Route]:
+        summary = "Read the audit records of this gateway and of the site's nodes"
+        return [
+            Route("POST", "/v1/audit/query", self._query_logs, summary, ("auditor",), AuditQuery, AuditPage)
+        ]
+
+    async def _query_logs(self, request: web.Request) -> web.Response:
+        query = decode_json(await read_body(request, MAX_BODY_BYTES), AuditQuery)
+        annotate_request(request, filters=msgspec.to_builtins(msgspec.structs.replace(query, cursor=None)))
+        records: list[AuditRecord] = []
+        cursor: dict[str, int] = {}
+        problems: dict[str, str] = {}
+
+        async def read_log(process: str) -> None:
+            try:
+                if process == self._audit.process_name:
+                    chunk = await self._audit.read_chunk(query)
+                elif process in self._peers:
+                    chunk = await self._peers[process].call(READ_AUDIT, query, READ_TIMEOUT_S)
+                else:
+                    problems[process] = "only that gateway serves its log"
+                    return
+            except TenbridgeError as error:
+                problems[process] = error.detail
+                return
+            records.extend(chunk.records)
+            if chunk.next_block is not None:
+                cursor[process] = chunk.next_block
+
+        processes = [self._audit.process_name, *(self._peers if query.include_nodes else ())]
+        await asyncio.gather(*map(read_log, query.cursor or processes))
+        records.sort(key=lambda record: record.time)
+        return create_json_response(AuditPage(records=records, cursor=cursor or None, problems=problems))

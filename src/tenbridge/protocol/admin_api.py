@@ -1,0 +1,107 @@
+"""JSON bodies of the policy, token and audit routes, described in docs/access-control.md."""
+
+from datetime import datetime
+from typing import Annotated, Any, Literal
+
+from msgspec import UNSET, Meta, Struct, UnsetType, field
+
+from tenbridge.config import TokenRole
+from tenbridge.protocol.api import RequestBody
+from tenbridge.protocol.policy import Quota
+
+DEFAULT_TOKEN_LIFETIME_S = 90 * 86_400
+MAX_TOKEN_LIFETIME_S = 3_650 * 86_400
+
+FieldNames = Annotated[list[Annotated[str, Meta(min_length=1, max_length=256)]], Meta(max_length=256)]
+SiteNames = Annotated[list[str], Meta(max_length=1024)]
+
+
+class PolicyChange(RequestBody, frozen=True, kw_only=True):
+    """Absent members change nothing. Quotas are in queries per minute, and null removes one.
+
+    With `if_revision`, the change applies only to that revision.
+    """
+
+    released_fields: FieldNames | UnsetType = UNSET
+    serve_foreign: bool | UnsetType = UNSET
+    block_sites: SiteNames = field(default_factory=list)
+    unblock_sites: SiteNames = field(default_factory=list)
+    default_quota: Quota | UnsetType | None = UNSET
+    quotas: dict[str, Quota | None] = field(default_factory=dict)
+    if_revision: int | None = None
+
+
+class PolicyResponse(Struct, frozen=True, kw_only=True):
+    """Quotas are in queries per minute. `default_quota` applies to each member that is not in `quotas`."""
+
+    revision: int
+    released_fields: list[str]
+    serve_foreign: bool
+    blocked_sites: list[str]
+    default_quota: int | None
+    quotas: dict[str, int]
+
+
+class TokenRequest(RequestBody, frozen=True):
+    name: Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._@+-]{0,127}(?![\s\S])")]
+    role: TokenRole
+    lifetime_s: Annotated[float, Meta(ge=1, le=MAX_TOKEN_LIFETIME_S)] = DEFAULT_TOKEN_LIFETIME_S
+
+
+class TokenSummary(Struct, frozen=True, kw_only=True):
+    name: str
+    role: TokenRole
+    state: Literal["valid", "expired", "revoked"]
+    created_at: datetime
+    expires_at: datetime
+    created_by: str
+
+
+class TokenResponse(TokenSummary, frozen=True, kw_only=True):
+    """`secret` is shown this once; the site stores only its digest."""
+
+    secret: str
+
+
+class TokenList(Struct, frozen=True):
+    tokens: list[TokenSummary]
+
+
+class AuditRecord(Struct, frozen=True, kw_only=True, gc=False):
+    """For a search from another member, `user` is a pseudonym. `block` is the block's sequence number."""
+
+    time: datetime
+    process: str
+    block: int
+    kind: str
+    request_id: str | None
+    user: str | None
+    role: str | None
+    fields: dict[str, Any]
+
+
+class AuditQuery(RequestBody, frozen=True, kw_only=True):
+    """`since` is inclusive and `until` exclusive. `cursor` continues an earlier query with the same filters.
+
+    A page ends with the block in which a log reaches `limit` records, so it can be longer.
+    """
+
+    request_id: Annotated[str, Meta(pattern=r"^[0-9a-f]{32}(?![\s\S])")] | None = None
+    kind: str | None = None
+    user: str | None = None
+    since: Annotated[datetime, Meta(tz=True)] | None = None
+    until: Annotated[datetime, Meta(tz=True)] | None = None
+    limit: Annotated[int, Meta(ge=1, le=10_000)] = 1_000
+    include_nodes: bool = True
+    cursor: dict[str, Annotated[int, Meta(ge=0, lt=1 << 62)]] | None = None
+
+
+class AuditPage(Struct, frozen=True, kw_only=True):
+    """Records of this gateway and the site's nodes. `cursor` is null on the last page.
+
+    `problems` names each process whose log could not be read, with the cause.
+    """
+
+    records: list[AuditRecord]
+    cursor: dict[str, int] | None
+    problems: dict[str, str]
