@@ -1,6 +1,6 @@
 """Posting segments, in the format of `terms_source/postings.h`. Inconsistent sizes raise ValueError.
 
-`ranges` holds inclusive key ranges as native uint64: (low field, low value, high field, high value).
+`ranges` holds inclusive key ranges as native uint64: (field, low value, high value).
 Texts must be normalised, except for the case of ASCII letters.
 """
 
@@ -18,7 +18,7 @@ def merge_segments(
     """Join consecutive segments and drop their dead rows."""
 
 def count_posting_bytes(segments: tuple[memoryview, ...], ranges: bytes, /) -> int:
-    """Return an upper bound of the number of rows that have a key in `ranges`."""
+    """Return the size of the postings in `ranges`, at least one byte per row. Counting stops at 100,000."""
 
 def select_rows(
     segments: tuple[memoryview, ...], ranges: bytes, mask: NDArray[np.uint8], row_count: int, /

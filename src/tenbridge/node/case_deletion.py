@@ -47,10 +47,10 @@ def _find_case_rows(
     request: DeleteCasesRequest, view: TermView, snapshot: RowSnapshot, reader: DocumentReader
 ) -> list[int]:
     case_ids, except_ids = set(request.case_ids), set(request.except_ids)
-    candidates = select_rows(view, snapshot, encode_case_ranges(case_ids)).find_live_rows().tolist()
+    candidates = select_rows(view, snapshot, encode_case_ranges(case_ids))
     return [
         row
-        for row in candidates
+        for row in ([] if candidates is None else candidates.find_live_rows().tolist())
         if snapshot.get_id(row).decode() not in except_ids
         and get_case_id(reader.read_documents([row])[0].metadata) in case_ids
     ]

@@ -10,7 +10,13 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
 from tenbridge.clock import read_clock
-from tenbridge.errors import ConfigurationError, InvalidRequestError, OverloadedError, TenbridgeError
+from tenbridge.errors import (
+    ConfigurationError,
+    InvalidRequestError,
+    LimitExceededError,
+    OverloadedError,
+    TenbridgeError,
+)
 from tenbridge.index.hits import list_hit_rows
 from tenbridge.index.version_index import PreparedScan
 from tenbridge.node.shards import LocalShards
@@ -20,6 +26,8 @@ from tenbridge.replication.leases import ReadLease
 from tenbridge.search.hedging import classify_error
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.rows import RowSnapshot
+from tenbridge.terms.release import NO_ROWS, release_document, restrict_selection
+from tenbridge.terms.scan import TermScan
 
 logger = logging.getLogger(__name__)
 
@@ -36,6 +44,8 @@ MAX_EXACT_QUEUE_DELAY_S = 30.0
 
 STALL_VARIABLE = "TENBRIDGE_STALL_FRACTION"
 STALL_S = 0.2
+
+_NO_FIELDS: frozenset[str] = frozenset()
 
 
 def limit_documents(documents: Iterable[Document]) -> list[Document]:
@@ -89,9 +99,14 @@ class ScanPool:
 
 @dataclass(slots=True)
 class SearchPlan:
-    """The shards of a request, by what each can do at this moment."""
+    """The shards of a request, by what each can do at this moment.
 
+    `released_fields` is None for the own site. `terms` is set if the batch needs the term index.
+    """
+
+    released_fields: frozenset[str] | None
     scan: PreparedScan | None = None
+    terms: TermScan | None = None
     leases: list[ReadLease] = field(default_factory=list)
     snapshots: dict[int, RowSnapshot] = field(default_factory=dict)
     readers: dict[int, DocumentReader] = field(default_factory=dict)
@@ -122,12 +137,13 @@ class LocalSearcher:
         A plan stays valid, but for its leases, until the node applies an entry. It is cached until then.
         """
         batch, cache = request.batch, self._shards.search_cache
-        if not batch.limits:
+        if not batch.limits or batch.options.selection is not None:
             return None
         key = (
             batch.version,
             batch.sha256,
-            batch.options,
+            batch.options.exact,
+            bool(batch.identifiers),
             request.with_documents,
             request.policy_revision,
             *shards,
@@ -184,7 +200,15 @@ class LocalSearcher:
         """The lease is checked after the request arrived and before the liveness bitmap is read (P3)."""
         batch, local = request.batch, self._shards
         version = batch.version
-        plan = SearchPlan()
+        plan = SearchPlan(None if request.with_documents else local.policy.released_fields)
+        selection = batch.options.selection
+        if selection is not None and plan.released_fields is not None:
+            selection = restrict_selection(selection, plan.released_fields)
+        needs_terms = selection is not None or bool(batch.identifiers)
+        needs_readers = plan.released_fields != _NO_FIELDS or (
+            selection is not None and selection.needs_documents
+        )
+        term_views = {}
         index = local.get_index(batch.sha256)
         if local.record is not None and local.record.active.version > version:
             plan.failures.append(
@@ -218,12 +242,21 @@ class LocalSearcher:
             if not can_serve:
                 plan.failures.append(ShardResult([shard], failure="version_not_ready"))
                 continue
+            if needs_terms:
+                if not (term_view := replica.terms.get_view()).is_searchable:
+                    plan.failures.append(ShardResult([shard], failure="incomplete"))
+                    continue
+                term_views[shard] = term_view
             plan.snapshots[shard] = rows if request.with_documents else replica.shared_rows
             plan.leases.append(replica.log.lease)
-            if request.with_documents:
+            if needs_readers:
                 plan.readers[shard] = replica.open_reader()
         if index is not None and plan.snapshots and batch.limits:
             plan.scan = index.prepare_scan(plan.snapshots, batch.options.exact)
+            if needs_terms:
+                plan.terms = TermScan(
+                    index, plan.scan, batch.options.exact, selection, plan.snapshots, term_views, plan.readers
+                )
         return plan
 
     def _count_scans(self, request: ShardRequest, plan: SearchPlan) -> None:
@@ -246,6 +279,8 @@ class LocalSearcher:
 
 def _estimate_seconds(batch: QueryBatch, plan: SearchPlan) -> float:
     scan_s = 0.0 if plan.scan is None else plan.scan.seconds_per_query * len(batch.limits)
+    if plan.terms is not None:
+        scan_s += plan.terms.estimate_seconds(batch)
     return scan_s + DOCUMENT_READ_S * sum(batch.limits) if plan.readers else scan_s
 
 
@@ -255,14 +290,30 @@ def _scan_shards(batch: QueryBatch, plan: SearchPlan) -> ShardResult:
     if plan.scan is None:
         return ShardResult(shards)
     try:
-        block = plan.scan.search(batch.vectors, batch.limits, batch.floors)
-        documents = limit_documents(_read_hit_documents(block, plan.readers)) if plan.readers else []
+        if plan.terms is None:
+            block = plan.scan.search(batch.vectors, batch.limits, batch.floors)
+        else:
+            block = plan.terms.search(batch)
+        documents = _collect_documents(block, plan) if plan.readers else []
+    except LimitExceededError:
+        return ShardResult(shards, failure="incomplete")
     except InvalidRequestError:
         return ShardResult(shards, failure="refused")
     except Exception:
         logger.exception("search failed: shards=%s version=%d", shards, batch.version)
         return ShardResult(shards, failure="incomplete")
-    return ShardResult(shards, block, documents)
+    return ShardResult(
+        shards, block, documents, is_withheld=plan.terms is not None and plan.terms.selection is NO_ROWS
+    )
+
+
+def _collect_documents(block: bytes, plan: SearchPlan) -> list[Document]:
+    if plan.released_fields == _NO_FIELDS:
+        return []
+    documents = _read_hit_documents(block, plan.readers)
+    if plan.released_fields is None:
+        return limit_documents(documents)
+    return [release_document(document, plan.released_fields) for document in documents]
 
 
 def _read_hit_documents(block: bytes, readers: dict[int, DocumentReader]) -> Iterable[Document]:

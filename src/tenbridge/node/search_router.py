@@ -6,14 +6,13 @@ import random
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
 from functools import partial
-from itertools import chain
 
 import msgspec
 
 from tenbridge.clock import read_clock
 from tenbridge.config import SiteEntry
 from tenbridge.errors import TenbridgeError
-from tenbridge.index.hits import merge_hit_blocks
+from tenbridge.index.hits import merge_hit_blocks, select_hits
 from tenbridge.node.search_local import STALL_S, LocalSearcher, limit_documents
 from tenbridge.protocol.search import SEARCH_SHARDS, SearchCounters, ShardRequest, ShardResult
 from tenbridge.search.driver import FanoutTimer, create_peer_target
@@ -215,9 +214,19 @@ class SiteSearch:
             return results[0]
         if failed_result := next((result for result in results if result.failure is not None), None):
             return failed_result
-        block = merge_hit_blocks([result.block for result in results], self._request.batch.limits)
-        documents = limit_documents(chain.from_iterable(result.documents for result in results))
-        return ShardResult(self._request.shards, block, documents)
+        batch = self._request.batch
+        limits, selection = batch.limits, batch.options.selection
+        if selection is not None and selection.group_by_case:
+            # A case can be in every result. The gateway removes the repetitions before it truncates.
+            limits = tuple(limit * len(results) for limit in limits)
+        block = merge_hit_blocks([result.block for result in results], limits)
+        documents = [document for result in results for document in result.documents]
+        if documents:
+            hit_ids = {hit[1] for hits in select_hits([block], limits) for hit in hits}
+            documents = [document for document in documents if document.id in hit_ids]
+        if self._request.with_documents:
+            documents = limit_documents(documents)
+        return ShardResult(self._request.shards, block, documents, is_withheld=results[0].is_withheld)
 
     def _fail(self) -> None:
         reason = combine_reasons("incomplete", *self._fanout.failures.values())

@@ -121,7 +121,7 @@ class SearchService:
             search.add_result(self._searcher.run_inline(request, plan))
 
     def _admit_foreign_batch(self, caller: Identity, request: SiteRequest) -> bool:
-        query_count = len(request.batch.limits)
+        query_count = max(request.batch.query_count, 1)
         is_admitted = self._site_policy.admit_queries(caller.site, query_count)
         self._audit.add_record(
             ServedBatch(time.time(), caller.site, caller.name, is_admitted, query_count, request.origins)
@@ -157,4 +157,13 @@ class SearchService:
     def _send_reply(self, call: IncomingCall, result: ShardResult) -> None:
         record = self._shards.record
         active_version = 0 if record is None else record.active.version
-        call.reply(SiteReply(active_version, result.block, result.documents, result.failure, result.record))
+        call.reply(
+            SiteReply(
+                active_version,
+                result.block,
+                result.documents,
+                result.failure,
+                result.record,
+                result.is_withheld,
+            )
+        )

@@ -21,6 +21,7 @@ COMPACTION_INTERVAL_S = 30.0
 class TermMaintenance:
     def __init__(self, shards: LocalShards, directory: Path) -> None:
         self._replicas = shards.replicas
+        self._search_cache = shards.search_cache
         self._directory = directory
         self._executor = ThreadPoolExecutor(THREAD_COUNT, "terms")
         self._locks = {shard: asyncio.Lock() for shard in shards.replicas}
@@ -72,6 +73,7 @@ class TermMaintenance:
                 segment = await loop.run_in_executor(self._executor, job)
                 del job
                 replaced = terms.install_segment(segment)
+                self._search_cache.clear()
                 await loop.run_in_executor(self._executor, terms.remove_files, replaced, segment)
                 return True
 

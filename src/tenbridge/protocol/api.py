@@ -18,7 +18,12 @@ class RequestBody(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
 
 
 class SearchRequest(RequestBody, frozen=True):
-    """`min_coverage` can only raise the consortium's minimum. `exact` scans every vector."""
+    """`min_coverage` can only raise the consortium's minimum. `exact` scans every vector.
+
+    Every hit contains all `terms`, which are words or phrases, and matches `filter`, which maps `site` or a
+    metadata field to a value, a list of values, or bounds such as `{"gte": 5, "lt": 9}`. With `group_by`, a
+    case has only its best hit.
+    """
 
     query: str
     k: Annotated[int, Meta(ge=1, le=MAX_K)] = 10
@@ -27,6 +32,9 @@ class SearchRequest(RequestBody, frozen=True):
     timeout_ms: Annotated[float, Meta(gt=0, le=MAX_TIMEOUT_MS)] | None = None
     exact: bool = False
     purpose: Annotated[str, Meta(max_length=1024)] | None = None
+    terms: list[str] | None = None
+    filter: dict[str, Any] | None = None
+    group_by: Literal["case_id"] | None = None
 
 
 class Hit(Struct, frozen=True, omit_defaults=True, gc=False):

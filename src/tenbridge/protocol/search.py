@@ -4,7 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from tenbridge.limits import MAX_K
+from tenbridge.limits import MAX_FILTER_FIELDS, MAX_K, MAX_QUERY_BYTES, MAX_TERM_WORDS
 from tenbridge.protocol.api import MissingReason
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.method import Caller, Empty, Method
@@ -14,15 +14,35 @@ MAX_BATCH_QUERIES = 64
 # A purpose has at most 1,024 characters of up to four bytes.
 MAX_ORIGINS_BYTES = MAX_BATCH_QUERIES * (4 * 1024 + 64)
 
+_Hashes = Annotated[tuple[Annotated[int, Meta(ge=0)], ...], Meta(max_length=MAX_QUERY_BYTES // 4)]
+
+
+class Selection(Struct, frozen=True, array_like=True, gc=False):
+    """The documents that may be hits: those that contain all `phrases` and match all `clauses`.
+
+    A phrase is the hashes of its words. A clause is alternative key ranges (`terms/conditions.py`).
+    """
+
+    phrases: Annotated[tuple[_Hashes, ...], Meta(max_length=MAX_TERM_WORDS)] = ()
+    clauses: Annotated[tuple[bytes, ...], Meta(max_length=3 * MAX_FILTER_FIELDS)] = ()
+    group_by_case: bool = False
+
+    @property
+    def needs_documents(self) -> bool:
+        return self.group_by_case or any(len(phrase) > 1 for phrase in self.phrases)
+
 
 class SearchOptions(Struct, frozen=True, array_like=True, gc=False):
     """What all queries of a batch have in common. Queries with different options never share a batch."""
 
     exact: bool = False
+    selection: Selection | None = None
 
 
 class QueryBatch(Struct, frozen=True, array_like=True, gc=False):
     """`vectors` holds one float32 row per element of `limits`, which are the queries' k.
+
+    The last `len(identifiers)` rows repeat the queries that hold identifiers. Their hits contain one of them.
 
     A batch without queries is a version probe. It succeeds at a site that has not retired `version`.
     """
@@ -30,9 +50,16 @@ class QueryBatch(Struct, frozen=True, array_like=True, gc=False):
     version: int
     sha256: str
     vectors: bytes
-    limits: Annotated[tuple[Annotated[int, Meta(ge=1, le=MAX_K)], ...], Meta(max_length=MAX_BATCH_QUERIES)]
+    limits: Annotated[
+        tuple[Annotated[int, Meta(ge=1, le=MAX_K)], ...], Meta(max_length=2 * MAX_BATCH_QUERIES)
+    ]
     options: SearchOptions
     floors: tuple[float, ...] = ()
+    identifiers: tuple[_Hashes, ...] = ()
+
+    @property
+    def query_count(self) -> int:
+        return len(self.limits) - len(self.identifiers)
 
 
 class SiteRequest(Struct, frozen=True, array_like=True, gc=False):
@@ -50,8 +77,9 @@ class SiteReply(Struct, frozen=True, array_like=True, gc=False):
     """The site has retired every version below `active_version`.
 
     Without a `failure`, every shard answered and `block` is the merged hit block. `record` is set when it
-    supersedes the requested version. `documents` go to the site's own gateways only, and may omit some hits
-    when they are very large.
+    supersedes the requested version. The site's own gateways get whole `documents`, which may omit some hits
+    when they are very large. Other sites get them without text, if any metadata field is released.
+    `is_withheld` means that there are no hits because the filter needs a field that is not released.
     """
 
     active_version: int
@@ -59,6 +87,7 @@ class SiteReply(Struct, frozen=True, array_like=True, gc=False):
     documents: list[Document] = []
     failure: MissingReason | None = None
     record: Signed | None = None
+    is_withheld: bool = False
 
 
 class ShardRequest(Struct, frozen=True, array_like=True, gc=False):
@@ -84,6 +113,7 @@ class ShardResult(Struct, frozen=True, array_like=True, gc=False):
     failure: MissingReason | None = None
     record: Signed | None = None
     needs_lease: bool = False
+    is_withheld: bool = False
 
 
 class SearchCounters(Struct):

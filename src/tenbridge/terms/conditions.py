@@ -20,18 +20,19 @@ _WORD_FIELD = 0
 _KIND_MASK, _NUMBER_KIND, _DATE_KIND = 3, 2, 3
 _DATE_LENGTH = len("2024-01-31")
 _MICROSECONDS_PER_DAY = 86_400_000_000
-_pack_range = struct.Struct("=QQQQ").pack
+_RANGE = struct.Struct("=QQQ")
+_pack_range = _RANGE.pack
 _decode_metadata = msgspec.json.Decoder(dict).decode
 
 
 def encode_word_ranges(hashes: Iterable[int]) -> bytes:
-    return b"".join([_pack_range(_WORD_FIELD, value, _WORD_FIELD, value) for value in hashes])
+    return b"".join([_pack_range(_WORD_FIELD, value, value) for value in hashes])
 
 
 def encode_value_ranges(field_name: str, values: Iterable[Scalar]) -> bytes:
     """Match rows whose field equals any of `values`."""
     intervals = {_find_interval(field_name, value, key_index=0) for value in values}
-    return b"".join(_pack_range(field, low, field, high) for field, low, high in intervals)
+    return b"".join(_pack_range(field, low, high) for field, low, high in sorted(intervals))
 
 
 def encode_bound_range(field_name: str, bounds: Sequence[tuple[str, Scalar]]) -> bytes:
@@ -49,12 +50,25 @@ def encode_bound_range(field_name: str, bounds: Sequence[tuple[str, Scalar]]) ->
             lowest = max(lowest, high + 1 if operator == "gt" else low)
         else:
             highest = min(highest, low - 1 if operator == "lt" else high)
-    return b"".join(_pack_range(field, lowest, field, highest) for field in fields)
+    return b"".join(_pack_range(field, lowest, highest) for field in fields)
 
 
-def select_rows(view: TermView, rows: RowSnapshot, ranges: bytes) -> RowSnapshot:
-    """Return the live rows that have a key in `ranges`, as a snapshot in which only they are live."""
-    bitmap, count = native.select_rows(view.get_segments(), ranges, rows.liveness, rows.row_count)
+def is_clause_within(clause: bytes, field_names: Iterable[str]) -> bool:
+    """Return whether `clause` tests the metadata fields `field_names` only."""
+    fields = {_find_interval(name, None, key_index=0)[0] | _KIND_MASK for name in field_names}
+    return len(clause) % _RANGE.size == 0 and all(
+        field | _KIND_MASK in fields for field, _, _ in _RANGE.iter_unpack(clause)
+    )
+
+
+def select_rows(view: TermView, rows: RowSnapshot, ranges: bytes) -> RowSnapshot | None:
+    """Return a snapshot in which only the live rows with a key in `ranges` are live, or None if none is."""
+    segments = view.get_segments()
+    if not native.count_posting_bytes(segments, ranges):
+        return None
+    bitmap, count = native.select_rows(segments, ranges, rows.liveness, rows.row_count)
+    if not count:
+        return None
     return RowSnapshot(rows.row_count, count, np.frombuffer(bitmap, np.uint8), rows.id_offsets, rows.id_bytes)
 
 

@@ -6,8 +6,11 @@
 
 #define REQUIRE(condition, ...) ((condition) || (PyErr_Format(PyExc_ValueError, __VA_ARGS__), false))
 
+/* These bound the time that counting holds the GIL. */
+enum { MAX_COUNTED_BYTES = 100000, MAX_RANGE_BYTES_WITH_GIL = 2048 };
+
 typedef struct {
-    Key low, high;
+    uint64_t field, low, high;
 } KeyRange;
 
 /* The caller's tuple keeps the segments alive, and they are immutable. Returns NULL with an exception set. */
@@ -122,10 +125,12 @@ static size_t visit_ranges(const Segment *segments, size_t segment_count, const 
         for (size_t offset = 0; offset + sizeof(KeyRange) <= range_bytes; offset += sizeof(KeyRange)) {
             KeyRange range;
             memcpy(&range, ranges + offset, sizeof range);
-            for (size_t index = find_key(segment, range.low);
-                 index < segment->header.key_count && compare_keys(segment->keys[index], range.high) <= 0; index++) {
+            Key low = {range.field, range.low}, high = {range.field, range.high};
+            for (size_t index = find_key(segment, low);
+                 index < segment->header.key_count && compare_keys(segment->keys[index], high) <= 0; index++) {
                 PostingReader reader = open_postings(segment, index);
                 posting_bytes += reader.end - reader.next;
+                if (!bitmap && posting_bytes >= MAX_COUNTED_BYTES) return posting_bytes;
                 while (bitmap && read_posting(&reader) && reader.row < row_count)
                     bitmap[reader.row >> 3] |= 1 << (reader.row & 7);
             }
@@ -141,7 +146,9 @@ static PyObject *count_posting_bytes(PyObject *Py_UNUSED(module), PyObject *argu
     if (!PyArg_ParseTuple(arguments, "O!y#", &PyTuple_Type, &contents, &ranges, &range_bytes)) return NULL;
     Segment *segments = parse_segments(contents);
     if (!segments) return NULL;
+    PyThreadState *thread = range_bytes > MAX_RANGE_BYTES_WITH_GIL ? PyEval_SaveThread() : NULL;
     size_t posting_bytes = visit_ranges(segments, PyTuple_GET_SIZE(contents), ranges, range_bytes, NULL, 0);
+    if (thread) PyEval_RestoreThread(thread);
     PyMem_Free(segments);
     return PyLong_FromSize_t(posting_bytes);
 }

@@ -1,0 +1,93 @@
+"""Turns a request's `terms`, `filter` and `group_by` into the selection that the sites receive."""
+
+import reprlib
+from typing import Any
+
+from tenbridge.errors import InvalidRequestError, LimitExceededError
+from tenbridge.limits import MAX_FILTER_FIELDS, MAX_FILTER_VALUES, MAX_QUERY_BYTES, MAX_TERM_WORDS
+from tenbridge.protocol.api import SearchRequest
+from tenbridge.protocol.search import Selection
+from tenbridge.terms.conditions import Scalar, encode_bound_range, encode_value_ranges
+from tenbridge.terms.text import hash_term
+
+SITE_KEY = "site"
+METADATA_PREFIX = "metadata."
+
+_BOUND_OPERATORS = ("gt", "gte", "lt", "lte")
+
+
+def create_selection(request: SearchRequest) -> Selection | None:
+    """Return None if every document is eligible. Raises InvalidRequestError."""
+    conditions = request.filter or {}
+    if len(conditions) > MAX_FILTER_FIELDS:
+        raise LimitExceededError(
+            f"filter has {len(conditions)} fields, above the limit of {MAX_FILTER_FIELDS}"
+        )
+    clauses = [
+        clause
+        for key, condition in sorted(conditions.items())
+        if key != SITE_KEY
+        for clause in _encode_condition(key.removeprefix(METADATA_PREFIX), condition)
+    ]
+    phrases = _hash_terms(request.terms or [])
+    if not clauses and not phrases and request.group_by is None:
+        return None
+    return Selection(phrases, tuple(clauses), group_by_case=request.group_by is not None)
+
+
+def read_site_filter(request: SearchRequest) -> frozenset[str] | None:
+    """Return the sites to search, or None for all."""
+    if not request.filter or SITE_KEY not in request.filter:
+        return None
+    condition = request.filter[SITE_KEY]
+    names = condition.get("in") if isinstance(condition, dict) and len(condition) == 1 else condition
+    names = [names] if isinstance(names, str) else names
+    if not isinstance(names, list) or not names or not all(isinstance(name, str) for name in names):
+        raise InvalidRequestError(
+            f"filter.site={reprlib.repr(condition)}: expected a site name or a list of them; "
+            f"the metadata field is {METADATA_PREFIX}{SITE_KEY}"
+        )
+    return frozenset(names)
+
+
+def _hash_terms(terms: list[str]) -> tuple[tuple[int, ...], ...]:
+    if (size := sum(len(term.encode()) + 1 for term in terms) - 1) > MAX_QUERY_BYTES:
+        raise LimitExceededError(f"terms has {size} bytes, above the limit of {MAX_QUERY_BYTES} bytes")
+    phrases = tuple(map(hash_term, terms))
+    if () in phrases:
+        index = phrases.index(())
+        raise InvalidRequestError(f"terms[{index}]={reprlib.repr(terms[index])} has no letter or digit")
+    if (word_count := sum(map(len, phrases))) > MAX_TERM_WORDS:
+        raise LimitExceededError(f"terms has {word_count} words, above the limit of {MAX_TERM_WORDS}")
+    return phrases
+
+
+def _encode_condition(field_name: str, condition: Any) -> list[bytes]:
+    if not isinstance(condition, dict):
+        return [_encode_values(field_name, condition)]
+    if not condition or not condition.keys() <= {"eq", "in", *_BOUND_OPERATORS}:
+        raise InvalidRequestError(
+            f"filter.{field_name}={reprlib.repr(condition)}: the operators are eq, in, gt, gte, lt and lte"
+        )
+    clauses = [_encode_values(field_name, condition[name]) for name in ("eq", "in") if name in condition]
+    bounds = [
+        (name, _check_scalar(field_name, condition[name])) for name in _BOUND_OPERATORS if name in condition
+    ]
+    return [*clauses, encode_bound_range(field_name, bounds)] if bounds else clauses
+
+
+def _encode_values(field_name: str, values: Any) -> bytes:
+    values = values if isinstance(values, list) else [values]
+    if len(values) > MAX_FILTER_VALUES:
+        raise LimitExceededError(
+            f"filter.{field_name} has {len(values)} values, above the limit of {MAX_FILTER_VALUES}"
+        )
+    return encode_value_ranges(field_name, [_check_scalar(field_name, value) for value in values])
+
+
+def _check_scalar(field_name: str, value: Any) -> Scalar:
+    if isinstance(value, Scalar):
+        return value
+    raise InvalidRequestError(
+        f"filter.{field_name}={reprlib.repr(value)}: expected a string, a number, true, false or null"
+    )
