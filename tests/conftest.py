@@ -13,6 +13,12 @@ from tests.support import LocalCluster
 os.environ.update(PROCESS_ENVIRONMENT)
 
 
+@pytest.fixture(autouse=True, scope="session")
+def isolate_state_directory(tmp_path_factory):
+    """Keep the checkpoints of `tenbridge load` out of the user's home directory."""
+    os.environ["XDG_STATE_HOME"] = str(tmp_path_factory.mktemp("state"))
+
+
 @pytest.fixture
 def start_cluster(tmp_path):
     """Return a function that starts a `LocalCluster`, which is stopped when the test ends."""

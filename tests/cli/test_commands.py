@@ -29,7 +29,7 @@ def test_load_saves_valid_lines_and_locates_the_others(directory, tmp_path):
         '\ufeff{"id": "..", "text": "dots"}',
         "",
         "{broken",
-        '{"id": 7, "text": "x"}',
+        '{"id": 7.5, "text": "x"}',
         '{"id": "a/%2F", "text": "b"}',
     ]
     path = tmp_path / "cases.jsonl.gz"

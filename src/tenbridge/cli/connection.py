@@ -71,6 +71,12 @@ class Connection:
             defaults = _read_environment(GATEWAY_PREFIX)
         return self._apply_options(defaults, GATEWAY_PREFIX)
 
+    def identify_gateway(self) -> str:
+        """Return a string that differs between sites, and between local clusters."""
+        cluster = self.load_local_cluster(GATEWAY_PREFIX)
+        urls = cluster.get_site(self.site).gateway_urls if cluster else _read_environment(GATEWAY_PREFIX).urls
+        return ",".join(sorted(_split_urls(self.url or "") or urls))
+
     def open_coordinator(self, **options: Any) -> "CoordinatorClient":
         from tenbridge.client import CoordinatorClient
 

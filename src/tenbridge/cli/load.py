@@ -1,112 +1,200 @@
-"""`tenbridge load`: streams JSON Lines files to a gateway."""
+"""`tenbridge load`: streams exported files to a gateway."""
 
-import codecs
-import gzip
+import dataclasses
+import io
 import sys
-import zlib
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack
-from functools import partial
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any
+from typing import TYPE_CHECKING, Annotated
 
-import msgspec
 import typer
+from typer import Option
 
 from tenbridge.cli.connection import Connection, JsonFlag, add_connection_options
-from tenbridge.cli.output import create_console, escape_controls, print_diagnostic, print_json, print_text
-from tenbridge.errors import InvalidRequestError, LimitExceededError, TenbridgeError
-from tenbridge.limits import MAX_BODY_BYTES
+from tenbridge.cli.output import create_console, print_diagnostic, print_json, print_text
+from tenbridge.loading.options import (
+    MAX_CHUNK_SIZE,
+    MIN_CHUNK_SIZE,
+    DateOrder,
+    DecimalSeparator,
+    InputFormat,
+    LoadOptions,
+    normalize_name,
+)
 
 if TYPE_CHECKING:
-    from tenbridge.protocol.api import BulkResponse
+    from tenbridge.loading.loader import LoadSummary
+    from tenbridge.loading.readers import InputReader
+    from tenbridge.loading.rows import Rejection
 
 app = typer.Typer()
 
 _MAX_PRINTED_ERRORS = 20
+_MAX_JSON_ERRORS = 1_000
+_COLUMN = "COLUMN"
 
 
 @app.command("load")
 @add_connection_options
 def load_files(
     connection: Connection,
-    files: Annotated[
-        list[Path],
-        typer.Argument(exists=True, dir_okay=False, allow_dash=True, help="JSON Lines, or .gz; - is stdin."),
+    paths: Annotated[
+        list[Path], typer.Argument(exists=True, allow_dash=True, help="Files or directories; - is stdin.")
     ],
+    id_column: Annotated[str | None, Option("--id", metavar=_COLUMN, help="Unique id. Default: id.")] = None,
+    text: Annotated[list[str] | None, Option(metavar=_COLUMN, help="Repeatable. Default: text.")] = None,
+    case_id: Annotated[str | None, Option(metavar=_COLUMN, help="Default: case_id, if present.")] = None,
+    private: Annotated[
+        str | None,
+        Option(metavar=_COLUMN, help="True hides a row from other sites. Default: private, if present."),
+    ] = None,
+    metadata: Annotated[
+        list[str] | None, Option(metavar=_COLUMN, help="Repeatable. Default: all other columns.")
+    ] = None,
+    number: Annotated[
+        list[str] | None, Option(metavar=_COLUMN, help="Store as a number. Repeatable.")
+    ] = None,
+    date: Annotated[
+        list[str] | None, Option(metavar=_COLUMN, help="Store as an ISO date. Repeatable.")
+    ] = None,
+    date_order: Annotated[DateOrder | None, Option(help="How to read 01/02/2024.")] = None,
+    decimal_separator: Annotated[DecimalSeparator | None, Option(help="How to read 1.234.")] = None,
+    chunk_size: Annotated[
+        int | None,
+        Option(
+            min=MIN_CHUNK_SIZE,
+            max=MAX_CHUNK_SIZE,
+            help="Split text into chunks of up to this many characters. Default: 2000, for text files only.",
+        ),
+    ] = None,
+    append: Annotated[bool, Option("--append", help="Keep the other documents of the loaded cases.")] = False,
+    resume: Annotated[bool, Option("--resume", help="Skip what an interrupted run has saved.")] = False,
+    rejects: Annotated[
+        Path | None, Option(dir_okay=False, help="Write all rejected rows to this CSV.")
+    ] = None,
+    input_format: Annotated[
+        InputFormat | None, Option("--format", help="Default: by suffix, else jsonl.")
+    ] = None,
+    encoding: Annotated[str, Option(help="Encoding of text input.")] = LoadOptions.encoding,
     training_pairs: Annotated[
-        bool, typer.Option("--training-pairs", help='Lines are {"query", "document_id"}.')
+        bool, Option("--training-pairs", help="Rows are training pairs: query and document_id.")
     ] = False,
-    batch_size: Annotated[int, typer.Option(min=1, help="Lines per request.")] = 10_000,
+    batch_size: Annotated[int, Option(min=1, max=10_000, help="Items per request.")] = LoadOptions.batch_size,
+    concurrency: Annotated[int, Option(min=1, max=32, help="Requests in flight.")] = LoadOptions.concurrency,
     as_json: JsonFlag = False,
 ) -> None:
-    """Load documents or training pairs.
+    """Load documents or training pairs from JSON Lines, CSV, Parquet or text files, also gzipped.
 
-    A document is one {"id", "text", "metadata"} object per line. Valid lines are saved even when
-    others are rejected; the exit code is then 1.
+    A case in the input replaces the stored case with that case_id, unless --append is given. Valid rows
+    are saved even when others are rejected; the exit code is then 1.
     """
-    acknowledged = 0
-    errors: list[dict[str, Any]] = []
-    with connection.open_gateway("loader") as client:
-        put_lines = client.put_training_pairs if training_pairs else client.put_documents
-        for path in files:
-            response = _load_file(path, partial(put_lines, batch_size=batch_size))
-            acknowledged += response.acknowledged
-            errors += ({"file": str(path), **msgspec.structs.asdict(error)} for error in response.errors)
+    from tenbridge.loading.checkpoints import get_checkpoint_path
+    from tenbridge.loading.loader import Loader
+    from tenbridge.loading.readers import InputReader, is_repeatable
+
+    _check_arguments(paths, encoding, rejects)
+    if resume and not is_repeatable(paths):
+        raise typer.BadParameter("a pipe cannot be resumed; pass files or directories", param_hint="--resume")
+    options = LoadOptions(
+        input_format=input_format,
+        encoding=encoding,
+        training_pairs=training_pairs,
+        id_column=id_column and normalize_name(id_column),
+        text_columns=_normalize_names(text),
+        case_column=case_id and normalize_name(case_id),
+        private_column=private and normalize_name(private),
+        metadata_columns=_normalize_names(metadata),
+        number_columns=_normalize_names(number),
+        date_columns=_normalize_names(date),
+        date_order=date_order,
+        decimal_separator=decimal_separator,
+        chunk_size=chunk_size,
+        append=append,
+        batch_size=batch_size,
+        concurrency=concurrency,
+    )
+    reader = InputReader(paths, options)
+    errors: list[Rejection] = []
+    with ExitStack() as stack:
+        client = stack.enter_context(connection.open_gateway("loader"))
+        target = connection.identify_gateway()
+        checkpoint_path = get_checkpoint_path(target, paths) if is_repeatable(paths) else None
+        record_rejection = stack.enter_context(_collect_rejections(errors, rejects))
+        loader = Loader(client, options, record_rejection, stack.enter_context(_show_progress(reader)))
+        try:
+            summary = loader.load_rows(reader.read_rows(), checkpoint_path, resume)
+        except BaseException:
+            if saved_count := loader.summary.acknowledged:
+                advice = " Repeat the command with --resume to continue." if checkpoint_path else ""
+                print_diagnostic(f"Stopped after saving at least {saved_count:,} items.{advice}")
+            raise
     if as_json:
-        print_json({"acknowledged": acknowledged, "errors": errors})
+        print_json({**dataclasses.asdict(summary), "errors": errors})
     else:
-        for error in errors[:_MAX_PRINTED_ERRORS]:
-            print_diagnostic(f"{error['file']}:{error['line']}: {error['detail']}")
-        if len(errors) > _MAX_PRINTED_ERRORS:
-            print_diagnostic(f"{len(errors) - _MAX_PRINTED_ERRORS:,} more errors; --json lists them all.")
-        noun = "training pairs" if training_pairs else "documents"
-        print_text(f"Saved {noun}: {acknowledged:,}. Rejected lines: {len(errors):,}.")
+        _print_summary(summary, errors, "training pairs" if training_pairs else "documents", rejects)
     if errors:
         raise typer.Exit(1)
 
 
-def _load_file(path: Path, put_lines: Callable[..., "BulkResponse"]) -> "BulkResponse":
-    from rich.progress import BarColumn, Progress, TaskProgressColumn, TextColumn, TimeRemainingColumn
+def _normalize_names(columns: list[str] | None) -> tuple[str, ...]:
+    return tuple(map(normalize_name, columns or ()))
 
-    progress = Progress(
-        TextColumn("{task.description}", markup=False),
-        BarColumn(),
-        TaskProgressColumn(),
-        TextColumn("{task.fields[saved_count]:,} saved"),
-        TimeRemainingColumn(),
-        console=create_console(stderr=True),
-        disable=not sys.stderr.isatty(),
-    )
+
+def _check_arguments(paths: list[Path], encoding: str, report_path: Path | None) -> None:
+    try:
+        io.TextIOWrapper(io.BytesIO(), encoding)
+    except LookupError as error:
+        raise typer.BadParameter(f"{encoding!r} is not a text encoding", param_hint="--encoding") from error
+    if report_path and any(report_path.resolve().is_relative_to(path.resolve()) for path in paths):
+        raise typer.BadParameter(f"{report_path} is part of the input", param_hint="--rejects")
+
+
+@contextmanager
+def _collect_rejections(
+    first_rejections: "list[Rejection]", report_path: Path | None
+) -> "Iterator[Callable[[Rejection], None]]":
+    from tenbridge.loading.report import RejectionReport
+
+    def record_rejection(rejection: "Rejection") -> None:
+        if len(first_rejections) < _MAX_JSON_ERRORS:
+            first_rejections.append(rejection)
+        if report is not None:
+            report.add_rejection(rejection)
+
     with ExitStack() as stack:
-        file = sys.stdin.buffer if str(path) == "-" else stack.enter_context(path.open("rb"))
-        size = path.stat().st_size if path.is_file() and file.seekable() else None
-        stream = stack.enter_context(gzip.open(file)) if path.suffix.lower() == ".gz" else file
-        stack.enter_context(progress)
-        task = progress.add_task(escape_controls(path.name), total=size, saved_count=0)
-
-        def update_progress(batch: "BulkResponse") -> None:
-            saved_count = progress.tasks[0].fields["saved_count"] + batch.acknowledged
-            progress.update(task, completed=file.tell() if size else None, saved_count=saved_count)
-
-        try:
-            return put_lines(_read_lines(stream.readline), on_batch=update_progress)
-        except (EOFError, gzip.BadGzipFile, zlib.error) as error:
-            raise InvalidRequestError(f"{path}: invalid gzip data: {error}") from error
-        except TenbridgeError as error:
-            line_count = error.fields.get("completed_count")
-            location = f"{path}: stopped after line {line_count}" if line_count else str(path)
-            raise type(error)(f"{location}: {error}", **error.fields) from error
+        file = report_path and stack.enter_context(report_path.open("w", encoding="utf-8-sig", newline=""))
+        report = RejectionReport(file) if file else None
+        yield record_rejection
 
 
-def _read_lines(read_line: Callable[[int], bytes]) -> Iterator[bytes]:
-    """Yield the lines unparsed: the gateway validates them and names the field of each error."""
-    for line_number, line in enumerate(iter(lambda: read_line(MAX_BODY_BYTES + 1), b""), start=1):
-        if len(line) > MAX_BODY_BYTES:
-            raise LimitExceededError(f"line={line_number} exceeds the limit of {MAX_BODY_BYTES} bytes")
-        line = line.removeprefix(codecs.BOM_UTF8)
-        if line_number == 1 and line.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
-            raise InvalidRequestError("the file is UTF-16; save it as UTF-8")
-        if line_number == 1 and line.lstrip().startswith(b"["):
-            raise InvalidRequestError("the file is a JSON array; expected JSON Lines, one object per line")
-        yield line
+@contextmanager
+def _show_progress(reader: "InputReader") -> "Iterator[Callable[[LoadSummary], None]]":
+    if not sys.stderr.isatty():
+        yield lambda _: None
+        return
+    from rich.progress import Progress
+
+    with Progress(console=create_console(stderr=True), transient=True) as progress:
+        task = progress.add_task("0 saved", total=reader.measure_total_bytes())
+        yield lambda summary: progress.update(
+            task, completed=reader.count_read_bytes(), description=f"{summary.acknowledged:,} saved"
+        )
+
+
+def _print_summary(
+    summary: "LoadSummary", errors: "list[Rejection]", noun: str, report_path: Path | None
+) -> None:
+    for error in errors[:_MAX_PRINTED_ERRORS]:
+        print_diagnostic(f"{error.file}:{error.line}: {error.detail}")
+    if (omitted_count := summary.rejected_count - _MAX_PRINTED_ERRORS) > 0:
+        print_diagnostic(f"{omitted_count:,} more errors; {report_path or '--rejects FILE'} lists them all.")
+    print_text(f"Saved {noun}: {summary.acknowledged:,}. Rejected rows: {summary.rejected_count:,}.")
+    for count, description in (
+        (summary.resumed_count, "Of these, saved before the interruption"),
+        (summary.duplicate_count, "Rows that replaced an earlier row of the input with the same id"),
+        (summary.replaced_case_count, "Cases that now hold only the loaded documents"),
+        (summary.incomplete_case_count, "Cases that keep their old chunks until the rejected rows are fixed"),
+    ):
+        if count:
+            print_text(f"{description}: {count:,}.")

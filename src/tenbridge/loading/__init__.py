@@ -1,0 +1,1 @@
+"""Loads exported files into a site: readers, column mapping, chunking, resumption and case replacement."""

@@ -1,0 +1,164 @@
+"""Maps rows to the NDJSON lines of the gateway's API."""
+
+import re
+import reprlib
+from collections.abc import Callable
+from decimal import Decimal
+from functools import partial
+from typing import Any, TypeVar
+
+import msgspec
+
+from tenbridge.errors import InvalidRequestError
+from tenbridge.loading.chunking import get_chunk_id, split_text
+from tenbridge.loading.inventory import Inventory
+from tenbridge.loading.options import CASE_FIELD, DEFAULT_CHUNK_SIZE, LoadOptions
+from tenbridge.loading.rows import Rejection, Row, UnreadableRow
+from tenbridge.loading.values import parse_boolean, parse_date, parse_number
+from tenbridge.protocol.api import DocumentLine, TrainingPairLine
+
+T = TypeVar("T")
+
+# What a spreadsheet makes of a long number, after dropping its last digits.
+_ROUNDED_NUMBER = re.compile(r"\d[.,]\d+E\+\d+")
+
+_encode_json = msgspec.json.Encoder(decimal_format="number").encode
+
+
+class Item(msgspec.Struct, gc=False):
+    """One document or training pair, and the row that it came from."""
+
+    file: str
+    line: int
+    id: str
+    case_id: str | None
+    content: bytes
+
+
+class RowMapper:
+    """Records each row in `inventory`, from which old chunks are found once all rows are saved."""
+
+    def __init__(self, options: LoadOptions, inventory: Inventory) -> None:
+        self._options = options
+        self._inventory = inventory
+        self._used_columns = {options.id_name, *options.text_names, options.case_name, options.private_name}
+        self._parsers: dict[str, Callable[[str], object]] = {
+            **dict.fromkeys(
+                options.number_columns, partial(parse_number, separator=options.decimal_separator)
+            ),
+            **dict.fromkeys(options.date_columns, partial(parse_date, order=options.date_order)),
+        }
+        self._selected_columns = options.metadata_columns and (
+            *options.metadata_columns,
+            *options.number_columns,
+            *options.date_columns,
+        )
+
+    def map_row(self, row: Row | UnreadableRow) -> list[Item] | Rejection:
+        if isinstance(row, UnreadableRow):
+            if not row.is_own_case:
+                self._inventory.has_unattributed_rejection = True
+            return Rejection(row.file, row.line, None, InvalidRequestError.code, row.detail)
+        options = self._options
+        row_id = case_id = None
+        try:
+            if options.training_pairs:
+                row_id = _require_value(_read_identifier(row.values, options.id_name), options.id_name)
+                pair = TrainingPairLine(self._read_text(row.values), row_id)
+                return [Item(row.file, row.line, row_id, None, _encode_json(pair))]
+            case_id = self._read_case_id(row.values)
+            row_id = _read_identifier(row.values, options.id_name)
+            if row_id is None and case_id is not None and not (options.id_column or "id" in row.values):
+                row_id = self._derive_row_id(case_id)
+            row_id = _require_value(row_id, options.id_name)
+            chunk_size = options.chunk_size or (DEFAULT_CHUNK_SIZE if row.is_text_file else None)
+            case_id = case_id or (row_id if chunk_size else None)
+            return self._create_documents(row, row_id, case_id, chunk_size)
+        except (ValueError, TypeError, RecursionError) as error:
+            if case_id is not None:
+                self._inventory.exclude_case(case_id)
+            elif not row.is_text_file:
+                self._inventory.has_unattributed_rejection = True
+            return Rejection(row.file, row.line, row_id, InvalidRequestError.code, str(error))
+
+    def _derive_row_id(self, case_id: str) -> str:
+        if self._options.append:
+            raise ValueError("--append needs an id column: numbering the rows would overwrite earlier ones")
+        return f"{case_id}/{self._inventory.allocate_row_number(case_id)}"
+
+    def _create_documents(
+        self, row: Row, row_id: str, case_id: str | None, chunk_size: int | None
+    ) -> list[Item]:
+        text = self._read_text(row.values)
+        metadata = self._read_metadata(row.values)
+        if case_id is not None:
+            metadata[CASE_FIELD] = case_id
+        is_private = self._read_private_flag(row.values)
+        items = []
+        for index, chunk in enumerate(split_text(text, chunk_size) if chunk_size else [text]):
+            document = DocumentLine(get_chunk_id(row_id, index), chunk, metadata or None, is_private)
+            items.append(Item(row.file, row.line, document.id, case_id, _encode_json(document)))
+        self._inventory.add_row(row_id, case_id, len(items))
+        return items
+
+    def _read_case_id(self, values: dict[str, Any]) -> str | None:
+        case_id = _read_identifier(values, self._options.case_name)
+        if case_id is None and isinstance(metadata := values.get("metadata"), dict):
+            return _read_identifier(metadata, self._options.case_name)
+        return case_id
+
+    def _read_text(self, values: dict[str, Any]) -> str:
+        parts = []
+        for name in self._options.text_names:
+            value = values.get(name)
+            if isinstance(value, dict | list | bytes):
+                raise ValueError(f"{name} has type={type(value).__name__}; expected a string")
+            if value is not None and str(value).strip():
+                parts.append(str(value))
+        return _require_value("\n\n".join(parts), " or ".join(self._options.text_names))
+
+    def _read_metadata(self, values: dict[str, Any]) -> dict[str, Any]:
+        names = self._selected_columns or [name for name in values if name not in self._used_columns]
+        metadata = {name: values[name] for name in names if values.get(name) is not None}
+        if isinstance(metadata.get("metadata"), dict):
+            nested_fields = metadata.pop("metadata")
+            metadata |= nested_fields
+        for name, parse in self._parsers.items():
+            if isinstance(value := metadata.get(name), str):
+                metadata[name] = _parse_value(name, value, parse)
+        return metadata
+
+    def _read_private_flag(self, values: dict[str, Any]) -> bool:
+        """A missing column that the user selected is an error: ignoring it would share the document."""
+        name = self._options.private_name
+        if self._options.private_column and name not in values:
+            raise ValueError(f"{name} is missing")
+        return values.get(name) is not None and _parse_value(name, str(values[name]), parse_boolean)
+
+
+def _parse_value(name: str, value: str, parse: Callable[[str], T]) -> T:
+    try:
+        return parse(value)
+    except ValueError as error:
+        raise ValueError(f"{name}={reprlib.repr(value)} {error}") from error
+
+
+def _read_identifier(values: dict[str, Any], name: str) -> str | None:
+    value = values.get(name)
+    if value is None or value == "":
+        return None
+    if type(value) is int or isinstance(value, Decimal):
+        return str(value)
+    if not isinstance(value, str):
+        raise ValueError(f"{name}={reprlib.repr(value)} must be a string or an integer")
+    if "E+" in value and _ROUNDED_NUMBER.fullmatch(value):
+        raise ValueError(f"{name}={value!r} was rounded by a spreadsheet; export that column as text")
+    # A file name may hold surrogates, which raise UnicodeEncodeError here.
+    value.encode()
+    return value
+
+
+def _require_value(value: str | None, name: str) -> str:
+    if not value:
+        raise ValueError(f"{name} is missing or empty")
+    return value

@@ -1,0 +1,86 @@
+"""How input is read and mapped. This module is light, because the command line imports it at start-up."""
+
+import re
+from dataclasses import dataclass
+from enum import StrEnum
+from functools import cached_property, lru_cache
+
+CASE_FIELD = "case_id"
+DEFAULT_CHUNK_SIZE = 2_000
+MIN_CHUNK_SIZE = 100
+# A character takes at most four bytes, so every chunk is within the limit on text.
+MAX_CHUNK_SIZE = 65_536
+
+
+class InputFormat(StrEnum):
+    JSONL = "jsonl"
+    CSV = "csv"
+    PARQUET = "parquet"
+    TEXT = "text"
+
+
+class DateOrder(StrEnum):
+    DAY_FIRST = "dmy"
+    MONTH_FIRST = "mdy"
+
+
+class DecimalSeparator(StrEnum):
+    POINT = "point"
+    COMMA = "comma"
+
+
+@lru_cache(maxsize=4_096)
+def normalize_name(column: str) -> str:
+    """Map `Case ID`, `case-id` and `CASE_ID` to `case_id`."""
+    return re.sub(r"[\s_-]+", "_", column.strip().lower())
+
+
+@dataclass(frozen=True, kw_only=True)
+class LoadOptions:
+    """Column names are normalized. An empty `metadata_columns` selects every column without another use."""
+
+    input_format: InputFormat | None = None
+    encoding: str = "utf-8-sig"
+    training_pairs: bool = False
+    id_column: str | None = None
+    text_columns: tuple[str, ...] = ()
+    case_column: str | None = None
+    private_column: str | None = None
+    metadata_columns: tuple[str, ...] = ()
+    number_columns: tuple[str, ...] = ()
+    date_columns: tuple[str, ...] = ()
+    date_order: DateOrder | None = None
+    decimal_separator: DecimalSeparator | None = None
+    chunk_size: int | None = None
+    append: bool = False
+    batch_size: int = 2_000
+    concurrency: int = 4
+
+    @cached_property
+    def id_name(self) -> str:
+        return self.id_column or ("document_id" if self.training_pairs else "id")
+
+    @cached_property
+    def text_names(self) -> tuple[str, ...]:
+        return self.text_columns or (("query",) if self.training_pairs else ("text",))
+
+    @cached_property
+    def case_name(self) -> str:
+        return self.case_column or CASE_FIELD
+
+    @cached_property
+    def private_name(self) -> str:
+        return self.private_column or "private"
+
+    def find_missing_columns(self, columns: list[str]) -> list[str]:
+        """Return the columns that a table lacks. A case id can replace the default id column."""
+        can_derive_id = not (self.id_column or self.training_pairs) and self.case_name in columns
+        expected = [
+            *([] if can_derive_id else [self.id_name]),
+            *self.text_names,
+            *filter(None, (self.case_column, self.private_column)),
+            *self.metadata_columns,
+            *self.number_columns,
+            *self.date_columns,
+        ]
+        return [name for name in dict.fromkeys(expected) if name not in columns]

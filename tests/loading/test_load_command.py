@@ -1,0 +1,132 @@
+import csv
+import json
+
+import pytest
+
+from tenbridge.errors import NotFoundError, UnavailableError
+from tenbridge.loading.loader import Loader
+from tenbridge.loading.options import LoadOptions
+from tenbridge.loading.rows import Row
+from tests.support import LocalCluster
+from tests.support.commands import run_json_command
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("loading")
+    with LocalCluster(directory, sites=1, shards=2, replicas=1, nodes_per_site=1) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def client(cluster):
+    return cluster.create_client(role="loader")
+
+
+@pytest.fixture
+def load_csv(cluster, tmp_path):
+    def load_content(content, *arguments, **options):
+        (tmp_path / "cases.csv").write_text(content)
+        environment = {"TENBRIDGE_DIRECTORY": str(cluster.directory)}
+        return run_json_command(
+            "load", tmp_path / "cases.csv", *arguments, environment=environment, **options
+        )
+
+    return load_content
+
+
+def read_texts(client, *document_ids):
+    texts = []
+    for document_id in document_ids:
+        try:
+            texts.append(client.get_document(document_id).text)
+        except NotFoundError:
+            texts.append(None)
+    return texts
+
+
+def test_shorter_case_loses_its_old_rows_wherever_they_are(client, load_csv):
+    load_csv("case_id,text\nA,a1\nB,b1\nA,a2\nC,c1\nA,a3\nB,b2\n", "--batch-size", 1)
+    summary = load_csv("case_id,text\nA,new1\nB,b1\nA,new2\n", "--batch-size", 1)
+    assert summary["replaced_case_count"] == 2
+    assert read_texts(client, "A/1", "A/2", "A/3", "B/1", "B/2", "C/1") == [
+        "new1",
+        "new2",
+        None,
+        "b1",
+        None,
+        "c1",
+    ]
+
+
+def test_shorter_text_loses_its_old_chunks(client, load_csv):
+    assert load_csv(f"id,text\nlong,{'word ' * 50}\n", "--chunk-size", 100)["acknowledged"] == 3
+    assert client.get_document("long#3").metadata == {"case_id": "long"}
+    load_csv("id,text\nlong,short\n", "--chunk-size", 100)
+    assert read_texts(client, "long", "long#2", "long#3") == ["short", None, None]
+
+
+def test_append_keeps_the_other_documents_of_a_case(client, load_csv):
+    load_csv("id,case_id,text\nd1,D,first\n")
+    load_csv("id,case_id,text\nd2,D,second\n", "--append")
+    assert read_texts(client, "d1", "d2") == ["first", "second"]
+
+
+@pytest.mark.parametrize(
+    ("bad_row", "expected_other_text"),
+    [("e2,E,", None), (f"e2,E,{'x' * 300_000}", None), ("e2,E,a,b", "old")],
+    ids=["rejected locally", "rejected by the gateway", "unknown case"],
+)
+def test_rejected_row_keeps_its_stored_copy(client, load_csv, tmp_path, bad_row, expected_other_text):
+    load_csv("id,case_id,text\ne1,E,old\ne2,E,old\nf1,F,old\nf2,F,old\n")
+    content = f"id,case_id,text\ne1,E,new\n{bad_row}\nf1,F,new\n"
+    summary = load_csv(content, "--rejects", tmp_path / "rejects.csv", expected_exit_code=1)
+    assert summary["incomplete_case_count"] == (2 if expected_other_text else 1)
+    assert read_texts(client, "e1", "e2", "f2") == ["new", "old", expected_other_text]
+    with (tmp_path / "rejects.csv").open(encoding="utf-8-sig") as file:
+        assert [row["line"] for row in csv.DictReader(file)] == ["3"]
+
+
+def test_last_row_with_an_id_wins_across_concurrent_batches(client, load_csv):
+    summary = load_csv("id,text\n" + "".join(f"same,v{index}\n" for index in range(40)), "--batch-size", 1)
+    assert (summary["duplicate_count"], read_texts(client, "same")) == (39, ["v39"])
+
+
+class InterruptedClient:
+    """Fails the batch that holds `failing_id`, and records the ids of all other batches."""
+
+    def __init__(self, client, failing_id=None):
+        self.delete_cases = client.delete_cases
+        self.sent_ids = []
+        self._client = client
+        self._failing_id = failing_id
+
+    def put_documents(self, lines):
+        ids = [json.loads(line)["id"] for line in lines]
+        if self._failing_id in ids:
+            raise UnavailableError("the site is down")
+        self.sent_ids += ids
+        return self._client.put_documents(lines)
+
+
+@pytest.mark.parametrize(("changed_index", "first_resent_index"), [(None, 6), (3, 2)])
+def test_resumed_load_sends_only_what_is_missing_or_changed(
+    client, tmp_path, changed_index, first_resent_index
+):
+    client.put_document("g-old", "old", {"case_id": "G"})
+    ids = [f"g{index}" for index in range(10)]
+    rows = [Row("a.csv", 1, {"id": row_id, "case_id": "G", "text": "first"}) for row_id in ids]
+    rows[0].values |= {"case_id": "H", "text": "x" * 300_000}
+    options, checkpoint_path = LoadOptions(batch_size=2, concurrency=1), tmp_path / "checkpoint"
+    with pytest.raises(UnavailableError):
+        Loader(InterruptedClient(client, "g7"), options, lambda _: None).load_rows(rows, checkpoint_path)
+    assert read_texts(client, "g-old") == ["old"]
+
+    if changed_index:
+        rows[changed_index].values["text"] = "changed"
+    recorder, rejections = InterruptedClient(client), []
+    summary = Loader(recorder, options, rejections.append).load_rows(rows, checkpoint_path, resume=True)
+    assert recorder.sent_ids == ids[first_resent_index:]
+    assert (summary.acknowledged, [rejection.id for rejection in rejections]) == (9, ["g0"])
+    assert read_texts(client, "g-old", *ids[1:]) == [None, *(row.values["text"] for row in rows[1:])]
+    assert not checkpoint_path.exists()

@@ -1,0 +1,176 @@
+import csv
+import gzip
+import io
+import json
+from contextlib import closing
+from datetime import date
+from decimal import Decimal
+
+import pyarrow
+import pyarrow.parquet
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from tenbridge.errors import InvalidRequestError
+from tenbridge.loading import readers
+from tenbridge.loading.chunking import split_text
+from tenbridge.loading.inventory import Inventory
+from tenbridge.loading.mapping import RowMapper
+from tenbridge.loading.options import LoadOptions
+from tenbridge.loading.readers import InputReader
+from tenbridge.loading.report import RejectionReport
+from tenbridge.loading.rows import Rejection
+from tenbridge.loading.values import parse_date, parse_number
+
+EXPECTED_DOCUMENTS = [
+    {"id": "007", "text": "café, cash\nsecond line", "metadata": {"account_no": "00123"}},
+    {"id": "008", "text": "wire"},
+]
+
+
+def map_input(path, **settings):
+    """Return the documents and the rejections of `path`."""
+    options = LoadOptions(**settings)
+    with closing(Inventory()) as inventory:
+        results = list(map(RowMapper(options, inventory).map_row, InputReader([path], options).read_rows()))
+    documents = [json.loads(item.content) for items in results if isinstance(items, list) for item in items]
+    return documents, [result for result in results if isinstance(result, Rejection)]
+
+
+def write_file(path, content):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_bytes(content.encode() if isinstance(content, str) else content)
+    return path
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        'id,text,account_no\n007,"café, cash\nsecond line",00123\n008,wire,\n',
+        '\ufeffsep=;\r\nID;Text;Account No\r\n007;"café, cash\r\nsecond line";00123\r\n;;\r\n008;wire',
+        'Cases, May\n\n\tid \t TEXT\taccount-no\t\n\t007\t"café, cash\nsecond line"\t00123\n\n\t008\twire\n',
+        'id|text|account_no\n007|"café, cash\nsecond line"|="00123"\nid|text|account_no\n008|wire||\n',
+    ],
+    ids=["clean", "spreadsheet", "title", "concatenated"],
+)
+@pytest.mark.parametrize("name", ["cases.csv", "CASES.CSV.GZ"])
+def test_csv_spellings_give_the_same_documents(tmp_path, content, name):
+    path = write_file(tmp_path / name, gzip.compress(content.encode()) if name.endswith("GZ") else content)
+    assert map_input(path) == (EXPECTED_DOCUMENTS, [])
+
+
+def test_columns_are_selected_joined_and_typed(tmp_path):
+    content = "Ref;Title;Body;Opened;Amount;SAR;Note\n1;Mule;Funds left;01/02/2024;1.234,50;Yes;x\n"
+    documents, _ = map_input(
+        write_file(tmp_path / "a.csv", content),
+        id_column="ref",
+        text_columns=("title", "body"),
+        private_column="sar",
+        metadata_columns=("opened",),
+        date_columns=("opened",),
+        date_order="dmy",
+        number_columns=("amount",),
+    )
+    metadata = {"opened": "2024-02-01", "amount": 1234.5}
+    assert documents == [{"id": "1", "text": "Mule\n\nFunds left", "metadata": metadata, "private": True}]
+
+
+def test_bad_rows_are_located(tmp_path):
+    content = 'id,text,private\n1,"two\nlines"\n2,a,no,b\n,no id\n1.23457E+11,x\n5,\n6,x,maybe\n'
+    documents, rejections = map_input(write_file(tmp_path / "a.csv", content))
+    assert [document["id"] for document in documents] == ["1"]
+    expected = {
+        4: "4 fields",
+        5: "id is missing",
+        6: "spreadsheet",
+        7: "text is missing",
+        8: "private='maybe'",
+    }
+    assert [rejection.line for rejection in rejections] == list(expected)
+    assert all(expected[rejection.line] in rejection.detail for rejection in rejections)
+
+
+@pytest.mark.parametrize(
+    ("name", "content", "expected_message"),
+    [
+        ("a.csv", "Title\nref;body\n1;x\n", "the columns are 'ref', 'body'"),
+        ("a.csv", "id,text,Text\n", "appears twice"),
+        ("a.csv", 'id,text\n1,x\n2,"open\n3,y\n', "line=3"),
+        ("a.csv", "id,text\n1,café\n".encode("cp1252"), "--encoding"),
+        ("a.jsonl", "x" * 1_001, "limit of 1000 characters"),
+        ("a.parquet", "id,text\n", "invalid Parquet"),
+    ],
+)
+def test_unreadable_table_names_the_cause(tmp_path, monkeypatch, name, content, expected_message):
+    monkeypatch.setattr(readers, "MAX_ROW_CHARACTERS", 1_000)
+    with pytest.raises(InvalidRequestError, match=expected_message):
+        map_input(write_file(tmp_path / name, content))
+
+
+def test_parquet_keeps_its_types(tmp_path):
+    columns = {
+        "ID": [7, 8],
+        "text": ["a", "b"],
+        "account": ["00123", None],
+        "opened": [date(2024, 2, 1), None],
+        "amount": [Decimal("12.50"), None],
+        "risk": [0.5, float("nan")],
+    }
+    pyarrow.parquet.write_table(pyarrow.table(columns), tmp_path / "a.parquet")
+    metadata = {"account": "00123", "opened": "2024-02-01", "amount": 12.5, "risk": 0.5}
+    expected = [{"id": "7", "text": "a", "metadata": metadata}, {"id": "8", "text": "b"}]
+    assert map_input(tmp_path / "a.parquet") == (expected, [])
+
+
+def test_directory_holds_one_case_per_text_file(tmp_path):
+    write_file(tmp_path / "2024/long.txt.gz", gzip.compress(("a" * 1_500 + "\n\n" + "b" * 1_500).encode()))
+    write_file(tmp_path / "bad.txt", b"\xff")
+    write_file(tmp_path / "scan.pdf", "%PDF")
+    write_file(tmp_path / ".hidden", "x")
+    documents, rejections = map_input(tmp_path)
+    assert [(each["id"], each["text"][0], each["metadata"]) for each in documents] == [
+        ("2024/long", "a", {"case_id": "2024/long"}),
+        ("2024/long#2", "b", {"case_id": "2024/long"}),
+    ]
+    assert [rejection.file for rejection in rejections] == [f"{tmp_path}/bad.txt", f"{tmp_path}/scan.pdf"]
+
+
+@given(st.text("ab1. \n", min_size=1, max_size=300), st.integers(2, 40))
+def test_chunks_are_bounded_and_lose_only_whitespace(text, chunk_size):
+    chunks = split_text(text, chunk_size)
+    assert all(0 < len(chunk) <= chunk_size for chunk in chunks)
+    assert "".join("".join(chunks).split()) == "".join(text.split())
+
+
+def test_spaced_account_number_stays_in_one_chunk():
+    assert any("0012 3456 7890" in chunk for chunk in split_text("funds were sent to the 0012 3456 7890", 32))
+
+
+@pytest.mark.parametrize("text", ["-1234.5", "-1,234.50", "-1.234,50", "(1 234,5)", "$1'234.50-"])
+def test_number_spellings(text):
+    assert parse_number(text, None) == -1234.5
+
+
+@pytest.mark.parametrize(
+    "text", ["2024-02-13", "13.02.2024", "2/13/2024", "13 Feb 2024", "February 13, 2024"]
+)
+def test_date_spellings(text):
+    assert parse_date(text, None) == date(2024, 2, 13)
+
+
+def test_ambiguous_values_need_an_option():
+    with pytest.raises(ValueError, match="--decimal-separator"):
+        parse_number("1.234", None)
+    with pytest.raises(ValueError, match="--date-order"):
+        parse_date("01/02/2024", None)
+    assert (parse_number("1.234", "comma"), parse_date("01/02/2024", "mdy")) == (1234, date(2024, 1, 2))
+
+
+@pytest.mark.parametrize("row_id", ["=1+1", "+1", "-1", "@A1", "\t=1", " =1", "00123", "a;=1+1", "a\n=1"])
+@pytest.mark.parametrize("delimiter", ",;\t")
+def test_report_holds_no_formula_and_no_number(row_id, delimiter):
+    file = io.StringIO(newline="")
+    RejectionReport(file).add_rejection(Rejection("a.csv", 2, row_id, "invalid_request", row_id))
+    _, row = csv.reader(io.StringIO(file.getvalue(), newline=""), delimiter=delimiter)
+    assert not any(cell.lstrip(' "').startswith(("=", "+", "-", "@", "0")) for cell in row)
