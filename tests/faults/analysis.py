@@ -10,7 +10,8 @@ from tests.faults.scoring import VersionScorer, group_searches_by_version
 class Analysis:
     """Checkers add to `figures`, which show how much each of them has had to check."""
 
-    def __init__(self, history):
+    def __init__(self, history, load_weights=load_encoder):
+        self._load_weights = load_weights
         self.history = history
         self.parameters = history.parameters
         self.figures = {}
@@ -45,7 +46,7 @@ class Analysis:
         return {record.request["name"]: record for record in self.history.select("stage")}
 
     def load_encoder(self, version):
-        return load_encoder(self.weight_files[version])
+        return self._load_weights(self.weight_files[version])
 
     def list_hits(self, *verdicts):
         """Return (search record, hit) for each hit that has one of `verdicts`."""

@@ -1,0 +1,185 @@
+"""Every checker accepts what its guarantee allows, and reports each kind of violation."""
+
+import pytest
+
+from tests.faults.checkers import CHECKERS
+from tests.faults.example_history import ExampleHistory
+from tests.faults.failover import check_failover
+from tests.faults.history import NO_RESPONSE
+
+LIVE_TEXTS = ExampleHistory.LIVE_TEXTS
+WITH_DELETED = (*LIVE_TEXTS, ("c/deleted", "deleted"))
+WITH_OVERWRITTEN = (("a/1", "overwritten"), *LIVE_TEXTS[1:])
+ALL_UNDER_VERSION_1 = {document_id: 1 for document_id, _ in LIVE_TEXTS}
+
+
+@pytest.fixture
+def history(tmp_path):
+    return ExampleHistory(tmp_path)
+
+
+def revive_by_late_duplicate(history):
+    history.add_put(49, "c/deleted", "deleted", revision=1)
+    history.add_search(50, "deleted", texts=WITH_DELETED)
+
+
+def lower_revision(history):
+    history.add_put(50, "a/1", "newer", revision=2)
+
+
+def make_versions_indistinguishable(history):
+    history.write_weights(2, seed=1)
+
+
+def add_inspection(history, kind, **response):
+    history.add(kind, 50, {"process": "a-node-0"}, response, url="")
+
+
+def add_leak(history, content):
+    add_inspection(history, "contents", matches=[{"owner": "b", "content": content, "path": "file"}])
+
+
+def refuse_searches(history):
+    history.find("stage", 1000).end = 1010
+    for _ in range(100):
+        history.add("search", 1001, {}, {}, status=503)
+
+
+def disclose(history, **fields):
+    history.add_search(50, "second").response["hits"][0].update(fields)
+
+
+def omit_from_approximate_search(history):
+    history.add_search(50, "other", texts=LIVE_TEXTS[:2]).request["exact"] = False
+
+
+def refuse_covered_search(history):
+    record = history.add_search(50, "first", texts=())
+    record.status, record.response["code"] = 503, "insufficient_coverage"
+
+
+VIOLATIONS = [
+    ("P1", "latest acknowledged", lambda history: history.add_get(50, "b/1", None)),
+    ("P1", "latest acknowledged", lambda history: history.add_get(3, "a/1", "overwritten", revision=1)),
+    ("P1", "latest acknowledged", lambda history: history.add_get(50, "a/1", "never written", revision=9)),
+    ("P1", "two revisions", lambda history: history.add_put(50, "a/1", "first", revision=3)),
+    ("P1", "revision=2 after 2", lower_revision),
+    ("P1", "document_count", lambda history: history.add_site_status(1003, document_count=7)),
+    (
+        "P2",
+        "not found by its own text",
+        lambda history: history.add_search(50, "first", texts=LIVE_TEXTS[1:]),
+    ),
+    ("P2", "overwritten", lambda history: history.add_search(50, "other", texts=WITH_OVERWRITTEN)),
+    ("P3", "search returned", lambda history: history.add_search(45.2, "deleted", texts=WITH_DELETED)),
+    ("P3", "search returned", revive_by_late_duplicate),
+    ("P3", "get returned", lambda history: history.add_get(45.2, "c/deleted", "deleted", revision=1)),
+    (
+        "P4",
+        "matches no write",
+        lambda history: history.add_search(50, "x", scoring_versions=ALL_UNDER_VERSION_1),
+    ),
+    ("P4", "matches no write", lambda history: history.add_search(50, "x", texts=[("a/unknown", "text")])),
+    ("P4", "no downloadable", lambda history: history.add_search(50, "x").response.update(model_version=3)),
+    ("P4", "would show in the scores", make_versions_indistinguishable),
+    ("P5", "version=1 was reported after", lambda history: history.add_search(50, "first", version=1)),
+    ("P5", "version=1 was reported after", lambda history: history.add_site_status(50, active_version=1)),
+    ("P5", "min_version=3", lambda history: history.add_search(50, "first").request.update(min_version=3)),
+    ("P6", "no longer listed", lambda history: history.add_models(50, versions=[1])),
+    ("P6", "sha256=other", lambda history: history.add("weights", 50, {"version": 2}, {"sha256": "other"})),
+    ("P6", "not found", lambda history: history.add("weights", 50, {"version": 1}, {}, status=404)),
+    (
+        "P6",
+        "sha256=digest-1",
+        lambda history: history.add("rollback", 50, {"version": 1}, {"model_version": 2}),
+    ),
+    ("P7", "issued twice", lambda history: history.add("start_round", 50, {}, {"round": 1}, status=202)),
+    ("P7", "is running after", lambda history: history.add_round(43, state="running")),
+    ("P7", "has changed", lambda history: history.add_round(50, state="failed")),
+    ("P7", "two versions", lambda history: history.add_models(50, versions=[1, 2, 3])),
+    ("P7", "contributors=", lambda history: history.add_round(11.5, contributors=["a", "b", "c", "c"])),
+    ("P7", "contributors=", lambda history: history.add_round(11.5, contributors=["a", "b"])),
+    ("P7", "norm=", lambda history: history.write_weights(2, seed=2, scale=1)),
+    ("P8", "exact search omits", lambda history: history.add_search(50, "other", texts=LIVE_TEXTS[:3])),
+    ("P8", "recall=", omit_from_approximate_search),
+    ("P8", "status=200 with 1", lambda history: history.add_search(50, "first", missing_sites=["b", "c"])),
+    ("P8", "status=503 with 3", refuse_covered_search),
+    (
+        "P8",
+        "does not agree",
+        lambda history: history.add_search(50, "x").response["coverage"].update(fraction=0),
+    ),
+    ("P8", "out of order", lambda history: history.add_search(50, "first").response["hits"].reverse()),
+    ("P9", "discloses", lambda history: disclose(history, text="second")),
+    ("P9", "discloses", lambda history: disclose(history, metadata={"copy": "second"})),
+    ("P9", "was read at", lambda history: history.add_get(50, "b/1", "second", revision=2, site="a")),
+    ("P9", "holds text", lambda history: add_leak(history, "text")),
+    ("P9", "holds vector", lambda history: add_leak(history, "vector")),
+    ("P10", "index_versions", lambda history: history.add_site_status(50, index_versions=[1, 2, 3])),
+    ("P10", "3 indexes", lambda history: add_inspection(history, "indexes", digests=["1", "2", "3"])),
+    ("P10", "only some hits", lambda history: history.add_search(50, "x", scoring_versions={"b/1": 1})),
+    (
+        "recovery",
+        "stage=recovery",
+        lambda history: history.find("stage", 1001).response.update(is_complete=False),
+    ),
+    ("recovery", "exited", lambda history: add_inspection(history, "unexpected_exit", names=["a-node-0"])),
+    ("recovery", "did not start", lambda history: add_inspection(history, "fault", names=[], start_error="")),
+    ("progress", "answered 0 requests of kind=search", refuse_searches),
+    ("progress", "cutovers=0", lambda history: history.records.remove(history.find("search", 5))),
+    (
+        "progress",
+        "no search has verified",
+        lambda history: history.records.remove(history.find("search", 46)),
+    ),
+    ("progress", "status=500", lambda history: history.add("search", 50, {}, {}, status=500)),
+]
+
+ALLOWED_CHANGES = {
+    "none": lambda history: None,
+    "search concurrent with a delete": lambda history: history.add_search(45.05, "x", texts=WITH_DELETED),
+    "old value within 30 s": lambda history: history.add_search(
+        31, "x", texts=[*WITH_OVERWRITTEN, WITH_DELETED[-1]]
+    ),
+    "absent within 30 s": lambda history: history.add_search(31, "first", texts=()),
+    "listed site without hits": lambda history: history.add_search(50, "second", missing_sites=["b"]),
+    "concurrent older version": lambda history: history.add_search(46.05, "first", version=1),
+    "unconfirmed version": lambda history: history.add_site_status(50, active_version=None),
+    "unacknowledged put takes effect": lambda history: (
+        history.add_put(50, "a/1", "unknown outcome", revision=None, status=NO_RESPONSE),
+        history.add_get(60, "a/1", "first", revision=2),
+        history.add_get(70, "a/1", "unknown outcome", revision=3),
+    ),
+}
+
+
+@pytest.mark.parametrize(("checker_name", "expected_message", "change"), VIOLATIONS)
+def test_violation_is_reported(history, checker_name, expected_message, change):
+    change(history)
+    messages = history.list_messages(CHECKERS[checker_name])
+    assert any(expected_message in message for message in messages), messages
+
+
+def test_every_checker_has_a_violation_test():
+    assert {checker_name for checker_name, _, _ in VIOLATIONS} == set(CHECKERS)
+
+
+@pytest.mark.parametrize("change_name", ALLOWED_CHANGES)
+def test_allowed_behaviour_is_accepted(history, change_name):
+    ALLOWED_CHANGES[change_name](history)
+    assert [message for checker in CHECKERS.values() for message in history.list_messages(checker)] == []
+
+
+def test_slow_or_visible_failover_is_reported(history):
+    for fault_type in ("kill_replicas", "kill_coordinator"):
+        history.add("fault", 44, {"type": fault_type}, {"names": ["old"]}).end = 60
+    history.add_put(44, "a/1", "retried", revision=None, status=503)
+    history.add_put(48, "a/1", "retried", revision=3)
+    history.add_search(50, "first", missing_sites=["b"])
+    history.add("coordinator_status", 55, {}, {"leader": "new"})
+    assert history.list_messages(check_failover) == [
+        "1 searches failed or were partial during kill_replicas",
+        "a put waited for 4.1 s",
+        "1 searches failed or were partial during kill_coordinator",
+        "the coordinator failover took 11.1 s",
+    ]
