@@ -107,6 +107,8 @@ class RecordingClient:
             response["models"] = [
                 {name: model[name] for name in MODEL_FIELDS} for model in response["models"]
             ]
+        elif record.kind == "coordinator_status":
+            response.pop("sites", None)
         return response
 
 

@@ -9,6 +9,7 @@ from tests.faults import disks
 ROUND_PHASES = ("train", "share", "mask", "confirm", "unmask", "evaluate", "publishing")
 ROLLOUT_PHASES = ("building", "retiring")
 PHASE_TIMEOUT_S = 12
+EXIT_TIMEOUT_S = 10
 
 
 async def kill_process(fault):
@@ -167,6 +168,11 @@ async def fill_disk(fault):
     await asyncio.to_thread(disks.fill_file_system, directory)
     await fault.hold()
     disks.free_file_system(directory)
+    # A node exits after a failed write, and its shutdown may still be in progress.
+    deadline = time.monotonic() + EXIT_TIMEOUT_S
+    while not fault.machine.list_stopped([name]) and time.monotonic() < deadline:
+        await asyncio.sleep(0.1)
+    fault.details["exit_delay_s"] = time.monotonic() - deadline + EXIT_TIMEOUT_S
 
 
 async def crash_coordinator_in_phase(fault):
