@@ -1,0 +1,70 @@
+import msgspec
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from tenbridge.errors import ConflictError, LimitExceededError
+from tenbridge.protocol.policy import SitePolicy, StoredToken
+from tenbridge.security.quotas import QuotaLedger
+from tenbridge.storage import access_state
+from tenbridge.storage.access_state import AccessState
+
+
+def create_token(name, created_at=0):
+    return StoredToken(
+        name=name,
+        role="analyst",
+        sha256=f"{name}-{created_at}",
+        created_at=created_at,
+        expires_at=created_at + 10,
+        created_by="admin",
+    )
+
+
+def test_delayed_change_does_not_undo_a_later_block():
+    state = AccessState()
+    unblocked, blocked = SitePolicy(revision=1), SitePolicy(revision=2, serve_foreign=False)
+    assert [state.set_policy(policy) for policy in (unblocked, unblocked, blocked)] == [None] * 3
+    assert isinstance(state.set_policy(unblocked), ConflictError)
+    assert msgspec.msgpack.decode(msgspec.msgpack.encode(state), type=AccessState).policy == blocked
+
+
+def test_delayed_creation_does_not_restore_a_revoked_token():
+    state, token = AccessState(), create_token("ana")
+    state.add_token(token)
+    state.revoke_token(token.sha256)
+    state.add_token(token)
+    assert state.tokens[token.sha256].is_revoked
+
+
+def test_expired_tokens_free_their_names_and_capacity(monkeypatch):
+    monkeypatch.setattr(access_state, "MAX_TOKENS", 1)
+    state = AccessState()
+    state.add_token(create_token("ana"))
+    assert isinstance(state.add_token(create_token("ana", 9)), ConflictError)
+    assert isinstance(state.add_token(create_token("bo", 9)), LimitExceededError)
+    assert state.add_token(create_token("ana", 10)) is None
+    assert list(state.tokens) == ["ana-10"]
+
+
+def test_quota_refills_at_its_rate_and_is_per_member():
+    ledger = QuotaLedger()
+    assert [ledger.admit_queries("north", 30, 60, now=0) for _ in range(3)] == [True, True, False]
+    assert ledger.admit_queries("south", 60, 60, now=0)
+    assert not ledger.admit_queries("north", 11, 60, now=10)
+    assert ledger.admit_queries("north", 10, 60, now=10)
+    assert ledger.take_unreported_usage() == {"north": 70, "south": 60}
+    assert ledger.take_unreported_usage() == {}
+
+
+@settings(derandomize=True)
+@given(st.lists(st.tuples(st.integers(0, 2), st.integers(1, 64), st.floats(0, 5)), max_size=200))
+def test_nodes_that_report_their_usage_stay_within_one_quota(batches):
+    policy, ledgers = SitePolicy(default_quota=100), [QuotaLedger() for _ in range(3)]
+    now = admitted_count = 0
+    for node, query_count, delay_s in batches:
+        now += delay_s
+        admitted_count += query_count * ledgers[node].admit_queries("north", query_count, 100, now)
+        usage = ledgers[node].take_unreported_usage()
+        for peer in ledgers[:node] + ledgers[node + 1 :]:
+            peer.add_peer_usage(usage, policy, now)
+        assert admitted_count <= 100 * (1 + now / 60) + 1e-6

@@ -1,0 +1,162 @@
+"""Every HTTP route against every role, and every remote method against every kind of caller.
+
+The tables are written out, not derived from the code: a new route or method fails until it is listed.
+"""
+
+import asyncio
+import re
+from pathlib import Path
+
+import pytest
+
+import tenbridge
+from tenbridge.config import ALL_ROLES
+from tests.security.support import list_methods, open_http_client, open_network
+from tests.support import LocalCluster
+
+PUBLIC = None
+PUBLIC_ROUTES = dict.fromkeys(["GET /livez", "GET /readyz", "GET /metrics", "GET /openapi.json"], PUBLIC)
+
+GATEWAY_ROUTES = PUBLIC_ROUTES | {
+    "POST /v1/search": "analyst",
+    "GET /v1/documents/{id}": "analyst loader",
+    "PUT /v1/documents/{id}": "loader",
+    "DELETE /v1/documents/{id}": "loader",
+    "POST /v1/documents": "loader",
+    "POST /v1/deletions": "loader",
+    "POST /v1/training-pairs": "loader",
+    "GET /v1/status": "analyst loader approver auditor admin",
+    "GET /v1/policy": "admin auditor",
+    "PATCH /v1/policy": "admin",
+    "GET /v1/tokens": "admin auditor",
+    "POST /v1/tokens": "admin",
+    "DELETE /v1/tokens/{name}": "admin",
+    "POST /v1/audit/query": "auditor",
+    "POST /v1/access-requests": "analyst",
+    "GET /v1/access-requests": "analyst",
+    "GET /v1/access-requests/{request_id}": "analyst",
+    "GET /v1/access-inbox": "approver",
+    "GET /v1/access-inbox/{request_id}": "approver",
+    "POST /v1/access-inbox/{request_id}/approval": "approver",
+    "POST /v1/access-inbox/{request_id}/denial": "approver",
+}
+
+COORDINATOR_ROUTES = PUBLIC_ROUTES | {
+    "GET /v1/status": "operator",
+    "GET /v1/rounds": "operator",
+    "POST /v1/rounds": "operator",
+    "GET /v1/rounds/{round}": "operator",
+    "GET /v1/models": "operator",
+    "POST /v1/models": "operator",
+    "GET /v1/models/{version}/weights": "operator",
+    "POST /v1/rollbacks": "operator",
+}
+
+# By relation to the called node, which is site-00-node-0.
+CALLERS = {
+    "own_node": "site-00-node-1",
+    "own_gateway": "site-00-gateway-0",
+    "foreign_node": "site-01-node-0",
+    "foreign_gateway": "site-01-gateway-0",
+    "coordinator": "coordinator-0",
+}
+
+NODE_METHODS = {
+    "own_node": """
+        replicate announce_record fetch_model get_vectors sample_pairs sample_texts commit_reservation
+        commit_manifest commit_record read_local_witness get_node_status search_shards ping_search
+        reserve_number store_model read_witness adopt_record read_model
+        announce_policy report_quota_usage read_policy
+        add_access_request read_access_request list_access_requests
+    """,
+    "own_gateway": """
+        put_documents delete_documents delete_cases add_pairs get_document search_site ping_search
+        get_search_counters get_site_status gateway_heartbeat adopt_record read_model
+        read_policy commit_policy read_tokens add_token revoke_token read_audit
+        review_access_request decide_access_request list_access_requests
+    """,
+    "foreign_node": "",
+    "foreign_gateway": """
+        search_site ping_search submit_access_request read_own_access_request list_own_access_requests
+    """,
+    "coordinator": """
+        get_site_progress run_round_step read_masked_update end_round
+        reserve_number store_model read_witness adopt_record read_model
+    """,
+}
+
+COORDINATOR_METHODS = {
+    "own_node": "read_coordinator_model",
+    "own_gateway": "",
+    "foreign_node": "read_coordinator_model",
+    "foreign_gateway": "",
+    "coordinator": "read_coordinator_model",
+}
+
+# No MessagePack value starts with this byte, so a permitted call fails to decode and has no effect.
+UNDECODABLE_BODY = b"\xc1"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("authorization")
+    with LocalCluster(directory, settings={"encoder_buckets": 4096}, sites=2, shards=1) as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize("server", ["gateway", "coordinator"])
+def test_every_route_accepts_exactly_its_roles(cluster, server):
+    state = cluster.state
+    own_site, other_site = state.sites
+    secrets = {
+        **own_site.tokens,
+        **{f"foreign-{role}": secret for role, secret in other_site.tokens.items()},
+        "operator": state.coordinator.token,
+        "unknown": "tb_unknown",
+        "unknown-named": "tbn_unknown",
+        "anonymous": None,
+    }
+    if server == "gateway":
+        url, table, known_users = own_site.gateway_urls[0], GATEWAY_ROUTES, ALL_ROLES
+    else:
+        url, table, known_users = state.coordinator.urls[0], COORDINATOR_ROUTES, ["operator"]
+    with open_http_client(cluster) as http:
+        paths = http.get(f"{url}/openapi.json").json()["paths"]
+        assert {f"{method.upper()} {path}" for path in paths for method in paths[path]} == table.keys()
+        for route, roles in table.items():
+            method, path = re.sub(r"\{\w+\}", "1", route).split()
+            for user, secret in secrets.items():
+                headers = {"Authorization": f"Bearer {secret}"} if secret else {}
+                status = http.request(method, url + path, headers=headers, content=b"?").status_code
+                if roles is PUBLIC or user in roles.split():
+                    assert status not in (401, 403, 405, 500), (route, user)
+                else:
+                    assert status == (403 if user in known_users else 401), (route, user)
+
+
+def test_tables_list_every_method():
+    methods = list_methods()
+    assert set(" ".join([*NODE_METHODS.values(), *COORDINATOR_METHODS.values()]).split()) == methods.keys()
+    # A method that is defined outside `protocol` would escape the tables.
+    sources = [path.read_text() for path in Path(tenbridge.__file__).parent.rglob("*.py")]
+    assert sum(len(re.findall(r"(?<!class )\bMethod\(", source)) for source in sources) == len(methods)
+
+
+@pytest.mark.parametrize("relation", CALLERS)
+@pytest.mark.parametrize(
+    ("server", "table"), [("site-00-node-0", NODE_METHODS), ("coordinator-0", COORDINATOR_METHODS)]
+)
+def test_every_method_accepts_exactly_its_callers(cluster, server, table, relation):
+    async def call_methods():
+        codes = {}
+        with open_network(cluster, CALLERS[relation]) as network:
+            for name, method in list_methods().items():
+                result = asyncio.get_running_loop().create_future()
+                network.get_peer(server).start_call(method, UNDECODABLE_BODY, 30, result.set_result)
+                codes[name] = (await asyncio.wait_for(result, 30)).code
+        return codes
+
+    assert asyncio.run(call_methods()) == {
+        name: "invalid_request" if name in table[relation].split() else "permission_denied"
+        for name in list_methods()
+    }
