@@ -5,6 +5,7 @@ import itertools
 from collections import Counter, defaultdict
 from random import Random
 
+from tenbridge.replication.messages import CampaignRequest
 from tenbridge.replication.settings import Timing
 from tests.simulation.shard_log_checkers import GuaranteeViolationError, History
 from tests.simulation.shard_log_node import Clock, SimulatedNode
@@ -59,6 +60,7 @@ class SimulatedCluster:
         for recipient, message in outbox:
             if self.filter_message is None or self.filter_message(sender, recipient, message):
                 payloads[recipient].append(message)
+                self.counters["campaign_requests"] += isinstance(message, CampaignRequest)
         for recipient, messages in payloads.items():
             self.counters["payloads"] += 1
             self.transmit(sender, recipient, self.nodes[recipient].receive_messages, sender, messages)

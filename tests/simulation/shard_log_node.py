@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field, replace
 from random import Random
 
-from tenbridge.errors import OverloadedError
+from tenbridge.errors import NotLeaderError, OverloadedError
 from tenbridge.replication.core import ReplicaCore
 from tenbridge.replication.leases import ClockMonitor
 from tenbridge.replication.log import StoredLog
@@ -161,11 +161,17 @@ class SimulatedNode:
     def report_disconnect(self, now, peer):
         self.core.report_disconnect(peer, now)
 
+    def request_leadership(self, now):
+        self.core.request_leadership()
+
+    def resign_leadership(self, now):
+        self.core.transfer_leadership(self.core.peers, now)
+
     def propose(self, now, payload, is_barrier):
         if self.core.leadership is not None:
             try:
                 index = self.core.propose(payload, is_barrier)
-            except OverloadedError:
+            except (NotLeaderError, OverloadedError):
                 return
             self._proposals[index] = (self.core.leadership, is_barrier)
 

@@ -42,6 +42,8 @@ class RandomWorkload:
             self.slow_down_node,
             self.degrade_network,
             self.report_false_disconnect,
+            self.transfer_leadership,
+            self.transfer_leadership,
         ]
         self._faults = random.sample(faults, random.randint(2, len(faults)))
         self._repeat(self.inject_fault, random.choice((0.3, 0.8, 2.0)))
@@ -143,6 +145,17 @@ class RandomWorkload:
     def report_false_disconnect(self, node):
         for peer in self.nodes:
             peer.deliver_event(peer.report_disconnect, node.name)
+
+    def transfer_leadership(self, node):
+        """Move the leadership to or from `node`, often with another fault while the transfer is in flight."""
+        node.deliver_event(node.request_leadership)
+        node.deliver_event(node.resign_leadership)
+        if self.random.random() < 0.5:
+            self.cluster.schedule(self.random.random() * 0.003, self._inject_unless_healed)
+
+    def _inject_unless_healed(self):
+        if not self.is_healed:
+            self.inject_fault()
 
     def heal(self):
         self.is_healed = True

@@ -16,6 +16,7 @@ from tenbridge.node.control import SiteControl
 from tenbridge.node.documents import DocumentService
 from tenbridge.node.embedding import RowEmbedder
 from tenbridge.node.indexing import IndexMaintenance
+from tenbridge.node.leadership import LeadershipBalancer
 from tenbridge.node.models import NodeModels
 from tenbridge.node.policy import PolicyService
 from tenbridge.node.repair import DatabaseRepair, restart_process
@@ -84,6 +85,7 @@ async def _run_services(
     StatusService(network, shards, slots, backfill, embedder)
     network.register(READ_AUDIT, lambda _, query: audit.read_chunk(query))
     TrainingService(network, config, consortium, sampler, worker, models)
+    leadership = LeadershipBalancer(shards, slots, tasks)
     repair = DatabaseRepair(network, shards, tasks, stop_requested.set)
 
     replication = tasks.spawn(shards.host.run(), "replication")
@@ -92,6 +94,8 @@ async def _run_services(
         await network.listen(config.listen_address)
         logger.info("listening on %s with shards %s", config.listen_address, sorted(shards.replicas))
         await stop_requested.wait()
+        if not replication.done():
+            await leadership.hand_over()
         has_failed = replication.done()
     finally:
         network.close()

@@ -20,6 +20,7 @@ from tenbridge.replication.messages import (
     Append,
     AppendAck,
     AppendRejection,
+    CampaignRequest,
     CoreMessage,
     Entry,
     Outbox,
@@ -27,11 +28,13 @@ from tenbridge.replication.messages import (
     Probe,
     RecoveryReply,
     RecoveryRequest,
+    TransferRequest,
     VoteReply,
     VoteRequest,
 )
 from tenbridge.replication.recovery import NEVER, RecoveryExchange
 from tenbridge.replication.settings import LogLimits, Timing
+from tenbridge.replication.transfer import LeadershipTransfer
 
 
 class ReplicaCore:
@@ -64,6 +67,8 @@ class ReplicaCore:
         self.barriers = BarrierQueue(self.lease, timing.barrier_wait_s)
         self._election = Election(group, name, members, timing, random)
         self.leadership: Leadership | None = None
+        self.is_preferred_leader = self._election.is_preferred
+        self._transfer: LeadershipTransfer | None = None
         self._session: LeaderSession | None = None
         self.leader: str | None = None
         self._peer_incarnations: dict[str, int] = {}
@@ -82,7 +87,7 @@ class ReplicaCore:
             raise LimitExceededError(
                 f"payload of {len(payload)} bytes exceeds max_entry_bytes={limits.max_entry_bytes}"
             )
-        if self.leadership is None:
+        if self.leadership is None or self._transfer is not None:
             raise self.create_not_leader_error()
         unapplied_bytes = log.count_bytes(min(log.applied_index, log.durable_index), log.last_index)
         if unapplied_bytes >= limits.max_unapplied_bytes:
@@ -99,7 +104,19 @@ class ReplicaCore:
         return log.last_index
 
     def create_not_leader_error(self) -> NotLeaderError:
-        return NotLeaderError(f"node {self.name} is not the leader of shard {self.group}", leader=self.leader)
+        leader = self.leader if self._transfer is None else self._transfer.successor
+        return NotLeaderError(f"node {self.name} is not the leader of shard {self.group}", leader=leader)
+
+    def request_leadership(self) -> None:
+        if self.leadership is None and self.leader is not None and self.recovery.borrowed is None:
+            self._outbox.append((self.leader, TransferRequest(self.group, self.term)))
+
+    def transfer_leadership(self, candidates: Sequence[str], now: float) -> bool:
+        """Return whether a transfer is in progress. It is abandoned after the election timeout."""
+        successor = self.leadership.select_successor(candidates, now) if self.leadership else None
+        if successor is not None and self._transfer is None:
+            self._transfer = LeadershipTransfer(successor, now + self._timing.election_timeout_s)
+        return self._transfer is not None
 
     def report_disconnect(self, peer: str, now: float) -> None:
         if peer == self.leader:
@@ -130,6 +147,8 @@ class ReplicaCore:
         delay_s = now - self._heartbeat_deadline
         self._heartbeat_deadline = self._timing.get_next_heartbeat(now)
         self._is_heartbeat_due = True
+        if self._transfer is not None and now >= self._transfer.deadline:
+            self._transfer = None
         if delay_s > self._timing.heartbeat_interval_s:
             # This process was paused, and the peers' messages are probably waiting in its sockets.
             self._election.deadline = max(self._election.deadline, now + self._timing.heartbeat_interval_s)
@@ -158,9 +177,14 @@ class ReplicaCore:
                 self._answer_vote_request(sender, message, now)
             elif isinstance(message, VoteReply):
                 self._count_vote(sender, message, now)
+            elif isinstance(message, CampaignRequest):
+                if message.term == self.term and self.recovery.borrowed is None:
+                    self._start_campaign(False, now)
             elif self.leadership is not None and message.term == self.term:
                 if isinstance(message, AppendAck):
                     self.leadership.receive_ack(sender, message, now)
+                elif isinstance(message, TransferRequest):
+                    self.transfer_leadership([sender], now)
                 else:
                     self.leadership.receive_rejection(sender, message, now)
 
@@ -223,7 +247,7 @@ class ReplicaCore:
 
     def _become_follower(self, now: float) -> None:
         if self.leadership is not None:
-            self.leadership = None
+            self.leadership = self._transfer = None
             self.barriers.discard_unapplied()
             self._election.postpone(now)
         self._election.campaign = None
@@ -343,6 +367,9 @@ class ReplicaCore:
         if self.leadership is not None:
             self.leadership.send_appends(is_heartbeat, self.barriers.newest_index, now, outbox)
             consumed_index = min(consumed_index, self.leadership.get_sent_index(now))
+            if (transfer := self._transfer) and transfer.is_campaign_due(self.leadership, log, self.barriers):
+                transfer.is_campaign_requested = True
+                outbox.append((transfer.successor, CampaignRequest(self.group, self.term)))
         elif self._session is not None:
             self._session.send_ack(is_heartbeat, now, outbox)
         log.evict_payloads(consumed_index)

@@ -26,6 +26,7 @@ class Election:
         self._name = name
         self._ranks = {member: (index - group) % len(members) for index, member in enumerate(sorted(members))}
         self._stagger_s = self._ranks[name] * timing.election_stagger_s
+        self.is_preferred = self._ranks[name] == 0
         self._timing = timing
         self._random = random
         self._retry_s = timing.initial_retry_s

@@ -159,6 +159,16 @@ class Leadership:
     def is_responsive(self, follower: FollowerProgress, now: float) -> bool:
         return now - follower.contact_time < self._timing.quorum_timeout_s
 
+    def select_successor(self, candidates: Sequence[str], now: float) -> str | None:
+        """Return the candidate with the longest durable log among those whose disks keep up."""
+        eligible = [
+            peer
+            for peer in candidates
+            if self.followers[peer].match_index >= max(self._log.base_index, 1)
+            and now - self.followers[peer].progress_time < self._timing.election_timeout_s
+        ]
+        return max(eligible, key=lambda peer: self.followers[peer].match_index, default=None)
+
     def has_quorum(self, now: float) -> bool:
         responsive_count = sum([self.is_responsive(follower, now) for follower in self.followers.values()])
         return responsive_count >= self._required_follower_count

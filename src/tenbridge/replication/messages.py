@@ -121,9 +121,20 @@ class Chunk(GroupMessage, tag=10):
     content: bytes
 
 
-CoreMessage = (
-    Append | AppendAck | AppendRejection | VoteRequest | VoteReply | Probe | RecoveryRequest | RecoveryReply
-)
+class TransferRequest(GroupMessage, tag=11):
+    """A follower asks the leader of `term` to transfer the leadership to it."""
+
+    term: int
+
+
+class CampaignRequest(GroupMessage, tag=12):
+    """The leader of `term` asks its successor to campaign at once, without a pre-vote."""
+
+    term: int
+
+
+ElectionMessage = VoteRequest | VoteReply | TransferRequest | CampaignRequest
+CoreMessage = Append | AppendAck | AppendRejection | ElectionMessage | Probe | RecoveryRequest | RecoveryReply
 SnapshotMessage = SnapshotOffer | ChunkRequest | Chunk
 Message = CoreMessage | SnapshotMessage
 Outbox = list[tuple[str, Message]]

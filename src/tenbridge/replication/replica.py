@@ -71,6 +71,9 @@ class Replica:
         self._state_machine = state_machine
         self._runtime = runtime
         self.lease = self.core.lease
+        self.is_preferred_leader = self.core.is_preferred_leader
+        self.lease_lapse_count = 0
+        self._lapsed_expiry = self.lease.granted_expiry
         self._is_stopped = False
         # By index: whether the entry is a barrier, and its caller. All are from `_proposal_term`.
         self._proposals: dict[int, tuple[bool, asyncio.Future[object]]] = {}
@@ -113,6 +116,16 @@ class Replica:
         self._proposals[self.core.propose(payload, barrier)] = (barrier, future)
         self._proposal_term = self.core.term
         return await future
+
+    def request_leadership(self) -> None:
+        """Ask the leader to transfer the leadership to this replica. The request may be lost or ignored."""
+        self.core.request_leadership()
+        self._runtime.schedule(self.core.group)
+
+    def resign_leadership(self) -> bool:
+        """Start a transfer to the most up-to-date follower. Return False if there is none to wait for."""
+        self._runtime.schedule(self.core.group)
+        return self.core.transfer_leadership(self.core.peers, read_clock())
 
     async def confirm_read(self) -> None:
         """Return once a probe sent after this call is satisfied: every acknowledged entry is then applied."""
@@ -184,6 +197,9 @@ class Replica:
         for index in core.take_completed_barriers(now):
             result, future = self._applied_barriers.pop(index)
             _resolve_future(future, result)
+        if self._lapsed_expiry < self.lease.granted_expiry <= now:
+            self._lapsed_expiry = self.lease.granted_expiry
+            self.lease_lapse_count += 1
         outbox = core.take_messages(now)
         for future, probe_id in self._reads.items():
             if probe_id > self.lease.satisfied_id:
