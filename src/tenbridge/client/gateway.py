@@ -2,16 +2,21 @@
 
 from collections.abc import Callable, Iterable, Mapping
 from itertools import islice
-from typing import Any
+from typing import Any, Literal
 from urllib.parse import quote
+
+from msgspec.structs import replace
 
 from tenbridge.client import access_requests, administration
 from tenbridge.client.batching import DEFAULT_BATCH_SIZE, check_bulk_arguments, encode_json, split_batches
 from tenbridge.client.drivers import AsyncDriver, SyncDriver, create_async_method, create_sync_method
 from tenbridge.client.session import Call, Operation, Session, create_write
 from tenbridge.errors import InvalidRequestError, TenbridgeError
-from tenbridge.limits import MAX_CASE_IDS
+from tenbridge.limits import MAX_BATCH_K, MAX_BATCH_SEARCHES, MAX_CASE_IDS
 from tenbridge.protocol.api import (
+    BatchSearchRequest,
+    BatchSearchResponse,
+    BatchSearchResult,
     BulkResponse,
     DeletionRequest,
     DeletionResponse,
@@ -25,6 +30,7 @@ from tenbridge.protocol.api import (
     StatusResponse,
     TrainingPairLine,
 )
+from tenbridge.validation import convert_value
 
 BatchCallback = Callable[[BulkResponse], None]
 
@@ -45,10 +51,14 @@ def search(
     timeout_ms: float | None = None,
     exact: bool = False,
     purpose: str | None = None,
+    terms: Iterable[str] | None = None,
+    filter: Mapping[str, Any] | None = None,
+    group_by: Literal["case_id"] | None = None,
 ) -> Operation[SearchResponse]:
     """Return the top `k` of all sites, under a version no older than any that this client has seen.
 
     Check `missing_sites`: those sites were not searched. Too many raise InsufficientCoverageError.
+    Every hit contains all `terms` and matches `filter`, such as `{"amount": {"gte": 9000}}`.
     """
     min_version = _get_newest_version(min_version, session.min_version)
     request = SearchRequest(
@@ -59,13 +69,38 @@ def search(
         timeout_ms=timeout_ms,
         exact=exact,
         purpose=purpose,
+        terms=None if terms is None else [terms] if isinstance(terms, str) else list(terms),
+        filter=None if filter is None else dict(filter),
+        group_by=group_by,
     )
-    default_timeout_s = session.timeout_s if exact else _DEFAULT_SEARCH_TIMEOUT_MS / 1000
-    timeout_s = (max(timeout_ms, 0) / 1000 if timeout_ms else default_timeout_s) + _SEARCH_TIMEOUT_MARGIN_S
-    call = Call("POST", "/v1/search", encode_json(request), timeout_s=timeout_s)
+    call = Call("POST", "/v1/search", encode_json(request), timeout_s=_compute_timeout(session, request))
     response = yield from session.fetch_json(call, SearchResponse)
     session.min_version = _get_newest_version(response.model_version, session.min_version)
     return response
+
+
+def search_batch(
+    session: Session, /, searches: Iterable[str | Mapping[str, Any]], **options: Any
+) -> Operation[list[BatchSearchResult]]:
+    """Run any number of searches, and return a `response` or an `error` for each, in order.
+
+    An item is a query text, or a mapping of `query` and other arguments of `search`. `options` are the
+    arguments that all items share, such as `k=5`.
+    """
+    check_bulk_arguments(searches, MAX_BATCH_SEARCHES)
+    results: list[BatchSearchResult] = []
+    for batch in _split_searches(searches, options):
+        batch = [
+            replace(each, min_version=_get_newest_version(each.min_version, session.min_version))
+            for each in batch
+        ]
+        timeout_s = max(_compute_timeout(session, request) for request in batch)
+        call = Call("POST", "/v1/search/batch", encode_json(BatchSearchRequest(batch)), timeout_s=timeout_s)
+        new_results = (yield from session.fetch_json(call, BatchSearchResponse)).results
+        versions = [result.response.model_version for result in new_results if result.response is not None]
+        session.min_version = _get_newest_version(*versions, session.min_version)
+        results += new_results
+    return results
 
 
 def put_documents(
@@ -180,6 +215,35 @@ def _send_lines(
     return BulkResponse(acknowledged, errors)
 
 
+def _compute_timeout(session: Session, request: SearchRequest) -> float:
+    if request.timeout_ms:
+        return max(request.timeout_ms, 0) / 1000 + _SEARCH_TIMEOUT_MARGIN_S
+    return (
+        session.timeout_s if request.exact else _DEFAULT_SEARCH_TIMEOUT_MS / 1000
+    ) + _SEARCH_TIMEOUT_MARGIN_S
+
+
+def _split_searches(
+    searches: Iterable[str | Mapping[str, Any]], options: Mapping[str, Any]
+) -> list[list[SearchRequest]]:
+    batches: list[list[SearchRequest]] = []
+    for index, item in enumerate(searches):
+        try:
+            request = convert_value(
+                {**options, **(item if isinstance(item, Mapping) else {"query": item})}, SearchRequest
+            )
+        except ValueError as error:
+            raise InvalidRequestError(f"searches[{index}]: {error}") from error
+        if (
+            not batches
+            or len(batches[-1]) == MAX_BATCH_SEARCHES
+            or sum(each.k for each in batches[-1]) + request.k > MAX_BATCH_K
+        ):
+            batches.append([])
+        batches[-1].append(request)
+    return batches
+
+
 def _get_document_path(document_id: str) -> str:
     if not document_id:
         raise InvalidRequestError(f"id={document_id!r} must not be empty")
@@ -205,6 +269,7 @@ class Client(SyncDriver):
     list_tokens = create_sync_method(administration.list_tokens)
     revoke_token = create_sync_method(administration.revoke_token)
     query_audit = create_sync_method(administration.query_audit)
+    search_batch = create_sync_method(search_batch)
     put_documents = create_sync_method(put_documents)
     put_training_pairs = create_sync_method(put_training_pairs)
     put_document = create_sync_method(put_document)
@@ -232,6 +297,7 @@ class AsyncClient(AsyncDriver):
     list_tokens = create_async_method(administration.list_tokens)
     revoke_token = create_async_method(administration.revoke_token)
     query_audit = create_async_method(administration.query_audit)
+    search_batch = create_async_method(search_batch)
     put_documents = create_async_method(put_documents)
     put_training_pairs = create_async_method(put_training_pairs)
     put_document = create_async_method(put_document)

@@ -1,14 +1,29 @@
-"""`POST /v1/search`."""
+"""`POST /v1/search` and `POST /v1/search/batch`."""
 
-import msgspec
+import asyncio
+
 from aiohttp import web
 
 from tenbridge.audit.origins import SearchAuditor
 from tenbridge.clock import read_clock
-from tenbridge.errors import TenbridgeError
-from tenbridge.gateway.document_routes import fetch_document
+from tenbridge.errors import LimitExceededError, TenbridgeError
+from tenbridge.gateway.hits import (
+    DocumentChangedError,
+    create_hits,
+    fetch_omitted_documents,
+    list_omitted_ids,
+)
 from tenbridge.gateway.parsing import check_query
-from tenbridge.protocol.api import Hit, SearchRequest, SearchResponse
+from tenbridge.limits import MAX_BATCH_K
+from tenbridge.protocol.api import (
+    BatchSearchRequest,
+    BatchSearchResponse,
+    BatchSearchResult,
+    SearchError,
+    SearchRequest,
+    SearchResponse,
+)
+from tenbridge.protocol.audit import QueryOrigin
 from tenbridge.search.engine import SearchEngine, SearchResult
 from tenbridge.search.metrics import SearchMetrics
 from tenbridge.transport.network import SiteClient
@@ -16,8 +31,7 @@ from tenbridge.web.json import create_json_response, decode_json
 from tenbridge.web.routes import Route, annotate_request, get_request_id, get_token, read_body
 
 MAX_SEARCH_BODY_BYTES = 1024 * 1024
-
-_decode_metadata = msgspec.json.Decoder(dict).decode
+MAX_BATCH_BODY_BYTES = 8 * 1024 * 1024
 
 
 class SearchRoute:
@@ -30,55 +44,103 @@ class SearchRoute:
         self._metrics = metrics
 
     def list_routes(self) -> list[Route]:
-        summary = "Search all sites"
+        roles = ("analyst",)
         return [
-            Route("POST", "/v1/search", self._search, summary, ("analyst",), SearchRequest, SearchResponse)
+            Route(
+                "POST", "/v1/search", self._search, "Search all sites", roles, SearchRequest, SearchResponse
+            ),
+            Route(
+                "POST",
+                "/v1/search/batch",
+                self._search_batch,
+                "Run several searches, each with its own result or error",
+                roles,
+                BatchSearchRequest,
+                BatchSearchResponse,
+            ),
         ]
 
     async def _search(self, request: web.Request) -> web.Response:
-        arrival_time, request_id = read_clock(), get_request_id(request)
+        arrival_time = read_clock()
         try:
             search = decode_json(await read_body(request, MAX_SEARCH_BODY_BYTES), SearchRequest)
             check_query(search.query)
-            origin = self._auditor.create_origin(request_id, get_token(request).name, search.purpose)
+            origin = self._create_origin(request, search)
             annotate_request(request, **self._auditor.describe_query(origin, search.query))
-            result = await self._engine.search(search, arrival_time, origin)
-            hits = await self._create_hits(result)
+            response = await self._create_response(search, origin, arrival_time)
         except TenbridgeError as error:
             self._metrics.errors.labels(error.code).inc()
             raise
-        outcome = result.outcome
+        annotate_request(request, **_describe_response(response))
+        return create_json_response(response)
+
+    async def _search_batch(self, request: web.Request) -> web.Response:
+        arrival_time = read_clock()
+        searches = decode_json(await read_body(request, MAX_BATCH_BODY_BYTES), BatchSearchRequest).searches
+        if (total_k := sum(search.k for search in searches)) > MAX_BATCH_K:
+            raise LimitExceededError(f"the searches' k add up to {total_k}, above the limit of {MAX_BATCH_K}")
+        audit_entries: list[dict[str, object]] = [{} for _ in searches]
+        annotate_request(request, searches=audit_entries)
+
+        async def run_search(search: SearchRequest, audit_entry: dict[str, object]) -> BatchSearchResult:
+            try:
+                check_query(search.query)
+                origin = self._create_origin(request, search)
+                audit_entry.update(self._auditor.describe_query(origin, search.query))
+                response = await self._create_response(search, origin, arrival_time)
+            except TenbridgeError as error:
+                self._metrics.errors.labels(error.code).inc()
+                audit_entry["code"] = error.code
+                return BatchSearchResult(
+                    error=SearchError(error.code, error.detail, error.retryable, error.fields)
+                )
+            audit_entry.update(_describe_response(response))
+            return BatchSearchResult(response)
+
+        results = await asyncio.gather(*map(run_search, searches, audit_entries))
+        return create_json_response(BatchSearchResponse(results))
+
+    def _create_origin(self, request: web.Request, search: SearchRequest) -> QueryOrigin:
+        return self._auditor.create_origin(get_request_id(request), get_token(request).name, search.purpose)
+
+    async def _create_response(
+        self, search: SearchRequest, origin: QueryOrigin, arrival_time: float
+    ) -> SearchResponse:
+        result = await self._search_with_documents(search, origin, arrival_time)
+        outcome, own_site = result.outcome, self._site.entry.name
+        hits = create_hits(search, outcome, result.hits, own_site)
+        identifier_hits = None
+        if result.identifier_hits is not None:
+            identifier_hits = create_hits(search, outcome, result.identifier_hits, own_site)
         latency_s = read_clock() - arrival_time
         self._metrics.latency.observe(latency_s)
         self._metrics.coverage.observe(outcome.coverage.fraction)
-        version = outcome.record.active.version
-        own_ids = [hit.id for hit in hits if hit.text is not None]
-        annotate_request(request, model_version=version, hit_count=len(hits), own_ids=own_ids)
-        return create_json_response(
-            SearchResponse(
-                version,
-                hits,
-                outcome.coverage,
-                outcome.missing_sites,
-                round(1000 * latency_s, 2),
-                request_id=request_id,
-            )
+        return SearchResponse(
+            outcome.record.active.version,
+            hits,
+            outcome.coverage,
+            outcome.missing_sites,
+            round(1000 * latency_s, 2),
+            origin.request_id.hex(),
+            identifier_hits,
+            outcome.withheld_sites,
         )
 
-    async def _create_hits(self, result: SearchResult) -> list[Hit]:
-        own_site = self._site.entry.name
-        sites, documents = result.outcome.covered_sites, result.outcome.documents
-        hits = []
-        for site_index, document_id, score in result.hits:
-            site = sites[site_index]
-            if site != own_site:
-                hits.append(Hit(site, document_id, score, {}))
-                continue
-            document = documents.get(document_id)
-            if document is None:
-                # The reply had no room for it. If it was deleted since the scan, it is no hit any more.
-                reply = await fetch_document(self._site, document_id, result.deadline - read_clock())
-                document = reply.document
-            if document is not None:
-                hits.append(Hit(site, document_id, score, _decode_metadata(document.metadata), document.text))
-        return hits
+    async def _search_with_documents(
+        self, search: SearchRequest, origin: QueryOrigin, arrival_time: float
+    ) -> SearchResult:
+        """A score is never shown beside another revision's text. The deadline ends the repetitions."""
+        while True:
+            result = await self._engine.search(search, arrival_time, origin)
+            try:
+                if omitted_ids := list_omitted_ids(result, self._site.entry.name):
+                    await fetch_omitted_documents(self._site, result, omitted_ids)
+                return result
+            except DocumentChangedError:
+                self._metrics.reruns.inc()
+
+
+def _describe_response(response: SearchResponse) -> dict[str, object]:
+    hits = response.hits + response.identifier_hits if response.identifier_hits else response.hits
+    own_ids = [hit.id for hit in hits if hit.text is not None]
+    return {"model_version": response.model_version, "hit_count": len(hits), "own_ids": own_ids}

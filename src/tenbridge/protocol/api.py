@@ -7,7 +7,7 @@ from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct
 
-from tenbridge.limits import MAX_CASE_IDS, MAX_K, MAX_TIMEOUT_MS
+from tenbridge.limits import MAX_BATCH_SEARCHES, MAX_CASE_IDS, MAX_K, MAX_TIMEOUT_MS
 from tenbridge.protocol.status import BuildProgress, ReplicaStatus
 
 MissingReason = Literal["unreachable", "timeout", "incomplete", "version_not_ready", "overloaded", "refused"]
@@ -48,7 +48,7 @@ class Hit(Struct, frozen=True, omit_defaults=True, gc=False):
 
 
 class Coverage(Struct, frozen=True, gc=False):
-    """The member sites whose every shard answered."""
+    """The member sites, or those that the filter names, whose every shard answered."""
 
     fraction: float
     covered_site_count: int
@@ -60,8 +60,12 @@ class MissingSite(Struct, frozen=True, gc=False):
     reason: MissingReason
 
 
-class SearchResponse(Struct, frozen=True):
-    """All `hits` are scored under `model_version`, and ordered by score descending, then site, then id."""
+class SearchResponse(Struct, frozen=True, omit_defaults=True):
+    """All hits are scored under `model_version`, and ordered by score descending, then site, then id.
+
+    `identifier_hits` is present if the query holds an identifier, and lists documents that contain it.
+    `withheld_sites` have no hits because they do not release a field that the filter needs.
+    """
 
     model_version: int
     hits: list[Hit]
@@ -69,6 +73,34 @@ class SearchResponse(Struct, frozen=True):
     missing_sites: list[MissingSite]
     took_ms: float
     request_id: str = ""
+    identifier_hits: list[Hit] | None = None
+    withheld_sites: list[str] = []
+
+
+class BatchSearchRequest(RequestBody, frozen=True):
+    searches: Annotated[list[SearchRequest], Meta(max_length=MAX_BATCH_SEARCHES)]
+
+
+class SearchError(Struct, frozen=True):
+    """What `POST /v1/search` would have reported. `fields` holds the further members of that problem."""
+
+    code: str
+    detail: str
+    retryable: bool
+    fields: dict[str, Any]
+
+
+class BatchSearchResult(Struct, frozen=True, omit_defaults=True):
+    """Either a `response` or an `error`."""
+
+    response: SearchResponse | None = None
+    error: SearchError | None = None
+
+
+class BatchSearchResponse(Struct, frozen=True):
+    """One result per search, in order. Each names its own model version and coverage."""
+
+    results: list[BatchSearchResult]
 
 
 class DocumentLine(RequestBody, frozen=True):

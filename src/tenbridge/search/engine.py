@@ -4,14 +4,18 @@ import asyncio
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
+from typing import NamedTuple
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from tenbridge.clock import read_clock
 from tenbridge.config import Consortium
 from tenbridge.errors import (
     DeadlineExceededError,
     InsufficientCoverageError,
+    InvalidRequestError,
     OverloadedError,
     VersionNotReadyError,
 )
@@ -23,10 +27,12 @@ from tenbridge.rollout.quorums import compute_required
 from tenbridge.search.admission import AdmissionController
 from tenbridge.search.batching import Batcher
 from tenbridge.search.metrics import SearchMetrics
-from tenbridge.search.scatter import Outcome, Scatter, ScatterContext, Waiter
+from tenbridge.search.scatter import Outcome, RankedId, Scatter, ScatterContext, Waiter, create_probe
 from tenbridge.search.sites import SiteRoutes
 from tenbridge.search.versions import VersionTracker
 from tenbridge.service import TaskSet
+from tenbridge.terms.filters import create_selection, read_site_filter
+from tenbridge.terms.text import hash_identifiers
 from tenbridge.transport.network import Network
 
 DEFAULT_TIMEOUT_MS = 1_000
@@ -41,20 +47,36 @@ PROBE_INTERVAL_S = 0.025
 PROBE_TIMEOUT_S = 0.25
 
 
-@dataclass(frozen=True, slots=True)
+class _Scope(NamedTuple):
+    """Only queries with equal scopes share a batch. `sites` is None for all members."""
+
+    options: SearchOptions
+    sites: frozenset[str] | None = None
+
+
+# Indexed by `exact`.
+_PLAIN_SCOPES = (_Scope(SearchOptions(exact=False)), _Scope(SearchOptions(exact=True)))
+
+
+@dataclass(slots=True)
 class _Query:
+    """`identifier_index` is the position in the batch of the query's search for its `identifiers`."""
+
     request: SearchRequest
     origin: QueryOrigin | None
     deadline: float
+    identifiers: tuple[int, ...]
     future: "asyncio.Future[tuple[Outcome, int] | None]"
+    identifier_index: int | None = None
 
 
 @dataclass(frozen=True, slots=True)
 class SearchResult:
-    """`hits` holds (index into `outcome.covered_sites`, id, score)."""
+    """With `group_by`, the lists still repeat cases and may be longer than k."""
 
     outcome: Outcome
-    hits: list[tuple[int, str, float]]
+    hits: list[RankedId]
+    identifier_hits: list[RankedId] | None
     deadline: float
 
 
@@ -63,6 +85,12 @@ def count_required_sites(record: RolloutRecord, min_coverage: float | None) -> i
     if min_coverage is None:
         return record.required
     return max(record.required, compute_required(len(record.members), min_coverage))
+
+
+def _create_scope(request: SearchRequest) -> _Scope:
+    if not request.terms and not request.filter and request.group_by is None:
+        return _PLAIN_SCOPES[request.exact]
+    return _Scope(SearchOptions(request.exact, create_selection(request)), read_site_filter(request))
 
 
 class SearchEngine:
@@ -77,13 +105,17 @@ class SearchEngine:
         self._versions = versions
         self._metrics = metrics
         self._tasks = tasks
-        self._contexts: dict[SearchOptions, ScatterContext] = {}
-        self._batchers: dict[SearchOptions, Batcher[_Query]] = {}
-        for options in (SearchOptions(exact=False), SearchOptions(exact=True)):
-            routes = SiteRoutes(network, consortium, options)
-            self._contexts[options] = ScatterContext(network.identity.site, routes, versions, metrics)
-            self._batchers[options] = Batcher(partial(self._dispatch_batch, options))
-        self.routes = self._contexts[SearchOptions()].routes
+        self._min_coverage = consortium.settings.min_coverage
+        max_shard_count = max(site.shard_count for site in consortium.sites)
+        self._contexts: dict[bool, ScatterContext] = {}
+        # Other scopes than the plain ones have a batcher only until it dispatches.
+        self._batchers: dict[_Scope, Batcher[_Query]] = {}
+        for scope in _PLAIN_SCOPES:
+            routes = SiteRoutes(network, consortium, scope.options)
+            context = ScatterContext(network.identity.site, routes, versions, metrics, max_shard_count)
+            self._contexts[scope.options.exact] = context
+            self._batchers[scope] = Batcher(partial(self._dispatch_batch, scope))
+        self.routes = self._contexts[False].routes
         self._admission = AdmissionController()
         self._exact_slots = asyncio.Semaphore(MAX_RUNNING_EXACT_QUERIES)
         self._exact_query_count = 0
@@ -136,36 +168,57 @@ class SearchEngine:
     async def _run_query(
         self, request: SearchRequest, origin: QueryOrigin | None, deadline: float
     ) -> SearchResult:
-        batcher = self._batchers[SearchOptions(request.exact)]
+        scope, identifiers = _create_scope(request), hash_identifiers(request.query)
         while True:
             await self._wait_for_model(request.min_version or 0, deadline)
-            query = _Query(request, origin, deadline, asyncio.get_running_loop().create_future())
-            batcher.add_item(query, request.k)
+            query = _Query(request, origin, deadline, identifiers, asyncio.get_running_loop().create_future())
+            if (batcher := self._batchers.get(scope)) is None:
+                batcher = self._batchers[scope] = Batcher(partial(self._dispatch_transient_batch, scope))
+            batcher.add_item(query, 2 * request.k if identifiers else request.k)
             if (result := await query.future) is not None:
                 break
             self._metrics.reruns.inc()
         outcome, index = result
-        self._check_coverage(outcome, request.min_coverage)
+        self._check_coverage(outcome, scope.sites, request.min_coverage)
         version = outcome.record.active.version
         if not await self._wait_for_release(version, deadline):
             raise VersionNotReadyError(
                 f"too few sites had retired the versions below model_version={version} at the deadline"
             )
-        return SearchResult(outcome, outcome.hits[index], deadline)
+        identifier_hits = None if query.identifier_index is None else outcome.hits[query.identifier_index]
+        return SearchResult(outcome, outcome.hits[index], identifier_hits, deadline)
 
-    def _check_coverage(self, outcome: Outcome, min_coverage: float | None) -> None:
-        if not outcome.missing_sites:
+    def _count_required_sites(
+        self, record: RolloutRecord, sites: frozenset[str] | None, min_coverage: float | None
+    ) -> int:
+        """Return how many of the searched sites must answer."""
+        if sites is None:
+            return count_required_sites(record, min_coverage)
+        return compute_required(len(sites), max(self._min_coverage, min_coverage or 0))
+
+    def _check_coverage(
+        self, outcome: Outcome, sites: frozenset[str] | None, min_coverage: float | None
+    ) -> None:
+        if not outcome.missing_sites and not outcome.missing_probes:
             return
         for missing in outcome.missing_sites:
             self._metrics.missing_sites.labels(missing.site, missing.reason).inc()
-        required_count = count_required_sites(outcome.record, min_coverage)
-        coverage = outcome.coverage
+        record, coverage = outcome.record, outcome.coverage
+        required_count = self._count_required_sites(record, sites, min_coverage)
         if coverage.covered_site_count < required_count:
             raise InsufficientCoverageError(
                 f"covered_site_count={coverage.covered_site_count} of site_count={coverage.site_count} "
                 f"is below the required {required_count}",
                 coverage=msgspec.to_builtins(coverage),
                 missing_sites=msgspec.to_builtins(outcome.missing_sites),
+            )
+        silent_sites = outcome.missing_sites + outcome.missing_probes
+        if (confirmed_count := len(record.members) - len(silent_sites)) < record.required:
+            raise InsufficientCoverageError(
+                f"{confirmed_count} sites confirmed model_version={record.active.version}; "
+                f"{record.required} must, also for a search with a site filter",
+                coverage=msgspec.to_builtins(coverage),
+                missing_sites=msgspec.to_builtins(silent_sites),
             )
 
     async def _wait_for_model(self, min_version: int, deadline: float) -> None:
@@ -208,16 +261,18 @@ class SearchEngine:
     def _probe_sites(
         self, record: RolloutRecord, deadline: float
     ) -> "asyncio.Future[tuple[Outcome, int] | None]":
-        options = SearchOptions()
-        batch = QueryBatch(record.active.version, record.active.sha256, b"", (), options)
         waiter = Waiter(0, record.required, deadline, asyncio.get_running_loop().create_future())
-        Scatter(self._contexts[options], record, batch, [waiter]).start()
+        Scatter(self._contexts[False], record, create_probe(record), [waiter]).start()
         return waiter.future
 
-    def _dispatch_batch(self, options: SearchOptions, queries: list[_Query]) -> None:
-        self._tasks.spawn(self._send_batch(options, queries), "send a search batch")
+    def _dispatch_transient_batch(self, scope: _Scope, queries: list[_Query]) -> None:
+        del self._batchers[scope]
+        self._dispatch_batch(scope, queries)
 
-    async def _send_batch(self, options: SearchOptions, queries: list[_Query]) -> None:
+    def _dispatch_batch(self, scope: _Scope, queries: list[_Query]) -> None:
+        self._tasks.spawn(self._send_batch(scope, queries), "send a search batch")
+
+    async def _send_batch(self, scope: _Scope, queries: list[_Query]) -> None:
         dispatch_time = read_clock()
         for query in queries:
             if query.deadline <= dispatch_time and not query.future.done():
@@ -225,37 +280,61 @@ class SearchEngine:
         queries = [query for query in queries if not query.future.done()]
         try:
             if queries:
-                await self._encode_and_scatter(options, queries, dispatch_time)
+                await self._encode_and_scatter(scope, queries, dispatch_time)
         except Exception as error:
             for query in queries:
                 if not query.future.done():
                     query.future.set_exception(error)
 
-    async def _encode_and_scatter(
-        self, options: SearchOptions, queries: list[_Query], dispatch_time: float
-    ) -> None:
+    async def _encode_and_scatter(self, scope: _Scope, queries: list[_Query], dispatch_time: float) -> None:
         # The version is picked once, here, for the encoder and for every request (P4).
         record, encoder = self._versions.record, self._versions.get_active_encoder()
         if record is None or encoder is None:
             for query in queries:
                 query.future.set_result(None)
             return
+        options, sites = scope
+        if sites is not None and (unknown_sites := sites.difference(record.members)):
+            raise InvalidRequestError(f"filter.site={min(unknown_sites)!r} is not a member site")
         texts = [query.request.query for query in queries]
         if encoder.is_fast and sum(map(len, texts)) <= MAX_INLINE_ENCODE_CHARACTERS:
             vectors = encoder.encode_queries(texts)
         else:
             vectors = await asyncio.to_thread(encoder.encode_queries, texts)
-        limits = tuple([query.request.k for query in queries])
-        batch = QueryBatch(record.active.version, record.active.sha256, vectors.tobytes(), limits, options)
+        batch = _create_batch(record, options, queries, vectors)
+        probe_count = 0 if sites is None else len(record.members) - len(sites)
         waiters = [
-            Waiter(index, count_required_sites(record, each.request.min_coverage), each.deadline, each.future)
+            Waiter(
+                index,
+                probe_count + self._count_required_sites(record, sites, each.request.min_coverage),
+                each.deadline,
+                each.future,
+            )
             for index, each in enumerate(queries)
         ]
 
         def report_covered(covered_time: float) -> None:
-            self._batchers[options].record_latency(covered_time - dispatch_time)
+            if scope is _PLAIN_SCOPES[options.exact]:
+                self._batchers[scope].record_latency(covered_time - dispatch_time)
             if not options.exact:
                 self._admission.record_delay(covered_time - dispatch_time)
 
         origins = msgspec.msgpack.encode([query.origin for query in queries])
-        Scatter(self._contexts[options], record, batch, waiters, report_covered, origins).start()
+        Scatter(self._contexts[options.exact], record, batch, waiters, report_covered, origins, sites).start()
+
+
+def _create_batch(
+    record: RolloutRecord, options: SearchOptions, queries: list[_Query], vectors: NDArray[np.float32]
+) -> QueryBatch:
+    """A query with identifiers is in the batch twice, so that one fan-out yields both of its lists."""
+    content, limits, identifiers = vectors.tobytes(), [query.request.k for query in queries], []
+    for index, query in enumerate(queries):
+        if query.identifiers:
+            query.identifier_index = len(limits)
+            content += vectors[index].tobytes()
+            limits.append(query.request.k)
+            identifiers.append(query.identifiers)
+    model = record.active
+    return QueryBatch(
+        model.version, model.sha256, content, tuple(limits), options, identifiers=tuple(identifiers)
+    )

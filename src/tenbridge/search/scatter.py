@@ -13,7 +13,7 @@ from tenbridge.errors import CorruptionError, TenbridgeError
 from tenbridge.index.hits import check_hit_block, select_hits
 from tenbridge.protocol.api import Coverage, MissingReason, MissingSite
 from tenbridge.protocol.documents import Document
-from tenbridge.protocol.search import SEARCH_SITE, QueryBatch, SiteReply, SiteRequest
+from tenbridge.protocol.search import SEARCH_SITE, QueryBatch, SearchOptions, SiteReply, SiteRequest
 from tenbridge.protocol.versions import RolloutRecord, Signed
 from tenbridge.search.driver import FanoutTimer
 from tenbridge.search.hedging import Attempt, AttemptKind, Fanout, classify_error, combine_reasons
@@ -30,20 +30,28 @@ GRACE_FRACTION = 0.1
 
 _encode = msgspec.msgpack.Encoder().encode
 
+# (index into `Outcome.covered_sites`, id, score)
+RankedId = tuple[int, str, float]
+
 
 @dataclass(frozen=True, slots=True)
 class Outcome:
-    """`hits` holds (index into `covered_sites`, id, score) for each query of the batch.
+    """`hits` holds up to `limits[i]` hits for query i of the batch. `documents` is keyed by site and id.
 
-    `documents` are those of the own site's hits, by id.
+    `missing_probes` are the sites outside a site filter that have not confirmed the version. All other
+    fields describe the searched sites.
     """
 
     record: RolloutRecord
-    hits: list[list[tuple[int, str, float]]]
+    limits: Sequence[int]
+    hits: list[list[RankedId]]
     covered_sites: list[str]
-    documents: dict[str, Document]
+    documents: dict[str, dict[str, Document]]
+    own_block: bytes
     coverage: Coverage
     missing_sites: list[MissingSite]
+    missing_probes: list[MissingSite]
+    withheld_sites: list[str]
 
 
 @dataclass(frozen=True, slots=True)
@@ -62,6 +70,11 @@ class ScatterContext:
     routes: SiteRoutes
     versions: VersionTracker
     metrics: SearchMetrics
+    max_shard_count: int
+
+
+def create_probe(record: RolloutRecord) -> QueryBatch:
+    return QueryBatch(record.active.version, record.active.sha256, b"", (), SearchOptions())
 
 
 class Scatter:
@@ -69,6 +82,9 @@ class Scatter:
 
     `report_covered` gets the time at which the minimum coverage was reached, so that a few slow sites do
     not count as overload. At a deadline that passes for lack of capacity, it gets that time as a lower bound.
+
+    Members outside `searched_sites` get a version probe, because P5 needs `record.required` sites to confirm
+    the version of every response.
     """
 
     def __init__(
@@ -79,6 +95,7 @@ class Scatter:
         waiters: Sequence[Waiter],
         report_covered: Callable[[float], None] | None = None,
         origins: bytes = b"",
+        searched_sites: frozenset[str] | None = None,
     ) -> None:
         self._context = context
         self._record = record
@@ -86,6 +103,11 @@ class Scatter:
         self._waiters = waiters
         self._report_covered = report_covered
         self._sites = sorted(record.members)
+        self._probed_units: frozenset[int] = frozenset(
+            ()
+            if searched_sites is None
+            else (unit for unit, site in enumerate(self._sites) if site not in searched_sites)
+        )
         self._origins = origins
         self._body = _encode(SiteRequest(batch, origins=origins))
         self._body_with_record: bytes | None = None
@@ -111,7 +133,13 @@ class Scatter:
     def send_attempt(self, attempt: Attempt) -> None:
         context = self._context
         body = self._body
-        if context.versions.site_versions.get(self._sites[attempt.units[0]], 0) < self._batch.version:
+        needs_record = (
+            context.versions.site_versions.get(self._sites[attempt.units[0]], 0) < self._batch.version
+        )
+        if attempt.units[0] in self._probed_units:
+            record = context.versions.signed_record if needs_record else None
+            body = _encode(SiteRequest(create_probe(self._record), record))
+        elif needs_record:
             if self._body_with_record is None:
                 self._body_with_record = _encode(
                     SiteRequest(self._batch, context.versions.signed_record, origins=self._origins)
@@ -149,9 +177,14 @@ class Scatter:
                     self._report_covered(now)
         if failure is not None:
             self._fanout.record_failure(attempt, (unit,), failure, now)
-        if not self._fanout.pending:
+        if not self._fanout.pending or (self._probed_units and self._needs_no_pending_site()):
             self._answer_waiters(self._waiters)
             self._stop()
+
+    def _needs_no_pending_site(self) -> bool:
+        return len(self._replies) >= self._record.required and self._probed_units.issuperset(
+            self._fanout.pending
+        )
 
     def _adopt_superseding_record(self, signed: Signed) -> bool:
         try:
@@ -220,29 +253,50 @@ class Scatter:
                 waiter.future.set_result(None if outcome is None else (outcome, waiter.index))
 
     def _merge_replies(self) -> Outcome:
-        sites, replies, limits = self._sites, self._replies, self._batch.limits
-        units = sorted(replies)
+        sites, replies, probed_units = self._sites, self._replies, self._probed_units
+        limits, selection = self._batch.limits, self._batch.options.selection
+        if selection is not None and selection.group_by_case:
+            # A site lists a case at most once per shard, so this many hits hold the best k cases.
+            limits = tuple(limit * self._context.max_shard_count for limit in limits)
+        units = sorted(replies.keys() - probed_units if probed_units else replies)
         covered_sites = [sites[unit] for unit in units]
         hits = select_hits([replies[unit].block for unit in units], limits) if units and limits else []
-        documents = {}
+        documents, withheld_sites, own_block = {}, [], b""
+        for unit in units:
+            reply = replies[unit]
+            if reply.documents:
+                documents[sites[unit]] = {each.id: each for each in reply.documents}
+            elif reply.is_withheld:
+                withheld_sites.append(sites[unit])
         if self._context.own_site in covered_sites:
-            documents = {each.id: each for each in replies[sites.index(self._context.own_site)].documents}
+            own_block = replies[sites.index(self._context.own_site)].block
         reasons = dict(self._fanout.failures)
         for unit in self._fanout.pending:
             reasons[unit] = combine_reasons("timeout", reasons.get(unit, "timeout"))
+        missing_sites: list[MissingSite] = []
+        missing_probes: list[MissingSite] = []
+        for unit in sorted(reasons):
+            (missing_probes if unit in probed_units else missing_sites).append(
+                MissingSite(sites[unit], reasons[unit])
+            )
+        searched_count = len(sites) - len(probed_units)
         return Outcome(
             self._record,
+            limits,
             hits,
             covered_sites,
             documents,
-            Coverage(len(units) / len(sites), len(units), len(sites)),
-            [MissingSite(sites[unit], reasons[unit]) for unit in sorted(reasons)],
+            own_block,
+            Coverage(len(units) / searched_count, len(units), searched_count),
+            missing_sites,
+            missing_probes,
+            withheld_sites,
         )
 
     def _drop_corrupt_replies(self) -> None:
-        for unit, reply in list(self._replies.items()):
+        for unit in self._replies.keys() - self._probed_units:
             try:
-                check_hit_block(reply.block, len(self._batch.limits))
+                check_hit_block(self._replies[unit].block, len(self._batch.limits))
             except CorruptionError as error:
                 logger.warning("site=%s sent a malformed hit block: %s", self._sites[unit], error)
                 del self._replies[unit]

@@ -78,7 +78,7 @@ class TermScan:
         """Return the batch's hit block. Thread-safe. Raises LimitExceededError beyond the read limit."""
         limits, count = batch.limits, batch.query_count
         size, excess_bytes = divmod(len(batch.vectors), len(limits))
-        if excess_bytes or len(batch.identifiers) > count:
+        if not size or excess_bytes or len(batch.identifiers) > count:
             raise InvalidRequestError(f"vectors or identifiers does not fit limit_count={len(limits)}")
         vectors = [batch.vectors[start : start + size] for start in range(0, len(batch.vectors), size)]
         if self.selection is None:

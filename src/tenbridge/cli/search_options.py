@@ -1,0 +1,46 @@
+"""The search command's notation for phrases and filters."""
+
+import re
+from collections.abc import Sequence
+from typing import Any
+
+import msgspec
+
+from tenbridge.errors import InvalidRequestError
+
+_QUOTED_PHRASE = re.compile('["\u201c\u201e]([^"\u201c\u201d]*\\w[^"\u201c\u201d]*)["\u201c\u201d]')
+_CONDITION = re.compile(r"([^<>=!]+)(>=|<=|>|<|=)(.+)", re.DOTALL)
+_BOUND_OPERATORS = {">=": "gte", ">": "gt", "<=": "lte", "<": "lt"}
+
+
+def find_quoted_phrases(query: str) -> list[str]:
+    return _QUOTED_PHRASE.findall(query)
+
+
+def parse_filter(conditions: Sequence[str], sites: Sequence[str]) -> dict[str, Any]:
+    """Convert `FIELD=VALUE` and `FIELD>=VALUE`. Repeated values of one field are alternatives."""
+    fields: dict[str, dict[str, Any]] = {"site": {"in": list(sites)}} if sites else {}
+    for condition in conditions:
+        match = _CONDITION.fullmatch(condition)
+        if match is None:
+            raise InvalidRequestError(
+                f"filter={condition!r}: expected FIELD=VALUE, or one of > >= < <= for ="
+            )
+        name, operator, text = (part.strip() for part in match.groups())
+        operators, value = fields.setdefault(name, {}), _parse_value(text)
+        if operator != "=":
+            operators[_BOUND_OPERATORS[operator]] = value
+        else:
+            # A command line does not tell the number 81 from the string "81", so both match.
+            operators.setdefault("in", []).extend(
+                [value] if isinstance(value, str) or name == "site" else [value, text]
+            )
+    return fields
+
+
+def _parse_value(text: str) -> Any:
+    try:
+        value = msgspec.json.decode(text)
+    except msgspec.DecodeError:
+        return text
+    return text if isinstance(value, dict | list) else value
