@@ -53,7 +53,7 @@ def spawn_process(command: Sequence[str], marker: str, log_file: Path) -> subpro
             stdin=subprocess.DEVNULL,
             stdout=log,
             stderr=log,
-            start_new_session=True,
+            process_group=0,
         )
     # Popen returns during execve, slightly before the kernel exposes the new environment.
     try:
