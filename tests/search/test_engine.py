@@ -208,3 +208,33 @@ def test_exact_queries_beyond_the_running_limit_wait_in_their_own_batches(run_sc
         assert all(batch.options.exact == (2 not in batch.limits) for batch in batches)
 
     run_scenario(scenario)
+
+
+def test_a_site_filter_searches_its_sites_and_only_probes_the_others(run_scenario):
+    async def scenario(gateway):
+        gateway.scripted_replies["site-03"] = None
+        result = await gateway.search(filter={"site": "site-01"})
+        assert (result.outcome.covered_sites, result.outcome.missing_sites) == (["site-01"], [])
+        assert [request.batch.vectors for request in gateway.list_requests("site-02")] == [b""]
+
+    run_scenario(scenario)
+
+
+@pytest.mark.parametrize("failed_sites", [["site-01"], ["site-02", "site-03"]])
+def test_a_site_filter_needs_its_sites_and_the_version_quorum(run_scenario, failed_sites):
+    async def scenario(gateway):
+        gateway.scripted_replies = dict.fromkeys(failed_sites, UnreachableError("down"))
+        with pytest.raises(InsufficientCoverageError) as caught:
+            await gateway.search(filter={"site": ["site-00", "site-01"]})
+        assert [missing["site"] for missing in caught.value.fields["missing_sites"]] == failed_sites
+
+    run_scenario(scenario)
+
+
+def test_a_site_filter_cannot_keep_a_gateway_on_a_retired_version(run_scenario):
+    async def scenario(gateway):
+        gateway.site_versions |= {"site-02": 2, "site-03": 2}
+        result = await gateway.search(filter={"site": "site-01"})
+        assert result.outcome.record.active.version == 2
+
+    run_scenario(scenario)

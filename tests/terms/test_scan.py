@@ -1,0 +1,86 @@
+"""Scans of selected rows against a NumPy reference."""
+
+import msgspec
+import numpy as np
+import pytest
+
+from tenbridge.errors import LimitExceededError
+from tenbridge.index.hits import select_hits
+from tenbridge.index.jobs import run_index_job
+from tenbridge.index.version_index import VersionIndex
+from tenbridge.protocol.api import SearchRequest
+from tenbridge.protocol.documents import Document
+from tenbridge.protocol.search import QueryBatch, SearchOptions
+from tenbridge.terms import scan
+from tenbridge.terms.filters import create_selection
+from tests.index.support import create_vectors
+from tests.terms.support import TermShard
+
+ROW_COUNT = 100_000
+VECTORS = create_vectors(ROW_COUNT, 32, seed=1).astype(np.float16)
+QUERIES = create_vectors(40, 32, seed=2)
+SCORES = QUERIES @ VECTORS.astype(np.float32).T
+ROWS = np.arange(ROW_COUNT)
+
+
+@pytest.fixture(scope="module")
+def search(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("scan")
+    shard, index = TermShard(directory), VersionIndex(directory / "index", 32, [0], 0.95)
+    for start in range(0, ROW_COUNT, 10_000):
+        shard.put_documents(
+            [
+                Document(
+                    str(row),
+                    "b a" if row % 100 else "a b",
+                    msgspec.json.encode({"n": row, "case_id": row % 20}),
+                )
+                for row in range(start, start + 10_000)
+            ]
+        )
+        shard.run_jobs()
+    index.write_vectors(0, ROWS, VECTORS)
+    snapshots = {0: shard.rows}
+    while job := index.plan_job(snapshots):
+        run_index_job(job, create_vectors(300, 32, seed=3))
+        index.install_job(job)
+
+    def search(exact=False, **options):
+        selection = create_selection(SearchRequest("query", **options))
+        views, readers = {0: shard.terms.get_view()}, {0: shard.open_reader()}
+        term_scan = scan.TermScan(
+            index, index.prepare_scan(snapshots, exact), exact, selection, snapshots, views, readers
+        )
+        batch = QueryBatch(1, "", QUERIES.tobytes(), (10,) * len(QUERIES), SearchOptions(exact, selection))
+        return [
+            [int(hit[1]) for hit in hits] for hits in select_hits([term_scan.search(batch)], batch.limits)
+        ]
+
+    return search
+
+
+def measure_recall(results, eligible_rows):
+    expected = [eligible_rows[np.argsort(-scores[eligible_rows])[:10]] for scores in SCORES]
+    assert all(np.isin(rows, eligible_rows).all() and len(rows) == 10 for rows in results)
+    return np.mean([np.isin(rows, best).mean() for rows, best in zip(results, expected, strict=True)])
+
+
+@pytest.mark.parametrize("selected_count", [10, 1_000, 10_000, 50_000, 90_000])
+def test_filtered_recall(search, selected_count):
+    assert measure_recall(search(filter={"n": {"lt": selected_count}}), ROWS[:selected_count]) >= 0.95
+
+
+def test_a_rare_phrase_of_common_words_is_found(search):
+    assert measure_recall(search(exact=True, terms=["a b"]), ROWS[::100]) == 1
+
+
+def test_grouping_returns_the_best_rows_of_the_best_cases(search):
+    for rows, scores in zip(search(exact=True, group_by="case_id"), SCORES, strict=True):
+        best_scores = np.sort(scores.reshape(-1, 20).max(axis=0))[::-1][:10]
+        assert scores[rows] == pytest.approx(best_scores, abs=1e-5)
+
+
+def test_a_phrase_that_needs_too_many_reads_fails_instead_of_omitting_hits(search, monkeypatch):
+    monkeypatch.setattr(scan, "MAX_READ_COUNT", 100)
+    with pytest.raises(LimitExceededError):
+        search(terms=["a b"])

@@ -1,0 +1,126 @@
+"""The chain of segments stays complete through builds, merges, restarts and damage."""
+
+import random
+import struct
+
+import numpy as np
+import pytest
+
+from tenbridge._native import terms as native
+from tenbridge.protocol.documents import Document
+from tenbridge.terms import segment, shard_terms
+from tenbridge.terms.conditions import encode_word_ranges, select_rows
+from tenbridge.terms.text import hash_term
+from tests.terms.support import TermShard
+
+WORDS = ["alpha", "beta", "gamma", "delta", "epsilon", "zeta"]
+
+
+@pytest.fixture(autouse=True)
+def small_limits(monkeypatch):
+    limits = {"MIN_FILE_ROWS": 40, "MIN_JOB_ROWS": 8, "ROWS_PER_STORED_PART": 16, "MAX_HELD_BYTES": 2000}
+    for name, value in (limits | {"MAX_MERGE_BYTES": 900}).items():
+        monkeypatch.setattr(shard_terms, name, value)
+    monkeypatch.setattr(segment, "MAX_BUILD_CHARACTERS", 1500)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_random_operations_agree_with_a_reference(shard, seed):
+    generator = random.Random(seed)
+    expected = {}
+    for _ in range(250):
+        action = generator.choice(
+            ["put"] * 4 + ["snapshot", "delete", "build", "build", "purge", "reopen", "damage"]
+        )
+        ids = [str(generator.randrange(500)) for _ in range(generator.randint(1, 30))]
+        if action in ("put", "snapshot"):
+            is_private = generator.random() < 0.03
+            documents = [
+                Document(each, " ".join(generator.choices(WORDS, k=3)), private=is_private) for each in ids
+            ]
+            shard.put_documents(documents, notify=action == "put")
+            expected |= {document.id: document for document in documents}
+        elif action == "delete":
+            shard.delete_documents(ids)
+            expected = {key: document for key, document in expected.items() if key not in ids}
+        elif action in ("build", "purge"):
+            shard.run_jobs(purge=action == "purge")
+        else:
+            if action == "damage" and (paths := sorted(shard.directory.iterdir())):
+                path = generator.choice(paths)
+                content = path.read_bytes()
+                path.unlink()
+                path.write_bytes(content[: generator.randrange(len(content))])
+            shard.reopen_terms()
+        word = generator.choice(WORDS)
+        assert shard.find_word(word) == {key for key, each in expected.items() if word in each.text.split()}
+        shared_rows = shard.store.shared_rows
+        shared_ids = {key for key, document in expected.items() if not document.private}
+        assert {shared_rows.get_id(row).decode() for row in shared_rows.find_live_rows()} == shared_ids
+        assert shared_rows.live_count == len(shared_ids)
+        assert (shared_rows is shard.rows) == (len(shared_ids) == len(expected))
+
+
+def test_a_purge_removes_the_keys_of_dead_rows_from_files_and_memory(shard):
+    shard.put_documents([Document(str(index), f"account {10**9 + index}") for index in range(50)])
+    shard.run_jobs()
+    shard.put_text("account 1000000099", document_id="pending")
+    keys = [struct.pack("=Q", *hash_term(number)) for number in ("1000000007", "1000000099")]
+
+    def find_stored_keys():
+        contents = [path.read_bytes() for path in shard.directory.iterdir()]
+        contents += map(bytes, shard.terms.get_view().get_segments())
+        return [key for key in keys if any(key in content for content in contents)]
+
+    shard.delete_documents(["7", "pending"])
+    assert find_stored_keys() == keys
+    shard.run_jobs(purge=True)
+    assert (find_stored_keys(), shard.find_word("1000000008")) == ([], {"8"})
+
+
+def test_a_view_keeps_the_rows_of_its_moment(shard):
+    shard.put_documents([Document(str(index), "alpha") for index in range(50)])
+    shard.run_jobs()
+    view, rows = shard.terms.get_view(), shard.rows
+    shard.put_documents([Document(str(index), "alpha") for index in range(50)])
+    shard.run_jobs(purge=True)
+    assert select_rows(view, rows, encode_word_ranges(hash_term("alpha"))).live_count == 50
+
+
+def test_segments_ahead_of_the_store_are_kept_for_the_replay(shard, tmp_path):
+    batches = [[Document(f"{batch}/{index}", "alpha") for index in range(30)] for batch in range(3)]
+    for batch in batches[:2]:
+        shard.put_documents(batch)
+    shard.run_jobs()
+    restarted = TermShard(tmp_path / "restarted")
+    restarted.directory = shard.directory
+    restarted.reopen_terms()
+    for count, batch in enumerate(batches, 1):
+        restarted.put_documents(batch)
+        assert len(restarted.find_word("alpha")) == 30 * count
+    assert restarted.terms.get_view().pending_row_count == 30
+
+
+def test_a_replica_with_many_pending_rows_is_not_searchable(shard, monkeypatch):
+    monkeypatch.setattr(shard_terms, "MAX_PENDING_ROWS", 20)
+    shard.put_documents([Document(str(index), "alpha") for index in range(50)], notify=False)
+    assert not shard.terms.get_view().is_searchable
+    shard.run_jobs()
+    assert shard.terms.get_view().is_searchable
+
+
+def test_damaged_input_never_selects_a_row_outside_the_mask(shard):
+    generator = random.Random(3)
+    shard.put_documents([Document(str(index), f"alpha {index}") for index in range(300)])
+    content = bytes(shard.terms.get_view().get_segments()[0])
+    mask, every_word = np.full(20, 255, np.uint8), struct.pack("=QQQ", 0, 0, 2**64 - 1)
+    for _ in range(2000):
+        damaged = bytearray(content[: generator.choice([len(content), generator.randrange(len(content))])])
+        for _ in range(20 if damaged else 0):
+            damaged[generator.randrange(len(damaged))] = generator.randrange(256)
+        native.list_metadata_keys(bytes(generator.choices(b'{}[]":,\\-1e2024T', k=generator.randrange(30))))
+        try:
+            bitmap, count = native.select_rows((memoryview(bytes(damaged)),), every_word, mask, 150)
+        except ValueError:
+            continue
+        assert int.from_bytes(bitmap, "little") >> 150 == 0 and count <= 150
