@@ -1,0 +1,37 @@
+"""Patches the server processes of a test cluster, so that the product needs no test switches.
+
+Python imports this module at start-up when its directory is on PYTHONPATH; see `support.apply_patches`.
+"""
+
+import os
+import shutil
+from functools import partial
+from pathlib import Path
+
+
+def disable_deduplication():
+    from tenbridge.storage.document_store import DocumentStore
+
+    DocumentStore.read_result = lambda self, key_epoch, key: None
+
+
+def shorten_log():
+    """Flush the database and truncate the log after kilobytes, so that a small shard needs snapshots."""
+    from tenbridge.replication import host
+
+    host.LogLimits = partial(host.LogLimits, checkpoint_bytes=16_384, segment_bytes=16_384)
+
+
+def simulate_low_disk():
+    """A directory that holds a file named `low-disk` reports one free megabyte."""
+    read_disk_usage = shutil.disk_usage
+
+    def read_reduced_disk_usage(path):
+        usage = read_disk_usage(path)
+        return usage._replace(free=1 << 20) if Path(path, "low-disk").exists() else usage
+
+    shutil.disk_usage = read_reduced_disk_usage
+
+
+for patch_name in os.environ.get("TEST_PATCHES", "").split():
+    globals()[patch_name]()
