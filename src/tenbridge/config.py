@@ -12,7 +12,10 @@ from tenbridge.validation import convert_value
 
 Seconds = Annotated[float, Meta(gt=0, le=1e9)]
 Name = Annotated[str, Meta(pattern=r"^[a-z0-9][a-z0-9-]{0,62}$")]
-Address = Annotated[str, Meta(pattern=r"^.+:[0-9]{1,5}$")]
+# host:port, with a port of at most 65535.
+Address = Annotated[
+    str, Meta(pattern=r"^.+:([1-5]?[0-9]{1,4}|6[0-4][0-9]{3}|65[0-4][0-9]{2}|655[0-2][0-9]|6553[0-5])$")
+]
 TokenRole = Literal["analyst", "loader", "approver", "auditor", "admin"]
 ALL_ROLES: tuple[TokenRole, ...] = get_args(TokenRole)
 
@@ -57,6 +60,13 @@ class SiteEntry(Section, kw_only=True, frozen=True):
 
     def get_replica_nodes(self, shard: int) -> tuple[NodeEntry, ...]:
         return tuple(node for node in self.nodes if shard in node.shards)
+
+    def check_placement(self) -> None:
+        shards = sorted({shard for node in self.nodes for shard in node.shards})
+        if shards != list(range(self.shard_count)):
+            raise ConfigurationError(
+                f"site={self.name!r}: shards={shards} with shard_count={self.shard_count}"
+            )
 
 
 class CoordinatorEntry(Section, kw_only=True, frozen=True):
@@ -163,6 +173,7 @@ class CoordinatorConfig(ProcessConfig, kw_only=True, frozen=True):
 
 
 SectionT = TypeVar("SectionT", bound=Section)
+ProcessConfigT = TypeVar("ProcessConfigT", bound=ProcessConfig)
 
 
 def load_config(path: Path, config_type: type[SectionT]) -> SectionT:
@@ -172,6 +183,25 @@ def load_config(path: Path, config_type: type[SectionT]) -> SectionT:
         return convert_value(table, config_type, dec_hook=lambda _, value: path.absolute().parent / value)
     except (OSError, ValueError) as error:
         raise ConfigurationError(f"{path}: {error}") from error
+
+
+def prepare_process(path: Path, config_type: type[ProcessConfigT]) -> tuple[ProcessConfigT, Consortium]:
+    """Read a server's configuration and its consortium file, and create its data directory."""
+    config = load_config(path, config_type)
+    if not config.consortium_file.is_file():
+        raise ConfigurationError(f"{path}: consortium_file={config.consortium_file} is not a file")
+    consortium = load_config(config.consortium_file, Consortium)
+    for site in consortium.sites:
+        site.check_placement()
+        if site is not consortium.get_site(site.name):
+            raise ConfigurationError(f"{config.consortium_file}: name={site.name!r} is used by two sites")
+    try:
+        config.data_directory.mkdir(parents=True, exist_ok=True)
+    except OSError as error:
+        raise ConfigurationError(
+            f"{path}: data_directory={config.data_directory}: {error.strerror}"
+        ) from error
+    return config, consortium
 
 
 def encode_config(config: Section) -> bytes:

@@ -1,19 +1,20 @@
 """Corrupt files and full disks at one node of a site."""
 
+import base64
 import hashlib
+import random
 import resource
 import shutil
-from itertools import count
 
 import pytest
 
+from tenbridge.protocol.documents import compute_shard
 from tests.process.support import (
     Gateway,
     ScoreChecker,
     apply_patches,
     count_embedded_rows,
     create_cluster,
-    create_text,
     create_texts,
     get_data_directory,
     list_replica_nodes,
@@ -24,6 +25,9 @@ from tests.support import wait_until
 
 # Enough rows per shard for a search segment.
 TEXTS = create_texts("case", 5_000)
+# This text is incompressible, so that it can be found in the database files.
+TARGET_ID = "case-2500"
+TEXTS[TARGET_ID] = base64.b64encode(random.Random(0).randbytes(9_000)).decode()
 NODE = "site-00-node-0"
 
 
@@ -47,10 +51,14 @@ def corrupt_file(path, start=0.0, stop=1.0):
         file.write(content)
 
 
-def corrupt_documents(cluster, name):
-    """Damage blocks of document text, which opening the database does not read."""
-    paths = list(get_data_directory(cluster, name).glob("documents/shard-1/[0-9]*/*.sst"))
-    corrupt_file(max(paths, key=lambda path: path.stat().st_size), 0.6, 0.7)
+def corrupt_target_document(cluster, name):
+    """Damage one block of document text, which opening the database does not read."""
+    excerpt = TEXTS[TARGET_ID][6_000:6_020].encode()
+    paths = get_data_directory(cluster, name).glob("documents/*/[0-9]*/*.sst")
+    (path,) = [path for path in paths if excerpt in path.read_bytes()]
+    with path.open("r+b") as file:
+        file.seek(path.read_bytes().index(excerpt))
+        file.write(bytes(len(excerpt)))
 
 
 def check_node(cluster, name):
@@ -68,7 +76,7 @@ def check_node(cluster, name):
             )
             assert body["hits"][0]["id"] == document_id
             assert all(hit["text"] == TEXTS[hit["id"]] for hit in body["hits"])
-            assert checker.find_wrong_scores(query, body) == []
+            assert checker.find_wrong_scores(query, body, TEXTS.get) == []
 
 
 def test_corrupt_vectors_and_segments_are_copied_from_a_peer_and_rebuilt(cluster):
@@ -126,15 +134,16 @@ def read_digest(path):
 
 def test_database_that_is_found_corrupt_by_a_read_is_replaced_without_a_failed_request(cluster):
     cluster.terminate(NODE)
-    corrupt_documents(cluster, NODE)
+    corrupt_target_document(cluster, NODE)
     quarantine_count = cluster.read_log(NODE).count("will copy the shard from its peers")
     cluster.start()
     assert cluster.read_log(NODE).count("will copy the shard from its peers") == quarantine_count
-    process_id, gateway, seeds = cluster.get_process(NODE).pid, Gateway(cluster), count()
+    process_id, gateway = cluster.get_process(NODE).pid, Gateway(cluster)
 
     def search_once():
-        hits = gateway.search(create_text(next(seeds)), k=1000)["hits"]
-        assert [hit["text"] for hit in hits] == [TEXTS[hit["id"]] for hit in hits]
+        assert gateway.search(TEXTS[TARGET_ID], k=1, exact=True)["hits"][0]["text"] == TEXTS[TARGET_ID]
+        response = gateway.send("GET", f"/v1/documents/{TARGET_ID}", "analyst")
+        assert response.json()["text"] == TEXTS[TARGET_ID]
         return cluster.read_log(NODE).count("will copy the shard from its peers") > quarantine_count
 
     wait_until(search_once)
@@ -145,8 +154,8 @@ def test_database_that_is_found_corrupt_by_a_read_is_replaced_without_a_failed_r
 
 
 def test_corrupt_database_of_a_leader_is_not_copied_to_an_empty_replica(cluster):
-    leader, _, emptied = list_replica_nodes(cluster.create_client(), 1)
-    corrupt_documents(cluster, leader)
+    leader, _, emptied = list_replica_nodes(cluster.create_client(), compute_shard(TARGET_ID, 2))
+    corrupt_target_document(cluster, leader)
     restart_count = cluster.read_log(leader).count("restarting to replace")
     cluster.wipe(emptied)
     cluster.start()

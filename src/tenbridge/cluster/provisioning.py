@@ -217,9 +217,7 @@ def _check_site_entry(site: SiteEntry) -> None:
         raise ConfigurationError(f"site={site.name!r}: ca_certificate is not a PEM certificate") from error
     if (organisation := get_subject_attribute(authority, NameOID.ORGANIZATION_NAME)) != site.name:
         raise ConfigurationError(f"site={site.name!r}: ca_certificate belongs to {organisation!r}")
-    shards = sorted({shard for node in site.nodes for shard in node.shards})
-    if shards != list(range(site.shard_count)):
-        raise ConfigurationError(f"site={site.name!r}: shards={shards} with shard_count={site.shard_count}")
+    site.check_placement()
 
 
 def _check_same_placement(previous: SiteEntry, entry: SiteEntry) -> None:

@@ -8,7 +8,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import load_pem_private_key, load_pem_public_key
 from prometheus_client import CollectorRegistry, ProcessCollector
 
-from tenbridge.config import Consortium, CoordinatorConfig, load_config
+from tenbridge.config import Consortium, CoordinatorConfig, prepare_process
 from tenbridge.coordinator.api import CoordinatorApi
 from tenbridge.coordinator.context import CoordinatorContext
 from tenbridge.coordinator.metrics import CoordinatorCollector
@@ -28,8 +28,7 @@ from tenbridge.web.server import start_https_server
 
 
 def run(config_path: Path) -> None:
-    config = load_config(config_path, CoordinatorConfig)
-    consortium = load_config(config.consortium_file, Consortium)
+    config, consortium = prepare_process(config_path, CoordinatorConfig)
     run_service(config.name, lambda stop_requested: serve(config, consortium, stop_requested))
 
 

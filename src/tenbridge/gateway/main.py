@@ -10,7 +10,7 @@ from prometheus_client import CollectorRegistry
 
 from tenbridge.audit.log import AuditLog
 from tenbridge.audit.origins import SearchAuditor
-from tenbridge.config import Consortium, GatewayConfig, load_config
+from tenbridge.config import Consortium, GatewayConfig, prepare_process
 from tenbridge.gateway.access_request_routes import AccessRequestRoutes
 from tenbridge.gateway.admin_routes import AdminRoutes
 from tenbridge.gateway.audit_routes import AuditRoutes
@@ -54,8 +54,7 @@ def create_gateway(
     return create_application(routes, GatewayAuthenticator(config, named_tokens), "Tenbridge gateway", audit)
 
 
-async def serve(config: GatewayConfig, stop_requested: asyncio.Event) -> None:
-    consortium = load_config(config.consortium_file, Consortium)
+async def serve(config: GatewayConfig, consortium: Consortium, stop_requested: asyncio.Event) -> None:
     network = Network(config, consortium)
     tasks = TaskSet()
     audit = AuditLog(config)
@@ -75,5 +74,5 @@ async def serve(config: GatewayConfig, stop_requested: asyncio.Event) -> None:
 
 
 def run(config_path: Path) -> None:
-    config = load_config(config_path, GatewayConfig)
-    run_service(config.name, partial(serve, config))
+    config, consortium = prepare_process(config_path, GatewayConfig)
+    run_service(config.name, partial(serve, config, consortium))

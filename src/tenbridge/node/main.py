@@ -7,7 +7,7 @@ from functools import partial
 from pathlib import Path
 
 from tenbridge.audit.log import AuditLog
-from tenbridge.config import Consortium, NodeConfig, load_config
+from tenbridge.config import Consortium, NodeConfig, prepare_process
 from tenbridge.errors import ConfigurationError
 from tenbridge.node.access_requests import ForeignAccessService, ShardAccessService
 from tenbridge.node.backfill import Backfill
@@ -37,11 +37,9 @@ logger = logging.getLogger(__name__)
 
 
 def run(config_path: Path) -> None:
-    config = load_config(config_path, NodeConfig)
-    consortium = load_config(config.consortium_file, Consortium)
+    config, consortium = prepare_process(config_path, NodeConfig)
     if config.name not in [node.name for node in consortium.get_site(config.site).nodes]:
         raise ConfigurationError(f"name={config.name!r} is not a node of site={config.site!r}")
-    config.data_directory.mkdir(parents=True, exist_ok=True)
     with (config.data_directory / "lock").open("w") as lock_file:
         try:
             fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -51,20 +49,24 @@ def run(config_path: Path) -> None:
 
 
 async def _serve(config: NodeConfig, consortium: Consortium, stop_requested: asyncio.Event) -> None:
+    network = Network(config, consortium)
     audit = AuditLog(config)
     async with audit.run_writer():
-        needs_restart = await _run_services(config, consortium, audit, stop_requested)
+        needs_restart = await _run_services(config, consortium, network, audit, stop_requested)
     if needs_restart:
         restart_process()
 
 
 async def _run_services(
-    config: NodeConfig, consortium: Consortium, audit: AuditLog, stop_requested: asyncio.Event
+    config: NodeConfig,
+    consortium: Consortium,
+    network: Network,
+    audit: AuditLog,
+    stop_requested: asyncio.Event,
 ) -> bool:
     """Return whether the process must restart to replace a corrupt database."""
     directory, settings = config.data_directory, consortium.settings
     tasks = TaskSet()
-    network = Network(config, consortium)
     shards = LocalShards(network, consortium.get_site(config.site), directory, settings.lease_duration_s)
     models = NodeModels(network, consortium, directory / "models")
     verifier = Verifier(consortium.signing_public_key)

@@ -110,7 +110,7 @@ class ModelStore:
                 return
             except TenbridgeError as error:
                 failures.append(f"{source[0].name}: {error.code}")
-        raise UnavailableError(f"no source delivered the weights with sha256={sha256}: {failures}")
+        raise UnavailableError(f"no source delivered the weights with sha256={sha256}: {sorted(failures)}")
 
 
 async def _download_chunks(sha256: str, source: ModelSource) -> list[bytes]:
