@@ -147,7 +147,9 @@ def test_spaced_account_number_stays_in_one_chunk():
     assert any("0012 3456 7890" in chunk for chunk in split_text("funds were sent to the 0012 3456 7890", 32))
 
 
-@pytest.mark.parametrize("text", ["-1234.5", "-1,234.50", "-1.234,50", "(1 234,5)", "$1'234.50-"])
+@pytest.mark.parametrize(
+    "text", ["-1234.5", "-1,234.50", "-1.234,50", "(1 234,5)", "-1.2345E+03", "$1'234.50-"]
+)
 def test_number_spellings(text):
     assert parse_number(text, None) == -1234.5
 

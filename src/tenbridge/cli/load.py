@@ -129,6 +129,8 @@ def load_files(
                 advice = " Repeat the command with --resume to continue." if checkpoint_path else ""
                 print_diagnostic(f"Stopped after saving at least {saved_count:,} items.{advice}")
             raise
+    if not (summary.acknowledged or errors):
+        print_diagnostic("warning: the input has no rows")
     if as_json:
         print_json({**dataclasses.asdict(summary), "errors": errors})
     else:

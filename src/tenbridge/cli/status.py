@@ -15,6 +15,7 @@ from tenbridge.errors import UnavailableError
 if TYPE_CHECKING:
     from tenbridge.protocol.api import StatusResponse
     from tenbridge.protocol.coordinator_api import CoordinatorStatus
+    from tenbridge.protocol.overview import ConsortiumOverview
     from tenbridge.protocol.status import BuildProgress
 
 T = TypeVar("T")
@@ -78,6 +79,21 @@ def show_status(
         raise typer.Exit(1)
 
 
+@app.command("consortium")
+@add_connection_options
+def show_consortium(connection: Connection, as_json: JsonFlag = False) -> None:
+    """Show every site's versions and the latest rounds, with any token of your own site."""
+    with connection.open_gateway("analyst", **_CLIENT_OPTIONS) as client:
+        overview = client.get_consortium()
+    if as_json:
+        print_json(overview)
+        return
+    print_reports(overview)
+    print_text(f"\nActive version: {overview.active_version or 'not confirmed'}.\n")
+    rows = ((each.round, each.state, len(each.contributors), each.model_version) for each in overview.rounds)
+    print_table(("round", "state", "contributors", "version"), rows)
+
+
 def print_sites(sites: Sequence["StatusResponse"]) -> None:
     rows: list[Sequence[object]] = []
     for site in sites:
@@ -93,7 +109,7 @@ def print_sites(sites: Sequence["StatusResponse"]) -> None:
                 print_text(f"{site.site}: version {build.version} waits for: {blocker}")
 
 
-def print_reports(status: "CoordinatorStatus") -> None:
+def print_reports(status: "CoordinatorStatus | ConsortiumOverview") -> None:
     rows: list[Sequence[object]] = []
     for site in status.sites:
         report_age = None if site.report_age_s is None else f"{format_duration(site.report_age_s)} ago"

@@ -30,6 +30,7 @@ from tenbridge.protocol.api import (
     StatusResponse,
     TrainingPairLine,
 )
+from tenbridge.protocol.overview import CallerIdentity, ConsortiumOverview
 from tenbridge.validation import convert_value
 
 BatchCallback = Callable[[BulkResponse], None]
@@ -193,6 +194,16 @@ def get_status(session: Session, /) -> Operation[StatusResponse]:
     return session.fetch_json(Call("GET", "/v1/status"), StatusResponse)
 
 
+def get_consortium(session: Session, /) -> Operation[ConsortiumOverview]:
+    """Return every site's builds, and the latest rounds and models. It needs a running coordinator."""
+    return session.fetch_json(Call("GET", "/v1/consortium"), ConsortiumOverview)
+
+
+def get_identity(session: Session, /) -> Operation[CallerIdentity]:
+    """Return the site, name and role of the client's token."""
+    return session.fetch_json(Call("GET", "/v1/identity"), CallerIdentity)
+
+
 def _send_lines(
     session: Session, path: str, items: Iterable[object], batch_size: int, on_batch: BatchCallback | None
 ) -> Operation[BulkResponse]:
@@ -278,6 +289,8 @@ class Client(SyncDriver):
     delete_documents = create_sync_method(delete_documents)
     delete_cases = create_sync_method(delete_cases)
     get_status = create_sync_method(get_status)
+    get_consortium = create_sync_method(get_consortium)
+    get_identity = create_sync_method(get_identity)
     request_access = create_sync_method(access_requests.request_access)
     list_access_requests = create_sync_method(access_requests.list_access_requests)
     get_access_request = create_sync_method(access_requests.get_access_request)
@@ -306,6 +319,8 @@ class AsyncClient(AsyncDriver):
     delete_documents = create_async_method(delete_documents)
     delete_cases = create_async_method(delete_cases)
     get_status = create_async_method(get_status)
+    get_consortium = create_async_method(get_consortium)
+    get_identity = create_async_method(get_identity)
     request_access = create_async_method(access_requests.request_access)
     list_access_requests = create_async_method(access_requests.list_access_requests)
     get_access_request = create_async_method(access_requests.get_access_request)

@@ -103,8 +103,11 @@ class Leader:
 
     async def list_models(self) -> ModelList:
         active_version = await self.rollout.confirm_active_version()
+        return ModelList(active_version, self.describe_models(active_version))
+
+    def describe_models(self, active_version: int | None) -> list[ModelInfo]:
         states = self.rollout.state.get_model_states(active_version)
-        models = [
+        return [
             ModelInfo(
                 version=version,
                 sha256=manifest.model.sha256,
@@ -120,7 +123,6 @@ class Leader:
             )
             for version, manifest in sorted(self.history.manifests.items())
         ]
-        return ModelList(active_version, models)
 
     async def get_status(self) -> CoordinatorStatus:
         active_version = await self.rollout.confirm_active_version()

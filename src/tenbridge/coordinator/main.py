@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import AsyncExitStack
+from functools import partial
 from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -12,9 +13,11 @@ from tenbridge.config import Consortium, CoordinatorConfig, prepare_process
 from tenbridge.coordinator.api import CoordinatorApi
 from tenbridge.coordinator.context import CoordinatorContext
 from tenbridge.coordinator.metrics import CoordinatorCollector
+from tenbridge.coordinator.overview import describe_consortium
 from tenbridge.coordinator.proxy import LeaderProxy
 from tenbridge.coordinator.service import CoordinatorService
 from tenbridge.errors import ConfigurationError
+from tenbridge.protocol.overview import GET_OVERVIEW
 from tenbridge.protocol.versions import READ_COORDINATOR_MODEL
 from tenbridge.registry.base import Registry
 from tenbridge.registry.etcd import EtcdRegistry
@@ -47,6 +50,7 @@ async def serve(config: CoordinatorConfig, consortium: Consortium, stop_requeste
 
         context = CoordinatorContext(config.name, consortium, network, models, signing_key)
         service = CoordinatorService(context, registry)
+        network.register(GET_OVERVIEW, partial(describe_consortium, service))
         proxy = LeaderProxy(consortium, service.election)
         resources.push_async_callback(proxy.close)
 

@@ -15,6 +15,7 @@ from tenbridge.gateway.access_request_routes import AccessRequestRoutes
 from tenbridge.gateway.admin_routes import AdminRoutes
 from tenbridge.gateway.audit_routes import AuditRoutes
 from tenbridge.gateway.authentication import GatewayAuthenticator, NamedTokens
+from tenbridge.gateway.console_routes import ConsoleRoutes
 from tenbridge.gateway.document_routes import DocumentRoutes
 from tenbridge.gateway.models import ModelSlots
 from tenbridge.gateway.search_route import SearchRoute
@@ -46,6 +47,7 @@ def create_gateway(
     routes = [
         *SearchRoute(engine, site, metrics, SearchAuditor(config)).list_routes(),
         *AdminRoutes(config, consortium, site, named_tokens, audit).list_routes(),
+        *ConsoleRoutes(network, consortium).list_routes(),
         *AuditRoutes(audit, site).list_routes(),
         *DocumentRoutes(site, consortium.settings.lease_duration_s).list_routes(),
         *AccessRequestRoutes(network, consortium, audit).list_routes(),

@@ -21,6 +21,7 @@ T = TypeVar("T")
 
 # What a spreadsheet makes of a long number, after dropping its last digits.
 _ROUNDED_NUMBER = re.compile(r"\d[.,]\d+E\+\d+")
+_MISSING_VALUES = frozenset(("", "-", "n/a", "na", "#n/a", "nan", "null"))
 
 _encode_json = msgspec.json.Encoder(decimal_format="number").encode
 
@@ -124,7 +125,11 @@ class RowMapper:
             nested_fields = metadata.pop("metadata")
             metadata |= nested_fields
         for name, parse in self._parsers.items():
-            if isinstance(value := metadata.get(name), str):
+            if not isinstance(value := metadata.get(name), str):
+                continue
+            if value.strip().lower() in _MISSING_VALUES:
+                del metadata[name]
+            else:
                 metadata[name] = _parse_value(name, value, parse)
         return metadata
 

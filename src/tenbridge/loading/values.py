@@ -1,6 +1,7 @@
 """Parses numbers and dates as people write them. An ambiguous value raises ValueError naming the option."""
 
 import re
+import unicodedata
 from contextlib import suppress
 from datetime import date, datetime
 
@@ -12,6 +13,7 @@ _NUMBER_PATTERNS = {
     DecimalSeparator.COMMA: re.compile(r"(\d+|[1-9]\d{0,2}(\.\d{3})+|(?=,))(,\d+)?", re.ASCII),
 }
 _NEGATIVE_NUMBER = re.compile(r"[-\u2212](.+)|(.+)-|\((.+)\)")
+_SCIENTIFIC_NUMBER = re.compile(r"\d([.,]\d+)?[eE][+-]?\d{1,2}", re.ASCII)
 _MAX_NUMBER_LENGTH = 40
 _DATE_FORMATS = ("%Y %m %d", "%d %b %Y", "%d %B %Y", "%b %d %Y", "%B %d %Y")
 _ORDERED_DATE_FORMATS = {DateOrder.DAY_FIRST: "%d %m %Y", DateOrder.MONTH_FIRST: "%m %d %Y"}
@@ -27,10 +29,12 @@ def parse_boolean(text: str) -> bool:
 
 
 def parse_number(text: str, separator: DecimalSeparator | None) -> int | float:
-    digits = _NUMBER_DECORATION.sub("", text).removeprefix("+")
+    digits = _NUMBER_DECORATION.sub("", unicodedata.normalize("NFKC", text)).removeprefix("+")
     sign = 1
     if match := _NEGATIVE_NUMBER.fullmatch(digits):
         sign, digits = -1, "".join(match.groups(""))
+    if _SCIENTIFIC_NUMBER.fullmatch(digits):
+        return sign * float(digits.replace(",", "."))
     readings: set[int | float] = set()
     for candidate in [separator] if separator else DecimalSeparator:
         if len(digits) <= _MAX_NUMBER_LENGTH and _NUMBER_PATTERNS[candidate].fullmatch(digits):

@@ -1,0 +1,81 @@
+// Sign-in and navigation.
+
+import { callApi, clearToken, getToken, setToken } from "./api.js";
+import { createConsortiumPage } from "./consortium.js";
+import { createButton, createElement, createField, createForm, createNotice } from "./dom.js";
+import { createText, setChildren } from "./dom.js";
+import { createInboxPage } from "./inbox.js";
+import { createRequestsPage } from "./requests.js";
+import { createSearchPage } from "./search.js";
+
+// The gateway enforces the roles. Here they only select the pages that are offered.
+const PAGES = [
+  { hash: "#search", title: "Search", role: "analyst", create: createSearchPage, keepsState: true },
+  { hash: "#requests", title: "My requests", role: "analyst", create: createRequestsPage },
+  { hash: "#inbox", title: "Inbox", role: "approver", create: createInboxPage },
+  { hash: "#consortium", title: "Consortium", create: createConsortiumPage },
+];
+
+const main = document.querySelector("main");
+const navigation = document.querySelector("nav");
+const account = document.querySelector("#account");
+const keptPages = new Map();
+let identity = null;
+
+function showContent(title, content) {
+  document.title = `${title} · Tenbridge`;
+  setChildren(main, content);
+  main.querySelector("input[type=search], input[type=password]")?.focus();
+  if (!main.contains(document.activeElement)) main.querySelector("h1").focus();
+}
+
+function showPage() {
+  if (!identity) return;
+  const pages = PAGES.filter((page) => !page.role || page.role === identity.role);
+  const current = pages.find((page) => page.hash === location.hash) ?? pages[0];
+  const createLink = (page) =>
+    createElement("a", { href: page.hash, "aria-current": page === current && "page" }, page.title);
+  setChildren(navigation, pages.map(createLink));
+  const content = keptPages.get(current) ?? current.create(identity);
+  if (current.keepsState) keptPages.set(current, content);
+  showContent(current.title, [createElement("h1", { tabindex: -1 }, current.title), content]);
+}
+
+async function startSession() {
+  identity = await callApi("v1/identity");
+  const description = createText("span", createText("b", identity.name), ` · ${identity.role} at ${identity.site}`);
+  setChildren(account, description, createButton("Sign out", () => showSignIn()));
+  showPage();
+}
+
+function showSignIn(message) {
+  clearToken();
+  identity = null;
+  keptPages.clear();
+  setChildren(navigation);
+  setChildren(account);
+  const token = createElement("input", { type: "password", required: true, autocomplete: "off" });
+  async function signIn() {
+    if (!/^[!-~]+$/.test(token.value.trim())) throw new Error("A token has no spaces or accented letters.");
+    setToken(token.value.trim());
+    try {
+      await startSession();
+    } catch (error) {
+      clearToken();
+      throw error;
+    }
+  }
+  const content = createText(
+    "section.card.sign-in.stack",
+    createText("h1", "Sign in"),
+    createText("p.muted", "Use the token from your bank's administrator. It is kept until you close this tab."),
+    message && createElement("div", { role: "alert" }, createNotice("warning", message)),
+    createForm("Not signed in", signIn, createField("Token", token), createText("button.primary", "Sign in")),
+  );
+  showContent("Sign in", content);
+}
+
+window.addEventListener("hashchange", showPage);
+window.addEventListener("unauthenticated", () => identity && showSignIn("Your token has expired or was revoked."));
+if (getToken()) startSession().catch((error) => showSignIn(error.message));
+else showSignIn();

@@ -1,0 +1,90 @@
+// An approver's inbox. Nothing is selected for release until the approver selects it.
+
+import { callApi } from "./api.js";
+import { createButton, createElement, createField, createForm, createNotice } from "./dom.js";
+import { createText, formatValue, openDialog } from "./dom.js";
+import { createDocumentText, createReleasedContent, createRequestList } from "./request-list.js";
+
+const PATH = "v1/access-inbox";
+
+export function createInboxPage() {
+  return createRequestList({
+    path: PATH,
+    initialState: "pending",
+    describeParty: describeRequester,
+    getAction: ({ state }) => (["pending", "approved"].includes(state) ? { label: "Review", open: openReview } : null),
+  });
+}
+
+const describeRequester = (request) => ["from ", createText("bdi", request.requester), ` at ${request.requester_site}`];
+
+function openReview({ request, document: reviewed }, reload) {
+  // Another approver has declined the request, or the document was removed, since the list was loaded.
+  if (!reviewed) return reload();
+  const isPending = request.state === "pending";
+  const selection = isPending && createSelection(reviewed);
+  const note = createElement("input", { maxlength: 2000, placeholder: "Optional; the requester sees it" });
+  openDialog("Review request", (close) => {
+    async function sendDecision({ value: decision }) {
+      const body = { note: note.value || undefined, ...(decision === "approval" && selection.read()) };
+      await callApi(`${PATH}/${encodeURIComponent(request.request_id)}/${decision}`, { body });
+      close();
+      reload();
+    }
+    // Enter in the note must not decide the request.
+    note.addEventListener("keydown", (event) => event.key === "Enter" && event.preventDefault());
+    return createForm(
+      "The decision was not confirmed",
+      sendDecision,
+      createText("p", createText("bdi.name", request.document_id), ", requested ", describeRequester(request)),
+      createNotice("info", "Justification", createText("p.content", request.justification)),
+      isPending ? selection.elements : createReleasedContent(request.content),
+      createField("Note", note),
+      createText(
+        "div.buttons",
+        createButton("Cancel", close),
+        createElement("button.danger", { value: "denial" }, isPending ? "Decline" : "Withdraw approval"),
+        isPending && createElement("button.primary", { value: "approval" }, "Approve and release"),
+      ),
+    );
+  });
+}
+
+/** Return the controls, and `read`, which returns the fields of an approval. */
+function createSelection(reviewed) {
+  const createChoice = (input, ...label) => createText("label.choice", input, createText("span", label));
+  const excerpt = createElement("textarea", { rows: 3, "aria-label": "Excerpt to release", hidden: true });
+  const onchange = () => (excerpt.hidden = !excerptOnly.checked);
+  const [noText, excerptOnly, fullText] = [true, false, false].map((checked) =>
+    createElement("input", { type: "radio", name: "text", checked, onchange }),
+  );
+  const fields = Object.entries(reviewed.metadata).map(([name, value]) => ({
+    name,
+    label: [createText("b", name), ` ${formatValue(value)}`],
+    input: createElement("input", { type: "checkbox" }),
+  }));
+  function read() {
+    const approval = {
+      revision: reviewed.revision,
+      full_text: fullText.checked,
+      excerpt: excerptOnly.checked ? excerpt.value : undefined,
+      metadata_fields: fields.filter(({ input }) => input.checked).map(({ name }) => name),
+    };
+    if (excerptOnly.checked && !excerpt.value.trim()) throw new Error("Enter the excerpt to release.");
+    if (noText.checked && !approval.metadata_fields.length) throw new Error("Select text or metadata to release.");
+    return approval;
+  }
+  const createGroup = (legend, ...choices) => createText("fieldset.choices", createText("legend", legend), choices);
+  const elements = [
+    createDocumentText(reviewed.text),
+    createGroup(
+      "Text to release",
+      createChoice(noText, "None"),
+      createChoice(excerptOnly, "An excerpt"),
+      createChoice(fullText, "The full text"),
+      excerpt,
+    ),
+    fields.length > 0 && createGroup("Metadata to release", fields.map(({ input, label }) => createChoice(input, label))),
+  ];
+  return { elements, read };
+}

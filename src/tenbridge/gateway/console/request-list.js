@@ -1,0 +1,88 @@
+// The paged list of access requests, for both the analyst and the approver.
+
+import { callApi } from "./api.js";
+import { createBadge, createButton, createElement, createError, createField, createMetadata } from "./dom.js";
+import { createNotice, createText, setChildren } from "./dom.js";
+import { createMissingList, formatTime } from "./format.js";
+
+const STATE_TONES = { pending: "warning", approved: "good", declined: "bad", ended: "neutral" };
+
+/**
+ * `describeParty(request)` names the other side. `getAction(request)` returns null, or a `label` and
+ * `open(details, reload)`, which receives the full record from `path/ID`.
+ */
+export function createRequestList({ path, initialState, describeParty, getAction }) {
+  const createOption = (value) => createElement("option", { value, selected: value === initialState }, value || "all");
+  const state = createElement("select", { onchange: reload }, ["", ...Object.keys(STATE_TONES)].map(createOption));
+  const container = createElement("div.stack");
+
+  function reload() {
+    // An answer that arrives after another reload fills elements that are no longer on the page.
+    const elements = { status: createElement("div", { role: "status" }), list: createElement("ol.card.list") };
+    setChildren(container, elements.status, elements.list);
+    loadPage(elements, new Map(), null);
+  }
+
+  async function loadPage(elements, missingSites, cursor) {
+    const { status, list } = elements;
+    const parameters = new URLSearchParams(Object.entries({ state: state.value, cursor }).filter(([, value]) => value));
+    setChildren(status, createText("p.muted", "Loading…"));
+    let page;
+    try {
+      page = await callApi(`${path}?${parameters}`);
+    } catch (error) {
+      setChildren(status, createError("The requests could not be loaded", error));
+      return;
+    }
+    for (const missing of page.missing_sites) missingSites.set(missing.site, missing);
+    list.append(...page.requests.map(createItem));
+    const title = "Incomplete: your requests to these banks are not shown";
+    if (missingSites.size) setChildren(status, createNotice("warning", title, createMissingList([...missingSites.values()])));
+    else setChildren(status, !list.childElementCount && createText("p.card.empty", `No ${state.value} requests.`));
+    if (page.next_cursor) {
+      const showOlder = () => {
+        more.remove();
+        loadPage(elements, missingSites, page.next_cursor);
+      };
+      const more = createText("li", createButton("Show older requests", showOlder));
+      list.append(more);
+    }
+  }
+
+  function createItem(request) {
+    const action = getAction(request);
+    const failure = createElement("div");
+    async function openRequest() {
+      try {
+        setChildren(failure);
+        action.open(await callApi(`${path}/${encodeURIComponent(request.request_id)}`), reload);
+      } catch (error) {
+        setChildren(failure, createError("The request could not be opened", error));
+      }
+    }
+    return createText(
+      "li",
+      createText(
+        "div.row",
+        createBadge(STATE_TONES[request.state], request.state),
+        createText("bdi.name", request.document_id),
+        createText("span.score", describeParty(request), ` · ${formatTime(request.created_at)}`),
+        createText("span.action", action && createButton(action.label, openRequest)),
+      ),
+      request.justification && createText("p.content", request.justification),
+      request.note && createText("p.content", createText("b", "Approver's note: "), request.note),
+      request.state === "ended" && createText("p.muted", "The document was changed or removed."),
+      failure,
+    );
+  }
+
+  reload();
+  return createText("div.stack", createText("div.toolbar", createField("State", state), createButton("Refresh", reload)), container);
+}
+
+export function createReleasedContent({ text, is_excerpt: isExcerpt, metadata }) {
+  const title = text === null ? "Metadata only" : isExcerpt ? "Excerpt" : "Full text";
+  return [createText("h3", title), text !== null && createDocumentText(text), createMetadata(metadata)];
+}
+
+export const createDocumentText = (text) => createElement("p.content.document", { tabindex: 0 }, text);

@@ -1,0 +1,1 @@
+"""Adapters to other frameworks. Each needs its optional extra."""

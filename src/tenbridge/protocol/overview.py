@@ -1,0 +1,33 @@
+"""What every member may know about the consortium, and who a caller is."""
+
+from msgspec import Struct
+
+from tenbridge.protocol.coordinator_api import ModelInfo, RoundInfo, SiteRolloutStatus
+from tenbridge.protocol.method import Caller, Empty, Method
+
+MAX_HISTORY_LENGTH = 12
+
+
+class ConsortiumOverview(Struct, frozen=True, kw_only=True):
+    """`models` and `rounds` hold the newest 12, newest first. `active_version` is null unless confirmed.
+
+    Builds list no `blockers`, which would reveal a site's node names and document counts.
+    """
+
+    active_version: int | None
+    building_version: int | None
+    estimated_remaining_s: float | None
+    next_round_time: float
+    sites: list[SiteRolloutStatus]
+    models: list[ModelInfo]
+    rounds: list[RoundInfo]
+
+
+class CallerIdentity(Struct, frozen=True):
+    site: str
+    name: str
+    role: str
+
+
+# Served by the leading coordinator; the others answer NotLeaderError.
+GET_OVERVIEW = Method("get_overview", Empty, ConsortiumOverview, Caller.FOREIGN_GATEWAY)

@@ -1,0 +1,57 @@
+import asyncio
+
+import pytest
+
+from tenbridge import AsyncClient
+from tenbridge.errors import ConfigurationError, InsufficientCoverageError
+from tenbridge.integrations.langchain import TenbridgeRetriever
+from tests.support import LocalCluster
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    topology = {"sites": 2, "shards": 2, "replicas": 1, "nodes_per_site": 1}
+    with LocalCluster(tmp_path_factory.mktemp("langchain"), {"min_coverage": 0.5}, **topology) as cluster:
+        cluster.create_client("site-00", "loader").put_document("own", "money mule", {"coverage": "full"})
+        cluster.create_client("site-01", "loader").put_document("foreign", "loan paid into 0044123456")
+        yield cluster
+
+
+def test_documents_carry_version_and_coverage(cluster):
+    retriever = TenbridgeRetriever(client=cluster.create_client(), search_kwargs={"timeout_ms": 10_000})
+    own, foreign = retriever.invoke("money mule")
+    assert (own.page_content, own.metadata["fields"]) == ("money mule", {"coverage": "full"})
+    assert (own.metadata["model_version"], own.metadata["coverage"]["fraction"]) == (1, 1)
+    assert not foreign.metadata["has_text"] and "access request" in foreign.page_content
+    assert [document.id for document in retriever.invoke("money mule", k=1)] == ["site-00/own"]
+    matches = [(each.id, each.metadata["match"]) for each in retriever.invoke("money mule 0044123456")]
+    assert matches == [("site-01/foreign", "identifier"), ("site-00/own", "similarity")]
+
+
+def test_async_retrieval_works_with_either_client(cluster):
+    site = cluster.state.get_site("site-00")
+
+    async def retrieve_with_both_clients():
+        async with AsyncClient(site.gateway_urls, site.tokens["analyst"], cluster.state.ca_file) as client:
+            retrievers = (
+                TenbridgeRetriever(async_client=client),
+                TenbridgeRetriever(client=cluster.create_client()),
+            )
+            return [await retriever.ainvoke("money mule", k=1) for retriever in retrievers]
+
+    assert [documents[0].id for documents in asyncio.run(retrieve_with_both_clients())] == ["site-00/own"] * 2
+    with pytest.raises(ConfigurationError, match="client=None"):
+        TenbridgeRetriever().invoke("money mule")
+
+
+def test_missing_site_is_never_an_empty_result(cluster):
+    retriever = TenbridgeRetriever(client=cluster.create_client())
+    assert retriever.invoke("loan", terms=["absent"], timeout_ms=10_000) == []
+    cluster.kill(*cluster.list_names(site="site-01"))
+    try:
+        (document,) = retriever.invoke("loan")
+        assert [missing["site"] for missing in document.metadata["missing_sites"]] == ["site-01"]
+        with pytest.raises(InsufficientCoverageError, match="not searched: site-01"):
+            retriever.invoke("loan", terms=["loan"])
+    finally:
+        cluster.start()
