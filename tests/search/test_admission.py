@@ -4,7 +4,7 @@ from collections import deque
 from tenbridge.errors import OverloadedError
 from tenbridge.protocol.search import MAX_BATCH_QUERIES
 from tenbridge.search.admission import AdmissionController
-from tenbridge.search.batching import MAX_BATCH_HITS, MAX_WINDOW_S, Batcher
+from tenbridge.search.batching import MAX_BATCH_HITS, Batcher, compute_window_limit
 
 
 def simulate_queue(phases):
@@ -46,28 +46,35 @@ def test_a_stall_sheds_nothing():
     assert not any(refusal_count for refusal_count, _ in seconds)
 
 
-def test_idle_batcher_dispatches_in_the_same_turn():
+def test_batcher_waits_only_under_concurrency():
     async def run():
         batches = []
         batcher = Batcher(batches.append)
-        batcher.window_s = 1.0
-        batcher.add_item("a", 10)
-        batcher.add_item("b", 10)
+        batcher.window_s = 100.0
+        for item in "ab":
+            batcher.add_item(item, 10, is_concurrent=False)
+            await asyncio.sleep(0)
+        batcher.add_item("c", 10, is_concurrent=True)
         await asyncio.sleep(0)
-        batcher.add_item("c", 10)
-        await asyncio.sleep(0)
-        assert batches == [["a", "b"]]
-        batcher.add_item("d", MAX_BATCH_HITS)
+        assert batches == [["a"], ["b"]]
+        batcher.add_item("d", MAX_BATCH_HITS, is_concurrent=True)
         for index in range(MAX_BATCH_QUERIES):
-            batcher.add_item(index, 1)
-        assert batches[1:] == [["c", "d"], list(range(MAX_BATCH_QUERIES))]
+            batcher.add_item(index, 1, is_concurrent=True)
+        assert batches[2:] == [["c", "d"], list(range(MAX_BATCH_QUERIES))]
 
     asyncio.run(run())
 
 
-def test_window_stays_below_the_latency_and_its_maximum():
+def test_window_follows_the_latency_up_to_its_limit():
     batcher = Batcher(print)
-    for latency_s in (0.004, 5.0):
-        for _ in range(100):
-            batcher.record_latency(latency_s)
-        assert 0.5 * min(latency_s, MAX_WINDOW_S) < batcher.window_s <= min(latency_s, MAX_WINDOW_S)
+    windows_s = []
+    for latency_s in (0.004, 5.0, 0.001):
+        for _ in range(200):
+            batcher.record_latency(latency_s, window_limit_s=0.02)
+        windows_s.append(round(batcher.window_s, 4))
+    assert windows_s == [0.006, 0.02, 0]
+
+
+def test_window_limit_grows_with_sites_and_shrinks_with_distance():
+    cases = [(1, 0), (10, 0), (40, 0), (40, 0.03), (40, 0.2)]
+    assert [round(compute_window_limit(*case), 4) for case in cases] == [0.003, 0.01, 0.03, 0.009, 0.003]

@@ -41,7 +41,10 @@ def poll_until(condition: Callable[[], bool], timeout_s: float, interval_s: floa
 
 
 def spawn_process(command: Sequence[str], marker: str, log_file: Path) -> subprocess.Popen[bytes]:
-    """Start `command` as the leader of a new session, with its output appended to `log_file`."""
+    """Start `command` as the leader of a new process group, with its output appended to `log_file`.
+
+    All stay in one session: the scheduler compares the priorities of workers and servers only within one.
+    """
     soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(
         resource.RLIMIT_NOFILE, (max(soft_limit, min(hard_limit, OPEN_FILE_LIMIT)), hard_limit)

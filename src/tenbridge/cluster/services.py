@@ -11,7 +11,14 @@ from tenbridge.cluster.descriptions import (
 from tenbridge.cluster.organisation import CA_FILE, CERTIFICATE_FILE, CONFIG_FILE, KEY_FILE
 
 # Each process is one event loop with its own threads. BLAS thread pools would only compete with them.
-PROCESS_ENVIRONMENT = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
+# Fixed malloc thresholds return the buffers of a model transfer or a build to the system afterwards.
+PROCESS_ENVIRONMENT = {
+    "OMP_NUM_THREADS": "1",
+    "OPENBLAS_NUM_THREADS": "1",
+    "MALLOC_ARENA_MAX": "4",
+    "MALLOC_MMAP_THRESHOLD_": str(2 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(4 << 20),
+}
 OPEN_FILE_LIMIT = 65_536
 
 _UNIT_TEMPLATE = """\
@@ -29,6 +36,7 @@ RestartSec=2
 TimeoutStopSec=30
 KillMode=mixed
 LimitNOFILE={open_file_limit}
+LimitNICE=+0
 UMask=0077
 NoNewPrivileges=true
 PrivateTmp=true

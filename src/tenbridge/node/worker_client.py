@@ -11,12 +11,11 @@ import msgspec
 
 from tenbridge.errors import UnavailableError
 from tenbridge.node.jobs import JOB_HEADER, JobReply
+from tenbridge.node.worker_priority import WorkerPriority
 from tenbridge.service import TaskSet
 from tenbridge.transport.frames import decode_error
 
 ResultT = TypeVar("ResultT")
-
-WORKER_NICENESS = 10
 
 
 class WorkerClient:
@@ -61,10 +60,11 @@ class WorkerClient:
                 )
                 if process.stdin is None or process.stdout is None:
                     raise UnavailableError("the worker started without pipes")
-                niceness = os.getpriority(os.PRIO_PROCESS, 0) + WORKER_NICENESS
-                os.setpriority(os.PRIO_PROCESS, process.pid, niceness)
+                priority = WorkerPriority(process.pid).manage_priority(lambda: bool(self._replies))
+                priority_task = self._tasks.spawn(priority, "manage worker priority")
                 self._job_input = process.stdin
-                self._tasks.spawn(self._read_replies(process, process.stdout), "read worker replies")
+                reader = self._tasks.spawn(self._read_replies(process, process.stdout), "read worker replies")
+                reader.add_done_callback(lambda _: priority_task.cancel())
             return self._job_input
 
     async def _read_replies(self, process: asyncio.subprocess.Process, output: asyncio.StreamReader) -> None:

@@ -1,4 +1,4 @@
-"""Adaptive batching: a minimum interval between dispatches that follows the sites' latency."""
+"""Adaptive batching: under load, a query waits for others, because each batch costs one exchange per site."""
 
 import asyncio
 from collections.abc import Callable
@@ -9,42 +9,56 @@ from tenbridge.protocol.search import MAX_BATCH_QUERIES
 
 ItemT = TypeVar("ItemT")
 
-MAX_WINDOW_S = 0.02
-# Below 1, so that a client that sends one query at a time is never delayed.
-WINDOW_PER_LATENCY = 0.75
+MIN_WINDOW_LIMIT_S = 0.003
+MAX_WINDOW_LIMIT_S = 0.03
+WINDOW_LIMIT_PER_SITE_S = 0.001
+# The window follows the latency of the sites, as far as it exceeds that of an idle consortium.
+IDLE_LATENCY_S = 0.002
+WINDOW_PER_LATENCY = 3.0
+# Queries wait only for this long after two of them overlapped, so a sequential client is never delayed.
+CONCURRENCY_MEMORY_S = 1.0
 # Bounds the size of a reply and the time that one batch takes from an event loop.
 MAX_BATCH_HITS = 2_000
-_LATENCY_SMOOTHING = 0.2
+_LATENCY_SMOOTHING = 0.1
 _MIN_TIMER_S = 0.001
 
 
+def compute_window_limit(site_count: int, round_trip_s: float) -> float:
+    """Waiting saves more with more sites, and the round trip to the farthest takes from the same latency."""
+    limit_s = min(site_count * WINDOW_LIMIT_PER_SITE_S, MAX_WINDOW_LIMIT_S - 0.7 * round_trip_s)
+    return max(limit_s, MIN_WINDOW_LIMIT_S)
+
+
 class Batcher(Generic[ItemT]):
-    """An item that arrives at least one window after the last dispatch leaves in the same event-loop turn."""
+    """A batch leaves one window after its first item, or in the same event-loop turn without concurrency."""
 
     def __init__(self, dispatch: Callable[[list[ItemT]], None]) -> None:
         self.window_s = 0.0
         self._dispatch = dispatch
         self._items: list[ItemT] = []
         self._hit_count = 0
-        self._last_dispatch_time = 0.0
+        self._concurrency_expiry = 0.0
         self._handle: asyncio.Handle | None = None
 
-    def add_item(self, item: ItemT, hit_count: int) -> None:
+    def add_item(self, item: ItemT, hit_count: int, is_concurrent: bool) -> None:
+        """`is_concurrent` says whether another query is in progress."""
         self._items.append(item)
         self._hit_count += hit_count
+        now = read_clock()
+        if is_concurrent:
+            self._concurrency_expiry = now + CONCURRENCY_MEMORY_S
         if len(self._items) >= MAX_BATCH_QUERIES or self._hit_count >= MAX_BATCH_HITS:
             self._flush_items()
         elif self._handle is None:
             loop = asyncio.get_running_loop()
-            delay_s = self._last_dispatch_time + self.window_s - read_clock()
-            if delay_s < _MIN_TIMER_S:
+            if self.window_s < _MIN_TIMER_S or now >= self._concurrency_expiry:
                 self._handle = loop.call_soon(self._flush_items)
             else:
-                self._handle = loop.call_later(delay_s, self._flush_items)
+                self._handle = loop.call_later(self.window_s, self._flush_items)
 
-    def record_latency(self, latency_s: float) -> None:
+    def record_latency(self, latency_s: float, window_limit_s: float) -> None:
         """`latency_s` runs from a dispatch to its replies, so it includes this process's own load."""
-        window_s = min(WINDOW_PER_LATENCY * latency_s, MAX_WINDOW_S)
+        window_s = min(WINDOW_PER_LATENCY * max(latency_s - IDLE_LATENCY_S, 0), window_limit_s)
         self.window_s += _LATENCY_SMOOTHING * (window_s - self.window_s)
 
     def _flush_items(self) -> None:
@@ -53,5 +67,4 @@ class Batcher(Generic[ItemT]):
         items, self._items = self._items, []
         self._handle = None
         self._hit_count = 0
-        self._last_dispatch_time = read_clock()
         self._dispatch(items)

@@ -25,7 +25,7 @@ from tenbridge.protocol.search import QueryBatch, SearchOptions
 from tenbridge.protocol.versions import RolloutRecord
 from tenbridge.rollout.quorums import compute_required
 from tenbridge.search.admission import AdmissionController
-from tenbridge.search.batching import Batcher
+from tenbridge.search.batching import Batcher, compute_window_limit
 from tenbridge.search.metrics import SearchMetrics
 from tenbridge.search.scatter import Outcome, RankedId, Scatter, ScatterContext, Waiter, create_probe
 from tenbridge.search.sites import SiteRoutes
@@ -174,7 +174,9 @@ class SearchEngine:
             query = _Query(request, origin, deadline, identifiers, asyncio.get_running_loop().create_future())
             if (batcher := self._batchers.get(scope)) is None:
                 batcher = self._batchers[scope] = Batcher(partial(self._dispatch_transient_batch, scope))
-            batcher.add_item(query, 2 * request.k if identifiers else request.k)
+            batcher.add_item(
+                query, 2 * request.k if identifiers else request.k, self._admission.in_flight_count > 1
+            )
             if (result := await query.future) is not None:
                 break
             self._metrics.reruns.inc()
@@ -313,9 +315,11 @@ class SearchEngine:
             for index, each in enumerate(queries)
         ]
 
+        window_limit_s = compute_window_limit(len(record.members), self.routes.get_longest_round_trip_s())
+
         def report_covered(covered_time: float) -> None:
             if scope is _PLAIN_SCOPES[options.exact]:
-                self._batchers[scope].record_latency(covered_time - dispatch_time)
+                self._batchers[scope].record_latency(covered_time - dispatch_time, window_limit_s)
             if not options.exact:
                 self._admission.record_delay(covered_time - dispatch_time)
 

@@ -44,6 +44,9 @@ class SiteRoutes:
         self._query_count += min(query_count, QUERIES_PER_ROTATION)
         return self._query_count // QUERIES_PER_ROTATION
 
+    def get_longest_round_trip_s(self) -> float:
+        return max([route.targets[0].link.round_trip_s for route in self._routes.values()])
+
     def is_unresponsive(self, site: str) -> bool:
         return self.overdue_times.get(site, 0.0) > self.get_route(site).last_success_time
 
