@@ -69,7 +69,6 @@ def run_service(name: str, serve: Callable[[asyncio.Event], Awaitable[None]]) ->
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_open_files, max_open_files))
     # A full collection over the imported modules would pause the event loop for tens of milliseconds.
     gc.freeze()
-    gc.set_threshold(10_000, 20, 20)
     try:
         uvloop.run(run_until_stopped())
     except ConfigurationError as error:

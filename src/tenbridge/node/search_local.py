@@ -45,6 +45,8 @@ MAX_EXACT_QUEUE_DELAY_S = 30.0
 STALL_VARIABLE = "TENBRIDGE_STALL_FRACTION"
 STALL_S = 0.2
 
+Reporter = Callable[[ShardResult], None]
+
 _NO_FIELDS: frozenset[str] = frozenset()
 
 
@@ -132,12 +134,14 @@ class LocalSearcher:
         return stalled_shards
 
     def plan_inline_search(self, request: ShardRequest, shards: Sequence[int]) -> SearchPlan | None:
-        """Return a plan for `run_inline` if every one of `shards` can serve now and the scan is short.
+        """Return a plan for `run_inline` if every one of `shards` can serve now and the scan is short."""
+        plan = self._find_ready_plan(request, shards)
+        return plan if plan is not None and _estimate_seconds(request.batch, plan) <= MAX_INLINE_S else None
 
-        A plan stays valid, but for its leases, until the node applies an entry. It is cached until then.
-        """
+    def _find_ready_plan(self, request: ShardRequest, shards: Sequence[int]) -> SearchPlan | None:
+        """A plan stays valid, but for its leases, until the node applies an entry. It is cached until then."""
         batch, cache = request.batch, self._shards.search_cache
-        if not batch.limits or batch.options.selection is not None:
+        if not shards or not batch.limits or batch.options.selection is not None:
             return None
         key = (
             batch.version,
@@ -159,42 +163,44 @@ class LocalSearcher:
         for lease in plan.leases:
             if now >= lease.expiry:
                 return None
-        return plan if _estimate_seconds(batch, plan) <= MAX_INLINE_S else None
+        return plan
 
     def run_inline(self, request: ShardRequest, plan: SearchPlan) -> ShardResult:
         self._count_scans(request, plan)
         return _scan_shards(request.batch, plan)
 
-    async def search(
-        self, request: ShardRequest, stalled_shards: Collection[int], report: Callable[[ShardResult], None]
-    ) -> None:
+    async def search(self, request: ShardRequest, stalled_shards: Collection[int], report: Reporter) -> None:
         """Report each shard exactly once, so that a waiting shard does not delay the others."""
+        async with asyncio.TaskGroup() as group:
+            if stalled_shards:
+                group.create_task(self._search_after_stall(request, list(stalled_shards), report))
+            shards = [shard for shard in request.shards if shard not in stalled_shards]
+            await self._search_shards(request, shards, report, is_confirmed=False)
 
-        async def search_part(shards: list[int], is_confirmed: bool = False) -> None:
-            plan = self._plan_search(request, shards, is_confirmed)
+    async def _search_shards(
+        self, request: ShardRequest, shards: list[int], report: Reporter, is_confirmed: bool
+    ) -> None:
+        plan = None if is_confirmed else self._find_ready_plan(request, shards)
+        plan = plan or self._plan_search(request, shards, is_confirmed)
+        async with asyncio.TaskGroup() as group:
             for shard in plan.unconfirmed_shards:
-                group.create_task(search_after_confirmation(shard))
+                group.create_task(self._search_after_confirmation(request, shard, report))
             for failure in plan.failures:
                 report(failure)
             if plan.snapshots:
                 report(await self._run_plan(request, plan))
 
-        async def search_after_confirmation(shard: int) -> None:
-            try:
-                await self._shards.replicas[shard].log.confirm_read()
-            except TenbridgeError as error:
-                report(ShardResult([shard], failure=classify_error(error)))
-            else:
-                await search_part([shard], is_confirmed=True)
+    async def _search_after_confirmation(self, request: ShardRequest, shard: int, report: Reporter) -> None:
+        try:
+            await self._shards.replicas[shard].log.confirm_read()
+        except TenbridgeError as error:
+            report(ShardResult([shard], failure=classify_error(error)))
+        else:
+            await self._search_shards(request, [shard], report, is_confirmed=True)
 
-        async def search_after_stall() -> None:
-            await asyncio.sleep(STALL_S)
-            await search_part(list(stalled_shards))
-
-        async with asyncio.TaskGroup() as group:
-            if stalled_shards:
-                group.create_task(search_after_stall())
-            await search_part([shard for shard in request.shards if shard not in stalled_shards])
+    async def _search_after_stall(self, request: ShardRequest, shards: list[int], report: Reporter) -> None:
+        await asyncio.sleep(STALL_S)
+        await self._search_shards(request, shards, report, is_confirmed=False)
 
     def _plan_search(self, request: ShardRequest, shards: Sequence[int], is_confirmed: bool) -> SearchPlan:
         """The lease is checked after the request arrived and before the liveness bitmap is read (P3)."""

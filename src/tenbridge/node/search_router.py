@@ -131,6 +131,7 @@ class SiteSearch:
     def cancel(self) -> None:
         self._timer.cancel()
         self._fanout.cancel()
+        self._local_tasks.clear()
 
     def send_attempt(self, attempt: Attempt) -> None:
         context, kind = self._context, attempt.kind

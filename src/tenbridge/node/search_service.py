@@ -88,7 +88,7 @@ class SearchService:
         stalled_shards = self._searcher.draw_stalls(local_shards) if batch.limits else ()
         if stalled_shards:
             local_shards = [shard for shard in local_shards if shard not in stalled_shards]
-        plan = self._searcher.plan_inline_search(request, local_shards) if local_shards else None
+        plan = self._searcher.plan_inline_search(request, local_shards)
         if plan is not None:
             context.routes.inline_query_count += len(batch.limits)
         if plan is not None and len(local_shards) == len(shards):

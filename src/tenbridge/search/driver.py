@@ -17,6 +17,10 @@ _PING_TIMEOUT_S = 60.0
 _PING_BODY = msgspec.msgpack.encode(Empty())
 
 
+def _ignore_time(now: float) -> None:
+    pass
+
+
 class FanoutTimer:
     """The one timer of a batch. `callback` receives the current time."""
 
@@ -31,8 +35,11 @@ class FanoutTimer:
         self._handle = asyncio.get_running_loop().call_later(delay_s, self._expire, now + delay_s)
 
     def cancel(self) -> None:
+        """Also drops the callback, whose owner would otherwise be left to the cycle collector."""
+        self._callback = _ignore_time
         if self._handle is not None:
             self._handle.cancel()
+            self._handle = None
 
     def _expire(self, due_time: float) -> None:
         now = read_clock()

@@ -161,9 +161,10 @@ class Fanout:
         return min([now + POLL_INTERVAL_S, *(time for time in hedge_times if time > now)])
 
     def cancel(self) -> None:
-        """Cancel every open attempt."""
+        """Cancel every open attempt, and break the reference cycle with the dispatcher."""
         for unit in list(self.pending):
             self._withdraw_unit(unit)
+        vars(self).pop("_dispatcher", None)
 
     def _withdraw_unit(self, unit: int) -> None:
         for attempt in self.pending.pop(unit):

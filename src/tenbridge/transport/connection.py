@@ -61,6 +61,9 @@ class Connection(asyncio.Protocol):
     ) -> None:
         raise NotImplementedError
 
+    def finish_reading(self) -> None:
+        """Called after all frames that arrived together."""
+
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self._transport.set_write_buffer_limits(MAX_QUEUED_BYTES, MAX_QUEUED_BYTES // 2)
@@ -98,6 +101,7 @@ class Connection(asyncio.Protocol):
                 "closed the connection to %s: %s", self._transport.get_extra_info("peername"), error
             )
             self.close()
+        self.finish_reading()
         self._flush_queue()
 
     def send_frame(self, header: bytes, body: bytes) -> None:

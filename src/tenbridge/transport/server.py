@@ -128,6 +128,7 @@ class ServerConnection(Connection):
         super().__init__(trust_store, context)
         self.calls: dict[int, IncomingCall] = {}
         self._dispatcher = dispatcher
+        self._received: list[tuple[IncomingCall, int | None, int, bytes]] = []
         self._permitted: dict[int, tuple[Method[Any, Any], CallHandler]] = {}
 
     def accept_identity(self, identity: Identity) -> None:
@@ -156,6 +157,16 @@ class ServerConnection(Connection):
         call = IncomingCall(self, call_id, now + timeout_s, clock - now)
         if kind == REQUEST:
             self.calls[call_id] = call
+        self._received.append((call, call_id if kind == REQUEST else None, method_code, body))
+
+    def finish_reading(self) -> None:
+        """Requests run only now, so that a backlogged process skips those that are cancelled already."""
+        for call, call_id, method_code, body in self._received:
+            if self.is_open and (call_id is None or call_id in self.calls):
+                self._dispatch_call(call, method_code, body)
+        self._received.clear()
+
+    def _dispatch_call(self, call: IncomingCall, method_code: int, body: bytes) -> None:
         try:
             method, handler = self._permitted.get(method_code) or self._authorize_method(method_code)
             if self.is_congested or len(self.calls) > MAX_CALLS_PER_CONNECTION:
