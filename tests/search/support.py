@@ -81,6 +81,8 @@ class FakeNetwork:
 
 
 class FakeCall:
+    is_abandoned = False
+
     def __init__(self, caller, deadline, future):
         self.caller, self.deadline, self.future = caller, deadline, future
         self.reply = future.set_result

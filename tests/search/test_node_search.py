@@ -8,7 +8,7 @@ import pytest
 
 from tenbridge.errors import ConfigurationError, InvalidRequestError, OverloadedError, UnreachableError
 from tenbridge.index.hits import select_hits
-from tenbridge.node import search_local, search_router, search_service
+from tenbridge.node import lease_queue, search_local, search_router, search_service
 from tenbridge.node.search_local import STALL_VARIABLE, ScanPool, read_stall_fraction
 from tenbridge.node.search_service import SearchService
 from tenbridge.protocol.documents import Document
@@ -34,6 +34,8 @@ def create_record(version):
 
 
 class FakeReplica:
+    granted_expiry = -math.inf
+
     def __init__(self, shards, shard):
         self.log, self.record, self.fenced_below = self, create_record(1), 0
         self.rows = self.shared_rows = shards.get_snapshots()[shard]
@@ -118,6 +120,23 @@ def test_cached_plan_is_not_used_after_a_lease_lapses(run_scenario):
         node.replicas[1].is_leased = False
         node.check_reply(await node.start_search().future)
         assert [request.shards for request in node.list_peer_requests()] == [[1]]
+
+    run_scenario(scenario)
+
+
+def test_search_waits_for_a_dropped_lease_instead_of_failing_over(run_scenario, monkeypatch):
+    monkeypatch.setattr(lease_queue, "MAX_WAIT_S", 60)
+
+    async def scenario(node):
+        replica = node.replicas[1]
+        replica.is_leased, replica.granted_expiry = False, math.inf
+        call = node.start_search()
+        await asyncio.sleep(0.05)
+        assert not call.future.done()
+        replica.is_leased = True
+        replica.confirmation.set()
+        node.check_reply(await call.future)
+        assert not node.list_peer_requests()
 
     run_scenario(scenario)
 

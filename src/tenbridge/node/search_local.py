@@ -139,7 +139,7 @@ class LocalSearcher:
         return plan if plan is not None and _estimate_seconds(request.batch, plan) <= MAX_INLINE_S else None
 
     def _find_ready_plan(self, request: ShardRequest, shards: Sequence[int]) -> SearchPlan | None:
-        """A plan stays valid, but for its leases, until the node applies an entry. It is cached until then."""
+        """A plan stays valid, but for its leases, and cached, until the node applies an entry."""
         batch, cache = request.batch, self._shards.search_cache
         if not shards or not batch.limits or batch.options.selection is not None:
             return None

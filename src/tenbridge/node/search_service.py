@@ -1,6 +1,7 @@
 """A node's search methods."""
 
 import time
+from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
@@ -9,6 +10,7 @@ from tenbridge.audit.log import AuditLog
 from tenbridge.config import Consortium
 from tenbridge.errors import InvalidRequestError, OverloadedError
 from tenbridge.node.control import SiteControl
+from tenbridge.node.lease_queue import LeaseWaitQueue
 from tenbridge.node.policy import PolicyService
 from tenbridge.node.search_local import LocalSearcher
 from tenbridge.node.search_router import MIN_SHARD_HEDGE_DELAY_S, RouterContext, ShardRoutes, SiteSearch
@@ -57,6 +59,7 @@ class SearchService:
         self._searcher = LocalSearcher(shards, self._counters)
         # Every task belongs to an incoming call, and is cancelled when that call's connection closes.
         tasks = TaskSet()
+        self._lease_queue = LeaseWaitQueue(shards, tasks)
         self._routed_calls: dict[str, set[IncomingCall]] = {}
         self._contexts: dict[bool, RouterContext] = {}
         for exact in (False, True):
@@ -82,7 +85,11 @@ class SearchService:
             self._send_reply(call, ShardResult(shards, failure="refused"))
             return
         revision = self._shards.policy.revision if is_foreign else None
-        request = ShardRequest(batch, shards, with_documents, policy_revision=revision)
+        self._route_search(call, ShardRequest(batch, shards, with_documents, policy_revision=revision))
+
+    def _route_search(self, call: IncomingCall, request: ShardRequest) -> None:
+        """Scan the local shards in this event-loop turn if that is quick, and fan out over the rest."""
+        batch, shards = request.batch, request.shards
         context = self._contexts[batch.options.exact]
         local_shards = self._local_shards
         stalled_shards = self._searcher.draw_stalls(local_shards) if batch.limits else ()
@@ -91,6 +98,8 @@ class SearchService:
         plan = self._searcher.plan_inline_search(request, local_shards)
         if plan is not None:
             context.routes.inline_query_count += len(batch.limits)
+        elif self._lease_queue.hold_call(call, partial(self._route_search, call, request)):
+            return
         if plan is not None and len(local_shards) == len(shards):
             result = self._searcher.run_inline(request, plan)
             if result.failure is None:
@@ -134,6 +143,8 @@ class SearchService:
         stalled_shards = self._searcher.draw_stalls(request.shards)
         if not stalled_shards and (plan := self._searcher.plan_inline_search(request, request.shards)):
             call.reply([self._searcher.run_inline(request, plan)])
+            return
+        if self._lease_queue.hold_call(call, partial(self._search_shards, call, request)):
             return
 
         async def collect_results() -> list[ShardResult]:
