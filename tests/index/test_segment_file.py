@@ -28,7 +28,7 @@ def node(tmp_path_factory):
 @pytest.fixture(scope="module")
 def shard_views(node):
     columns = {shard: VectorColumn(node.directory, shard, DIMENSION) for shard in node.shards}
-    yield tuple(columns[shard].get_view(snapshot) for shard, snapshot in node.get_snapshots().items())
+    yield tuple(columns[shard].create_view(snapshot) for shard, snapshot in node.get_snapshots().items())
     for column in columns.values():
         column.close()
 

@@ -35,7 +35,7 @@ def map_vectors(path: Path, dimension: int) -> NDArray[np.float16]:
 
 
 class VectorColumn:
-    """One thread calls the methods, except `get_view`, which any thread may call."""
+    """One thread calls the methods, except `create_view`, which any thread may call."""
 
     def __init__(self, directory: Path, shard: int, dimension: int) -> None:
         self._shard = shard
@@ -49,7 +49,6 @@ class VectorColumn:
         # A running search may still read a bitmap that growth has replaced, so erasure clears them all.
         self._presence_history: list[Bitmap] = []
         self._complete_snapshot: RowSnapshot | None = None
-        self._cached_view: tuple[RowSnapshot, NDArray[np.float16], scan.ShardView] | None = None
         self._reserve_rows(max(-(-self._path.stat().st_size // self._row_bytes), 1))
         self._verify_rows(np.fromfile(checksum_path, np.uint32)[: len(self._vectors)])
 
@@ -98,23 +97,19 @@ class VectorColumn:
             self._complete_snapshot = snapshot
         return snapshot is self._complete_snapshot
 
-    def get_view(self, snapshot: RowSnapshot) -> scan.ShardView:
-        """Return the native view of this column under `snapshot`."""
-        cached = self._cached_view
+    def create_view(self, snapshot: RowSnapshot) -> scan.ShardView:
+        """Return the native view under `snapshot`. It omits the rows that later growth adds."""
         vectors = self._vectors
-        if cached is None or cached[0] is not snapshot or cached[1] is not vectors:
-            view = scan.ShardView(
-                self._shard,
-                self._dimension,
-                min(snapshot.row_count, len(vectors)),
-                vectors,
-                self._presence,
-                snapshot.liveness,
-                snapshot.id_offsets,
-                snapshot.id_bytes,
-            )
-            cached = self._cached_view = (snapshot, vectors, view)
-        return cached[2]
+        return scan.ShardView(
+            self._shard,
+            self._dimension,
+            min(snapshot.row_count, len(vectors)),
+            vectors,
+            self._presence,
+            snapshot.liveness,
+            snapshot.id_offsets,
+            snapshot.id_bytes,
+        )
 
     def close(self) -> None:
         """Close the files. Running searches keep their mappings."""
@@ -129,7 +124,7 @@ class VectorColumn:
         capacity = max(_MIN_CAPACITY, 1 << (row_count - 1).bit_length())
         os.ftruncate(self._vector_file, capacity * self._row_bytes)
         vectors = map_vectors(self._path, self._dimension)
-        # `get_view` reads the vectors first, so the bitmap must grow first.
+        # `create_view` reads the vectors first, so the bitmap must grow first.
         self._presence = np.pad(self._presence, (0, capacity // 8 - len(self._presence)))
         self._presence_history.append(self._presence)
         self._vectors = vectors

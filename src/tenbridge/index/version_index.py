@@ -5,6 +5,7 @@ import math
 import threading
 from collections.abc import Mapping, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -42,6 +43,14 @@ class _SegmentChain:
         self.search_seconds = sum(header.search_seconds for header in headers)
 
 
+class _SearchPlan(NamedTuple):
+    key: tuple[int, ...]
+    snapshots: tuple[RowSnapshot, ...]  # Referenced so that their ids in `key` are not reused.
+    shards: tuple[scan.ShardView, ...]
+    segments: tuple[scan.SegmentView, ...]
+    seconds_per_query: float
+
+
 class VersionIndex:
     """`__init__` blocks and `search` is thread-safe; one thread calls all other methods, which are quick."""
 
@@ -56,6 +65,8 @@ class VersionIndex:
         self._shards = sorted(shards)
         self._columns = {shard: VectorColumn(directory, shard, dimension) for shard in self._shards}
         self._chain = _SegmentChain(self._shards, ())
+        self._search_plan: _SearchPlan | None = None
+        self._change_count = 0
         self._installed_job_count = 0
         self._last_write_time = -math.inf
         while self._load_segment(len(self._chain.segments), verify_checksum=True):
@@ -65,6 +76,7 @@ class VersionIndex:
     def write_vectors(self, shard: int, rows: NDArray[np.int64], vectors: NDArray[np.float16]) -> None:
         """Store the vectors of ascending `rows`. A row that has a vector keeps it."""
         self._columns[shard].write_vectors(rows, vectors)
+        self._change_count += 1
         self._last_write_time = read_clock()
 
     def read_vectors(
@@ -127,13 +139,13 @@ class VersionIndex:
         replaced = list(self._chain.segments[job.level :])
         self._installed_job_count += self._load_segment(job.level, verify_checksum=False)
         self._remove_unused_segments()
-        # Dropping the last mapping of a deleted file frees its pages and blocks, which is slow for a large one.
+        # Unmapping a deleted file frees its pages and blocks, which is slow for a large one.
         threading.Thread(target=replaced.clear, name="release segments", daemon=True).start()
 
     def estimate_search_seconds(
         self, snapshots: Mapping[int, RowSnapshot], query_count: int, exact: bool
     ) -> float:
-        return query_count * self._choose_segments(snapshots, exact)[1]
+        return query_count * self._get_search_plan(snapshots, exact).seconds_per_query
 
     def search(
         self,
@@ -148,18 +160,30 @@ class VersionIndex:
         `floors[i]`, if given, is the score below which the caller expects to discard the hits of query i.
         The recall target then applies only above it. Lists stay full and scores stay exact.
         """
-        columns = self._columns
-        views = tuple([columns[shard].get_view(snapshot) for shard, snapshot in snapshots.items()])
-        segments = self._choose_segments(snapshots, exact)[0]
+        plan = self._get_search_plan(snapshots, exact)
         queries = np.ascontiguousarray(queries, np.float32)
         try:
-            return scan.search(views, segments, queries, self._dimension, tuple(limits), tuple(floors))[0]
+            return scan.search(
+                plan.shards, plan.segments, queries, self._dimension, tuple(limits), tuple(floors)
+            )[0]
         except ValueError as error:
             raise InvalidRequestError(str(error)) from error
 
     def close(self) -> None:
         for column in self._columns.values():
             column.close()
+
+    def _get_search_plan(self, snapshots: Mapping[int, RowSnapshot], exact: bool) -> _SearchPlan:
+        """Reuse the last plan if nothing changed: with cold caches, making one costs a tenth of a search."""
+        key = (self._change_count, exact, *snapshots, *map(id, snapshots.values()))
+        plan = self._search_plan
+        if plan is None or plan.key != key:
+            shards = tuple(
+                self._columns[shard].create_view(snapshot) for shard, snapshot in snapshots.items()
+            )
+            segments, seconds = self._choose_segments(snapshots, exact)
+            plan = self._search_plan = _SearchPlan(key, tuple(snapshots.values()), shards, segments, seconds)
+        return plan
 
     def _choose_segments(
         self, snapshots: Mapping[int, RowSnapshot], exact: bool
@@ -201,6 +225,8 @@ class VersionIndex:
         if segment.header.starts != self._get_starts(level) or segment.header.dimension != self._dimension:
             return False
         self._chain = _SegmentChain(self._shards, (*self._chain.segments[:level], segment))
+        self._change_count += 1
+        self._search_plan = None
         return True
 
     def _remove_unused_segments(self) -> None:

@@ -17,6 +17,8 @@ enum {
     QUEUE_CAPACITY = 1 << 16,
     CHUNK_SIZE = 256, /* Postings per kernel call. */
     RERANK_BATCH_SIZE = 32,
+    PREFETCH_DISTANCE = 256, /* In postings. */
+    OFFSET_PREFETCH_DISTANCE = 16, /* In lists. */
 };
 static const float LOWEST_BOUND = -0.5f, BUCKETS_PER_UNIT = 256;
 /* The first pass covers this share of the probed score range, to raise the threshold before the main pass. */
@@ -57,12 +59,16 @@ struct Workspace {
     ShardRun runs[MAX_SHARD_COUNT];
     size_t run_count, code_size;
     _Alignas(64) int8_t quantized_queries[GROUP_SIZE * MAX_DIMENSION];
-    uint16_t marks[MAX_LIST_COUNT], marked_lists[MAX_LIST_COUNT + 1];
+    uint16_t marks[MAX_LIST_COUNT], marked_lists[MAX_LIST_COUNT];
     _Alignas(64) int32_t centroid_scores[GROUP_SIZE * MAX_LIST_COUNT];
     Probe probes[GROUP_SIZE];
 };
 
 Workspace *create_workspace(void) { return aligned_alloc(_Alignof(Workspace), sizeof(Workspace)); }
+
+static inline const uint32_t *get_offsets(const Segment *segment, size_t list) {
+    return segment->offsets + list * segment->shard_count;
+}
 
 /* Query preparation */
 
@@ -150,7 +156,7 @@ static void rerank_candidates(Workspace *workspace, Probe *probe, float margin) 
         RowBatch batch;
         batch.count = 0;
         for (const Candidate *candidate = candidates; candidate < candidates + count; candidate++) {
-            const uint32_t *offsets = segment->offsets + candidate->list * segment->shard_count;
+            const uint32_t *offsets = get_offsets(segment, candidate->list);
             size_t shard_index = 0;
             for (size_t s = 1; s < segment->shard_count; s++) shard_index += candidate->position >= offsets[s];
             uint32_t row = segment->rows[candidate->position];
@@ -232,7 +238,7 @@ static inline bool advance_chunk(const Workspace *workspace, size_t marked_count
         if (chunk->run_index == workspace->run_count) chunk->run_index = 0, chunk->list_index++;
         if (chunk->list_index >= marked_count) return false;
         chunk->list = workspace->marked_lists[chunk->list_index];
-        const uint32_t *offsets = workspace->segment->offsets + chunk->list * workspace->segment->shard_count;
+        const uint32_t *offsets = get_offsets(workspace->segment, chunk->list);
         ShardRun run = workspace->runs[chunk->run_index++];
         chunk->first = chunk->stop = offsets[run.first];
         chunk->run_stop = offsets[run.stop];
@@ -260,13 +266,20 @@ static void scan_marked_lists(Workspace *workspace) {
             marked_count += workspace->marks[list] != 0;
         }
     }
-    for (size_t i = 0; i < marked_count; i++)
-        __builtin_prefetch(segment->offsets + workspace->marked_lists[i] * segment->shard_count);
 
-    Chunk next = {0};
-    for (bool has_next = advance_chunk(workspace, marked_count, &next); has_next;) {
-        Chunk chunk = next;
-        if ((has_next = advance_chunk(workspace, marked_count, &next))) prefetch_chunk(workspace, &next);
+    Chunk chunk = {0}, ahead = {0};
+    size_t offsets_index = 0;
+    for (ptrdiff_t prefetched_count = 0; advance_chunk(workspace, marked_count, &chunk);) {
+        prefetched_count -= chunk.stop - chunk.first;
+        while (prefetched_count < PREFETCH_DISTANCE && advance_chunk(workspace, marked_count, &ahead)) {
+            for (; offsets_index < marked_count && offsets_index < ahead.list_index + OFFSET_PREFETCH_DISTANCE;
+                 offsets_index++) {
+                __builtin_prefetch(get_offsets(segment, workspace->marked_lists[offsets_index]));
+                __builtin_prefetch(get_offsets(segment, workspace->marked_lists[offsets_index] + 1));
+            }
+            prefetch_chunk(workspace, &ahead);
+            prefetched_count += ahead.stop - ahead.first;
+        }
         for (unsigned marks = workspace->marks[chunk.list]; marks; marks &= marks - 1)
             scan_chunk(workspace, &workspace->probes[__builtin_ctz(marks)], chunk.list, chunk.first, chunk.stop);
     }
