@@ -11,7 +11,8 @@ LANE_COUNT = 16
 TRAINING_ROWS_PER_LIST = 32
 _DIMENSION_MULTIPLE = 64
 _CENTROID_BIAS = 64
-_MAX_LIST_COUNT = 1 << 16
+# Reached at 9M rows. Beyond it, scoring the centroids would rival the scan and dominate the build.
+_MAX_LIST_COUNT = 24_576
 _LISTS_PER_SQUARE_ROOT = 8
 _MIN_ROWS_PER_LIST = 32
 _ITERATION_COUNT = 4

@@ -105,7 +105,8 @@ static void close_merge(Merge *merge) {
 static bool open_merge(Merge *merge, PyObject *arguments) {
     PyObject *blocks, *limits;
     if (!PyArg_ParseTuple(arguments, "OO", &blocks, &limits)) return false;
-    if (!(merge->blocks = PySequence_Tuple(blocks)) || !(merge->limits = PySequence_Tuple(limits))) return false;
+    if (!(merge->blocks = PySequence_Tuple(blocks)) || !(merge->limits = PySequence_Tuple(limits)))
+        return false;
     merge->block_count = PyTuple_GET_SIZE(merge->blocks);
     merge->query_count = PyTuple_GET_SIZE(merge->limits);
     if (!(merge->cursors = PyMem_Calloc(merge->block_count + 1, sizeof(Cursor)))) {
@@ -218,7 +219,8 @@ static PyObject *list_rows(PyObject *Py_UNUSED(module), PyObject *block) {
 static PyObject *check_block(PyObject *Py_UNUSED(module), PyObject *arguments) {
     PyObject *block;
     Py_ssize_t query_count;
-    if (!PyArg_ParseTuple(arguments, "On", &block, &query_count) || !validate_block(block, query_count)) return NULL;
+    if (!PyArg_ParseTuple(arguments, "On", &block, &query_count) || !validate_block(block, query_count))
+        return NULL;
     Py_RETURN_NONE;
 }
 
@@ -230,6 +232,7 @@ static PyMethodDef methods[] = {
     {0},
 };
 
-static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "tenbridge._native.hits", .m_methods = methods};
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "tenbridge._native.hits",
+                                 .m_methods = methods};
 
 PyMODINIT_FUNC PyInit_hits(void) { return PyModuleDef_Init(&definition); }

@@ -9,9 +9,11 @@ static bool parse_codebook(Py_ssize_t dimension, const Py_buffer *centroids, Cod
 }
 
 PyObject *bind_assign_lists(PyObject *Py_UNUSED(module), PyObject *arguments) {
-    Py_buffer buffers[4], *groups = buffers, *centroids = buffers + 1, *vectors = buffers + 2, *lists = buffers + 3;
+    Py_buffer buffers[4], *groups = buffers, *centroids = buffers + 1, *vectors = buffers + 2,
+                          *lists = buffers + 3;
     Py_ssize_t dimension, lists_per_vector;
-    if (!PyArg_ParseTuple(arguments, "ny*y*y*nw*", &dimension, groups, centroids, vectors, &lists_per_vector, lists))
+    if (!PyArg_ParseTuple(arguments, "ny*y*y*nw*", &dimension, groups, centroids, vectors, &lists_per_vector,
+                          lists))
         return NULL;
     Codebook codebook;
     bool is_valid = parse_codebook(dimension, centroids, &codebook);
@@ -33,10 +35,11 @@ PyObject *bind_assign_lists(PyObject *Py_UNUSED(module), PyObject *arguments) {
 
 PyObject *bind_write_postings(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Py_buffer buffers[7], *centroids = buffers, *vectors = buffers + 1, *vector_rows = buffers + 2,
-                          *lists = buffers + 3, *cursors = buffers + 4, *blocks = buffers + 5, *rows = buffers + 6;
+                          *lists = buffers + 3, *cursors = buffers + 4, *blocks = buffers + 5,
+                          *rows = buffers + 6;
     Py_ssize_t dimension;
-    if (!PyArg_ParseTuple(arguments, "ny*y*y*y*w*w*w*", &dimension, centroids, vectors, vector_rows, lists, cursors,
-                          blocks, rows))
+    if (!PyArg_ParseTuple(arguments, "ny*y*y*y*w*w*w*", &dimension, centroids, vectors, vector_rows, lists,
+                          cursors, blocks, rows))
         return NULL;
     Codebook codebook;
     size_t count = vector_rows->len / sizeof(uint32_t);

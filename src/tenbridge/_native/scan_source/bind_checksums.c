@@ -19,13 +19,14 @@ PyObject *bind_compute_checksums(PyObject *Py_UNUSED(module), PyObject *argument
     Py_ssize_t row_size, first_row;
     if (!PyArg_ParseTuple(arguments, "y*nn", &vectors, &row_size, &first_row)) return NULL;
     PyObject *result = NULL;
-    if (REQUIRE(row_size > 0 && vectors.len % row_size == 0, "row_size=%zd does not divide size=%zd", row_size,
-                vectors.len) &&
+    if (REQUIRE(row_size > 0 && vectors.len % row_size == 0, "row_size=%zd does not divide size=%zd",
+                row_size, vectors.len) &&
         (result = PyBytes_FromStringAndSize(NULL, vectors.len / row_size * sizeof(uint32_t)))) {
         uint32_t *checksums = (uint32_t *)PyBytes_AS_STRING(result);
         PyThreadState *thread = PyEval_SaveThread();
         for (Py_ssize_t i = 0; i < vectors.len / row_size; i++)
-            checksums[i] = compute_checksum((const char *)vectors.buf + i * row_size, row_size, first_row + i);
+            checksums[i] =
+                compute_checksum((const char *)vectors.buf + i * row_size, row_size, first_row + i);
         PyEval_RestoreThread(thread);
     }
     PyBuffer_Release(&vectors);

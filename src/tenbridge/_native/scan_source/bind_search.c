@@ -9,7 +9,8 @@ static Workspace *idle_workspaces[MAX_IDLE_WORKSPACES];
 static size_t idle_workspace_count;
 
 static Workspace *acquire_workspace(void) {
-    Workspace *workspace = idle_workspace_count ? idle_workspaces[--idle_workspace_count] : create_workspace();
+    Workspace *workspace =
+        idle_workspace_count ? idle_workspaces[--idle_workspace_count] : create_workspace();
     return workspace ? workspace : (Workspace *)PyErr_NoMemory();
 }
 
@@ -24,7 +25,8 @@ static const Segment *get_segment(PyObject *segments, Py_ssize_t index) {
 
 static bool parse_shards(PyObject *views, size_t dimension, const Shard **shards) {
     Py_ssize_t count = PyTuple_GET_SIZE(views);
-    if (!REQUIRE(count <= MAX_SHARD_COUNT, "shard_count=%zd exceeds %d", count, MAX_SHARD_COUNT)) return false;
+    if (!REQUIRE(count <= MAX_SHARD_COUNT, "shard_count=%zd exceeds %d", count, MAX_SHARD_COUNT))
+        return false;
     for (Py_ssize_t i = 0; i < count; i++) {
         ShardView *view = (ShardView *)PyTuple_GET_ITEM(views, i);
         if (!REQUIRE(Py_IS_TYPE(view, &shard_view_type) && view->shard.dimension == dimension,
@@ -52,7 +54,8 @@ static bool check_queries(const Py_buffer *queries, size_t component_count) {
     return REQUIRE(is_bounded, "queries has a component that is not finite or exceeds 1e6");
 }
 
-/* Returns the rankings, their heaps and their filters in one allocation. `floors` is empty or as long as `limits`. */
+/* Returns the rankings, their heaps and their filters in one allocation. `floors` is empty or as long as
+ * `limits`. */
 static Ranking *create_rankings(const float *queries, size_t dimension, PyObject *limits, PyObject *floors) {
     Py_ssize_t query_count = PyTuple_GET_SIZE(limits), floor_count = PyTuple_GET_SIZE(floors), hit_count = 0;
     if (!REQUIRE(floor_count == 0 || floor_count == query_count, "floors has length=%zd; expected length=%zd",
@@ -60,11 +63,13 @@ static Ranking *create_rankings(const float *queries, size_t dimension, PyObject
         return NULL;
     for (Py_ssize_t i = 0; i < query_count; i++) {
         Py_ssize_t limit = PyLong_AsSsize_t(PyTuple_GET_ITEM(limits, i));
-        if (PyErr_Occurred() || !REQUIRE(limit > 0 && limit <= MAX_LIMIT, "limit=%zd is outside 1..%d", limit, MAX_LIMIT))
+        if (PyErr_Occurred() ||
+            !REQUIRE(limit > 0 && limit <= MAX_LIMIT, "limit=%zd is outside 1..%d", limit, MAX_LIMIT))
             return NULL;
         hit_count += limit;
     }
-    Ranking *rankings = PyMem_Malloc(query_count * sizeof(Ranking) + hit_count * (sizeof(Hit) + sizeof(uint64_t)));
+    Ranking *rankings =
+        PyMem_Malloc(query_count * sizeof(Ranking) + hit_count * (sizeof(Hit) + sizeof(uint64_t)));
     if (!rankings) return (Ranking *)PyErr_NoMemory();
     Hit *hits = (Hit *)(rankings + query_count);
     uint64_t *filters = memset(hits + hit_count, 0, hit_count * sizeof(uint64_t));
@@ -104,13 +109,15 @@ PyObject *bind_search(PyObject *Py_UNUSED(module), PyObject *arguments) {
     const Shard *shards[MAX_SHARD_COUNT];
     Ranking *rankings = NULL;
     Workspace *workspace;
-    if (check_dimension(dimension) && parse_shards(views, dimension, shards) && check_segments(segments, dimension) &&
-        check_queries(&queries, query_count * dimension) &&
-        (rankings = create_rankings(queries.buf, dimension, limits, floors)) && (workspace = acquire_workspace())) {
+    if (check_dimension(dimension) && parse_shards(views, dimension, shards) &&
+        check_segments(segments, dimension) && check_queries(&queries, query_count * dimension) &&
+        (rankings = create_rankings(queries.buf, dimension, limits, floors)) &&
+        (workspace = acquire_workspace())) {
         Counters counters = {0};
         PyThreadState *thread = PyEval_SaveThread();
         for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(segments); i++)
-            search_segment(get_segment(segments, i), shards, shard_count, rankings, query_count, workspace, &counters);
+            search_segment(get_segment(segments, i), shards, shard_count, rankings, query_count, workspace,
+                           &counters);
         for (size_t i = 0; i < shard_count; i++)
             rank_rows(shards[i], find_tail_start(segments, shards[i]), rankings, query_count);
         size_t size = finish_rankings(rankings, query_count);

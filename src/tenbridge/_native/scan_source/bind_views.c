@@ -2,12 +2,12 @@
 #include "bindings.h"
 
 static bool initialize_shard_view(ShardView *view, PyObject *arguments) {
-    Py_buffer *vectors = view->buffers, *presence = vectors + 1, *liveness = vectors + 2, *id_offsets = vectors + 3,
-              *id_bytes = vectors + 4;
+    Py_buffer *vectors = view->buffers, *presence = vectors + 1, *liveness = vectors + 2,
+              *id_offsets = vectors + 3, *id_bytes = vectors + 4;
     unsigned short number;
     Py_ssize_t dimension, row_count;
-    if (!PyArg_ParseTuple(arguments, "Hnny*y*y*y*y*", &number, &dimension, &row_count, vectors, presence, liveness,
-                          id_offsets, id_bytes))
+    if (!PyArg_ParseTuple(arguments, "Hnny*y*y*y*y*", &number, &dimension, &row_count, vectors, presence,
+                          liveness, id_offsets, id_bytes))
         return false;
     view->shard = (Shard){
         .number = number,
@@ -29,11 +29,12 @@ static bool initialize_shard_view(ShardView *view, PyObject *arguments) {
 
 static bool parse_shard_stops(PyObject *stops, Segment *segment) {
     segment->shard_count = PyDict_GET_SIZE(stops);
-    if (!REQUIRE(segment->shard_count && segment->shard_count <= MAX_SHARD_COUNT, "shard_count=%zu is outside 1..%d",
-                 segment->shard_count, MAX_SHARD_COUNT))
+    if (!REQUIRE(segment->shard_count && segment->shard_count <= MAX_SHARD_COUNT,
+                 "shard_count=%zu is outside 1..%d", segment->shard_count, MAX_SHARD_COUNT))
         return false;
     PyObject *number, *stop;
-    for (Py_ssize_t position = 0, i = 0; !PyErr_Occurred() && PyDict_Next(stops, &position, &number, &stop); i++) {
+    for (Py_ssize_t position = 0, i = 0; !PyErr_Occurred() && PyDict_Next(stops, &position, &number, &stop);
+         i++) {
         segment->shard_numbers[i] = PyLong_AsUnsignedLong(number);
         segment->stops[i] = PyLong_AsUnsignedLong(stop);
     }
@@ -49,14 +50,15 @@ static bool check_offsets(const Py_buffer *buffer, size_t count, size_t posting_
 }
 
 static bool initialize_segment_view(SegmentView *view, PyObject *arguments) {
-    Py_buffer *codebook = view->buffers, *offsets = codebook + 1, *blocks = codebook + 2, *rows = codebook + 3;
+    Py_buffer *codebook = view->buffers, *offsets = codebook + 1, *blocks = codebook + 2,
+              *rows = codebook + 3;
     Segment *segment = &view->segment;
     Effort *effort = &segment->effort;
     Py_ssize_t dimension;
     PyObject *stops;
-    if (!PyArg_ParseTuple(arguments, "nO!f(ffff)y*y*y*y*", &dimension, &PyDict_Type, &stops, &segment->centroid_step,
-                          &effort->probe_ratio, &effort->score_ratio, &effort->mean_projection, &effort->error_margin,
-                          codebook, offsets, blocks, rows) ||
+    if (!PyArg_ParseTuple(arguments, "nO!f(ffff)y*y*y*y*", &dimension, &PyDict_Type, &stops,
+                          &segment->centroid_step, &effort->probe_ratio, &effort->score_ratio,
+                          &effort->mean_projection, &effort->error_margin, codebook, offsets, blocks, rows) ||
         !check_dimension(dimension) || !parse_shard_stops(stops, segment))
         return false;
     segment->dimension = dimension;
@@ -66,7 +68,8 @@ static bool initialize_segment_view(SegmentView *view, PyObject *arguments) {
     segment->blocks = blocks->buf;
     segment->rows = rows->buf;
     return check_list_count(segment->list_count) && check_postings(blocks, rows, dimension) &&
-           check_offsets(offsets, segment->list_count * segment->shard_count + 1, rows->len / sizeof(uint32_t));
+           check_offsets(offsets, segment->list_count * segment->shard_count + 1,
+                         rows->len / sizeof(uint32_t));
 }
 
 static PyObject *create_shard_view(PyTypeObject *type, PyObject *arguments, PyObject *Py_UNUSED(keywords)) {

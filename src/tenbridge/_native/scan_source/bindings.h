@@ -39,8 +39,8 @@ static inline bool check_dimension(Py_ssize_t dimension) {
 }
 
 static inline bool check_array(const char *name, const Py_buffer *buffer, size_t count, size_t item_size) {
-    return REQUIRE((size_t)buffer->len == count * item_size, "%s has size=%zd; expected size=%zu", name, buffer->len,
-                   count * item_size) &&
+    return REQUIRE((size_t)buffer->len == count * item_size, "%s has size=%zd; expected size=%zu", name,
+                   buffer->len, count * item_size) &&
            REQUIRE(count == 0 || (uintptr_t)buffer->buf % item_size == 0, "%s is not aligned", name);
 }
 
@@ -50,7 +50,8 @@ static inline bool check_list_count(size_t list_count) {
 }
 
 static inline bool check_postings(const Py_buffer *blocks, const Py_buffer *rows, size_t dimension) {
-    size_t posting_count = rows->len / sizeof(uint32_t), block_count = (posting_count + LANE_COUNT - 1) / LANE_COUNT;
+    size_t posting_count = rows->len / sizeof(uint32_t),
+           block_count = (posting_count + LANE_COUNT - 1) / LANE_COUNT;
     return REQUIRE(posting_count <= INT32_MAX, "posting_count=%zu exceeds %d", posting_count, INT32_MAX) &&
            check_array("rows", rows, posting_count, sizeof(uint32_t)) &&
            check_array("blocks", blocks, block_count * compute_block_size(pad_dimension(dimension) / 8), 1);

@@ -51,16 +51,19 @@ typedef struct {
     void (*score_vectors)(const float *query, const Float16 *const *vectors, size_t count, size_t dimension,
                           float *scores);
     /* Biased inner products of int8 queries[query_count][padded_dimension] with `group_count` groups. */
-    void (*score_centroids)(const uint8_t *groups, size_t group_count, const int8_t *queries, size_t query_count,
-                            size_t padded_dimension, int32_t *scores, size_t score_stride);
+    void (*score_centroids)(const uint8_t *groups, size_t group_count, const int8_t *queries,
+                            size_t query_count, size_t padded_dimension, int32_t *scores,
+                            size_t score_stride);
     /* Outputs the postings of [first, stop) whose bound reaches the threshold, and returns their count. The
      * outputs need LANE_COUNT spare elements. */
-    size_t (*scan_postings)(const ScanParameters *parameters, const uint8_t *blocks, uint32_t first, uint32_t stop,
-                            uint32_t *positions, float *bounds);
+    size_t (*scan_postings)(const ScanParameters *parameters, const uint8_t *blocks, uint32_t first,
+                            uint32_t stop, uint32_t *positions, float *bounds);
 
     /* These are defined once, in kernels_common.h. */
-    void (*update_lane_maxima)(const int32_t *scores, int32_t first_group, size_t group_count, LaneMaxima *maxima);
-    void (*mark_lists)(const int32_t *scores, size_t count, int32_t low, int32_t high, uint16_t bit, uint16_t *marks);
+    void (*update_lane_maxima)(const int32_t *scores, int32_t first_group, size_t group_count,
+                               LaneMaxima *maxima);
+    void (*mark_lists)(const int32_t *scores, size_t count, int32_t low, int32_t high, uint16_t bit,
+                       uint16_t *marks);
     void (*convert_vector)(const Float16 *vector, size_t dimension, float *output);
     float (*quantize_vector)(const float *vector, size_t padded_dimension, int8_t *output);
     void (*encode_posting)(const float *vector, const float *centroid, size_t dimension, uint8_t *lane);

@@ -43,7 +43,8 @@ TARGET static void score_centroids(const uint8_t *groups, size_t group_count, co
             for (size_t d = 0; d < padded_dimension; d += 4) {
                 __m256i query = _mm256_broadcastd_epi32(_mm_loadu_si32(queries + q * padded_dimension + d));
                 for (size_t half = 0; half < 2; half++) {
-                    __m256i pairs = _mm256_maddubs_epi16(load_bytes(groups + d * LANE_COUNT + 32 * half), query);
+                    __m256i pairs =
+                        _mm256_maddubs_epi16(load_bytes(groups + d * LANE_COUNT + 32 * half), query);
                     sums[half] = _mm256_add_epi32(sums[half], _mm256_madd_epi16(pairs, _mm256_set1_epi16(1)));
                 }
             }
@@ -56,8 +57,9 @@ TARGET static void score_centroids(const uint8_t *groups, size_t group_count, co
 /* The sums of both nibbles' entries, for code bytes j and j + 1 of 16 postings. */
 TARGET static inline __m256i look_up_codes(const LookupTables *tables, const uint8_t *block, size_t j) {
     __m256i codes = load_bytes(block + j * LANE_COUNT), nibble = _mm256_set1_epi8(15);
-    return _mm256_add_epi8(_mm256_shuffle_epi8(load_bytes(tables->low[j]), codes & nibble),
-                           _mm256_shuffle_epi8(load_bytes(tables->high[j]), _mm256_srli_epi16(codes, 4) & nibble));
+    return _mm256_add_epi8(
+        _mm256_shuffle_epi8(load_bytes(tables->low[j]), codes & nibble),
+        _mm256_shuffle_epi8(load_bytes(tables->high[j]), _mm256_srli_epi16(codes, 4) & nibble));
 }
 
 TARGET static inline __m256 load_factors(const uint8_t *bytes) {
@@ -78,8 +80,8 @@ TARGET static size_t scan_postings(const ScanParameters *parameters, const uint8
     for (uint32_t base = first & -LANE_COUNT; base < stop; base += LANE_COUNT, block += block_size) {
         __m256i sums[2] = {0}, zero = _mm256_setzero_si256(); /* Postings 0-7 and 8-15, in 16-bit lanes. */
         for (size_t j = 0; j < scan.code_size; j += 4) {
-            __m256i entries =
-                _mm256_add_epi8(look_up_codes(scan.tables, block, j), look_up_codes(scan.tables, block, j + 2));
+            __m256i entries = _mm256_add_epi8(look_up_codes(scan.tables, block, j),
+                                              look_up_codes(scan.tables, block, j + 2));
             sums[0] = _mm256_add_epi16(sums[0], _mm256_unpacklo_epi8(entries, zero));
             sums[1] = _mm256_add_epi16(sums[1], _mm256_unpackhi_epi8(entries, zero));
         }
@@ -87,12 +89,15 @@ TARGET static size_t scan_postings(const ScanParameters *parameters, const uint8
         uint32_t mask = 0;
         for (size_t half = 0; half < 2; half++) {
             const uint8_t *factors = block + scan.code_size * LANE_COUNT + 8 * half;
-            __m128i total = _mm_add_epi16(_mm256_castsi256_si128(sums[half]), _mm256_extracti128_si256(sums[half], 1));
-            __m256 sum = _mm256_cvtepi32_ps(_mm256_cvtepu16_epi32(total)), scale = load_factors(factors + LANE_COUNT);
+            __m128i total =
+                _mm_add_epi16(_mm256_castsi256_si128(sums[half]), _mm256_extracti128_si256(sums[half], 1));
+            __m256 sum = _mm256_cvtepi32_ps(_mm256_cvtepu16_epi32(total)),
+                   scale = load_factors(factors + LANE_COUNT);
             __m256 bound = scan.base + scan.weight_factor * load_factors(factors) +
                            scale * scale * (scan.sum_base + scan.sum_factor * sum);
             _mm256_storeu_ps(block_bounds + 8 * half, bound);
-            mask |= _mm256_movemask_ps(_mm256_cmp_ps(bound, _mm256_set1_ps(scan.threshold), _CMP_GE_OQ)) << 8 * half;
+            mask |= _mm256_movemask_ps(_mm256_cmp_ps(bound, _mm256_set1_ps(scan.threshold), _CMP_GE_OQ))
+                    << 8 * half;
         }
         for (mask &= compute_lane_mask(base, first, stop); mask; mask &= mask - 1) {
             positions[count] = base + __builtin_ctz(mask);

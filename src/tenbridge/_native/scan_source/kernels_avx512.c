@@ -42,16 +42,18 @@ TARGET static inline __m512i add_products(__m512i sums, __m512i unsigned_bytes, 
 }
 
 /* Inlined with constant counts of at most 4, so that all sums stay in registers. */
-TARGET __attribute__((always_inline)) static inline void score_tile(
-    const uint8_t *groups, size_t group_count, const int8_t *queries, size_t query_count, size_t padded_dimension,
-    int32_t *scores, size_t score_stride) {
+TARGET __attribute__((always_inline)) static inline void score_tile(const uint8_t *groups, size_t group_count,
+                                                                    const int8_t *queries, size_t query_count,
+                                                                    size_t padded_dimension, int32_t *scores,
+                                                                    size_t score_stride) {
     __m512i sums[16];
 #pragma GCC unroll 16
     for (size_t i = 0; i < query_count * group_count; i++) sums[i] = _mm512_setzero_si512();
     for (size_t d = 0; d < padded_dimension; d += 4) {
 #pragma GCC unroll 16
         for (size_t i = 0; i < query_count * group_count; i++) {
-            __m512i centroids = _mm512_loadu_si512(groups + (i % group_count * padded_dimension + d) * LANE_COUNT);
+            __m512i centroids =
+                _mm512_loadu_si512(groups + (i % group_count * padded_dimension + d) * LANE_COUNT);
             __m128i query = _mm_loadu_si32(queries + i / group_count * padded_dimension + d);
             sums[i] = add_products(sums[i], centroids, _mm512_broadcastd_epi32(query));
         }
@@ -95,8 +97,8 @@ TARGET __attribute__((always_inline)) static inline size_t scan_blocks(
     uint32_t *restrict positions, float *restrict bounds) {
     const __m512i lanes = _mm512_set_epi32(15, 14, 13, 12, 11, 10, 9, 8, 7, 6, 5, 4, 3, 2, 1, 0);
     /* Moves byte 16 * j + lane to 4 * lane + j, where one instruction adds the four. */
-    const __m512i transposition =
-        _mm512_add_epi32(_mm512_mullo_epi32(lanes, _mm512_set1_epi32(0x01010101)), _mm512_set1_epi32(0x30201000));
+    const __m512i transposition = _mm512_add_epi32(_mm512_mullo_epi32(lanes, _mm512_set1_epi32(0x01010101)),
+                                                   _mm512_set1_epi32(0x30201000));
     size_t count = 0, block_size = compute_block_size(code_size);
     const uint8_t *block = blocks + first / LANE_COUNT * block_size;
     /* Positions relative to `first` wrap around before it, so one unsigned comparison checks both ends. */
@@ -104,19 +106,21 @@ TARGET __attribute__((always_inline)) static inline size_t scan_blocks(
     for (uint32_t base = first & -LANE_COUNT; base < stop; base += LANE_COUNT, block += block_size) {
         __m512i sums = _mm512_setzero_si512();
         for (size_t j = 0; j < code_size; j += 8) {
-            __m512i entries =
-                _mm512_add_epi8(look_up_codes(scan.tables, block, j), look_up_codes(scan.tables, block, j + 4));
+            __m512i entries = _mm512_add_epi8(look_up_codes(scan.tables, block, j),
+                                              look_up_codes(scan.tables, block, j + 4));
             sums = add_products(sums, _mm512_permutexvar_epi8(transposition, entries), _mm512_set1_epi8(1));
         }
         const uint8_t *factors = block + code_size * LANE_COUNT;
         __m512 scale = load_factors(factors + LANE_COUNT);
         __m512 bound = scan.base + scan.weight_factor * load_factors(factors) +
                        scale * scale * (scan.sum_base + scan.sum_factor * _mm512_cvtepi32_ps(sums));
-        __mmask16 mask = _mm512_mask_cmp_ps_mask(_mm512_cmplt_epu32_mask(offsets, _mm512_set1_epi32(stop - first)),
-                                                 bound, _mm512_set1_ps(scan.threshold), _CMP_GE_OQ);
+        __mmask16 mask =
+            _mm512_mask_cmp_ps_mask(_mm512_cmplt_epu32_mask(offsets, _mm512_set1_epi32(stop - first)), bound,
+                                    _mm512_set1_ps(scan.threshold), _CMP_GE_OQ);
         /* Storing unconditionally is cheaper than the mispredictions of a branch on the mask. */
         __m512i block_positions = _mm512_add_epi32(offsets, _mm512_set1_epi32(first));
-        _mm512_storeu_si512(positions + count, _mm512_mask_compress_epi32(block_positions, mask, block_positions));
+        _mm512_storeu_si512(positions + count,
+                            _mm512_mask_compress_epi32(block_positions, mask, block_positions));
         _mm512_storeu_ps(bounds + count, _mm512_mask_compress_ps(bound, mask, bound));
         count += __builtin_popcount(mask);
         offsets = _mm512_add_epi32(offsets, _mm512_set1_epi32(LANE_COUNT));
@@ -127,7 +131,8 @@ TARGET __attribute__((always_inline)) static inline size_t scan_blocks(
 TARGET static size_t scan_postings(const ScanParameters *parameters, const uint8_t *blocks, uint32_t first,
                                    uint32_t stop, uint32_t *positions, float *bounds) {
     /* At the default 128 dimensions, a constant size unrolls the loop over the code. */
-    if (parameters->code_size == 16) return scan_blocks(*parameters, 16, blocks, first, stop, positions, bounds);
+    if (parameters->code_size == 16)
+        return scan_blocks(*parameters, 16, blocks, first, stop, positions, bounds);
     return scan_blocks(*parameters, parameters->code_size, blocks, first, stop, positions, bounds);
 }
 

@@ -1,5 +1,6 @@
-/* Kernels in plain C that the compiler vectorises. Each implementation includes this file after it has defined
- * TARGET, so they are compiled once per instruction set. Float vectors are zero-padded to padded_dimension. */
+/* Kernels in plain C that the compiler vectorises. Each implementation includes this file after it has
+ * defined TARGET, so they are compiled once per instruction set. Float vectors are zero-padded to
+ * padded_dimension. */
 #include <math.h>
 #include <string.h>
 
@@ -21,7 +22,8 @@ TARGET static void update_lane_maxima(const int32_t *scores, int32_t first_group
         Integers best = *(Integers *)(maxima->scores + lane), groups = *(Integers *)(maxima->groups + lane);
         Integers group = (Integers){0} + first_group;
         for (size_t i = 0; i < group_count; i++, group += 1) {
-            Integers candidates = *(const Integers *)(scores + i * LANE_COUNT + lane), is_better = candidates > best;
+            Integers candidates = *(const Integers *)(scores + i * LANE_COUNT + lane),
+                     is_better = candidates > best;
             best = (candidates & is_better) | (best & ~is_better);
             groups = (group & is_better) | (groups & ~is_better);
         }
@@ -63,7 +65,8 @@ TARGET static float quantize_vector(const float *vector, size_t padded_dimension
  *
  * The scale |r|^2 / |r|_1 makes the estimate unbiased, as in RaBitQ (Gao and Long, 2024). The weight makes
  * it exact along the centroid, so only the query's component orthogonal to the centroid causes an error. */
-TARGET static void encode_posting(const float *vector, const float *centroid, size_t dimension, uint8_t *lane) {
+TARGET static void encode_posting(const float *vector, const float *centroid, size_t dimension,
+                                  uint8_t *lane) {
     size_t code_size = pad_dimension(dimension) / 8;
     const Floats *values = (const Floats *)vector, *centroid_values = (const Floats *)centroid;
     Floats products = {0}, squares = {0}, magnitudes = {0}, signed_centroid = {0};
@@ -85,7 +88,7 @@ TARGET static void encode_posting(const float *vector, const float *centroid, si
     lane[(code_size + 1) * LANE_COUNT] = scale_code;
 }
 
-#define DEFINE_KERNELS(name)                                                                                   \
-    const Kernels name##_kernels = {#name,         is_supported,       score_vectors, score_centroids,         \
-                                    scan_postings, update_lane_maxima, mark_lists,    convert_vector,          \
+#define DEFINE_KERNELS(name)                                                                             \
+    const Kernels name##_kernels = {#name,           is_supported,       score_vectors, score_centroids, \
+                                    scan_postings,   update_lane_maxima, mark_lists,    convert_vector,  \
                                     quantize_vector, encode_posting}

@@ -17,8 +17,9 @@ static void score_vectors(const float *query, const Float16 *const *vectors, siz
     }
 }
 
-static void score_centroids(const uint8_t *groups, size_t group_count, const int8_t *queries, size_t query_count,
-                            size_t padded_dimension, int32_t *scores, size_t score_stride) {
+static void score_centroids(const uint8_t *groups, size_t group_count, const int8_t *queries,
+                            size_t query_count, size_t padded_dimension, int32_t *scores,
+                            size_t score_stride) {
     for (size_t group = 0; group < group_count; group++, groups += padded_dimension * LANE_COUNT) {
         for (size_t q = 0; q < query_count; q++) {
             int32_t sums[LANE_COUNT] = {0};
@@ -34,8 +35,8 @@ static void score_centroids(const uint8_t *groups, size_t group_count, const int
     }
 }
 
-static size_t scan_postings(const ScanParameters *parameters, const uint8_t *blocks, uint32_t first, uint32_t stop,
-                            uint32_t *positions, float *bounds) {
+static size_t scan_postings(const ScanParameters *parameters, const uint8_t *blocks, uint32_t first,
+                            uint32_t stop, uint32_t *positions, float *bounds) {
     size_t count = 0, block_size = compute_block_size(parameters->code_size);
     for (uint32_t position = first; position < stop; position++) {
         const uint8_t *code = blocks + position / LANE_COUNT * block_size + position % LANE_COUNT;

@@ -37,7 +37,8 @@ static bool register_row(Ranking *ranking, const Hit *hit) {
     uint64_t hash = (hit->row | (uint64_t)hit->shard->number << 32) * UINT64_C(0x9e3779b97f4a7c15);
     hash = (hash ^ hash >> 32) * UINT64_C(0x9e3779b97f4a7c15);
     uint64_t *word = ranking->row_filter + ((hash >> 32) * ranking->limit >> 32);
-    uint64_t bits = UINT64_C(1) << (hash >> 14 & 63) | UINT64_C(1) << (hash >> 20 & 63) | UINT64_C(1) << (hash >> 26 & 63);
+    uint64_t bits = UINT64_C(1) << (hash >> 14 & 63) | UINT64_C(1) << (hash >> 20 & 63) |
+                    UINT64_C(1) << (hash >> 26 & 63);
     if ((*word & bits) == bits)
         for (const Hit *other = ranking->hits; other < ranking->hits + ranking->count; other++)
             if (other->row == hit->row && other->shard == hit->shard) return false;
@@ -63,7 +64,8 @@ static void offer_hit(Ranking *ranking, Hit hit) {
 void rank_batch(RowBatch *batch, Ranking *rankings, size_t ranking_count) {
     float scores[ROW_BATCH_SIZE];
     for (Ranking *ranking = rankings; batch->count && ranking < rankings + ranking_count; ranking++) {
-        kernels->score_vectors(ranking->query, batch->vectors, batch->count, batch->shards[0]->dimension, scores);
+        kernels->score_vectors(ranking->query, batch->vectors, batch->count, batch->shards[0]->dimension,
+                               scores);
         /* Presence is read after the vector, so the score of a partly erased vector is never used. */
         atomic_thread_fence(memory_order_acquire);
         for (size_t i = 0; i < batch->count; i++) {
@@ -89,7 +91,8 @@ void rank_rows(const Shard *shard, size_t start, Ranking *rankings, size_t ranki
         }
         if (base < start) bits &= UINT64_MAX << (start - base);
         for (; bits; bits &= bits - 1)
-            if (append_row(&batch, shard, base + __builtin_ctzll(bits))) rank_batch(&batch, rankings, ranking_count);
+            if (append_row(&batch, shard, base + __builtin_ctzll(bits)))
+                rank_batch(&batch, rankings, ranking_count);
     }
     rank_batch(&batch, rankings, ranking_count);
 }
@@ -98,7 +101,8 @@ size_t finish_rankings(Ranking *rankings, size_t ranking_count) {
     size_t size = sizeof(uint32_t) * (1 + ranking_count);
     for (Ranking *ranking = rankings; ranking < rankings + ranking_count; ranking++) {
         Hit *hits = ranking->hits;
-        for (size_t i = 0; i < ranking->count; i++) __builtin_prefetch(hits[i].shard->id_offsets + hits[i].row);
+        for (size_t i = 0; i < ranking->count; i++)
+            __builtin_prefetch(hits[i].shard->id_offsets + hits[i].row);
         for (size_t count = ranking->count; count > 1; count--) {
             Hit worst = hits[0];
             replace_root(hits, count - 1, hits[count - 1]);
@@ -119,7 +123,8 @@ void write_hit_block(const Ranking *rankings, size_t ranking_count, char *output
         output = write_count(output, ranking->count);
         for (const Hit *hit = ranking->hits; hit < ranking->hits + ranking->count; hit++) {
             Id id = get_id(hit);
-            output = write_hit(output, (HitHeader){hit->score, hit->row, hit->shard->number, id.length}, id.bytes);
+            output =
+                write_hit(output, (HitHeader){hit->score, hit->row, hit->shard->number, id.length}, id.bytes);
         }
     }
 }

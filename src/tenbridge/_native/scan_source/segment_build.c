@@ -7,7 +7,9 @@
 enum { VECTOR_BATCH_SIZE = 64, TILE_GROUP_COUNT = 8 };
 static const float ORTHOGONALITY_WEIGHT = 2;
 
-static uint32_t get_list(const LaneMaxima *maxima, size_t lane) { return maxima->groups[lane] * LANE_COUNT + lane; }
+static uint32_t get_list(const LaneMaxima *maxima, size_t lane) {
+    return maxima->groups[lane] * LANE_COUNT + lane;
+}
 
 /* Chooses among the other lanes' best centroids by the SOAR loss (Sun et al., 2023), which prefers a second
  * residual orthogonal to the first: a query that misses one list is then unlikely to miss both. */
@@ -33,8 +35,10 @@ static size_t choose_second_lane(const Codebook *codebook, const Float16 *vector
     return best_lane;
 }
 
-static void find_lane_maxima(const Codebook *codebook, const Float16 *vectors, size_t count, LaneMaxima *maxima) {
-    size_t padded_dimension = pad_dimension(codebook->dimension), group_count = codebook->list_count / LANE_COUNT;
+static void find_lane_maxima(const Codebook *codebook, const Float16 *vectors, size_t count,
+                             LaneMaxima *maxima) {
+    size_t padded_dimension = pad_dimension(codebook->dimension),
+           group_count = codebook->list_count / LANE_COUNT;
     _Alignas(64) int8_t quantized[VECTOR_BATCH_SIZE * MAX_DIMENSION];
     _Alignas(64) int32_t scores[4][TILE_GROUP_COUNT * LANE_COUNT];
     for (size_t i = 0; i < count; i++) {
@@ -62,7 +66,8 @@ void assign_lists(const Codebook *codebook, const Float16 *vectors, size_t count
         size_t batch_size = count - first < VECTOR_BATCH_SIZE ? count - first : VECTOR_BATCH_SIZE;
         LaneMaxima batch[VECTOR_BATCH_SIZE] = {0};
         find_lane_maxima(codebook, vectors, batch_size, batch);
-        for (const LaneMaxima *maxima = batch; maxima < batch + batch_size; maxima++, vectors += codebook->dimension) {
+        for (const LaneMaxima *maxima = batch; maxima < batch + batch_size;
+             maxima++, vectors += codebook->dimension) {
             size_t best_lane = 0;
             for (size_t lane = 1; lane < LANE_COUNT; lane++)
                 if (maxima->scores[lane] > maxima->scores[best_lane]) best_lane = lane;

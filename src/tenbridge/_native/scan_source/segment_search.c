@@ -1,9 +1,9 @@
 /* Search of one segment.
  *
- * A group of queries walks the lists together, so a list is read from memory once per pass. The scan turns each
- * code into an upper confidence bound of the score. Candidates wait in a bucket queue and are reranked, best
- * bound first, until no bound reaches the k-th exact score. So dead rows and filters never shorten a result.
- * All scores here are those of the query scaled to unit length.
+ * A group of queries walks the lists together, so a list is read from memory once per pass. The scan turns
+ * each code into an upper confidence bound of the score. Candidates wait in a bucket queue and are reranked,
+ * best bound first, until no bound reaches the k-th exact score. So dead rows and filters never shorten a
+ * result. All scores here are those of the query scaled to unit length.
  */
 #include <math.h>
 #include <stdlib.h>
@@ -17,7 +17,7 @@ enum {
     QUEUE_CAPACITY = 1 << 16,
     CHUNK_SIZE = 256, /* Postings per kernel call. */
     RERANK_BATCH_SIZE = 32,
-    PREFETCH_DISTANCE = 256, /* In postings. */
+    PREFETCH_DISTANCE = 256,       /* In postings. */
     OFFSET_PREFETCH_DISTANCE = 16, /* In lists. */
 };
 static const float LOWEST_BOUND = -0.5f, BUCKETS_PER_UNIT = 256;
@@ -89,7 +89,8 @@ static void fill_lookup_tables(Probe *probe, const float *query, size_t code_siz
         float q[4] = {query[0] * factor, query[1] * factor, query[2] * factor, query[3] * factor};
 #pragma GCC unroll 1
         for (size_t i = 0; i < 16; i++)
-            table[i] = (int32_t)(32.5f + q[0] * signs[0][i] + q[1] * signs[1][i] + q[2] * signs[2][i] + q[3] * signs[3][i]);
+            table[i] = (int32_t)(32.5f + q[0] * signs[0][i] + q[1] * signs[1][i] + q[2] * signs[2][i] +
+                                 q[3] * signs[3][i]);
     }
     probe->table_step = 1 / factor;
     probe->table_base = -32 * probe->table_step * 2 * code_size;
@@ -111,7 +112,8 @@ static void start_probe(Probe *probe, Ranking *ranking, const Segment *segment, 
     memset(query + segment->dimension, 0, (padded_dimension - segment->dimension) * sizeof *query);
     fill_lookup_tables(probe, query, padded_dimension / 8);
 
-    probe->score_step = kernels->quantize_vector(query, padded_dimension, quantized_query) * segment->centroid_step;
+    probe->score_step =
+        kernels->quantize_vector(query, padded_dimension, quantized_query) * segment->centroid_step;
     int32_t component_sum = 0;
     for (size_t d = 0; d < padded_dimension; d++) component_sum += quantized_query[d];
     probe->score_base = -CENTROID_BIAS * component_sum * probe->score_step;
@@ -123,7 +125,8 @@ static void start_probe(Probe *probe, Ranking *ranking, const Segment *segment, 
 
 /* Candidates and rerank */
 
-/* The score that a candidate's bound must reach. Under a zero query all rows tie, so any k of them suffice. */
+/* The score that a candidate's bound must reach. Under a zero query all rows tie, so any k of them suffice.
+ */
 static float get_threshold(const Probe *probe) {
     const Ranking *ranking = probe->ranking;
     if (ranking->count < ranking->limit) return -INFINITY;
@@ -158,9 +161,11 @@ static void rerank_candidates(Workspace *workspace, Probe *probe, float margin) 
         for (const Candidate *candidate = candidates; candidate < candidates + count; candidate++) {
             const uint32_t *offsets = get_offsets(segment, candidate->list);
             size_t shard_index = 0;
-            for (size_t s = 1; s < segment->shard_count; s++) shard_index += candidate->position >= offsets[s];
+            for (size_t s = 1; s < segment->shard_count; s++)
+                shard_index += candidate->position >= offsets[s];
             uint32_t row = segment->rows[candidate->position];
-            if (is_live(workspace->shards[shard_index], row)) append_row(&batch, workspace->shards[shard_index], row);
+            if (is_live(workspace->shards[shard_index], row))
+                append_row(&batch, workspace->shards[shard_index], row);
         }
         workspace->counters->reranked_count += batch.count;
         rank_batch(&batch, probe->ranking, 1);
@@ -272,7 +277,8 @@ static void scan_marked_lists(Workspace *workspace) {
     for (ptrdiff_t prefetched_count = 0; advance_chunk(workspace, marked_count, &chunk);) {
         prefetched_count -= chunk.stop - chunk.first;
         while (prefetched_count < PREFETCH_DISTANCE && advance_chunk(workspace, marked_count, &ahead)) {
-            for (; offsets_index < marked_count && offsets_index < ahead.list_index + OFFSET_PREFETCH_DISTANCE;
+            for (;
+                 offsets_index < marked_count && offsets_index < ahead.list_index + OFFSET_PREFETCH_DISTANCE;
                  offsets_index++) {
                 __builtin_prefetch(get_offsets(segment, workspace->marked_lists[offsets_index]));
                 __builtin_prefetch(get_offsets(segment, workspace->marked_lists[offsets_index] + 1));
@@ -281,7 +287,8 @@ static void scan_marked_lists(Workspace *workspace) {
             prefetched_count += ahead.stop - ahead.first;
         }
         for (unsigned marks = workspace->marks[chunk.list]; marks; marks &= marks - 1)
-            scan_chunk(workspace, &workspace->probes[__builtin_ctz(marks)], chunk.list, chunk.first, chunk.stop);
+            scan_chunk(workspace, &workspace->probes[__builtin_ctz(marks)], chunk.list, chunk.first,
+                       chunk.stop);
     }
     for (size_t i = 0; i < marked_count; i++) workspace->marks[workspace->marked_lists[i]] = 0;
 }
@@ -292,8 +299,8 @@ static void search_group(Workspace *workspace, Ranking *rankings, size_t count) 
     Probe *probes = workspace->probes;
     for (size_t i = 0; i < count; i++)
         start_probe(&probes[i], &rankings[i], segment, workspace->quantized_queries + i * padded_dimension);
-    kernels->score_centroids(segment->codebook, group_count, workspace->quantized_queries, count, padded_dimension,
-                             workspace->centroid_scores, segment->list_count);
+    kernels->score_centroids(segment->codebook, group_count, workspace->quantized_queries, count,
+                             padded_dimension, workspace->centroid_scores, segment->list_count);
 
     for (size_t i = 0; i < count; i++) {
         Probe *probe = &probes[i];
@@ -304,13 +311,15 @@ static void search_group(Workspace *workspace, Ranking *rankings, size_t count) 
         float best = -INFINITY;
         for (size_t lane = 0; lane < LANE_COUNT; lane++) best = select_maximum(maxima.scores[lane], best);
         best = probe->best_centroid_score = probe->score_base + probe->score_step * best;
-        mark_lists(workspace, i, best - FIRST_PASS_SHARE * (best - compute_probe_limit(probe, &segment->effort, false)));
+        mark_lists(workspace, i,
+                   best - FIRST_PASS_SHARE * (best - compute_probe_limit(probe, &segment->effort, false)));
     }
     scan_marked_lists(workspace);
 
     /* The main pass, and a wider one for the queries whose k-th score turned out lower than typical. */
     for (int pass = 0; pass < 2; pass++) {
-        for (size_t i = 0; i < count; i++) mark_lists(workspace, i, compute_probe_limit(&probes[i], &segment->effort, pass));
+        for (size_t i = 0; i < count; i++)
+            mark_lists(workspace, i, compute_probe_limit(&probes[i], &segment->effort, pass));
         scan_marked_lists(workspace);
         for (size_t i = 0; i < count; i++) rerank_candidates(workspace, &probes[i], 0);
     }
@@ -327,10 +336,12 @@ void search_segment(const Segment *segment, const Shard *const *shards, size_t s
         for (size_t i = 0; i < shard_count; i++)
             if (shards[i]->number == segment->shard_numbers[index]) workspace->shards[index] = shards[i];
         if (!workspace->shards[index]) continue;
-        if (index == 0 || !workspace->shards[index - 1]) workspace->runs[workspace->run_count++].first = index;
+        if (index == 0 || !workspace->shards[index - 1])
+            workspace->runs[workspace->run_count++].first = index;
         workspace->runs[workspace->run_count - 1].stop = index + 1;
     }
     memset(workspace->marks, 0, segment->list_count * sizeof *workspace->marks);
     for (size_t first = 0; workspace->run_count && first < ranking_count; first += GROUP_SIZE)
-        search_group(workspace, rankings + first, ranking_count - first < GROUP_SIZE ? ranking_count - first : GROUP_SIZE);
+        search_group(workspace, rankings + first,
+                     ranking_count - first < GROUP_SIZE ? ranking_count - first : GROUP_SIZE);
 }
