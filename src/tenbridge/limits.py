@@ -6,6 +6,12 @@ MAX_QUERY_BYTES = 16 * 1024
 MAX_ID_BYTES = 512
 MAX_TEXT_BYTES = 256 * 1024
 MAX_METADATA_BYTES = 16 * 1024
+MAX_TERM_WORDS = 128
+MAX_FILTER_FIELDS = 32
+MAX_FILTER_VALUES = 1_000
+MAX_BATCH_SEARCHES = 64
+MAX_BATCH_K = 2_000
+MAX_CASE_IDS = 10_000
 MAX_BODY_BYTES = 64 * 1024 * 1024
 
 # One log entry is applied in one event-loop turn, so these bound how long a bulk load delays a search.

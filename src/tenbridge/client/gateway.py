@@ -5,10 +5,12 @@ from itertools import islice
 from typing import Any
 from urllib.parse import quote
 
+from tenbridge.client import access_requests, administration
 from tenbridge.client.batching import DEFAULT_BATCH_SIZE, check_bulk_arguments, encode_json, split_batches
 from tenbridge.client.drivers import AsyncDriver, SyncDriver, create_async_method, create_sync_method
 from tenbridge.client.session import Call, Operation, Session, create_write
 from tenbridge.errors import InvalidRequestError, TenbridgeError
+from tenbridge.limits import MAX_CASE_IDS
 from tenbridge.protocol.api import (
     BulkResponse,
     DeletionRequest,
@@ -74,7 +76,7 @@ def put_documents(
     batch_size: int = DEFAULT_BATCH_SIZE,
     on_batch: BatchCallback | None = None,
 ) -> Operation[BulkResponse]:
-    """Save `{"id", "text", "metadata"?}` items in order. A `bytes` item is one line of JSON.
+    """Save `{"id", "text", "metadata"?, "private"?}` items in order. A `bytes` item is one line of JSON.
 
     Rejected items are listed in `errors`, where `line` is the position in `documents`, from 1. All others
     are saved. If a batch fails, the error's `fields["completed_count"]` counts the items before it.
@@ -95,10 +97,16 @@ def put_training_pairs(
 
 
 def put_document(
-    session: Session, /, document_id: str, text: str, metadata: dict[str, Any] | None = None
+    session: Session,
+    /,
+    document_id: str,
+    text: str,
+    metadata: dict[str, Any] | None = None,
+    *,
+    private: bool = False,
 ) -> Operation[PutDocumentResponse]:
-    """Create or replace one document."""
-    body = encode_json(PutDocumentRequest(text, metadata))
+    """Create or replace one document. Other sites and training never see a `private` one."""
+    body = encode_json(PutDocumentRequest(text, metadata, private))
     return session.fetch_json(create_write("PUT", _get_document_path(document_id), body), PutDocumentResponse)
 
 
@@ -122,6 +130,26 @@ def delete_documents(
     while batch := list(islice(remaining_ids, batch_size)):
         call = create_write("POST", "/v1/deletions", encode_json(DeletionRequest(batch)))
         acknowledged += (yield from session.fetch_json(call, DeletionResponse)).acknowledged
+    return DeletionResponse(acknowledged)
+
+
+def delete_cases(
+    session: Session, /, case_ids: Iterable[str], except_ids: Iterable[str] = ()
+) -> Operation[DeletionResponse]:
+    """Delete every document whose `metadata["case_id"]` is in `case_ids`, other than `except_ids`.
+
+    The guarantee is that of `delete_document`. `acknowledged` counts the cases.
+    """
+    check_bulk_arguments(case_ids, MAX_CASE_IDS)
+    check_bulk_arguments(except_ids, MAX_CASE_IDS)
+    remaining_ids, kept_ids = iter(case_ids), list(except_ids)
+    acknowledged = 0
+    while batch := list(islice(remaining_ids, MAX_CASE_IDS)):
+        body = encode_json(DeletionRequest(case_ids=batch, except_ids=kept_ids))
+        response = yield from session.fetch_json(
+            create_write("POST", "/v1/deletions", body), DeletionResponse
+        )
+        acknowledged += response.acknowledged
     return DeletionResponse(acknowledged)
 
 
@@ -171,23 +199,51 @@ class Client(SyncDriver):
     """Searches the consortium and writes to one site, through that site's gateways."""
 
     search = create_sync_method(search)
+    get_policy = create_sync_method(administration.get_policy)
+    change_policy = create_sync_method(administration.change_policy)
+    create_token = create_sync_method(administration.create_token)
+    list_tokens = create_sync_method(administration.list_tokens)
+    revoke_token = create_sync_method(administration.revoke_token)
+    query_audit = create_sync_method(administration.query_audit)
     put_documents = create_sync_method(put_documents)
     put_training_pairs = create_sync_method(put_training_pairs)
     put_document = create_sync_method(put_document)
     get_document = create_sync_method(get_document)
     delete_document = create_sync_method(delete_document)
     delete_documents = create_sync_method(delete_documents)
+    delete_cases = create_sync_method(delete_cases)
     get_status = create_sync_method(get_status)
+    request_access = create_sync_method(access_requests.request_access)
+    list_access_requests = create_sync_method(access_requests.list_access_requests)
+    get_access_request = create_sync_method(access_requests.get_access_request)
+    list_access_inbox = create_sync_method(access_requests.list_access_inbox)
+    review_access_request = create_sync_method(access_requests.review_access_request)
+    approve_access_request = create_sync_method(access_requests.approve_access_request)
+    decline_access_request = create_sync_method(access_requests.decline_access_request)
 
 
 class AsyncClient(AsyncDriver):
     """`Client` for asyncio."""
 
     search = create_async_method(search)
+    get_policy = create_async_method(administration.get_policy)
+    change_policy = create_async_method(administration.change_policy)
+    create_token = create_async_method(administration.create_token)
+    list_tokens = create_async_method(administration.list_tokens)
+    revoke_token = create_async_method(administration.revoke_token)
+    query_audit = create_async_method(administration.query_audit)
     put_documents = create_async_method(put_documents)
     put_training_pairs = create_async_method(put_training_pairs)
     put_document = create_async_method(put_document)
     get_document = create_async_method(get_document)
     delete_document = create_async_method(delete_document)
     delete_documents = create_async_method(delete_documents)
+    delete_cases = create_async_method(delete_cases)
     get_status = create_async_method(get_status)
+    request_access = create_async_method(access_requests.request_access)
+    list_access_requests = create_async_method(access_requests.list_access_requests)
+    get_access_request = create_async_method(access_requests.get_access_request)
+    list_access_inbox = create_async_method(access_requests.list_access_inbox)
+    review_access_request = create_async_method(access_requests.review_access_request)
+    approve_access_request = create_async_method(access_requests.approve_access_request)
+    decline_access_request = create_async_method(access_requests.decline_access_request)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Hashable
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -9,7 +10,7 @@ from typing import Any
 import numpy as np
 
 from tenbridge.config import SiteEntry
-from tenbridge.errors import NotLeaderError, TenbridgeError, UnavailableError
+from tenbridge.errors import InvalidRequestError, NotLeaderError, TenbridgeError, UnavailableError
 from tenbridge.index.version_index import VersionIndex
 from tenbridge.protocol.policy import SitePolicy
 from tenbridge.protocol.site import REPLICATE
@@ -19,13 +20,16 @@ from tenbridge.storage.commands import Command, encode_command
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.rows import RowSnapshot
 from tenbridge.storage.shard_state import ShardState
+from tenbridge.terms.shard_terms import ShardTerms
 from tenbridge.transport.network import Network
 
 logger = logging.getLogger(__name__)
 
 
 class ShardReplica:
-    __slots__ = ("log", "members", "shard", "state")
+    __slots__ = ("log", "members", "shard", "state", "terms")
+
+    terms: ShardTerms  # Set by `TermMaintenance.start`.
 
     def __init__(self, shard: int, members: list[str], state: ShardState, log: Replica) -> None:
         self.shard = shard
@@ -36,6 +40,11 @@ class ShardReplica:
     @property
     def rows(self) -> RowSnapshot:
         return self.state.store.rows
+
+    @property
+    def shared_rows(self) -> RowSnapshot:
+        """`rows` without the private documents."""
+        return self.state.store.shared_rows
 
     @property
     def record(self) -> RolloutRecord | None:
@@ -68,6 +77,8 @@ class LocalShards:
         self.signed_record: Signed | None = None
         self.policy = SitePolicy()
         self.indexes: dict[str, VersionIndex] = {}
+        # Holds what searches derive from the state of the shards and indexes. Every change clears it.
+        self.search_cache: dict[Hashable, Any] = {}
         self._change_events: list[asyncio.Event] = []
 
         name = network.identity.name
@@ -77,6 +88,7 @@ class LocalShards:
             if name in members:
                 state = ShardState(directory / "documents" / f"shard-{shard}", is_replicated=len(members) > 1)
                 state.on_vectors = partial(self._store_vectors, shard)
+                state.on_change = self.search_cache.clear
                 state.on_control_change = partial(self._handle_control_change, state)
                 self._handle_control_change(state)
                 groups[shard] = (members, state)
@@ -92,6 +104,10 @@ class LocalShards:
             shard: ShardReplica(shard, members, state, self.host.replicas[shard])
             for shard, (members, state) in groups.items()
         }
+        for replica in self.replicas.values():
+            if replica.state.directory.has_quarantined_database:
+                # If every replica is quarantined, the shard must stay unavailable and not start empty.
+                replica.log.core.recovery.require_nonempty_log()
         network.register_callback(REPLICATE, lambda call, data: self.host.receive(call.caller.name, data))
         network.watch_sender_clocks(self.host.observe_clock)
         for peer in network.get_site(site.name).peers:
@@ -113,6 +129,7 @@ class LocalShards:
         return self._change_events[-1]
 
     def report_change(self) -> None:
+        self.search_cache.clear()
         for event in self._change_events:
             event.set()
 
@@ -126,6 +143,7 @@ class LocalShards:
         """Take note of a policy that the site's shard 0 has committed."""
         if policy.revision > self.policy.revision:
             self.policy = policy
+            self.search_cache.clear()
 
     def _handle_control_change(self, state: ShardState) -> None:
         self.learn_policy(state.control.access.policy)
@@ -136,11 +154,13 @@ class LocalShards:
     def _store_vectors(self, shard: int, first_row: int, row_count: int, vectors: dict[str, bytes]) -> None:
         """A vector that is not stored here counts as missing, and the backfill copies it from a peer."""
         rows = np.arange(first_row, first_row + row_count)
-        for sha256, content in vectors.items():
-            if (index := self.indexes.get(sha256)) is not None:
-                try:
-                    index.write_vectors(
-                        shard, rows, np.frombuffer(content, np.float16).reshape(row_count, -1)
-                    )
-                except OSError as error:
-                    logger.warning("could not store vectors of shard=%d: %s", shard, error)
+        for sha256, index in self.indexes.items():
+            try:
+                if len(self.replicas[shard].members) == 1:
+                    # The only replica assigns row numbers again after it has lost the tail of its log.
+                    index.erase_vectors(shard, rows)
+                if sha256 in vectors:
+                    content = np.frombuffer(vectors[sha256], np.float16).reshape(row_count, -1)
+                    index.write_vectors(shard, rows, content)
+            except (OSError, InvalidRequestError) as error:
+                logger.warning("could not store vectors of shard=%d: %s", shard, error)

@@ -7,7 +7,7 @@ from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct
 
-from tenbridge.limits import MAX_K, MAX_TIMEOUT_MS
+from tenbridge.limits import MAX_CASE_IDS, MAX_K, MAX_TIMEOUT_MS
 from tenbridge.protocol.status import BuildProgress, ReplicaStatus
 
 MissingReason = Literal["unreachable", "timeout", "incomplete", "version_not_ready", "overloaded", "refused"]
@@ -18,7 +18,12 @@ class RequestBody(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
 
 
 class SearchRequest(RequestBody, frozen=True):
-    """`min_coverage` can only raise the consortium's minimum. `exact` scans every vector."""
+    """`min_coverage` can only raise the consortium's minimum. `exact` scans every vector.
+
+    Every hit contains all `terms`, which are words or phrases, and matches `filter`, which maps `site` or a
+    metadata field to a value, a list of values, or bounds such as `{"gte": 5, "lt": 9}`. With `group_by`, a
+    case has only its best hit.
+    """
 
     query: str
     k: Annotated[int, Meta(ge=1, le=MAX_K)] = 10
@@ -27,6 +32,9 @@ class SearchRequest(RequestBody, frozen=True):
     timeout_ms: Annotated[float, Meta(gt=0, le=MAX_TIMEOUT_MS)] | None = None
     exact: bool = False
     purpose: Annotated[str, Meta(max_length=1024)] | None = None
+    terms: list[str] | None = None
+    filter: dict[str, Any] | None = None
+    group_by: Literal["case_id"] | None = None
 
 
 class Hit(Struct, frozen=True, omit_defaults=True, gc=False):
@@ -60,14 +68,16 @@ class SearchResponse(Struct, frozen=True):
     coverage: Coverage
     missing_sites: list[MissingSite]
     took_ms: float
+    request_id: str = ""
 
 
 class DocumentLine(RequestBody, frozen=True):
-    """One line of `POST /v1/documents`."""
+    """One line of `POST /v1/documents`. Other sites and training never see a `private` document."""
 
     id: str
     text: str
     metadata: dict[str, Any] | None = None
+    private: bool = False
 
 
 class TrainingPairLine(RequestBody, frozen=True):
@@ -96,6 +106,7 @@ class BulkResponse(Struct, frozen=True):
 class PutDocumentRequest(RequestBody, frozen=True):
     text: str
     metadata: dict[str, Any] | None = None
+    private: bool = False
 
 
 class PutDocumentResponse(Struct, frozen=True):
@@ -103,29 +114,38 @@ class PutDocumentResponse(Struct, frozen=True):
     revision: int
 
 
-class DocumentResponse(Struct, frozen=True):
+class DocumentResponse(Struct, frozen=True, omit_defaults=True):
     id: str
     text: str
     metadata: dict[str, Any]
     revision: int
+    private: bool = False
 
 
 class DeletionRequest(RequestBody, frozen=True):
-    ids: list[str]
+    """Deletes `ids`, and the documents whose `metadata.case_id` is in `case_ids`, other than `except_ids`."""
+
+    ids: list[str] | None = None
+    case_ids: Annotated[list[str], Meta(max_length=MAX_CASE_IDS)] | None = None
+    except_ids: list[str] = []
 
 
 class DeletionResponse(Struct, frozen=True):
-    """`acknowledged` counts the ids of the request, unknown ones included."""
+    """`acknowledged` counts the ids and case ids of the request, unknown ones included."""
 
     acknowledged: int
 
 
 class NodeSummary(Struct, frozen=True, kw_only=True):
-    """`replicas` is empty for a node that is not `reachable`."""
+    """`replicas` is empty for a node that is not `reachable`.
+
+    `embedded_row_count` counts the rows that the node has embedded for backfills since its start.
+    """
 
     name: str
     reachable: bool
     replicas: list[ReplicaStatus]
+    embedded_row_count: int = 0
 
 
 class StatusResponse(Struct, frozen=True, kw_only=True):

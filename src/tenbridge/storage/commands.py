@@ -2,6 +2,8 @@
 
 import msgspec
 
+from tenbridge.protocol.access_api import AccessRequest
+from tenbridge.protocol.access_requests import Decision
 from tenbridge.protocol.documents import TrainingPair
 from tenbridge.protocol.policy import SitePolicy, StoredToken
 from tenbridge.protocol.versions import Reservation, Signed, StoreModelRequest
@@ -18,6 +20,7 @@ class PutCommand(BaseCommand, tag=1):
     ids: list[bytes]
     records: list[bytes]
     vectors: dict[str, bytes]
+    private_indexes: list[int] = []
 
 
 class DeleteCommand(BaseCommand, tag=2):
@@ -54,6 +57,13 @@ class StoreManifestCommand(BaseCommand, tag=8):
     request: StoreModelRequest
 
 
+class DeleteRowsCommand(BaseCommand, tag=15):
+    """Deletes the documents of those `rows` that are still live."""
+
+    key: bytes
+    rows: list[int]
+
+
 class SetPolicyCommand(BaseCommand, tag=20):
     policy: SitePolicy
 
@@ -66,9 +76,20 @@ class RevokeTokenCommand(BaseCommand, tag=22):
     sha256: str
 
 
+class AddAccessRequestCommand(BaseCommand, tag=30):
+    request: AccessRequest
+
+
+class DecideAccessRequestCommand(BaseCommand, tag=31):
+    decision: Decision
+
+
 Command = (
     PutCommand
+    | AddAccessRequestCommand
+    | DecideAccessRequestCommand
     | DeleteCommand
+    | DeleteRowsCommand
     | AddPairsCommand
     | AdvanceKeyEpochCommand
     | FenceCommand

@@ -14,7 +14,13 @@ from rocksdict import Rdict, WriteBatch
 
 from tenbridge.errors import ConfigurationError
 from tenbridge.protocol.documents import Document, TrainingPair
-from tenbridge.storage.database import copy_database, open_database, scan_prefix
+from tenbridge.storage.database import (
+    copy_database,
+    open_database,
+    scan_prefix,
+    translate_errors,
+    verify_database,
+)
 from tenbridge.storage.row_table import RowTable
 
 T = TypeVar("T")
@@ -27,6 +33,7 @@ _RESULT = b"k"  # key epoch, idempotency key -> result
 _VALUE = b"m"  # name -> small value
 _PAIR = b"p"  # hash of id, hash of query -> TrainingPair
 _RECORD = b"r"  # live row -> Document
+_PRIVATE_ROWS = b"v"  # first row of a put -> its private rows
 _DEAD_ROWS = b"x"  # log index -> rows that the entry removed
 
 _pack_number = struct.Struct(">Q").pack
@@ -51,14 +58,16 @@ def _read_position(database: Rdict) -> tuple[int, int]:
 class DocumentReader:
     """Reads the rows that were live when it was opened."""
 
-    __slots__ = ("_snapshot",)
+    __slots__ = ("_directory", "_snapshot")
 
-    def __init__(self, database: Rdict) -> None:
+    def __init__(self, database: Rdict, directory: Path) -> None:
+        self._directory = directory
         self._snapshot = database.snapshot()
 
     def read_records(self, rows: Sequence[int]) -> list[bytes]:
         snapshot = self._snapshot
-        return [snapshot[_RECORD + _pack_number(row)] for row in rows]
+        with translate_errors(self._directory):
+            return [snapshot[_RECORD + _pack_number(row)] for row in rows]
 
     def read_documents(self, rows: Sequence[int]) -> list[Document]:
         return list(map(_decode_document, self.read_records(rows)))
@@ -66,6 +75,7 @@ class DocumentReader:
 
 class DocumentStore:
     def __init__(self, directory: Path) -> None:
+        self._directory = directory
         self._database = open_database(directory)
         self._batch = WriteBatch(raw_mode=True)
         format_version = self.read_value("format", int, FORMAT_VERSION)
@@ -76,8 +86,12 @@ class DocumentStore:
         self._table = RowTable()
         for _, ids in scan_prefix(self._database, _IDS):
             self._table.append_rows(msgspec.msgpack.decode(ids))
+        for _, private_rows in scan_prefix(self._database, _PRIVATE_ROWS):
+            self._table.mark_private(msgspec.msgpack.decode(private_rows))
         self._table.remove_rows([row for _, rows in self.scan_dead_rows(0) for row in rows])
-        self.rows = self._table.create_snapshot()
+        # `shared_rows` are those that other sites and training may see.
+        self.rows, self.shared_rows = self._table.create_snapshots()
+        self._private_rows: list[int] = []
         self._new_ids: Sequence[bytes] = ()
         self._dead_rows: list[int] = []
 
@@ -90,11 +104,14 @@ class DocumentStore:
         self.applied_index, self.applied_term = index, term
         if self._new_ids or self._dead_rows:
             self._table.append_rows(self._new_ids)
+            self._table.mark_private(self._private_rows)
             self._table.remove_rows(self._dead_rows)
-            self.rows = self._table.create_snapshot()
-            self._new_ids, self._dead_rows = (), []
+            self.rows, self.shared_rows = self._table.create_snapshots()
+            self._new_ids, self._private_rows, self._dead_rows = (), [], []
 
-    def put_documents(self, ids: Sequence[bytes], records: Sequence[bytes]) -> int:
+    def put_documents(
+        self, ids: Sequence[bytes], records: Sequence[bytes], private_indexes: Sequence[int] = ()
+    ) -> int:
         """Assign consecutive rows and return the first. Of equal ids, the last wins."""
         first_row = self._table.row_count
         put = self._batch.put
@@ -108,6 +125,9 @@ class DocumentStore:
             put(_RECORD + packed_row, record)
         put(_IDS + _pack_number(first_row), _encode(ids))
         self._new_ids = ids
+        if private_indexes:
+            self._private_rows = [first_row + index for index in private_indexes]
+            put(_PRIVATE_ROWS + _pack_number(first_row), _encode(self._private_rows))
         return first_row
 
     def delete_documents(self, ids: Sequence[bytes]) -> None:
@@ -132,7 +152,8 @@ class DocumentStore:
         return unknown_indexes
 
     def find_row(self, document_id: str) -> int | None:
-        row = self._database.get(_ROW_BY_ID + document_id.encode())
+        with translate_errors(self._directory):
+            row = self._database.get(_ROW_BY_ID + document_id.encode())
         return None if row is None else int.from_bytes(row)
 
     def scan_pairs(self, start_key: bytes) -> Iterator[tuple[bytes, TrainingPair]]:
@@ -145,7 +166,7 @@ class DocumentStore:
             yield int.from_bytes(key), msgspec.msgpack.decode(rows)
 
     def open_reader(self) -> DocumentReader:
-        return DocumentReader(self._database)
+        return DocumentReader(self._database, self._directory)
 
     def read_result(self, key_epoch: int, key: bytes) -> list[Any] | None:
         """Return `[result]` if `key` was applied in this epoch or the previous one."""
@@ -165,13 +186,35 @@ class DocumentStore:
     def write_value(self, name: str, value: object) -> None:
         self._batch.put(_VALUE + name.encode(), _encode(value))
 
+    def read_entry(self, key: bytes) -> bytes | None:
+        """Entries belong to other parts of the state machine. Their keys start with a capital letter."""
+        with translate_errors(self._directory):
+            return self._get_values([key])[0]
+
+    def scan_entries(self, prefix: bytes) -> Iterator[bytes]:
+        return (value for _, value in scan_prefix(self._database, prefix))
+
+    def write_entry(self, key: bytes, value: bytes | None) -> None:
+        """None deletes the entry."""
+        if value is None:
+            self._batch.delete(key)
+        else:
+            self._batch.put(key, value)
+
     def flush(self) -> None:
-        self._database.flush()
+        with translate_errors(self._directory):
+            self._database.flush()
 
     def create_snapshot(self, directory: Path) -> tuple[int, int]:
-        """Copy the database by hard links, and return the log position of the copy."""
-        copy_database(self._database, directory)
-        return _read_position(open_database(directory, read_only=True))
+        """Copy the database by hard links, and return the log position of the copy.
+
+        The copy is verified, so that a damaged block cannot spread to the other replicas.
+        """
+        with translate_errors(self._directory):
+            copy_database(self._database, directory)
+            copy = open_database(directory, read_only=True)
+            verify_database(copy)
+            return _read_position(copy)
 
     def _get_values(self, keys: list[Any]) -> list[bytes | None]:
         return self._database.get(keys)  # type: ignore[return-value]

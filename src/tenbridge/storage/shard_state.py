@@ -11,14 +11,18 @@ from tenbridge.errors import ConflictError, CorruptionError, TenbridgeError, Ver
 from tenbridge.protocol.versions import RolloutRecord, Signed
 from tenbridge.rollout.signing import decode_signed
 from tenbridge.rollout.witness import WitnessState
+from tenbridge.storage.access_requests import AccessRequestStore
 from tenbridge.storage.access_state import AccessState
 from tenbridge.storage.commands import (
+    AddAccessRequestCommand,
     AddPairsCommand,
     AddTokenCommand,
     AdoptRecordCommand,
     AdvanceKeyEpochCommand,
     Command,
+    DecideAccessRequestCommand,
     DeleteCommand,
+    DeleteRowsCommand,
     FenceCommand,
     PutCommand,
     ReserveCommand,
@@ -27,10 +31,12 @@ from tenbridge.storage.commands import (
     StoreManifestCommand,
     decode_command,
 )
-from tenbridge.storage.database import DatabaseDirectory
+from tenbridge.storage.database import DatabaseDirectory, translate_errors
 from tenbridge.storage.document_store import DocumentStore
 
 logger = logging.getLogger(__name__)
+
+KeyedCommand = PutCommand | DeleteCommand | DeleteRowsCommand | AddPairsCommand
 
 
 class ControlState(msgspec.Struct):
@@ -51,14 +57,19 @@ class ShardState:
 
     def __init__(self, directory: Path, *, is_replicated: bool) -> None:
         self.on_vectors: Callable[[int, int, dict[str, bytes]], None] = lambda first_row, count, vectors: None
+        self.on_records: Callable[[int, list[bytes]], None] = lambda first_row, records: None
+        self.on_snapshot: Callable[[], None] = lambda: None
+        self.on_change: Callable[[], None] = lambda: None
         self.on_control_change: Callable[[], None] = lambda: None
-        self._directory = DatabaseDirectory(directory)
+        self.directory = DatabaseDirectory(directory)
         try:
+            if is_replicated and self.directory.is_marked_corrupt():
+                raise CorruptionError(f"database {self.directory.current_path} is marked as corrupt")
             self._open_store()
         except CorruptionError as error:
             if not is_replicated:
                 raise
-            destination = self._directory.quarantine_current()
+            destination = self.directory.quarantine_current()
             logger.error("%s; moved it to %s and will copy the shard from its peers", error, destination)
             self._open_store()
 
@@ -66,14 +77,18 @@ class ShardState:
         result: object = None
         command = decode_command(payload) if payload else None
         is_control_change = False
-        if isinstance(command, PutCommand | DeleteCommand | AddPairsCommand):
-            result = self._apply_once(command)
-        elif command is not None:
-            result = self._apply_control(command)
-            self.store.write_value("control", self.control)
-            is_control_change = True
-        self.store.commit(index, term)
+        with translate_errors(self._database_path):
+            if isinstance(command, KeyedCommand):
+                result = self._apply_once(command)
+            elif isinstance(command, AddAccessRequestCommand | DecideAccessRequestCommand):
+                result = self.access_requests.apply_command(command)
+            elif command is not None:
+                result = self._apply_control(command)
+                self.store.write_value("control", self.control)
+                is_control_change = True
+            self.store.commit(index, term)
         self.applied_index, self.applied_term = index, term
+        self.on_change()
         if is_control_change:
             self.on_control_change()
         return result
@@ -85,32 +100,48 @@ class ShardState:
         return self.store.create_snapshot(directory)
 
     def install_snapshot(self, directory: Path) -> None:
-        self._directory.replace_current(directory)
+        self.directory.replace_current(directory)
         self._open_store()
+        self.on_snapshot()
         self.on_control_change()
 
-    def _open_store(self) -> None:
-        self.store = DocumentStore(self._directory.current_path)
-        self.applied_index, self.applied_term = self.store.applied_index, self.store.applied_term
-        self.control = self.store.read_value("control", ControlState, ControlState())
-        self.record = decode_signed(self.control.record, RolloutRecord) if self.control.record else None
-        threading.Thread(target=self._directory.remove_old_generations).start()
+    def is_key_applied(self, key: bytes) -> bool:
+        return self.store.read_result(self.control.key_epoch, key) is not None
 
-    def _apply_once(self, command: PutCommand | DeleteCommand | AddPairsCommand) -> object:
+    def _open_store(self) -> None:
+        self._database_path = self.directory.current_path
+        with translate_errors(self._database_path, is_opening=True):
+            self.store = DocumentStore(self._database_path)
+            self.control = self.store.read_value("control", ControlState, ControlState())
+            self.access_requests = AccessRequestStore(self.store)
+        self.applied_index, self.applied_term = self.store.applied_index, self.store.applied_term
+        self.record = decode_signed(self.control.record, RolloutRecord) if self.control.record else None
+        threading.Thread(target=self.directory.remove_old_generations).start()
+
+    def _apply_once(self, command: KeyedCommand) -> object:
         if (earlier := self.store.read_result(self.control.key_epoch, command.key)) is not None:
             return earlier[0]
         result: int | list[int] | None = None
         if isinstance(command, PutCommand):
             if self.record is None or self.record.active.sha256 not in command.vectors:
                 return VersionNotReadyError("the active version changed while the documents were embedded")
-            result = self.store.put_documents(command.ids, command.records)
+            result = self.store.put_documents(command.ids, command.records, command.private_indexes)
+            self.access_requests.handle_puts(command)
+            self.on_records(result, command.records)
             self.on_vectors(result, len(command.ids), command.vectors)
         elif isinstance(command, DeleteCommand):
-            self.store.delete_documents(command.ids)
+            self._delete_documents(command.ids)
+        elif isinstance(command, DeleteRowsCommand):
+            rows = self.store.rows
+            self._delete_documents([rows.get_id(row) for row in command.rows if rows.is_live(row)])
         else:
             result = self.store.add_pairs(command.pairs)
         self.store.write_result(self.control.key_epoch, command.key, result)
         return result
+
+    def _delete_documents(self, ids: list[bytes]) -> None:
+        self.store.delete_documents(ids)
+        self.access_requests.end_requests(ids)
 
     def _apply_control(self, command: Command) -> object | TenbridgeError:
         control = self.control
