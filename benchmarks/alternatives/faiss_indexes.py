@@ -42,7 +42,7 @@ class FastScanShard(FaissShard):
         add_vectors(self._index, vectors)
         probe_counts = np.unique(np.geomspace(1, list_count, 48).round().astype(int)).tolist()
         self.efforts = [
-            [(probe_count, depth) for probe_count in probe_counts] for depth in (10, 20, 40, 80, 160)
+            [(probe_count, depth) for probe_count in probe_counts] for depth in (10, 20, 40, 80, 160, 320)
         ]
 
     def search(self, queries: np.ndarray, limit: int, effort: tuple[int, ...]) -> np.ndarray:

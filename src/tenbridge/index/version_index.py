@@ -146,7 +146,7 @@ class VersionIndex:
         replaced = list(self._chain.segments[job.level :])
         self._installed_job_count += self._load_segment(job.level, verify_checksum=False)
         self._remove_unused_segments()
-        # Dropping the last mapping of a deleted file frees its pages and blocks, which is slow for a large one.
+        # Unmapping a deleted file frees its pages and blocks, which is slow for a large one.
         threading.Thread(target=replaced.clear, name="release segments", daemon=True).start()
 
     def estimate_search_seconds(
