@@ -10,11 +10,12 @@ from prometheus_client import CollectorRegistry
 
 from tenbridge.audit.log import AuditLog
 from tenbridge.audit.origins import SearchAuditor
-from tenbridge.config import Consortium, GatewayConfig, load_config
+from tenbridge.config import Consortium, GatewayConfig, prepare_process
 from tenbridge.gateway.access_request_routes import AccessRequestRoutes
 from tenbridge.gateway.admin_routes import AdminRoutes
 from tenbridge.gateway.audit_routes import AuditRoutes
 from tenbridge.gateway.authentication import GatewayAuthenticator, NamedTokens
+from tenbridge.gateway.console_routes import ConsoleRoutes
 from tenbridge.gateway.document_routes import DocumentRoutes
 from tenbridge.gateway.models import ModelSlots
 from tenbridge.gateway.search_route import SearchRoute
@@ -46,6 +47,7 @@ def create_gateway(
     routes = [
         *SearchRoute(engine, site, metrics, SearchAuditor(config)).list_routes(),
         *AdminRoutes(config, consortium, site, named_tokens, audit).list_routes(),
+        *ConsoleRoutes(network, consortium).list_routes(),
         *AuditRoutes(audit, site).list_routes(),
         *DocumentRoutes(site, consortium.settings.lease_duration_s).list_routes(),
         *AccessRequestRoutes(network, consortium, audit).list_routes(),
@@ -54,8 +56,7 @@ def create_gateway(
     return create_application(routes, GatewayAuthenticator(config, named_tokens), "Tenbridge gateway", audit)
 
 
-async def serve(config: GatewayConfig, stop_requested: asyncio.Event) -> None:
-    consortium = load_config(config.consortium_file, Consortium)
+async def serve(config: GatewayConfig, consortium: Consortium, stop_requested: asyncio.Event) -> None:
     network = Network(config, consortium)
     tasks = TaskSet()
     audit = AuditLog(config)
@@ -75,5 +76,5 @@ async def serve(config: GatewayConfig, stop_requested: asyncio.Event) -> None:
 
 
 def run(config_path: Path) -> None:
-    config = load_config(config_path, GatewayConfig)
-    run_service(config.name, partial(serve, config))
+    config, consortium = prepare_process(config_path, GatewayConfig)
+    run_service(config.name, partial(serve, config, consortium))
