@@ -18,10 +18,10 @@ WORDS = ["alpha", "beta", "gamma", "delta", "epsilon", "zeta"]
 
 @pytest.fixture(autouse=True)
 def small_limits(monkeypatch):
-    limits = {"MIN_FILE_ROWS": 40, "MIN_JOB_ROWS": 8, "ROWS_PER_STORED_PART": 16, "MAX_HELD_BYTES": 2000}
+    limits = {"MIN_FILE_ROWS": 40, "MIN_JOB_BYTES": 200, "ROWS_PER_STORED_PART": 16, "MAX_HELD_BYTES": 2000}
     for name, value in (limits | {"MAX_MERGE_BYTES": 900}).items():
         monkeypatch.setattr(shard_terms, name, value)
-    monkeypatch.setattr(segment, "MAX_BUILD_CHARACTERS", 1500)
+    monkeypatch.setattr(segment, "MAX_BUILD_BYTES", 1500)
 
 
 @pytest.mark.parametrize("seed", range(6))
@@ -104,9 +104,10 @@ def test_segments_ahead_of_the_store_are_kept_for_the_replay(shard, tmp_path):
 def test_a_replica_with_many_pending_rows_is_not_searchable(shard, monkeypatch):
     monkeypatch.setattr(shard_terms, "MAX_PENDING_ROWS", 20)
     shard.put_documents([Document(str(index), "alpha") for index in range(50)], notify=False)
-    assert not shard.terms.get_view().is_searchable
+    assert not shard.terms.get_view().is_searchable and not shard.terms.is_falling_behind()
     shard.run_jobs()
-    assert shard.terms.get_view().is_searchable
+    shard.put_documents([Document(str(index), "alpha") for index in range(15)])
+    assert shard.terms.get_view().is_searchable and shard.terms.is_falling_behind()
 
 
 def test_damaged_input_never_selects_a_row_outside_the_mask(shard):

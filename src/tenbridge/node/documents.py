@@ -66,6 +66,8 @@ class DocumentService:
     async def _put_documents(self, caller: Identity, request: PutRequest) -> PutReply:
         replica = self._shards.get_replica(request.shard)
         replica.require_leadership()
+        if replica.terms.is_falling_behind():
+            raise OverloadedError(f"the term index of shard={request.shard} is behind its writes")
         await self._control.update_shard_record(replica)
         vectors = await self._embed_documents(replica, [document.text for document in request.documents])
         ids = [document.id.encode() for document in request.documents]
@@ -73,7 +75,8 @@ class DocumentService:
         command = PutCommand(
             request.key, ids, list(map(_encode, request.documents)), vectors, private_indexes
         )
-        return PutReply(await replica.commit_command(command) + 1)
+        # A private document may replace a shared one, which must disappear as if it were deleted.
+        return PutReply(await replica.commit_command(command, barrier=bool(private_indexes)) + 1)
 
     async def _embed_documents(self, replica: ShardReplica, texts: list[str]) -> dict[str, bytes]:
         """A write does not wait for the building model's weights: the backfill covers such rows."""

@@ -12,7 +12,7 @@ from tenbridge.terms.shard_terms import ShardTerms
 
 # The jobs run in C without the GIL, so threads spare the copy to the worker (journal/term-index.md).
 THREAD_COUNT = 3
-# Larger builds cost less per row, so fewer pending rows than this wait for more.
+# Each job has a fixed cost, so fewer pending rows than this wait for more.
 MIN_URGENT_ROWS = 4_096
 BUILD_DELAY_S = 0.2
 COMPACTION_INTERVAL_S = 30.0

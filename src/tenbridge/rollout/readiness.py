@@ -71,7 +71,9 @@ def _assess_build(site: SiteEntry, nodes: Sequence[NodeStatus], model: ModelRefe
             total_rows += replica.document_count
         missing_rows += sum(counts)
         if any(counts):
-            blockers.append(f"{node.name} lacks {sum(counts)} vectors")
+            # The coordinator reads this, and must not learn a count that includes private documents.
+            share = sum(counts) / max(sum(replica.document_count for replica in replicas), sum(counts))
+            blockers.append(f"{node.name} lacks {max(share, 0.01):.0%} of its vectors")
             blockers += [f"{node.name}: {problem}" for problem in node.problems]
             rate = node.vector_rates.get(model.version, 0)
             remaining_times.append(sum(counts) / rate if rate > 0 else None)

@@ -28,7 +28,7 @@ MAX_EXACT_READ_COUNT = 2_000_000
 _MIN_DEPTH, _MAX_DEPTH = 32, 8_192
 _READS_PER_YIELD = 32
 
-_SECONDS_PER_UNBUILT_ROW = 20e-6
+_SECONDS_PER_UNBUILT_BYTE = 20e-9
 _SECONDS_PER_POSTING_BYTE = 100e-9
 _SECONDS_PER_BITMAP_ROW = 5e-11
 _SECONDS_PER_SELECTION_ROW = 1e-9
@@ -60,7 +60,9 @@ class TermScan:
         """Return the cost on top of an ordinary scan of the batch."""
         selection = self.selection
         hashes = [value for identifiers in batch.identifiers for value in identifiers]
-        seconds = _SECONDS_PER_UNBUILT_ROW * sum([view.count_unbuilt_rows() for view in self.views.values()])
+        seconds = _SECONDS_PER_UNBUILT_BYTE * sum(
+            [view.count_unbuilt_bytes() for view in self.views.values()]
+        )
         seconds += _SECONDS_PER_LOOKUP * len(hashes)
         if selection is not None:
             row_count = sum(rows.row_count for rows in self.snapshots.values())

@@ -20,7 +20,8 @@ from tenbridge.storage.rows import RowSnapshot
 
 # The number is the format version. Files of another version are deleted and built again.
 FILE_SUFFIX = ".terms1"
-MAX_BUILD_CHARACTERS = 8 * 1024 * 1024
+# Larger builds cost more per row (journal/term-index.md).
+MAX_BUILD_BYTES = 2 * 1024 * 1024
 
 _HEADER = struct.Struct("=III")
 _CHECKSUM_BYTES = 4
@@ -47,14 +48,22 @@ class Segment:
 
 
 class PendingRows:
-    """`read_records` returns the rows that were live when this was created, and their encoded documents."""
+    """`read_records` returns the rows that were live when this was created, and their encoded documents.
 
-    __slots__ = ("_content", "_lock", "read_records", "start", "stop")
+    `byte_count` is their size, or an estimate of it.
+    """
+
+    __slots__ = ("_content", "_lock", "byte_count", "read_records", "start", "stop")
 
     def __init__(
-        self, start: int, stop: int, read_records: Callable[[], tuple[Sequence[int], Sequence[bytes]]]
+        self,
+        start: int,
+        stop: int,
+        byte_count: int,
+        read_records: Callable[[], tuple[Sequence[int], Sequence[bytes]]],
     ) -> None:
         self.start, self.stop, self.read_records = start, stop, read_records
+        self.byte_count = byte_count
         self._content: memoryview | None = None
         self._lock = threading.Lock()
 
@@ -71,9 +80,9 @@ class PendingRows:
 
 
 def build_segment(parts: Sequence[PendingRows]) -> Segment:
-    """Index the first of consecutive `parts`, and as many more as MAX_BUILD_CHARACTERS allows."""
+    """Index the first of consecutive `parts`, and as many more as MAX_BUILD_BYTES allows."""
     documents: list[tuple[int, str, bytes]] = []
-    character_count = 0
+    byte_count = 0
     for part in parts:
         rows, records = part.read_records()
         for row, document in zip(rows, map(_decode_document, records), strict=True):
@@ -81,8 +90,8 @@ def build_segment(parts: Sequence[PendingRows]) -> Segment:
             documents.append((row, text if text.isascii() else normalize_text(text), document.metadata))
             if len(documents) % _ROWS_PER_YIELD == 0:
                 time.sleep(0)  # Lets the event loop take the GIL.
-        character_count += sum(map(len, records))
-        if character_count >= MAX_BUILD_CHARACTERS:
+        byte_count += sum(map(len, records))
+        if byte_count >= MAX_BUILD_BYTES:
             break
     content = native.build_segment(parts[0].start, part.stop, tuple(documents), get_character_classes())
     return Segment(memoryview(content))

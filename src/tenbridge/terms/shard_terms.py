@@ -4,9 +4,12 @@ import logging
 import time
 from collections.abc import Callable, Sequence
 from functools import cached_property, partial
-from itertools import takewhile
+from itertools import pairwise, takewhile
 from pathlib import Path
 from typing import Protocol
+
+import numpy as np
+from numpy.typing import NDArray
 
 from tenbridge.errors import CorruptionError, UnavailableError
 from tenbridge.index.bitmaps import count_set_bits
@@ -27,9 +30,9 @@ Part = Segment | PendingRows
 # Blocks, and returns the segment that replaces the parts in its row range.
 TermJob = Callable[[], Segment]
 
-# Searches index fewer pending rows than these themselves, which costs less than a job.
+# Searches index less than these themselves, which costs less than a job.
 MIN_JOB_PARTS = 16
-MIN_JOB_ROWS = 64
+MIN_JOB_BYTES = 32 * 1024
 # A replica with more pending rows leaves term searches to its peers.
 MAX_PENDING_ROWS = 65_536
 # Beyond this, pending rows are read from the store again instead of being held in memory.
@@ -39,6 +42,7 @@ MIN_FILE_ROWS = 1_024
 MAX_MERGE_BYTES = 128 * 1024 * 1024
 MAX_DEAD_SHARE = 0.3
 ROWS_PER_STORED_PART = 1_024
+ASSUMED_STORED_PART_BYTES = 512 * 1024
 _ROWS_PER_READ = 128
 
 
@@ -68,11 +72,11 @@ class TermView:
     def is_searchable(self) -> bool:
         return self.pending_row_count <= MAX_PENDING_ROWS
 
-    def count_unbuilt_rows(self) -> int:
-        """Return the number of rows that `get_segments` would have to index first."""
+    def count_unbuilt_bytes(self) -> int:
+        """Return the size of the rows that `get_segments` would have to index first."""
         if self._segments is not None:
             return 0
-        return sum(part.stop - part.start for part in self.pending_parts if not part.is_built)
+        return sum(part.byte_count for part in self.pending_parts if not part.is_built)
 
     def get_segments(self) -> tuple[memoryview, ...]:
         if self._segments is None:
@@ -93,8 +97,8 @@ class ShardTerms:
         self._source = source
         self._view = TermView(())
         self._stop = 0
-        self._held_bytes: dict[Part, int] = {}
-        self._held_total = 0
+        self._held_parts: set[PendingRows] = set()
+        self._held_bytes = 0
         for segment in sorted(_load_segments(directory), key=lambda each: (each.start, -each.stop)):
             # After a crash, the store can be behind the segments until it has replayed the log.
             if self._stop <= segment.start <= max(self._stop, source.rows.row_count):
@@ -110,18 +114,24 @@ class ShardTerms:
 
     def add_records(self, first_row: int, records: Sequence[bytes]) -> None:
         """Take note of the rows that the source is about to publish."""
-        self._cover_stored_rows(first_row)
-        start, stop = self._stop, first_row + len(records)
-        if start < stop and self._held_total < MAX_HELD_BYTES:
+        start, stop = max(self._stop, first_row), first_row + len(records)
+        if start < stop and self._held_bytes < MAX_HELD_BYTES:
+            self._cover_stored_rows(start)
             new_records = records[start - first_row :]
-            part = PendingRows(start, stop, lambda: (range(start, stop), new_records))
-            self._held_bytes[part] = sum(map(len, new_records))
-            self._held_total += self._held_bytes[part]
+            part = PendingRows(
+                start, stop, sum(map(len, new_records)), lambda: (range(start, stop), new_records)
+            )
+            self._held_parts.add(part)
+            self._held_bytes += part.byte_count
             self._append_parts([part])
 
+    def is_falling_behind(self) -> bool:
+        """Return whether writes should wait for the builds. A replica that rebuilds its index delays none."""
+        return MAX_PENDING_ROWS // 2 < self._view.pending_row_count <= MAX_PENDING_ROWS
+
     def is_build_due(self) -> bool:
-        view = self._view
-        return view.pending_row_count >= MIN_JOB_ROWS or len(view.pending_parts) >= MIN_JOB_PARTS
+        pending = self._view.pending_parts
+        return len(pending) >= MIN_JOB_PARTS or sum(part.byte_count for part in pending) >= MIN_JOB_BYTES
 
     def plan_job(self, purged_rows: RowSnapshot | None = None) -> TermJob | None:
         """Return the next job, or None. With `purged_rows`, the jobs drop the rows that are dead in it."""
@@ -152,7 +162,8 @@ class ShardTerms:
         after = [part for part in parts if part.start >= segment.stop]
         replaced = list(parts[len(before) : len(parts) - len(after)])
         self._view = TermView((*before, segment, *after))
-        self._held_total -= sum(self._held_bytes.pop(part, 0) for part in replaced)
+        self._held_parts.difference_update(replaced)
+        self._held_bytes = sum(part.byte_count for part in self._held_parts)
         return replaced
 
     def remove_files(self, replaced: list[Part], segment: Segment) -> None:
@@ -167,11 +178,13 @@ class ShardTerms:
         self._stop = parts[-1].stop
 
     def _cover_stored_rows(self, stop: int) -> None:
-        if self._stop < stop:
-            read_range = partial(_read_stored_records, self._source.rows, self._source.open_reader())
-            starts = range(self._stop, stop, ROWS_PER_STORED_PART)
-            ranges = zip(starts, [*starts[1:], stop], strict=True)
-            self._append_parts([PendingRows(*each, partial(read_range, *each)) for each in ranges])
+        if self._stop >= stop:
+            return
+        snapshot, reader, parts = self._source.rows, self._source.open_reader(), []
+        for start, part_stop in pairwise([*range(self._stop, stop, ROWS_PER_STORED_PART), stop]):
+            read_records = partial(_read_stored_records, reader, snapshot.find_live_rows(start, part_stop))
+            parts.append(PendingRows(start, part_stop, ASSUMED_STORED_PART_BYTES, read_records))
+        self._append_parts(parts)
 
     def _build_rows(self, earlier: list[Segment], run: list[PendingRows], rows: RowSnapshot) -> Segment:
         """A segment absorbs its predecessors until one covers more rows, so n rows need O(log n) segments."""
@@ -216,9 +229,9 @@ def _load_segments(directory: Path) -> list[Segment]:
 
 
 def _read_stored_records(
-    snapshot: RowSnapshot, reader: DocumentReader, start: int, stop: int
+    reader: DocumentReader, live_rows: NDArray[np.int64]
 ) -> tuple[list[int], list[bytes]]:
-    rows: list[int] = snapshot.find_live_rows(start, stop).tolist()
+    rows: list[int] = live_rows.tolist()
     records: list[bytes] = []
     for offset in range(0, len(rows), _ROWS_PER_READ):
         records += reader.read_records(rows[offset : offset + _ROWS_PER_READ])

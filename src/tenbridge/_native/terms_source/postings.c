@@ -104,15 +104,17 @@ typedef struct {
     uint32_t row;
 } Builder;
 
+/* A word's slot follows the high bits of its hash, so the table holds the words nearly sorted. */
 static inline Slot *find_slot(Slot *slots, size_t slot_count, Key key) {
-    size_t index = extend_hash(key.field, key.value ^ key.value >> 32) & (slot_count - 1);
+    uint64_t hash = key.field == WORD_KIND ? key.value : extend_hash(key.field, key.value ^ key.value >> 32);
+    size_t index = (hash >> 32) * slot_count >> 32;
     while (slots[index].head && (slots[index].key.value != key.value || slots[index].key.field != key.field))
         index = (index + 1) & (slot_count - 1);
     return &slots[index];
 }
 
 static bool grow_table(Builder *builder) {
-    size_t slot_count = builder->slot_count ? 4 * builder->slot_count : MIN_SLOT_COUNT;
+    size_t slot_count = builder->slot_count ? 2 * builder->slot_count : MIN_SLOT_COUNT;
     Slot *slots = calloc(slot_count, sizeof *slots);
     if (!slots) return false;
     for (size_t i = 0; i < builder->slot_count; i++)
@@ -126,7 +128,7 @@ static bool grow_table(Builder *builder) {
 static void add_key(void *context, Key key) {
     Builder *builder = context;
     Buffer *occurrences = &builder->occurrences;
-    if (3 * builder->key_count >= 2 * builder->slot_count && !grow_table(builder)) occurrences->has_failed = true;
+    if (2 * builder->key_count >= builder->slot_count && !grow_table(builder)) occurrences->has_failed = true;
     if (occurrences->has_failed) return;
     Slot *slot = find_slot(builder->slots, builder->slot_count, key);
     if (slot->head && slot->row == builder->row) return;
@@ -139,13 +141,33 @@ static int compare_slots(const void *left, const void *right) {
     return compare_keys(((const Slot *)left)->key, ((const Slot *)right)->key);
 }
 
-static void write_slots(Writer *writer, Builder *builder) {
-    size_t count = 0;
-    for (size_t i = 0; i < builder->slot_count; i++)
-        if (builder->slots[i].head) builder->slots[count++] = builder->slots[i];
-    if (count) qsort(builder->slots, count, sizeof(Slot), compare_slots);
+/* Moves the used slots to the front in key order. An insertion sort suffices for the words. */
+static bool sort_slots(Builder *builder) {
+    Slot *slots = builder->slots;
+    Buffer others = {0};
+    size_t word_count = 0;
+    for (size_t i = 0; i < builder->slot_count; i++) {
+        Slot slot = slots[i];
+        if (!slot.head) continue;
+        if (slot.key.field != WORD_KIND) {
+            append_bytes(&others, &slot, sizeof slot);
+            continue;
+        }
+        size_t index = word_count++;
+        for (; index && slots[index - 1].key.value > slot.key.value; index--) slots[index] = slots[index - 1];
+        slots[index] = slot;
+    }
+    if (others.size) {
+        qsort(others.data, others.size / sizeof(Slot), sizeof(Slot), compare_slots);
+        memcpy(slots + word_count, others.data, others.size);
+    }
+    free(others.data);
+    return !others.has_failed;
+}
+
+static void write_slots(Writer *writer, const Builder *builder) {
     const Occurrence *occurrences = (const Occurrence *)builder->occurrences.data;
-    for (size_t i = 0; i < count; i++) {
+    for (size_t i = 0; i < builder->key_count; i++) {
         uint32_t offset = writer->postings.size, previous_row = writer->header.start;
         for (uint32_t link = builder->slots[i].head; link; link = occurrences[link - 1].next) {
             append_varint(&writer->postings, occurrences[link - 1].row - previous_row);
@@ -162,7 +184,8 @@ bool build_segment(Writer *writer, const Source *sources, size_t source_count) {
         emit_text_keys(&sources[i].text, add_key, &builder);
         emit_metadata_keys(sources[i].metadata, sources[i].metadata_length, add_key, &builder);
     }
-    bool is_complete = !builder.occurrences.has_failed && builder.occurrences.size / sizeof(Occurrence) < UINT32_MAX;
+    bool is_complete = !builder.occurrences.has_failed &&
+                       builder.occurrences.size / sizeof(Occurrence) < UINT32_MAX && sort_slots(&builder);
     if (is_complete) write_slots(writer, &builder);
     free(builder.slots);
     free(builder.occurrences.data);

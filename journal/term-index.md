@@ -1,0 +1,51 @@
+# The term index
+
+A dense encoder cannot find one account number among millions of chunks, and filters and case deletion need the
+same lookup: which rows have this key? It must be complete for every applied row, cost the event loop almost
+nothing at 100,000 documents/s, and keep identifier queries inside the ordinary batches.
+
+All figures are from `python -m benchmarks.terms DIRECTORY ROWS` on one core of a shared 32-core AMD EPYC. The
+documents average 511 bytes and have three metadata fields. The encoder is untrained.
+
+## Decisions
+
+**One index for words and metadata.** A key is (field, 64-bit value). Numbers and dates are encoded so that they
+sort, so a range is a run of keys and no filter reads a document. The result is a row bitmap, which the vector
+index takes in place of liveness. Case deletion uses the same keys, so a put writes nothing more to RocksDB.
+
+**Threads in the node, not the worker.** Applying an entry keeps a reference to its records, and nothing else. The
+worker would need every record read from RocksDB and copied through a pipe, both under the node's GIL. Instead C
+tokenises the text and parses the metadata without the GIL. The worker variant was not built.
+
+**The tail is indexed by the first search that needs it,** and that small segment is kept. A job per put would cost
+a thread handover for each; scanning the tail's text would cost every identifier query.
+
+**Identifiers.** Documents index every short run of digit groups under the hash of its concatenation, and the
+query looks up only its longest run. Looking up partial runs too would let `4417 1234 5678 9113` match every card
+that shares eight digits. Splitting tokens between letters and digits was rejected on paper: a UUID would get
+about a hundred keys.
+
+**No positions.** Phrases are verified against the stored text, best score first. That is slow for a rare phrase of
+common words, and has a stated limit. A byte of the next word's hash in each posting would fix it, at about 75
+bytes per document.
+
+**Deleting a case logs rows, not ids or the case.** Replicas' term indexes are not in step, so the state machine
+cannot consult them; and an id could be overwritten into another case between the lookup and the entry.
+
+**Filters on unreleased fields** first looked like a `refused` site. With no field released by default, every
+filtered search would then have failed the minimum coverage. Treating the field as absent would make "not
+searched" look like "no match". So the site answers without hits and is listed in `withheld_sites`.
+
+## Build cost
+
+Text only, in microseconds per row:
+
+| Rows per build | `qsort` of all keys | Slots ordered by hash, then insertion sort | Bytes per row | Merging two |
+|---|---|---|---|---|
+| 256 | 9.9 | 8.1 | 844 | 1.1 |
+| 1,024 | 9.2 | 8.1 | 638 | 0.7 |
+| 4,096 | 10.3 | 8.1 | 407 | 0.6 |
+| 16,384 | 12.7 | 14.8 | 237 | 0.3 |
+
+The first guess was 4 microseconds, with larger builds cheaper per row. They are dearer, probably because the
+table leaves the cache, while merging is cheap. So a build now takes at most 2 MiB of records.
