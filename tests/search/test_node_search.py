@@ -103,6 +103,20 @@ def run_scenario(indexed_shards):
     return lambda scenario: asyncio.run(run(scenario))
 
 
+def test_search_admitted_under_an_outdated_policy_is_not_answered(run_scenario):
+    async def scenario(node):
+        node.replicas[0].is_leased, node.peer_failure = False, UnreachableError("down")
+        call = node.start_search()
+        # The replica learns of the block only while it confirms its log.
+        asyncio.get_running_loop().call_soon(node.replicas[0].confirmation.set)
+        node.policy = SitePolicy(revision=1, serve_foreign=False)
+        assert (await call.future).failure == "incomplete"
+        assert node.start_search().future.result().failure == "refused"
+        assert [record.is_admitted for record in node.audit_records] == [True, False]
+
+    run_scenario(scenario)
+
+
 def test_local_search_is_inline_and_only_the_own_site_gets_text(run_scenario):
     async def scenario(node):
         foreign, own = node.start_search().future.result(), node.start_search("site-00").future.result()

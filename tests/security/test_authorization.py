@@ -19,6 +19,7 @@ PUBLIC_ROUTES = dict.fromkeys(["GET /livez", "GET /readyz", "GET /metrics", "GET
 
 GATEWAY_ROUTES = PUBLIC_ROUTES | {
     "POST /v1/search": "analyst",
+    "POST /v1/search/batch": "analyst",
     "GET /v1/documents/{id}": "analyst loader",
     "PUT /v1/documents/{id}": "loader",
     "DELETE /v1/documents/{id}": "loader",

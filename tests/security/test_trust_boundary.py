@@ -28,6 +28,7 @@ from tests.support import LocalCluster
 DOCUMENTS_PER_SITE = 40
 TIMEOUT_MS = 30_000
 VECTOR_WINDOW_BYTES = 16
+ACCOUNT_NUMBER = "4417123456789113"
 USER_NAME = "canaryusername"
 
 
@@ -45,7 +46,11 @@ def run_workload(cluster, directory):
         pairs = [(f"canarypair {text.split()[1]}", text) for text in texts]
         loader = cluster.create_client(site, "loader")
         documents = [
-            {"id": f"case-{index}", "text": text, "metadata": {"customer": "canarymetadata"}}
+            {
+                "id": f"case-{index}",
+                "text": text,
+                "metadata": {"customer": "canarymetadata", "branch": "canaryreleased"},
+            }
             for index, text in enumerate(texts)
         ]
         invalid_documents = [{"id": "", "text": texts[0]}, {"id": "long", "text": texts[0] * 10_000}]
@@ -58,6 +63,7 @@ def run_workload(cluster, directory):
         run.texts += texts
         run.pairs += pairs
 
+    cluster.create_client("site-00", "admin").change_policy(released_fields=["branch"])
     state = cluster.state
     secrets = [
         cluster.create_client(site, "admin").create_token(USER_NAME, "analyst").secret
@@ -66,7 +72,7 @@ def run_workload(cluster, directory):
 
     def search_everywhere():
         for site, secret in zip(state.sites, secrets, strict=True):
-            query = create_text(generator, "canaryquery", 3)
+            query = create_text(generator, f"canaryquery {ACCOUNT_NUMBER}", 3)
             run.queries.append(query)
             with Client(site.gateway_urls, secret, state.ca_file) as analyst:
                 for exact in (False, True):
@@ -75,6 +81,7 @@ def run_workload(cluster, directory):
                     ).hits
                     assert {hit.site for hit in hits} == set(cluster.site_names)
                     run.outputs.append(repr([hit for hit in hits if hit.site != site.name]))
+                assert analyst.search(query, terms=["canarydocument"], timeout_ms=TIMEOUT_MS).hits
                 with pytest.raises(InvalidRequestError) as refusal:
                     analyst.search(query * 1_000)
                 run.outputs.append(repr(refusal.value))
@@ -142,7 +149,9 @@ def test_no_text_or_user_name_crosses_a_site_boundary(run):
     for word in [*words, "canarypair", "canarymetadata", USER_NAME]:
         assert word not in letter_runs
     assert all(word in run.internal for word in (b"canarydocument", b"canarypair", b"canarymetadata"))
+    assert ACCOUNT_NUMBER.encode() not in run.external
     assert "canarypurpose" in letter_runs
+    assert "canaryreleased" in letter_runs
 
 
 def test_query_vectors_cross_but_document_vectors_do_not(run):
@@ -188,5 +197,5 @@ def test_everything_large_that_a_site_sends_to_the_coordinator_is_masked(run):
 def test_logs_errors_metrics_audit_files_and_foreign_hits_hold_no_text(run):
     output = "\n".join(run.outputs)
     assert "canarypurpose" in output
-    for canary in ("canarydocument", "canaryquery", "canarypair", "canarymetadata"):
+    for canary in ("canarydocument", "canaryquery", "canarypair", "canarymetadata", ACCOUNT_NUMBER):
         assert canary not in output

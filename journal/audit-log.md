@@ -1,0 +1,37 @@
+# Auditing every search at 40 sites
+
+## Problem
+
+Each query is recorded at the asking gateway and at 39 other sites: 120,000 records a second at the target rate.
+The budget is 5% of the search cost. One microsecond per query and site is already 0.12 cores.
+
+## Design
+
+The gateway encodes request ids, pseudonyms and purposes once per batch, as one opaque field that is the same for
+all sites. A node appends that field to a byte buffer, unread, with the time and the caller's certificate name.
+Once a second a thread hashes the buffer, writes it and fsyncs it. Records are decoded only when an auditor reads.
+
+`python -m benchmarks.audit_cost` replays those calls, counting the CPU of all threads, for the worst case of one query
+per batch. The machine was shared, with a load average near 55 on 32 cores.
+
+| Process | Records per block | CPU per block | Per record | Bytes per record |
+|---|---|---|---|---|
+| Node | 1,000 | 1,073 us | 1.07 us | 72 |
+| Gateway | 75 | 1,086 us | 14.5 us | 238 |
+
+For 40 gateways and 120 nodes that is 0.17 cores, or 57 us per query. ALTERNATIVES
+
+## Other choices
+
+- **No hits in the owner's record.** Ten ids per query would multiply its size, and the owner does not know which of
+  them reached the merged list. The cost: an owner sees who searched how often, but not which documents were probed.
+- **No query text by default.** Queries quote names and account numbers, and erasure cannot edit a hash chain. The
+  keyed digest shows which searches were the same. `record_query_text` turns the text on.
+- **One chain per process, not the replicated log.** Search must not depend on a write quorum. The cost: a lost disk
+  loses its log, and a crash about a second of it.
+- **Serve on when the disk fails.** Refusing searches would let one full disk stop a site. Dropped records are counted.
+- **A fresh file at each start.** A damaged block is then never appended to or repaired. A damaged size field looks
+  like an interrupted write, so the cut bytes are kept in a separate file.
+
+Reading has no index. On a log of 1,000,000 records, verification took 0.5 s, a scan of 64 MiB for a request id
+0.1 s, and the first page 3 ms. On a small running site, a query by request id over seven logs took 32 ms.
