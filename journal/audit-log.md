@@ -19,7 +19,19 @@ per batch. The machine was shared, with a load average near 55 on 32 cores.
 | Node | 1,000 | 1,073 us | 1.07 us | 72 |
 | Gateway | 75 | 1,086 us | 14.5 us | 238 |
 
-For 40 gateways and 120 nodes that is 0.17 cores, or 57 us per query. ALTERNATIVES
+For 40 gateways and 120 nodes that is 0.17 cores, or 57 us per query.
+
+It is a replay, not a comparison of whole benchmark runs with and without audit, and it omits the transport of about
+30 more bytes per query and site. It stays under 5% while a search costs more than 1.2 ms of CPU in all; three
+sites alone cost 1.9 to 9 ms in [search-fan-out.md](search-fan-out.md).
+
+The simpler designs, as loops of one query per batch on the same machine:
+
+| At a node | CPU per query | Cores for 120,000 records/s |
+|---|---|---|
+| Append the opaque field, without the block write | 0.55 us | 0.07 |
+| Decode it; hash and write one JSON line per query | 4.0 us | 0.48 |
+| The same, with an fsync before each reply | 106 us | 12.8 |
 
 ## Other choices
 

@@ -27,6 +27,10 @@ GATEWAY_ROUTES = PUBLIC_ROUTES | {
     "POST /v1/deletions": "loader",
     "POST /v1/training-pairs": "loader",
     "GET /v1/status": "analyst loader approver auditor admin",
+    "GET /v1/identity": "analyst loader approver auditor admin",
+    "GET /v1/consortium": "analyst loader approver auditor admin",
+    "GET /": PUBLIC,
+    "GET /console/{name}": PUBLIC,
     "GET /v1/policy": "admin auditor",
     "PATCH /v1/policy": "admin",
     "GET /v1/tokens": "admin auditor",
@@ -88,9 +92,9 @@ NODE_METHODS = {
 
 COORDINATOR_METHODS = {
     "own_node": "read_coordinator_model",
-    "own_gateway": "",
+    "own_gateway": "get_overview",
     "foreign_node": "read_coordinator_model",
-    "foreign_gateway": "",
+    "foreign_gateway": "get_overview",
     "coordinator": "read_coordinator_model",
 }
 
