@@ -5,6 +5,7 @@ import pytest
 
 from tenbridge.errors import InvalidRequestError
 from tenbridge.index.jobs import run_index_job
+from tenbridge.index.version_index import VersionIndex
 from tests.index.support import IndexedShards, create_vectors
 
 
@@ -92,6 +93,19 @@ def test_corrupt_and_truncated_rows_are_missing_until_rewritten(tmp_path):
     assert not node.index.is_complete(0, snapshot)
     node.index.write_vectors(0, missing, node.vectors[0][missing])
     assert node.index.is_complete(0, snapshot)
+
+
+def test_damage_after_opening_is_found_in_present_rows_only(tmp_path):
+    index = VersionIndex(tmp_path, 4, [0], 0.95)
+    index.write_vectors(0, np.array([1, 2, 5]), np.ones((3, 4), np.float16))
+    assert index.find_corrupt_rows(0, 0, 1 << 20).tolist() == []
+    with (tmp_path / "shard-0.vectors").open("r+b") as file:
+        file.seek(2 * 8)
+        file.write(b"\x01" * 2 * 8)
+    assert index.find_corrupt_rows(0, 0, 1 << 20).tolist() == [2]
+    assert index.find_corrupt_rows(0, 2, 3).tolist() == [2]
+    assert index.find_corrupt_rows(0, 3, 8).tolist() == []
+    assert index.find_corrupt_rows(0, 1 << 20, 1 << 21).tolist() == []
 
 
 def test_row_keeps_its_first_vector_and_zero_vector_is_present(tmp_path):

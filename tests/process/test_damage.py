@@ -94,6 +94,13 @@ def test_corrupt_vectors_and_segments_are_copied_from_a_peer_and_rebuilt(cluster
     check_node(cluster, NODE)
 
 
+def test_vectors_that_are_damaged_while_the_node_runs_are_found_and_replaced(cluster):
+    for path in get_data_directory(cluster, NODE).glob("indexes/*/*.vectors"):
+        corrupt_file(path, 0.1, 0.2)
+    wait_until(lambda: all(f"corrupt vectors of shard={shard}" in cluster.read_log(NODE) for shard in (0, 1)))
+    check_node(cluster, NODE)
+
+
 def test_corrupt_log_tail_manifest_and_record_file_are_replaced(cluster):
     put_texts(cluster, dict(list(TEXTS.items())[:20]))
     cluster.kill(NODE)

@@ -35,7 +35,7 @@ def map_vectors(path: Path, dimension: int) -> NDArray[np.float16]:
 
 
 class VectorColumn:
-    """One thread calls the methods, except `get_view`, which any thread may call."""
+    """One thread calls the methods, except `get_view` and `find_corrupt_rows`, which any thread may call."""
 
     def __init__(self, directory: Path, shard: int, dimension: int) -> None:
         self._shard = shard
@@ -86,6 +86,15 @@ class VectorColumn:
             clear_bits(presence, rows)
         self._complete_snapshot = None
         self._zero_rows(rows)
+
+    def find_corrupt_rows(self, start: int, stop: int) -> NDArray[np.int64]:
+        """Return the present rows in [start, stop) that do not match their checksums."""
+        vectors = self._vectors[start:stop]
+        size = len(vectors) * _CHECKSUM_BYTES
+        stored = os.pread(self._checksum_file, size, start * _CHECKSUM_BYTES).ljust(size, b"\0")
+        computed = scan.compute_checksums(vectors, self._row_bytes, start)
+        differs = np.frombuffer(stored, np.uint32) != np.frombuffer(computed, np.uint32)
+        return self._select_present_rows(np.flatnonzero(differs) + start)
 
     def find_missing_rows(self, snapshot: RowSnapshot, start: int, stop: int) -> NDArray[np.int64]:
         return find_set_bits(self._compute_missing_bitmap(snapshot), start, min(stop, snapshot.row_count))

@@ -102,6 +102,10 @@ class VersionIndex:
         """Return the live rows in [start, stop) that have no vector."""
         return self._columns[shard].find_missing_rows(snapshot, start, stop)
 
+    def find_corrupt_rows(self, shard: int, start: int, stop: int) -> NDArray[np.int64]:
+        """Thread-safe, but from another thread a row that is being written may be reported too."""
+        return self._columns[shard].find_corrupt_rows(start, stop)
+
     def count_missing_rows(self, shard: int, snapshot: RowSnapshot) -> int:
         return self._columns[shard].count_missing_rows(snapshot)
 

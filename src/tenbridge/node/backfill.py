@@ -153,6 +153,9 @@ class Backfill:
 
     async def _serve_vectors(self, caller: Identity, request: VectorRequest) -> VectorReply:
         replica = self._shards.get_replica(request.shard)
+        start = request.block * BLOCK_ROWS
+        # The receiver computes new checksums, so a damaged vector must not leave.
+        self._shards.discard_corrupt_vectors(request.sha256, request.shard, start, start + BLOCK_ROWS)
         if request.embed and not replica.log.get_status().caught_up:
             raise VersionNotReadyError(f"this replica of shard={request.shard} is catching up")
         if request.embed and len(self._find_missing_rows(request)):
@@ -161,7 +164,6 @@ class Backfill:
                 await asyncio.wait_for(asyncio.shield(task), PENDING_REPLY_S)
             if not task.done():
                 return VectorReply(is_pending=True)
-        start = request.block * BLOCK_ROWS
         live_rows = replica.rows.find_live_rows(start, start + BLOCK_ROWS)
         rows, vectors = self._embedder.require_index(request.sha256).read_vectors(request.shard, live_rows)
         return VectorReply(rows.tobytes(), vectors.tobytes())

@@ -21,6 +21,7 @@ from tenbridge.node.models import NodeModels
 from tenbridge.node.policy import PolicyService
 from tenbridge.node.repair import DatabaseRepair, restart_process
 from tenbridge.node.samples import SiteSampler
+from tenbridge.node.scrubbing import VectorScrubber
 from tenbridge.node.search_service import SearchService
 from tenbridge.node.shards import LocalShards
 from tenbridge.node.slots import VersionSlots
@@ -88,6 +89,7 @@ async def _run_services(
     network.register(READ_AUDIT, lambda _, query: audit.read_chunk(query))
     TrainingService(network, config, consortium, sampler, worker, models)
     leadership = LeadershipBalancer(shards, slots, tasks)
+    VectorScrubber(shards, tasks)
     repair = DatabaseRepair(network, shards, tasks, stop_requested.set)
 
     replication = tasks.spawn(shards.host.run(), "replication")

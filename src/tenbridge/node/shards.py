@@ -123,6 +123,14 @@ class LocalShards:
     def get_index(self, sha256: str) -> VersionIndex | None:
         return self.indexes.get(sha256)
 
+    def discard_corrupt_vectors(self, sha256: str, shard: int, start: int, stop: int) -> None:
+        """Verify the rows in [start, stop). The replica serves again once damaged ones are refilled."""
+        index = self.get_index(sha256)
+        if index is not None and len(rows := index.find_corrupt_rows(shard, start, stop)):
+            logger.warning("discarding %d corrupt vectors of shard=%d", len(rows), shard)
+            index.erase_vectors(shard, rows)
+            self.report_change()
+
     def create_change_event(self) -> asyncio.Event:
         """Return an event that is set when the record, a shard's control state or an index slot changes."""
         self._change_events.append(asyncio.Event())
