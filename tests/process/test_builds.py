@@ -1,10 +1,12 @@
 """Index builds on one site, throttled so that writes and crashes can happen in their middle."""
 
 import os
+import re
 import signal
 import time
 from contextlib import contextmanager, suppress
 from itertools import count
+from pathlib import Path
 
 import pytest
 
@@ -77,6 +79,19 @@ def test_backfill_embeds_each_row_once_per_site_within_the_rate_limit(cluster, c
     assert time.monotonic() - start_time >= len(texts) / ROWS_PER_S
     assert count_embedded_rows(client) - initial_count == len(texts)
     check_each_node(cluster, texts)
+
+
+def test_retired_indexes_do_not_stay_mapped(cluster, coordinator, texts):
+    for _ in range(2):
+        active_model = coordinator.wait_for_version(publish_permutation(coordinator), 120)
+    for name in cluster.list_names("node"):
+        maps_path = Path(f"/proc/{cluster.get_process(name).pid}/maps")
+        wait_until(
+            lambda path=maps_path: (
+                set(re.findall(r"/indexes/(\w+)/", path.read_text())) == {active_model.sha256}
+            ),
+            timeout_s=15,
+        )
 
 
 def test_rollback_embeds_only_the_rows_written_since_the_cutover(cluster, coordinator, texts):

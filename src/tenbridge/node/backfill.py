@@ -4,6 +4,9 @@ A shard's rows form blocks, and its replicas own the blocks in rotation. A repli
 the vectors; the owner copies them from any peer that has them, and embeds the rest. When the owner does not
 answer, the next replica in the rotation takes over. The same steps serve a new version, a late site, a
 rollback, an empty disk and a corrupt file.
+
+No coroutine keeps an index in a variable. A traceback's reference cycle would keep its files mapped, and
+so on disk, long after the version has been retired.
 """
 
 import asyncio
@@ -70,11 +73,14 @@ class Backfill:
             and replica.log.get_status().caught_up
         ]
 
+    def _count_missing_rows(self, model: ModelReference, replicas: list[ShardReplica]) -> int:
+        index = self._embedder.require_index(model.sha256)
+        return sum(index.count_missing_rows(replica.shard, replica.rows) for replica in replicas)
+
     async def _fill_index(self, model: ModelReference) -> None:
         replicas = self._find_incomplete_replicas(model)
         try:
-            index = self._embedder.require_index(model.sha256)
-            missing_count = sum(index.count_missing_rows(replica.shard, replica.rows) for replica in replicas)
+            missing_count = self._count_missing_rows(model, replicas)
             self._embedder.check_disk_space(missing_count * (2 * model.dimension + OVERHEAD_BYTES_PER_ROW))
             self.problem = None
             async with asyncio.TaskGroup() as group:
@@ -122,17 +128,19 @@ class Backfill:
                         continue
                 self._skip_until[peer_name] = read_clock() + FAILED_PEER_SKIP_S
                 return
-            if reply.is_pending:
-                continue
-            rows = np.frombuffer(reply.rows, np.int64)
-            # Only missing rows: the peer may still hold vectors of rows that were deleted here.
-            is_missing = np.isin(rows, self._find_missing_rows(request), kind="table")
-            if is_missing.any():
-                self._embedder.check_disk_space()
-                vectors = np.frombuffer(reply.vectors, np.float16).reshape(len(rows), -1)
-                index = self._embedder.require_index(request.sha256)
-                index.write_vectors(request.shard, rows[is_missing], vectors[is_missing])
-            return
+            if not reply.is_pending:
+                self._store_reply(request, reply)
+                return
+
+    def _store_reply(self, request: VectorRequest, reply: VectorReply) -> None:
+        rows = np.frombuffer(reply.rows, np.int64)
+        # Only missing rows: the peer may still hold vectors of rows that were deleted here.
+        is_missing = np.isin(rows, self._find_missing_rows(request), kind="table")
+        if is_missing.any():
+            self._embedder.check_disk_space()
+            vectors = np.frombuffer(reply.vectors, np.float16).reshape(len(rows), -1)
+            index = self._embedder.require_index(request.sha256)
+            index.write_vectors(request.shard, rows[is_missing], vectors[is_missing])
 
     def _start_owned_block(self, request: VectorRequest) -> asyncio.Task[None]:
         key = (request.shard, request.sha256, request.block)

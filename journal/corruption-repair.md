@@ -1,0 +1,48 @@
+# Repairing damage that is found while a node runs
+
+## Problem
+
+Files were verified only when they were opened, and RocksDB verifies a block only when it reads it. A review of
+the node found these consequences:
+
+- A damaged block of document text opened without an error. Every read of it failed from then on.
+- If a write reached such a block, the node exited, and did so again when it replayed the entry.
+- A snapshot is a set of hard links, so a leader copied its damaged block to every replica that it refilled.
+- A damaged vector gave wrong scores until the next start, and a peer stored its copy under a new checksum.
+
+## Databases
+
+| Option | Assessment |
+|---|---|
+| Verify the whole database at start | Finds nothing that happens later, and every start pays for a full read. |
+| Swap one replica inside the process | Keeps the other shards serving, but needs a second path for stopping a replica's tasks, readers and indexes. Not built. |
+| Mark the database and exit | Depends on a supervisor, and the local launcher has none. |
+| **Mark the database and execute the process again** | Reuses the start-up path, which already refills an empty disk. |
+
+The cost is that the node's intact shards restart too, and a starting replica waits for all its peers. So after a
+failed read the restart waits until all peers are connected. A failed write cannot wait, because the log has
+stopped.
+
+Automatic quarantine brought a new danger. A search that fails over reads the same document on all three
+replicas. If all held the same damaged block, all would be quarantined, elect a leader among three empty logs, and
+serve an empty shard as complete. Two rules prevent this:
+
+- A leader reads every block of a snapshot before it offers it. Creating a verified snapshot of 200,000
+  documents of 500 bytes took 0.34 s.
+- A replica with a quarantined database borrows a log position just above the empty log's. It then neither
+  campaigns nor votes for an empty candidate.
+
+## Vectors
+
+A block is verified before it is sent to a peer. A background scan verifies 8,192 rows per second and node, which
+took 0.37 ms of CPU time at 128 dimensions. At that rate 10 million rows take 20 minutes, during which a damaged
+row can still be scored. Verifying each hit during the search would close that window at a cost to every query;
+it was not built.
+
+## The rollout record
+
+The databases have no write-ahead log of their own, so a crash returns them to their last flush, up to five minutes
+earlier. The node then arranged its two index slots for an old record and deleted current indexes as retired. The
+record now has its own file, which is read before the log is replayed.
+
+All times were measured on a shared 32-core machine.
