@@ -57,7 +57,7 @@ def freeze_node(cluster, duration_s):
 
 @pytest.mark.parametrize(
     ("inject_fault", "duration_s"),
-    [(slow_down_nodes, 10), (freeze_node, 4), pytest.param(freeze_node, 60, marks=pytest.mark.slow)],
+    [(slow_down_nodes, 10), pytest.param(freeze_node, 60, marks=pytest.mark.slow)],
 )
 def test_stalls_fail_no_request_and_hedges_stay_within_budget(tmp_path, inject_fault, duration_s):
     with create_cluster(tmp_path, sites=1) as cluster:
