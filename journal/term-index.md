@@ -49,3 +49,23 @@ Text only, in microseconds per row:
 
 The first guess was 4 microseconds, with larger builds cheaper per row. They are dearer, probably because the
 table leaves the cache, while merging is cheap. So a build now takes at most 2 MiB of records.
+
+With metadata, merges and files, a row cost 17.3 microseconds before the new sort and 13.1 after it, in one run each
+at 100,000 rows under different machine load. At 100,000 documents/s that is 1.3 cores per replica.
+
+## Searches
+
+[docs/filters.md](../docs/filters.md#measurements) has the table. The large column is a run towards 3.75M rows that
+was stopped at 2.16M and reopened, with 30 queries per filter. Filters on the topic, which follows the text, had
+recall@10 of 1.00 up to 10%, and 0.97 and 0.98 at 50%. A 10% filter costs more than a 50% one, presumably because
+the vector index still prefers its exact scan there.
+
+Through the SDK, on two sites of 8 shards x 3 replicas with the data at one of them (medians in ms; the machine's
+load average was above 30):
+
+| Documents | Dense | Identifier | 1% filter | One term | Grouped | Batch of 64 | Deleting 8 chunks | Deleting 10,000 |
+|---|---|---|---|---|---|---|---|---|
+| 2,000 | 4.1 | 3.3 | 4.5 | 6.2 | 12.9 | 34 | 55 | |
+| 200,000 | 4.5 | 4.5 | 4.7 | 3.9 | 5.6 | 55 | 16 | 237 |
+
+All 60 identifier queries sent right after each load found their document.
