@@ -105,6 +105,7 @@ def test_access_request_releases_only_the_selected_content(open_console):
     approver.get_by_label("An excerpt").check()
     approver.get_by_label("Excerpt to release").fill("okapi paid")
     approver.get_by_label("branch north").check()
+    approver.keyboard.press("Enter")
     click_button(approver, "Approve and release")
     expect(approver.get_by_text("No pending requests.")).to_be_visible()
 

@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from tenbridge.errors import InvalidRequestError
+from tenbridge.limits import MAX_ID_BYTES
 from tenbridge.loading.chunking import get_chunk_id, split_text
 from tenbridge.loading.inventory import Inventory
 from tenbridge.loading.options import CASE_FIELD, DEFAULT_CHUNK_SIZE, LoadOptions
@@ -158,8 +159,9 @@ def _read_identifier(values: dict[str, Any], name: str) -> str | None:
         raise ValueError(f"{name}={reprlib.repr(value)} must be a string or an integer")
     if "E+" in value and _ROUNDED_NUMBER.fullmatch(value):
         raise ValueError(f"{name}={value!r} was rounded by a spreadsheet; export that column as text")
-    # A file name may hold surrogates, which raise UnicodeEncodeError here.
-    value.encode()
+    # A file name may hold surrogates, for which `encode` raises a ValueError.
+    if (size := len(value.encode())) > MAX_ID_BYTES:
+        raise ValueError(f"{name} has {size} bytes, above the limit of {MAX_ID_BYTES} bytes")
     return value
 
 

@@ -2,8 +2,15 @@
 
 import { callApi, clearToken, getToken, setToken } from "./api.js";
 import { createConsortiumPage } from "./consortium.js";
-import { createButton, createElement, createField, createForm, createNotice } from "./dom.js";
-import { createText, setChildren } from "./dom.js";
+import {
+  createButton,
+  createElement,
+  createField,
+  createForm,
+  createNotice,
+  createText,
+  setChildren,
+} from "./dom.js";
 import { createInboxPage } from "./inbox.js";
 import { createRequestsPage } from "./requests.js";
 import { createSearchPage } from "./search.js";
@@ -43,8 +50,16 @@ function showPage() {
 
 async function startSession() {
   identity = await callApi("v1/identity");
-  const description = createText("span", createText("b", identity.name), ` · ${identity.role} at ${identity.site}`);
-  setChildren(account, description, createButton("Sign out", () => showSignIn()));
+  const description = createText(
+    "span",
+    createText("b", identity.name),
+    ` · ${identity.role} at ${identity.site}`,
+  );
+  setChildren(
+    account,
+    description,
+    createButton("Sign out", () => showSignIn()),
+  );
   showPage();
 }
 
@@ -68,7 +83,10 @@ function showSignIn(message) {
   const content = createText(
     "section.card.sign-in.stack",
     createText("h1", "Sign in"),
-    createText("p.muted", "Use the token from your bank's administrator. It is kept until you close this tab."),
+    createText(
+      "p.muted",
+      "Use the token from your bank's administrator. It is kept until you close this tab.",
+    ),
     message && createElement("div", { role: "alert" }, createNotice("warning", message)),
     createForm("Not signed in", signIn, createField("Token", token), createText("button.primary", "Sign in")),
   );
@@ -76,6 +94,9 @@ function showSignIn(message) {
 }
 
 window.addEventListener("hashchange", showPage);
-window.addEventListener("unauthenticated", () => identity && showSignIn("Your token has expired or was revoked."));
+window.addEventListener(
+  "unauthenticated",
+  () => identity && showSignIn("Your token has expired or was revoked."),
+);
 if (getToken()) startSession().catch((error) => showSignIn(error.message));
 else showSignIn();

@@ -64,7 +64,11 @@ function createOwnStatus(status) {
   return createNotice(
     status.healthy ? "good" : "warning",
     `Your bank, ${status.site}, is ${status.healthy ? "healthy" : "not healthy"}. Active version: ${version}.`,
-    status.problems.length > 0 && createText("ul", status.problems.map((problem) => createText("li", problem))),
+    status.problems.length > 0 &&
+      createText(
+        "ul",
+        status.problems.map((problem) => createText("li", problem)),
+      ),
   );
 }
 
@@ -88,7 +92,8 @@ function createOverview(overview, identity) {
       "Quality by version",
       ["Version", "State", "Origin", "Held-out queries", "Identifier queries"],
       models.map(createModelRow),
-      "Mean reciprocal rank from 0 to 1, measured inside the banks. The change is against the model that the round started from, on the same queries.",
+      "Mean reciprocal rank from 0 to 1, measured inside the banks on n queries. " +
+        "The change is against the model that the round started from.",
     ),
     createSection(
       "Rounds",
@@ -100,21 +105,39 @@ function createOverview(overview, identity) {
 
 function createTiles(overview) {
   const createTile = (name, value, detail) =>
-    createText("div.card", createText("dt", name), createText("dd.value", String(value)), createText("dd.muted", detail));
+    createText(
+      "div.card",
+      createText("dt", name),
+      createText("dd.value", String(value)),
+      createText("dd.muted", detail),
+    );
   const { sites, building_version: building, active_version: active } = overview;
   const countReady = (version) =>
-    sites.filter((site) => site.reachable && site.builds.some((build) => build.ready && build.version === version)).length;
-  const describeReadiness = (version) => `Ready at ${countReady(version)} of ${formatCount(sites.length, "bank")}`;
+    sites.filter(
+      (site) => site.reachable && site.builds.some((build) => build.ready && build.version === version),
+    ).length;
+  const describeReadiness = (version) =>
+    `Ready at ${countReady(version)} of ${formatCount(sites.length, "bank")}`;
   const running = overview.rounds.find((round) => round.state === "running");
   return createText(
     "dl.tiles",
-    active ? createTile("Active version", active, describeReadiness(active)) : createTile("Active version", "Unconfirmed", "Too few banks have confirmed it"),
+    active
+      ? createTile("Active version", active, describeReadiness(active))
+      : createTile("Active version", "Unconfirmed", "Too few banks have confirmed it"),
     building
-      ? createTile("Next version", building, `${describeReadiness(building)}; finish ${formatFinish(overview.estimated_remaining_s)}`)
+      ? createTile(
+          "Next version",
+          building,
+          `${describeReadiness(building)}. Cutover ${formatFinish(overview.estimated_remaining_s)}`,
+        )
       : createTile("Next version", "None", "No index is being built"),
     running
       ? createTile("Training", `Round ${running.round}`, `Running: ${running.phase ?? "starting"}`)
-      : createTile("Training", "Idle", `Next round ${formatFinish(Math.max(0, overview.next_round_time - Date.now() / 1000))}`),
+      : createTile(
+          "Training",
+          "Idle",
+          `Next round ${formatFinish(Math.max(0, overview.next_round_time - Date.now() / 1000))}`,
+        ),
   );
 }
 
@@ -122,7 +145,8 @@ function createBankRow(site, rounds, identity) {
   const pendingBuild = site.builds.find((build) => !build.ready);
   const committed = rounds.filter((round) => round.state === "committed");
   const contributionCount = committed.filter((round) => round.contributors.includes(site.site)).length;
-  const silence = site.report_age_s === null ? "no report" : `silent for ${formatDuration(site.report_age_s)}`;
+  const silence =
+    site.report_age_s === null ? "no report" : `silent for ${formatDuration(site.report_age_s)}`;
   return [
     [site.site, site.site === identity.site && createText("span.muted", " (your bank)")],
     site.reachable ? createBadge("good", "current") : createBadge("bad", silence),
@@ -134,8 +158,16 @@ function createBankRow(site, rounds, identity) {
 
 function createBuild({ version, ready, fraction }) {
   if (ready) return createBadge("neutral", `v${version} ready`);
-  const progress = createElement("progress", { value: fraction, "aria-label": `Build of version ${version}` });
-  return createText("span.meter", createBadge("info", `v${version} building`), progress, `${Math.floor(100 * fraction)}%`);
+  const progress = createElement("progress", {
+    value: fraction,
+    "aria-label": `Build of version ${version}`,
+  });
+  return createText(
+    "span.meter",
+    createBadge("info", `v${version} building`),
+    progress,
+    `${Math.floor(100 * fraction)}%`,
+  );
 }
 
 function createModelRow(model) {
@@ -155,7 +187,8 @@ function createQuality(evaluation, name) {
   const score = evaluation[`${name}_candidate_mrr`];
   if (score === undefined) return createText("span.muted", "not measured");
   const change = score - evaluation[`${name}_base_mrr`];
-  const detail = `${change < 0 ? "−" : "+"}${Math.abs(change).toFixed(3)} on ${evaluation[`${name}_query_count`].toLocaleString()}`;
+  const queryCount = evaluation[`${name}_query_count`].toLocaleString();
+  const detail = `(${change < 0 ? "−" : "+"}${Math.abs(change).toFixed(3)}, n = ${queryCount})`;
   const bar = createElement("progress", { value: score, "aria-hidden": "true" });
   return createText("span.meter", bar, score.toFixed(3), createText("span.muted", detail));
 }

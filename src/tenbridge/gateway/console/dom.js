@@ -36,8 +36,15 @@ export const createButton = (text, onclick) => createElement("button", { type: "
 
 export function createTable(label, headers, rows) {
   const createRow = ([first, ...others]) =>
-    createText("tr", createElement("th", { scope: "row" }, first), others.map((cell) => createText("td", cell)));
-  const head = createText("tr", headers.map((header) => createElement("th", { scope: "col" }, header)));
+    createText(
+      "tr",
+      createElement("th", { scope: "row" }, first),
+      others.map((cell) => createText("td", cell)),
+    );
+  const head = createText(
+    "tr",
+    headers.map((header) => createElement("th", { scope: "col" }, header)),
+  );
   return createElement(
     "div.table",
     { role: "region", "aria-label": label, tabindex: 0 },
@@ -77,7 +84,11 @@ export function createForm(failureTitle, submit, ...children) {
 /** Show a modal dialog. `createContent(close)` returns its children. */
 export function openDialog(title, createContent) {
   const dialog = createElement("dialog", { "aria-label": title, onclose: () => dialog.remove() });
-  setChildren(dialog, createText("h2", title), createContent(() => dialog.close()));
+  setChildren(
+    dialog,
+    createText("h2", title),
+    createContent(() => dialog.close()),
+  );
   document.querySelector("main").append(dialog);
   dialog.showModal();
 }

@@ -1,8 +1,16 @@
 // An approver's inbox. Nothing is selected for release until the approver selects it.
 
 import { callApi } from "./api.js";
-import { createButton, createElement, createField, createForm, createNotice } from "./dom.js";
-import { createText, formatValue, openDialog } from "./dom.js";
+import {
+  createButton,
+  createElement,
+  createField,
+  createForm,
+  createNotice,
+  createText,
+  formatValue,
+  openDialog,
+} from "./dom.js";
 import { createDocumentText, createReleasedContent, createRequestList } from "./request-list.js";
 
 const PATH = "v1/access-inbox";
@@ -12,11 +20,16 @@ export function createInboxPage() {
     path: PATH,
     initialState: "pending",
     describeParty: describeRequester,
-    getAction: ({ state }) => (["pending", "approved"].includes(state) ? { label: "Review", open: openReview } : null),
+    getAction: ({ state }) =>
+      ["pending", "approved"].includes(state) ? { label: "Review", open: openReview } : null,
   });
 }
 
-const describeRequester = (request) => ["from ", createText("bdi", request.requester), ` at ${request.requester_site}`];
+const describeRequester = (request) => [
+  "by ",
+  createText("bdi", request.requester),
+  ` at ${request.requester_site}`,
+];
 
 function openReview({ request, document: reviewed }, reload) {
   // Another approver has declined the request, or the document was removed, since the list was loaded.
@@ -31,12 +44,15 @@ function openReview({ request, document: reviewed }, reload) {
       close();
       reload();
     }
-    // Enter in the note must not decide the request.
-    note.addEventListener("keydown", (event) => event.key === "Enter" && event.preventDefault());
-    return createForm(
+    const form = createForm(
       "The decision was not confirmed",
       sendDecision,
-      createText("p", createText("bdi.name", request.document_id), ", requested ", describeRequester(request)),
+      createText(
+        "p",
+        createText("bdi.name", request.document_id),
+        ", requested ",
+        describeRequester(request),
+      ),
       createNotice("info", "Justification", createText("p.content", request.justification)),
       isPending ? selection.elements : createReleasedContent(request.content),
       createField("Note", note),
@@ -47,6 +63,11 @@ function openReview({ request, document: reviewed }, reload) {
         isPending && createElement("button.primary", { value: "approval" }, "Approve and release"),
       ),
     );
+    // Enter in a field would otherwise press the first submit button, which declines.
+    form.addEventListener("keydown", (event) => {
+      if (event.key === "Enter" && event.target.matches("input")) event.preventDefault();
+    });
+    return form;
   });
 }
 
@@ -71,10 +92,12 @@ function createSelection(reviewed) {
       metadata_fields: fields.filter(({ input }) => input.checked).map(({ name }) => name),
     };
     if (excerptOnly.checked && !excerpt.value.trim()) throw new Error("Enter the excerpt to release.");
-    if (noText.checked && !approval.metadata_fields.length) throw new Error("Select text or metadata to release.");
+    if (noText.checked && !approval.metadata_fields.length)
+      throw new Error("Select text or metadata to release.");
     return approval;
   }
-  const createGroup = (legend, ...choices) => createText("fieldset.choices", createText("legend", legend), choices);
+  const createGroup = (legend, ...choices) =>
+    createText("fieldset.choices", createText("legend", legend), choices);
   const elements = [
     createDocumentText(reviewed.text),
     createGroup(
@@ -84,7 +107,11 @@ function createSelection(reviewed) {
       createChoice(fullText, "The full text"),
       excerpt,
     ),
-    fields.length > 0 && createGroup("Metadata to release", fields.map(({ input, label }) => createChoice(input, label))),
+    fields.length > 0 &&
+      createGroup(
+        "Metadata to release",
+        fields.map(({ input, label }) => createChoice(input, label)),
+      ),
   ];
   return { elements, read };
 }

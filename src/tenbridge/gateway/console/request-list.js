@@ -1,8 +1,17 @@
 // The paged list of access requests, for both the analyst and the approver.
 
 import { callApi } from "./api.js";
-import { createBadge, createButton, createElement, createError, createField, createMetadata } from "./dom.js";
-import { createNotice, createText, setChildren } from "./dom.js";
+import {
+  createBadge,
+  createButton,
+  createElement,
+  createError,
+  createField,
+  createMetadata,
+  createNotice,
+  createText,
+  setChildren,
+} from "./dom.js";
 import { createMissingList, formatTime } from "./format.js";
 
 const STATE_TONES = { pending: "warning", approved: "good", declined: "bad", ended: "neutral" };
@@ -12,20 +21,30 @@ const STATE_TONES = { pending: "warning", approved: "good", declined: "bad", end
  * `open(details, reload)`, which receives the full record from `path/ID`.
  */
 export function createRequestList({ path, initialState, describeParty, getAction }) {
-  const createOption = (value) => createElement("option", { value, selected: value === initialState }, value || "all");
-  const state = createElement("select", { onchange: reload }, ["", ...Object.keys(STATE_TONES)].map(createOption));
+  const createOption = (value) =>
+    createElement("option", { value, selected: value === initialState }, value || "all");
+  const state = createElement(
+    "select",
+    { onchange: reload },
+    ["", ...Object.keys(STATE_TONES)].map(createOption),
+  );
   const container = createElement("div.stack");
 
   function reload() {
     // An answer that arrives after another reload fills elements that are no longer on the page.
-    const elements = { status: createElement("div", { role: "status" }), list: createElement("ol.card.list") };
+    const elements = {
+      status: createElement("div", { role: "status" }),
+      list: createElement("ol.card.list"),
+    };
     setChildren(container, elements.status, elements.list);
     loadPage(elements, new Map(), null);
   }
 
   async function loadPage(elements, missingSites, cursor) {
     const { status, list } = elements;
-    const parameters = new URLSearchParams(Object.entries({ state: state.value, cursor }).filter(([, value]) => value));
+    const parameters = new URLSearchParams(
+      Object.entries({ state: state.value, cursor }).filter(([, value]) => value),
+    );
     setChildren(status, createText("p.muted", "Loading…"));
     let page;
     try {
@@ -37,8 +56,13 @@ export function createRequestList({ path, initialState, describeParty, getAction
     for (const missing of page.missing_sites) missingSites.set(missing.site, missing);
     list.append(...page.requests.map(createItem));
     const title = "Incomplete: your requests to these banks are not shown";
-    if (missingSites.size) setChildren(status, createNotice("warning", title, createMissingList([...missingSites.values()])));
-    else setChildren(status, !list.childElementCount && createText("p.card.empty", `No ${state.value} requests.`));
+    if (missingSites.size)
+      setChildren(status, createNotice("warning", title, createMissingList([...missingSites.values()])));
+    else
+      setChildren(
+        status,
+        !list.childElementCount && createText("p.card.empty", `No ${state.value} requests.`),
+      );
     if (page.next_cursor) {
       const showOlder = () => {
         more.remove();
@@ -77,7 +101,11 @@ export function createRequestList({ path, initialState, describeParty, getAction
   }
 
   reload();
-  return createText("div.stack", createText("div.toolbar", createField("State", state), createButton("Refresh", reload)), container);
+  return createText(
+    "div.stack",
+    createText("div.toolbar", createField("State", state), createButton("Refresh", reload)),
+    container,
+  );
 }
 
 export function createReleasedContent({ text, is_excerpt: isExcerpt, metadata }) {

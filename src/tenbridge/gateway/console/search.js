@@ -1,8 +1,18 @@
 // The search page. Every outcome states its coverage first, so "not searched" never reads as "no match".
 
 import { callApi } from "./api.js";
-import { createBadge, createButton, createElement, createField, createForm } from "./dom.js";
-import { createMetadata, createNotice, createText, openDialog, setChildren } from "./dom.js";
+import {
+  createBadge,
+  createButton,
+  createElement,
+  createField,
+  createForm,
+  createMetadata,
+  createNotice,
+  createText,
+  openDialog,
+  setChildren,
+} from "./dom.js";
 import { createMissingList, formatCount } from "./format.js";
 
 // A person prefers a complete answer to a fast one.
@@ -19,7 +29,10 @@ export function createSearchPage(identity) {
     placeholder: "Describe a case, or enter an account number",
   });
   const purpose = createElement("input", { maxlength: 1024, autocomplete: "off", placeholder: "Optional" });
-  const hitCount = createText("select", [10, 25, 50, 100].map((count) => createText("option", String(count))));
+  const hitCount = createText(
+    "select",
+    [10, 25, 50, 100].map((count) => createText("option", String(count))),
+  );
   const summary = createElement("div", { role: "status" });
   const results = createElement("div.stack");
   let searchNumber = 0;
@@ -52,7 +65,10 @@ export function createSearchPage(identity) {
     createField("Purpose", purpose),
     createField("Results", hitCount),
     createText("button.primary", "Search"),
-    createText("p.muted", 'Put a "phrase in quotes" to require it. Identifiers also match with spaces or dashes.'),
+    createText(
+      "p.muted",
+      'Put a "phrase in quotes" to require it. Identifiers also match with spaces or dashes.',
+    ),
   );
   return createText("div.stack", form, summary, results);
 }
@@ -62,7 +78,12 @@ function parseQuery(text) {
   return { query: text.replace(QUOTED_PHRASE, "$1"), terms: terms.length ? terms : undefined };
 }
 
-function createCoverage({ coverage, missing_sites: missingSites, model_version: version, took_ms: duration }) {
+function createCoverage({
+  coverage,
+  missing_sites: missingSites,
+  model_version: version,
+  took_ms: duration,
+}) {
   const facts = createText("span.facts", `Model version ${version} · ${Math.round(duration)} ms`);
   const banks = formatCount(coverage.site_count, "bank");
   if (!missingSites.length) return createNotice("good", `Searched ${coverage.site_count} of ${banks}`, facts);
@@ -77,9 +98,8 @@ const createNotSearched = (missingSites) => [
 
 function createFailure(error) {
   const { coverage, missing_sites: missingSites } = error.problem ?? {};
-  const cause = coverage
-    ? `Only ${coverage.covered_site_count} of ${formatCount(coverage.site_count, "bank")} answered, which is below the consortium's minimum.`
-    : error.message;
+  const banks = coverage && `${coverage.covered_site_count} of ${formatCount(coverage.site_count, "bank")}`;
+  const cause = banks ? `Only ${banks} answered, which is below the consortium's minimum.` : error.message;
   return createNotice(
     "bad",
     "The search was not completed. This does not mean that nothing matches.",
@@ -99,21 +119,33 @@ function createResults(response, terms, identity) {
       { "aria-label": title },
       createText("h2", title),
       hits.length
-        ? createText("ol.card.list", hits.map((hit) => createHit(hit, identity)))
+        ? createText(
+            "ol.card.list",
+            hits.map((hit) => createHit(hit, identity)),
+          )
         : createText("p.card.empty", noMatch),
     );
   const phrases = terms?.map((term) => `“${term}”`).join(" and ");
+  const getKey = (hit) => `${hit.site}/${hit.id}`;
+  const shownKeys = new Set(response.identifier_hits?.map(getKey));
+  const otherHits = response.hits.filter((hit) => !shownKeys.has(getKey(hit)));
+  const title = `${shownKeys.size ? "Other" : "Most"} similar documents${phrases ? ` with ${phrases}` : ""}`;
   return [
     response.identifier_hits && createSection("Documents with this identifier", response.identifier_hits),
-    createSection(phrases ? `Most similar documents with ${phrases}` : "Most similar documents", response.hits),
+    (otherHits.length > 0 || !shownKeys.size) && createSection(title, otherHits),
   ];
 }
 
 function createHit(hit, identity) {
   const isOwn = hit.site === identity.site;
   const action = createElement("span.action");
-  const onRequested = () => setChildren(action, createElement("a", { href: "#requests" }, "Access requested"));
-  if (!isOwn) setChildren(action, createButton("Request access", () => openRequestDialog(hit, onRequested)));
+  const onRequested = () =>
+    setChildren(action, createElement("a", { href: "#requests" }, "Access requested"));
+  if (!isOwn)
+    setChildren(
+      action,
+      createButton("Request access", () => openRequestDialog(hit, onRequested)),
+    );
   return createText(
     "li",
     createText(
@@ -151,7 +183,13 @@ function openRequestDialog(hit, onRequested) {
     return createForm(
       "The request was not confirmed",
       sendRequest,
-      createText("p", createText("b", hit.site), " decides what to release of ", createText("bdi.name", hit.id), "."),
+      createText(
+        "p",
+        createText("b", hit.site),
+        " decides what to release of ",
+        createText("bdi.name", hit.id),
+        ".",
+      ),
       createField("Justification", justification),
       createText("p.muted", "That bank's approver sees your name and this text."),
       createText("div.buttons", createButton("Cancel", close), createText("button.primary", "Send request")),
