@@ -30,7 +30,7 @@ Four sites on one shared machine.
 | `Client.search` and the LangChain retriever, k = 4 (medians of 30) | 2.0 and 2.3 ms |
 | The same, k = 500 | 6.6 and 10.5 ms |
 
-## Found by looking at the pages
+## Found in review
 
 The browser tests had passed before these were noticed.
 
