@@ -39,6 +39,7 @@ class Settings(Section, kw_only=True, frozen=True):
     reembed_rate_limit: Annotated[float, Meta(ge=0)] = 0
     recall_target: Annotated[float, Meta(gt=0, le=1)] = 0.95
     lease_duration_s: Annotated[float, Meta(ge=2, le=25)] = 2.5
+    erasure_deadline_s: Annotated[float, Meta(ge=2, le=1e9)] = 86_400
     max_hedges: Annotated[int, Meta(ge=0, le=2)] = 2
     encoder_buckets: Annotated[int, Meta(ge=256, le=1 << 20)] = 1 << 16
     # Documents per second per node and model; 0 is no limit. It only slows embedding, so it is off. Set it

@@ -11,6 +11,7 @@ from tenbridge.cli import (
     audit,
     cluster,
     documents,
+    erasure,
     load,
     models,
     provision,
@@ -27,7 +28,7 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
     rich_markup_mode=None,
 )
-for module in (load, documents, status, models, servers):
+for module in (load, documents, erasure, status, models, servers):
     app.add_typer(module.app)
 app.add_typer(access_requests.app, name="access")
 app.add_typer(cluster.app, name="cluster")

@@ -7,7 +7,7 @@ from urllib.parse import quote
 
 from msgspec.structs import replace
 
-from tenbridge.client import access_requests, administration
+from tenbridge.client import access_requests, administration, erasure
 from tenbridge.client.batching import DEFAULT_BATCH_SIZE, check_bulk_arguments, encode_json, split_batches
 from tenbridge.client.drivers import AsyncDriver, SyncDriver, create_async_method, create_sync_method
 from tenbridge.client.session import Call, Operation, Session, create_write
@@ -291,6 +291,7 @@ class Client(SyncDriver):
     get_status = create_sync_method(get_status)
     get_consortium = create_sync_method(get_consortium)
     get_identity = create_sync_method(get_identity)
+    erase_deleted_documents = create_sync_method(erasure.erase_deleted_documents)
     request_access = create_sync_method(access_requests.request_access)
     list_access_requests = create_sync_method(access_requests.list_access_requests)
     get_access_request = create_sync_method(access_requests.get_access_request)
@@ -321,6 +322,7 @@ class AsyncClient(AsyncDriver):
     get_status = create_async_method(get_status)
     get_consortium = create_async_method(get_consortium)
     get_identity = create_async_method(get_identity)
+    erase_deleted_documents = create_async_method(erasure.erase_deleted_documents)
     request_access = create_async_method(access_requests.request_access)
     list_access_requests = create_async_method(access_requests.list_access_requests)
     get_access_request = create_async_method(access_requests.get_access_request)

@@ -17,6 +17,7 @@ from tenbridge.gateway.audit_routes import AuditRoutes
 from tenbridge.gateway.authentication import GatewayAuthenticator, NamedTokens
 from tenbridge.gateway.console_routes import ConsoleRoutes
 from tenbridge.gateway.document_routes import DocumentRoutes
+from tenbridge.gateway.erasure_route import ErasureRoute
 from tenbridge.gateway.models import ModelSlots
 from tenbridge.gateway.search_route import SearchRoute
 from tenbridge.gateway.status_routes import StatusRoutes
@@ -51,6 +52,7 @@ def create_gateway(
         *AuditRoutes(audit, site).list_routes(),
         *DocumentRoutes(site, consortium.settings.lease_duration_s).list_routes(),
         *AccessRequestRoutes(network, consortium, audit).list_routes(),
+        *ErasureRoute(site, audit).list_routes(),
         *StatusRoutes(engine, versions, site, registry).list_routes(),
     ]
     return create_application(routes, GatewayAuthenticator(config, named_tokens), "Tenbridge gateway", audit)

@@ -81,7 +81,9 @@ class VectorColumn:
         return rows, self._vectors[rows]
 
     def erase_vectors(self, rows: NDArray[np.int64]) -> None:
-        rows = self._select_present_rows(rows)
+        # After a power loss, a row can hold a vector without its checksum, and so count as absent.
+        rows = rows[(rows >= 0) & (rows < len(self._vectors))]
+        rows = rows[get_bits(self._presence, rows) | self._vectors[rows].view(np.uint16).any(axis=1)]
         for presence in self._presence_history:
             clear_bits(presence, rows)
         self._complete_snapshot = None

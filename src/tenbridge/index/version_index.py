@@ -137,6 +137,13 @@ class VersionIndex:
                 ranges.append(ShardRange(shard, start, snapshot.row_count, liveness))
         return IndexJob(str(self._directory), self._dimension, self._recall_target, level, tuple(ranges))
 
+    def holds_dead_rows(self, snapshots: Mapping[int, RowSnapshot]) -> bool:
+        """Return whether a segment may hold the code of a row that is dead in `snapshots`."""
+        if any(snapshot.row_count < self._chain.stops[shard] for shard, snapshot in snapshots.items()):
+            return True
+        usages = (_measure_usage(segment, snapshots) for segment in self._chain.segments)
+        return any(usage.live_count < usage.stored_count for usage in usages)
+
     def is_indexed(self, snapshots: Mapping[int, RowSnapshot]) -> bool:
         """Return whether the tail is small, or as small as builds can keep it under ongoing writes."""
         tail_limit = compute_tail_limit(sum(snapshot.live_count for snapshot in snapshots.values()))

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from tenbridge.clock import read_clock
 from tenbridge.config import Settings
 from tenbridge.errors import UnavailableError, VersionNotReadyError
+from tenbridge.index.bitmaps import get_bits
 from tenbridge.index.version_index import VersionIndex
 from tenbridge.node.jobs import EmbedJob
 from tenbridge.node.models import NodeModels
@@ -70,15 +71,17 @@ class RowEmbedder:
             async with self._job_slots:
                 row_count = await self._wait_for_quota(len(rows))
                 job_rows, rows = rows[:row_count], rows[row_count:]
-                job_rows = job_rows[replica.rows.liveness[job_rows >> 3] >> (job_rows & 7) & 1 == 1]
+                job_rows = job_rows[get_bits(replica.rows.liveness, job_rows)]
                 self.require_index(sha256)
                 if not len(job_rows):
                     continue
                 records = replica.open_reader().read_records(job_rows.tolist())
                 job = EmbedJob(model_path, self._encoder_rate_limit, records)
                 vectors = np.frombuffer(await self._worker.run(job, bytes), np.float16)
+            # A row that was deleted during the job may already have been erased.
+            is_live = get_bits(replica.rows.liveness, job_rows)
             self.require_index(sha256).write_vectors(
-                replica.shard, job_rows, vectors.reshape(len(job_rows), -1)
+                replica.shard, job_rows[is_live], vectors.reshape(len(job_rows), -1)[is_live]
             )
             self.embedded_row_count += len(job_rows)
 

@@ -1,5 +1,6 @@
 """Has the worker seal, merge and retrain the search structures of a node's indexes."""
 
+import asyncio
 from types import NoneType
 
 import msgspec
@@ -10,6 +11,9 @@ from tenbridge.node.samples import SiteSampler
 from tenbridge.node.shards import LocalShards
 from tenbridge.node.worker_client import WorkerClient
 from tenbridge.service import TaskSet
+from tenbridge.storage.rows import RowSnapshot
+
+INTERVAL_S = 1.0
 
 
 class IndexMaintenance:
@@ -25,18 +29,34 @@ class IndexMaintenance:
         self._models = models
         self._sampler = sampler
         self._worker = worker
+        self._job_lock = asyncio.Lock()
         self._wake_event = shards.create_change_event()
-        tasks.repeat(self._maintain_indexes, 1.0, "maintain indexes", self._wake_event)
+        tasks.repeat(self._maintain_indexes, INTERVAL_S, "maintain indexes", self._wake_event)
 
     async def _maintain_indexes(self) -> None:
         for sha256 in list(self._shards.indexes):
-            if await self.run_next_job(sha256):
-                self._wake_event.set()
+            async with self._job_lock:
+                if await self._run_next_job(sha256):
+                    self._wake_event.set()
 
-    async def run_next_job(self, sha256: str, *, purge: bool = False) -> bool:
+    async def purge_segments(self, sha256: str) -> None:
+        """Return once the index is closed, or its segments hold no row that was dead at the call."""
+        while True:
+            async with self._job_lock:
+                index = self._shards.get_index(sha256)
+                if index is None or not index.holds_dead_rows(self._get_snapshots()):
+                    return
+                if await self._run_next_job(sha256, purge=True):
+                    return
+            await asyncio.sleep(INTERVAL_S)
+
+    def _get_snapshots(self) -> dict[int, RowSnapshot]:
+        return {shard: replica.rows for shard, replica in self._shards.replicas.items()}
+
+    async def _run_next_job(self, sha256: str, *, purge: bool = False) -> bool:
         """Return whether a job ran. An index waits for its backfill, so that it is built only once."""
         index = self._shards.get_index(sha256)
-        snapshots = {shard: replica.rows for shard, replica in self._shards.replicas.items()}
+        snapshots = self._get_snapshots()
         if index is None or not all(index.is_complete(shard, rows) for shard, rows in snapshots.items()):
             return False
         job = index.plan_job(snapshots, purge)

@@ -15,6 +15,8 @@ from tenbridge.node.case_deletion import CaseDeletionService
 from tenbridge.node.control import SiteControl
 from tenbridge.node.documents import DocumentService
 from tenbridge.node.embedding import RowEmbedder
+from tenbridge.node.erasure import ErasureService
+from tenbridge.node.erasure_pass import Eraser
 from tenbridge.node.indexing import IndexMaintenance
 from tenbridge.node.leadership import LeadershipBalancer
 from tenbridge.node.models import NodeModels
@@ -79,7 +81,8 @@ async def _run_services(
     control = SiteControl(network, shards, models, verifier, tasks)
     embedder = RowEmbedder(network, shards, models, worker, directory, settings)
     backfill = Backfill(network, shards, embedder, tasks)
-    IndexMaintenance(shards, models, sampler, worker, tasks)
+    eraser = Eraser(shards, slots, IndexMaintenance(shards, models, sampler, worker, tasks), terms, directory)
+    ErasureService(network, shards, eraser, audit, directory, settings.erasure_deadline_s, tasks)
     DocumentService(network, shards, slots, control, tasks)
     CaseDeletionService(network, shards)
     SearchService(network, consortium, shards, control, PolicyService(network, shards, tasks), audit)

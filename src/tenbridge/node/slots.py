@@ -1,6 +1,7 @@
 """Keeps a node's open indexes and loaded encoders equal to the site's rollout record."""
 
 import asyncio
+import contextlib
 import logging
 import shutil
 from pathlib import Path
@@ -11,7 +12,7 @@ from tenbridge.config import Settings
 from tenbridge.encoder.base import Encoder
 from tenbridge.encoder.loading import load_encoder
 from tenbridge.errors import CorruptionError, VersionNotReadyError
-from tenbridge.files import write_atomically
+from tenbridge.files import sync_path, write_atomically
 from tenbridge.index.version_index import VersionIndex
 from tenbridge.node.models import NodeModels
 from tenbridge.node.shards import LocalShards
@@ -46,6 +47,7 @@ class VersionSlots:
         self._settings = settings
         self._record_path = data_directory / "record.msgpack"
         self._saved_record: Signed | None = None
+        self._directory_lock = asyncio.Lock()
         self.directory.mkdir(parents=True, exist_ok=True)
         self._restore_record(verifier)
 
@@ -60,6 +62,19 @@ class VersionSlots:
         if sha256 not in self.encoders:
             raise VersionNotReadyError(f"this node has not yet loaded the model with sha256={sha256}")
         return self.encoders[sha256]
+
+    async def remove_retired_index(self) -> None:
+        """Afterwards, only the open indexes are on disk."""
+        async with self._directory_lock:
+            await self._arrange_indexes(kept_count=0)
+            await asyncio.to_thread(sync_path, self.directory)
+
+    async def sync_index(self, sha256: str) -> None:
+        """Make the index's files durable, which only an erasure requires."""
+        directory = self.directory / sha256
+        for path in [*directory.glob("*"), directory]:
+            with contextlib.suppress(FileNotFoundError):
+                await asyncio.to_thread(sync_path, path)
 
     def _restore_record(self, verifier: Verifier) -> None:
         if not self._record_path.exists():
@@ -83,6 +98,11 @@ class VersionSlots:
         return {} if record is None else {model.sha256: model.dimension for model in record.models}
 
     async def _update_indexes(self) -> None:
+        async with self._directory_lock:
+            await self._arrange_indexes(SLOT_COUNT)
+
+    async def _arrange_indexes(self, kept_count: int) -> None:
+        """Open the record's indexes, and keep retired ones up to a total of `kept_count`."""
         dimensions = self._get_dimensions()
         indexes = self._shards.indexes
         if not dimensions:
@@ -92,7 +112,7 @@ class VersionSlots:
             self._shards.report_change()
         retired_paths = [path for path in self.directory.iterdir() if path.name not in dimensions]
         retired_paths.sort(key=lambda path: path.stat().st_mtime, reverse=True)
-        for path in retired_paths[SLOT_COUNT - len(dimensions) :]:
+        for path in retired_paths[max(kept_count - len(dimensions), 0) :]:
             await asyncio.to_thread(shutil.rmtree, path)
         for sha256, dimension in dimensions.items():
             if sha256 not in indexes:

@@ -14,6 +14,7 @@ from rocksdict import Rdict, WriteBatch
 
 from tenbridge.errors import ConfigurationError
 from tenbridge.protocol.documents import Document, TrainingPair
+from tenbridge.storage.compaction import Compaction
 from tenbridge.storage.database import (
     copy_database,
     open_database,
@@ -204,6 +205,9 @@ class DocumentStore:
     def flush(self) -> None:
         with translate_errors(self._directory):
             self._database.flush()
+
+    def create_compaction(self) -> Compaction:
+        return Compaction(self._database)
 
     def create_snapshot(self, directory: Path) -> tuple[int, int]:
         """Copy the database by hard links, and return the log position of the copy.

@@ -1,0 +1,73 @@
+"""Forced erasure: the JSON bodies of its route, described in docs/erasure.md, and its call to the nodes."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from tenbridge.errors import TenbridgeError
+from tenbridge.protocol.api import RequestBody
+from tenbridge.protocol.method import Caller, Method
+
+# A node answers within this time, finished or not.
+ERASURE_REPLY_S = 2.0
+
+
+class ErasureIncompleteError(TenbridgeError):
+    """`fields` holds `erasure_id` and `pending_nodes`."""
+
+    code = "erasure_incomplete"
+
+
+class ErasureRequest(RequestBody, frozen=True):
+    """Without `erasure_id`, a new erasure starts. With it, the reply describes that erasure."""
+
+    erasure_id: Annotated[str, Meta(pattern="^[0-9a-f]{32}$")] | None = None
+
+
+class ErasedReplica(Struct, frozen=True):
+    """The replica has erased all `dead_row_count` rows that its log removed up to `log_index`."""
+
+    shard: int
+    log_index: int
+    dead_row_count: int
+
+
+class NodeReceipt(Struct, frozen=True):
+    """Times are in seconds since the epoch."""
+
+    name: str
+    started_at: float
+    finished_at: float
+    replicas: list[ErasedReplica]
+
+
+class PendingNode(Struct, frozen=True):
+    name: str
+    reachable: bool
+    detail: str
+
+
+class ErasureReceipt(Struct, frozen=True):
+    """Covers every delete and overwrite that was acknowledged before the erasure's first request."""
+
+    erasure_id: str
+    site: str
+    nodes: list[NodeReceipt]
+
+
+class ErasureResponse(Struct, frozen=True):
+    """`receipt` is null until `pending_nodes` is empty."""
+
+    erasure_id: str
+    receipt: ErasureReceipt | None
+    pending_nodes: list[PendingNode]
+
+
+class ErasureProgress(Struct, frozen=True):
+    """One node's answer. `step` says what it is doing while it has no `receipt`."""
+
+    receipt: NodeReceipt | None
+    step: str
+
+
+ERASE_DEAD_ROWS = Method("erase_dead_rows", str, ErasureProgress, Caller.OWN_GATEWAY)
