@@ -60,10 +60,10 @@ class BenchmarkNode:
             config.name,
             config.data_directory,
             groups,
-            lambda peer, payload: network.get_peer(peer).notify(REPLICATE, payload),
+            lambda peer, payload: network.get_peer(peer).notify(REPLICATE, (0, payload)),
             LEASE_DURATION_S,
         )
-        network.register_callback(REPLICATE, lambda call, payload: host.receive(call.caller.name, payload))
+        network.register_callback(REPLICATE, lambda call, message: host.receive(call.caller.name, message[1]))
         for name in set(members) - {config.name}:
             network.get_peer(name).on_disconnect = host.report_disconnect
             network.get_peer(name).connect()

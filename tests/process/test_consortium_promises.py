@@ -255,7 +255,7 @@ def test_p9_text_and_vectors_stay_at_their_site(cluster, coordinator, tmp_path):
         network = create_network(cluster, name, config_type)
         for method, request in (
             (GET_DOCUMENT, GetRequest(0, "confidential")),
-            (GET_VECTORS, VectorRequest(0, sha256, 0, embed=False)),
+            (GET_VECTORS, VectorRequest(0, sha256, 0, embed=False, generation=0)),
             (SAMPLE_TEXTS, TextsRequest(0, 0, 10, 0)),
         ):
             with pytest.raises(PermissionDeniedError):

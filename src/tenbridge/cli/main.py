@@ -9,6 +9,7 @@ from tenbridge.cli import (
     access_requests,
     administration,
     audit,
+    backup,
     cluster,
     documents,
     erasure,
@@ -31,6 +32,9 @@ app = typer.Typer(
 for module in (load, documents, erasure, status, models, servers):
     app.add_typer(module.app)
 app.add_typer(access_requests.app, name="access")
+app.add_typer(backup.app, name="backup")
+cluster.app.add_typer(backup.cluster_app)
+provision.app.add_typer(backup.provision_app)
 app.add_typer(cluster.app, name="cluster")
 app.add_typer(administration.policy_app, name="policy")
 app.add_typer(administration.token_app, name="token")

@@ -7,7 +7,7 @@ from urllib.parse import quote
 
 from msgspec.structs import replace
 
-from tenbridge.client import access_requests, administration, erasure
+from tenbridge.client import access_requests, administration, backup, erasure
 from tenbridge.client.batching import DEFAULT_BATCH_SIZE, check_bulk_arguments, encode_json, split_batches
 from tenbridge.client.drivers import AsyncDriver, SyncDriver, create_async_method, create_sync_method
 from tenbridge.client.session import Call, Operation, Session, create_write
@@ -289,6 +289,8 @@ class Client(SyncDriver):
     delete_documents = create_sync_method(delete_documents)
     delete_cases = create_sync_method(delete_cases)
     get_status = create_sync_method(get_status)
+    create_backup = create_sync_method(backup.create_backup)
+    restore_backup = create_sync_method(backup.restore_backup)
     get_consortium = create_sync_method(get_consortium)
     get_identity = create_sync_method(get_identity)
     erase_deleted_documents = create_sync_method(erasure.erase_deleted_documents)
@@ -320,6 +322,8 @@ class AsyncClient(AsyncDriver):
     delete_documents = create_async_method(delete_documents)
     delete_cases = create_async_method(delete_cases)
     get_status = create_async_method(get_status)
+    create_backup = create_async_method(backup.create_backup)
+    restore_backup = create_async_method(backup.restore_backup)
     get_consortium = create_async_method(get_consortium)
     get_identity = create_async_method(get_identity)
     erase_deleted_documents = create_async_method(erasure.erase_deleted_documents)

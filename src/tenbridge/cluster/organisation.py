@@ -121,6 +121,11 @@ class OrganisationDirectory:
             hosts = [split_address(address)[0] for address in process.addresses]
             self._write_certificate(kit, process.role, hosts, certificates.PROCESS_VALIDITY)
 
+    def discard_identity(self, name: str) -> None:
+        """Let the next `ensure_kit` give process `name` a new key, also for another address."""
+        for file_name in (CERTIFICATE_FILE, KEY_FILE, _DESCRIPTION_FILE):
+            (self.kits_directory / name / file_name).unlink(missing_ok=True)
+
     def renew_certificate(self, name: str, validity: timedelta) -> x509.Certificate:
         """Reissue the certificate of process `name` for its existing key, so that only one file changes."""
         kit = self.kits_directory / name

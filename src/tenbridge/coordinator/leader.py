@@ -12,6 +12,7 @@ from tenbridge.coordinator.rollout_driver import RolloutDriver
 from tenbridge.coordinator.rounds import RoundScheduler
 from tenbridge.coordinator.witnesses import Witnesses
 from tenbridge.errors import ConflictError, NotFoundError, OverloadedError, TenbridgeError
+from tenbridge.protocol.backup import VersionHistory
 from tenbridge.protocol.coordinator_api import (
     CoordinatorStatus,
     ModelInfo,
@@ -95,6 +96,13 @@ class Leader:
 
     async def fetch_weights(self, version: int) -> Path:
         return await self._witnesses.fetch_weights(self._get_manifest(version).model.sha256)
+
+    def describe_history(self) -> VersionHistory:
+        return VersionHistory(
+            self._witnesses.list_reservations(),
+            list(self.history.signed_manifests.values()),
+            sign_message(self._context.signing_key, self.rollout.state.record),
+        )
 
     def get_round(self, number: int) -> RoundInfo:
         if number not in self.history.rounds:

@@ -17,6 +17,7 @@ from tenbridge.coordinator.overview import describe_consortium
 from tenbridge.coordinator.proxy import LeaderProxy
 from tenbridge.coordinator.service import CoordinatorService
 from tenbridge.errors import ConfigurationError
+from tenbridge.protocol.backup import READ_VERSION_HISTORY
 from tenbridge.protocol.overview import GET_OVERVIEW
 from tenbridge.protocol.versions import READ_COORDINATOR_MODEL
 from tenbridge.registry.base import Registry
@@ -50,6 +51,7 @@ async def serve(config: CoordinatorConfig, consortium: Consortium, stop_requeste
 
         context = CoordinatorContext(config.name, consortium, network, models, signing_key)
         service = CoordinatorService(context, registry)
+        network.register(READ_VERSION_HISTORY, service.read_version_history)
         network.register(GET_OVERVIEW, partial(describe_consortium, service))
         proxy = LeaderProxy(consortium, service.election)
         resources.push_async_callback(proxy.close)

@@ -9,6 +9,8 @@ from tenbridge.coordinator.leader import Leader
 from tenbridge.coordinator.takeover import take_over
 from tenbridge.coordinator.witnesses import Witnesses
 from tenbridge.errors import NotLeaderError, TenbridgeError, UnavailableError
+from tenbridge.protocol.backup import VersionHistory
+from tenbridge.protocol.method import Empty, Identity
 from tenbridge.registry.base import Registry
 from tenbridge.registry.leadership import TAKEOVER_TIMEOUT_S, Election, Lease
 from tenbridge.service import TaskSet
@@ -69,6 +71,10 @@ class CoordinatorService:
             reason = self._takeover_failure or reason
             raise UnavailableError(f"no coordinator is ready to lead: {reason}") from None
         raise NotLeaderError(f"the leader is {self.election.leader}", leader=self.election.leader)
+
+    async def read_version_history(self, caller: Identity, request: Empty) -> VersionHistory:
+        """Serve a site that is being restored from nothing."""
+        return (await self.get_leader()).describe_history()
 
     async def _lead(self, lease: Lease, tasks: TaskSet) -> None:
         """Lead, and return only to resign."""

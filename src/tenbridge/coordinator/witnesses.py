@@ -64,6 +64,11 @@ class Witnesses:
     def observe_number(self, kind: NumberKind, number: int) -> None:
         self.highest_numbers[kind] = max(self.highest_numbers[kind], number)
 
+    def list_reservations(self) -> list[Reservation]:
+        """Return what a site must hold to refuse every number that has been used."""
+        numbers: dict[NumberKind, int] = {**self.highest_numbers, "epoch": self.epoch}
+        return [Reservation(kind, number, self._nonce) for kind, number in numbers.items()]
+
     async def reserve_next_number(self, kind: NumberKind) -> int:
         """Return a number that nobody else has or will get. Calls for one `kind` must not overlap."""
         for _ in range(MAX_RESERVATION_ATTEMPTS):

@@ -15,6 +15,7 @@ from tenbridge.gateway.access_request_routes import AccessRequestRoutes
 from tenbridge.gateway.admin_routes import AdminRoutes
 from tenbridge.gateway.audit_routes import AuditRoutes
 from tenbridge.gateway.authentication import GatewayAuthenticator, NamedTokens
+from tenbridge.gateway.backup_routes import BackupRoutes
 from tenbridge.gateway.console_routes import ConsoleRoutes
 from tenbridge.gateway.document_routes import DocumentRoutes
 from tenbridge.gateway.erasure_route import ErasureRoute
@@ -53,6 +54,7 @@ def create_gateway(
         *DocumentRoutes(site, consortium.settings.lease_duration_s).list_routes(),
         *AccessRequestRoutes(network, consortium, audit).list_routes(),
         *ErasureRoute(site, audit).list_routes(),
+        *BackupRoutes(site).list_routes(),
         *StatusRoutes(engine, versions, site, registry).list_routes(),
     ]
     return create_application(routes, GatewayAuthenticator(config, named_tokens), "Tenbridge gateway", audit)

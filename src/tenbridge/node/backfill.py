@@ -13,6 +13,7 @@ import asyncio
 from contextlib import suppress
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from tenbridge.clock import read_clock
@@ -97,7 +98,9 @@ class Backfill:
         owner_index = (first_block + replica.shard) % len(replica.members)
         rotation = replica.members[owner_index:] + replica.members[:owner_index]
         for block in range(first_block, -(-replica.rows.row_count // BLOCK_ROWS), len(rotation)):
-            request = VectorRequest(replica.shard, sha256, block, embed=True)
+            request = VectorRequest(
+                replica.shard, sha256, block, embed=True, generation=self._shards.generation.number
+            )
             for name in rotation:
                 if not len(self._find_missing_rows(request)):
                     break
@@ -151,7 +154,7 @@ class Backfill:
 
     async def _produce_block(self, request: VectorRequest) -> None:
         replica = self._shards.get_replica(request.shard)
-        copy_request = VectorRequest(request.shard, request.sha256, request.block, embed=False)
+        copy_request = replace(request, embed=False)
         for name in replica.members:
             if name != self._network.identity.name and len(self._find_missing_rows(request)):
                 await self._copy_block(name, copy_request)
@@ -161,6 +164,8 @@ class Backfill:
 
     async def _serve_vectors(self, caller: Identity, request: VectorRequest) -> VectorReply:
         replica = self._shards.get_replica(request.shard)
+        if request.generation != self._shards.generation.number:
+            raise VersionNotReadyError(f"this node's rows are not those of generation={request.generation}")
         start = request.block * BLOCK_ROWS
         # The receiver computes new checksums, so a damaged vector must not leave.
         self._shards.discard_corrupt_vectors(request.sha256, request.shard, start, start + BLOCK_ROWS)

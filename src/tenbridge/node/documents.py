@@ -20,6 +20,7 @@ from tenbridge.protocol.documents import (
     AddPairsReply,
     AddPairsRequest,
     DeleteRequest,
+    Document,
     GetReply,
     GetRequest,
     PutReply,
@@ -68,15 +69,18 @@ class DocumentService:
         replica.require_leadership()
         if replica.terms.is_falling_behind():
             raise OverloadedError(f"the term index of shard={request.shard} is behind its writes")
-        await self._control.update_shard_record(replica)
-        vectors = await self._embed_documents(replica, [document.text for document in request.documents])
-        ids = [document.id.encode() for document in request.documents]
-        private_indexes = [index for index, document in enumerate(request.documents) if document.private]
-        command = PutCommand(
-            request.key, ids, list(map(_encode, request.documents)), vectors, private_indexes
-        )
+        command = await self.create_put_command(replica, request.key, request.documents)
         # A private document may replace a shared one, which must disappear as if it were deleted.
-        return PutReply(await replica.commit_command(command, barrier=bool(private_indexes)) + 1)
+        return PutReply(await replica.commit_command(command, barrier=bool(command.private_indexes)) + 1)
+
+    async def create_put_command(
+        self, replica: ShardReplica, key: bytes, documents: list[Document]
+    ) -> PutCommand:
+        await self._control.update_shard_record(replica)
+        vectors = await self._embed_documents(replica, [document.text for document in documents])
+        ids = [document.id.encode() for document in documents]
+        private_indexes = [index for index, document in enumerate(documents) if document.private]
+        return PutCommand(key, ids, list(map(_encode, documents)), vectors, private_indexes)
 
     async def _embed_documents(self, replica: ShardReplica, texts: list[str]) -> dict[str, bytes]:
         """A write does not wait for the building model's weights: the backfill covers such rows."""

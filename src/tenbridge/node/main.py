@@ -11,6 +11,7 @@ from tenbridge.config import Consortium, NodeConfig, prepare_process
 from tenbridge.errors import ConfigurationError
 from tenbridge.node.access_requests import ForeignAccessService, ShardAccessService
 from tenbridge.node.backfill import Backfill
+from tenbridge.node.backup import BackupService
 from tenbridge.node.case_deletion import CaseDeletionService
 from tenbridge.node.control import SiteControl
 from tenbridge.node.documents import DocumentService
@@ -83,7 +84,7 @@ async def _run_services(
     backfill = Backfill(network, shards, embedder, tasks)
     eraser = Eraser(shards, slots, IndexMaintenance(shards, models, sampler, worker, tasks), terms, directory)
     ErasureService(network, shards, eraser, audit, directory, settings.erasure_deadline_s, tasks)
-    DocumentService(network, shards, slots, control, tasks)
+    BackupService(network, shards, DocumentService(network, shards, slots, control, tasks), tasks)
     CaseDeletionService(network, shards)
     SearchService(network, consortium, shards, control, PolicyService(network, shards, tasks), audit)
     ForeignAccessService(network, audit)

@@ -12,6 +12,7 @@ import numpy as np
 from tenbridge.config import SiteEntry
 from tenbridge.errors import InvalidRequestError, NotLeaderError, TenbridgeError, UnavailableError
 from tenbridge.index.version_index import VersionIndex
+from tenbridge.node.generation import SiteGeneration
 from tenbridge.protocol.policy import SitePolicy
 from tenbridge.protocol.site import REPLICATE
 from tenbridge.protocol.versions import RolloutRecord, Signed
@@ -21,7 +22,7 @@ from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.rows import RowSnapshot
 from tenbridge.storage.shard_state import ShardState
 from tenbridge.terms.shard_terms import ShardTerms
-from tenbridge.transport.network import Network
+from tenbridge.transport.network import IncomingCall, Network
 
 logger = logging.getLogger(__name__)
 
@@ -81,6 +82,9 @@ class LocalShards:
         self.search_cache: dict[Hashable, Any] = {}
         self._change_events: list[asyncio.Event] = []
 
+        self.generation = SiteGeneration(
+            directory, lambda: any(replica.log.core.log.last_index for replica in self.replicas.values())
+        )
         name = network.identity.name
         groups: dict[int, tuple[list[str], ShardState]] = {}
         for shard in range(site.shard_count):
@@ -97,7 +101,9 @@ class LocalShards:
             name,
             directory / "log",
             groups,
-            lambda peer_name, payload: network.get_peer(peer_name).notify(REPLICATE, payload),
+            lambda peer_name, payload: network.get_peer(peer_name).notify(
+                REPLICATE, (self.generation.number, payload)
+            ),
             lease_duration_s,
         )
         self.replicas = {
@@ -108,7 +114,7 @@ class LocalShards:
             if replica.state.directory.has_quarantined_database:
                 # If every replica is quarantined, the shard must stay unavailable and not start empty.
                 replica.log.core.recovery.require_nonempty_log()
-        network.register_callback(REPLICATE, lambda call, data: self.host.receive(call.caller.name, data))
+        network.register_callback(REPLICATE, self._receive_payload)
         network.watch_sender_clocks(self.host.observe_clock)
         for peer in network.get_site(site.name).peers:
             if peer.name != name:
@@ -152,6 +158,11 @@ class LocalShards:
         if policy.revision > self.policy.revision:
             self.policy = policy
             self.search_cache.clear()
+
+    def _receive_payload(self, call: IncomingCall, message: tuple[int, bytes]) -> None:
+        generation, payload = message
+        if self.generation.admit_peer(call.caller.name, generation):
+            self.host.receive(call.caller.name, payload)
 
     def _handle_control_change(self, state: ShardState) -> None:
         self.learn_policy(state.control.access.policy)

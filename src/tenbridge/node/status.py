@@ -105,6 +105,7 @@ class StatusService:
 
     def _list_problems(self) -> list[str]:
         problems = [self._backfill.problem] if self._backfill.problem else []
+        problems += self._shards.generation.problems.values()
         for shard, replica in self._shards.replicas.items():
             if replica.state.directory.is_marked_corrupt():
                 problems.append(f"the database of shard {shard} is corrupt")
@@ -114,12 +115,16 @@ class StatusService:
 
     def _get_replica_status(self, replica: ShardReplica) -> ReplicaStatus:
         status = replica.log.get_status()
+        directory = replica.state.directory
+        is_damaged = directory.is_marked_corrupt() or directory.has_quarantined_database
+        is_refilling = replica.log.core.recovery.borrowed is not None
         return ReplicaStatus(
             shard=replica.shard,
             is_leader=status.is_leader,
             caught_up=status.caught_up,
             awaited_peers=list(status.awaited_peers),
             applied_index=status.applied_index,
+            has_history=replica.log.core.log.last_index > 0 and not is_damaged and not is_refilling,
             document_count=replica.rows.live_count,
             missing_vector_counts={
                 model.version: 0

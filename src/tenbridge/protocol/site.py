@@ -19,6 +19,7 @@ class VectorRequest(Struct, frozen=True):
     sha256: str
     block: int
     embed: bool
+    generation: int
 
 
 class VectorReply(Struct, frozen=True):
@@ -53,7 +54,8 @@ class TextsRequest(Struct, frozen=True):
 
 
 _NODE = Caller.OWN_NODE
-REPLICATE = Method("replicate", bytes, Empty, _NODE)
+# The sender's generation and its payload.
+REPLICATE = Method("replicate", tuple[int, bytes], Empty, _NODE)
 ANNOUNCE_RECORD = Method("announce_record", Signed, Empty, _NODE)
 FETCH_MODEL = Method("fetch_model", str, Empty, _NODE)
 GET_VECTORS = Method("get_vectors", VectorRequest, VectorReply, _NODE, bulk=True)

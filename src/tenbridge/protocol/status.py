@@ -34,6 +34,8 @@ class ReplicaStatus(Struct, frozen=True, kw_only=True):
     applied_index: int
     document_count: int
     missing_vector_counts: dict[int, int]
+    # False for a replica that is empty, corrupt, or known to lack entries that it may have acknowledged.
+    has_history: bool = True
 
 
 class NodeStatus(Struct, frozen=True, kw_only=True):

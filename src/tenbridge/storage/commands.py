@@ -84,8 +84,23 @@ class DecideAccessRequestCommand(BaseCommand, tag=31):
     decision: Decision
 
 
+class RestoreDocumentsCommand(BaseCommand, tag=32):
+    """Yields None, and saves nothing, if the shard holds or has deleted any of the ids."""
+
+    put: PutCommand
+
+
+class RestoreReferencesCommand(BaseCommand, tag=33):
+    """`deleted_ids` only become tombstones, which keep an older backup from reviving them."""
+
+    pairs: list[TrainingPair]
+    deleted_ids: list[str]
+
+
 Command = (
     PutCommand
+    | RestoreDocumentsCommand
+    | RestoreReferencesCommand
     | AddAccessRequestCommand
     | DecideAccessRequestCommand
     | DeleteCommand

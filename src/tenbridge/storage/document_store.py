@@ -22,6 +22,7 @@ from tenbridge.storage.database import (
     translate_errors,
     verify_database,
 )
+from tenbridge.storage.export import DatabaseExport
 from tenbridge.storage.row_table import RowTable
 
 T = TypeVar("T")
@@ -34,8 +35,11 @@ _RESULT = b"k"  # key epoch, idempotency key -> result
 _VALUE = b"m"  # name -> small value
 _PAIR = b"p"  # hash of id, hash of query -> TrainingPair
 _RECORD = b"r"  # live row -> Document
+_TOMBSTONE = b"t"  # id that a delete has named, known or not -> nothing
 _PRIVATE_ROWS = b"v"  # first row of a put -> its private rows
 _DEAD_ROWS = b"x"  # log index -> rows that the entry removed
+
+CONTROL_KEY = _VALUE + b"control"
 
 _pack_number = struct.Struct(">Q").pack
 _encode = msgspec.msgpack.Encoder().encode
@@ -134,6 +138,7 @@ class DocumentStore:
     def delete_documents(self, ids: Sequence[bytes]) -> None:
         """Also deletes the documents' training pairs."""
         for document_id in dict.fromkeys(ids):
+            self._batch.put(_TOMBSTONE + document_id, b"")
             if (row := self._database.get(_ROW_BY_ID + document_id)) is not None:
                 self._remove_row(row)
                 self._batch.delete(_ROW_BY_ID + document_id)
@@ -151,6 +156,19 @@ class DocumentStore:
                 key = _PAIR + _hash_key(pair.document_id.encode()) + _hash_key(pair.query.encode())
                 self._batch.put(key, _encode(pair))
         return unknown_indexes
+
+    def knows_id(self, document_id: bytes) -> bool:
+        """Return whether the id is live or was ever deleted. Once true, it stays true."""
+        with translate_errors(self._directory):
+            values = self._get_values([_ROW_BY_ID + document_id, _TOMBSTONE + document_id])
+        return values != [None, None]
+
+    def restore_references(self, pairs: Sequence[TrainingPair], deleted_ids: Sequence[str]) -> None:
+        """A pair whose id was ever deleted is left out: the live document may be another one."""
+        tombstones = self._get_values([_TOMBSTONE + pair.document_id.encode() for pair in pairs])
+        self.add_pairs([pair for pair, tombstone in zip(pairs, tombstones, strict=True) if tombstone is None])
+        for document_id in deleted_ids:
+            self._batch.put(_TOMBSTONE + document_id.encode(), b"")
 
     def find_row(self, document_id: str) -> int | None:
         with translate_errors(self._directory):
@@ -205,6 +223,11 @@ class DocumentStore:
     def flush(self) -> None:
         with translate_errors(self._directory):
             self._database.flush()
+
+    def open_export(self) -> DatabaseExport:
+        return DatabaseExport(
+            self._database, {"documents": _RECORD, "pairs": _PAIR, "tombstones": _TOMBSTONE}
+        )
 
     def create_compaction(self) -> Compaction:
         return Compaction(self._database)

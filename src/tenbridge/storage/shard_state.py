@@ -26,6 +26,8 @@ from tenbridge.storage.commands import (
     FenceCommand,
     PutCommand,
     ReserveCommand,
+    RestoreDocumentsCommand,
+    RestoreReferencesCommand,
     RevokeTokenCommand,
     SetPolicyCommand,
     StoreManifestCommand,
@@ -82,6 +84,11 @@ class ShardState:
                 result = self._apply_once(command)
             elif isinstance(command, AddAccessRequestCommand | DecideAccessRequestCommand):
                 result = self.access_requests.apply_command(command)
+            elif isinstance(command, RestoreDocumentsCommand):
+                if not any(map(self.store.knows_id, command.put.ids)):
+                    result = self._apply_once(command.put)
+            elif isinstance(command, RestoreReferencesCommand):
+                self.store.restore_references(command.pairs, command.deleted_ids)
             elif command is not None:
                 result = self._apply_control(command)
                 self.store.write_value("control", self.control)

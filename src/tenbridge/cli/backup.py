@@ -1,0 +1,190 @@
+"""Commands that back up and restore a site, and replace its nodes."""
+
+import time
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import msgspec
+import typer
+
+from tenbridge.cli.cluster import ClusterDirectory, StartTimeout
+from tenbridge.cli.connection import Connection, JsonFlag, add_connection_options
+from tenbridge.cli.output import print_json, print_text
+from tenbridge.cli.provision import DescriptionFile, ProvisioningDirectory
+from tenbridge.cli.servers import ConfigFile
+from tenbridge.errors import ConfigurationError
+from tenbridge.files import write_atomically
+
+if TYPE_CHECKING:
+    from tenbridge.protocol.backup import BackupSummary
+
+app = typer.Typer(help="Back up and restore your site.", no_args_is_help=True)
+cluster_app = typer.Typer()
+provision_app = typer.Typer()
+
+BackupFile = Annotated[Path, typer.Argument(metavar="FILE")]
+NodeName = Annotated[str, typer.Argument(help="The dead node's name.")]
+DiscardData = Annotated[
+    bool, typer.Option("--discard-data", help="Replace documents that a node still holds.")
+]
+AcceptDataLoss = Annotated[
+    bool, typer.Option("--accept-data-loss", help="Go on although acknowledged writes may be lost.")
+]
+WithoutCoordinator = Annotated[
+    bool,
+    typer.Option(
+        "--without-coordinator",
+        help="Take the model versions from the backup. Safe only when the whole consortium is restored.",
+    ),
+]
+
+
+@app.command("create")
+@add_connection_options
+def create_backup(connection: Connection, path: BackupFile, as_json: JsonFlag = False) -> None:
+    """Write a backup of the running site. It holds all document text, unencrypted."""
+    with connection.open_gateway("admin") as client:
+        _print_summary(client.create_backup(path), as_json)
+
+
+@app.command("verify")
+def verify_backup(path: BackupFile, as_json: JsonFlag = False) -> None:
+    """Check that a backup is complete and intact."""
+    from tenbridge.protocol import backup
+
+    with path.open("rb") as file:
+        _print_summary(backup.verify_backup(file), as_json)
+
+
+@app.command("restore")
+@add_connection_options
+def restore_backup(connection: Connection, path: BackupFile, as_json: JsonFlag = False) -> None:
+    """Save what the running site lacks. Nothing deleted returns, and nothing is overwritten."""
+    with connection.open_gateway("admin") as client:
+        response = client.restore_backup(path)
+    if as_json:
+        print_json(response)
+    else:
+        print_text(f"Restored: {response.restored_count:,}. Present or deleted: {response.skipped_count:,}.")
+
+
+@app.command("plan")
+def plan_restore(
+    path: BackupFile,
+    config_file: ConfigFile,
+    output: Annotated[Path, typer.Option(help="The plan file, for every node.")],
+    without_coordinator: WithoutCoordinator = False,
+) -> None:
+    """Plan a restore from nothing, once, on any node's host while the site is down."""
+    from tenbridge.cluster import restore
+
+    plan = restore.plan_restore(path, config_file, use_coordinator=not without_coordinator)
+    write_atomically(output, msgspec.json.encode(plan))
+    _print_restore_point(plan.backup)
+    print_text(f"Next: run `tenbridge backup install` with {output} on every node's host.")
+
+
+@app.command("install")
+def install_backup(
+    path: BackupFile,
+    config_file: ConfigFile,
+    plan_file: Annotated[Path, typer.Option("--plan", help="The output of `backup plan`.")],
+    discard_data: DiscardData = False,
+) -> None:
+    """Give one stopped node its shards from a backup."""
+    from tenbridge.cluster import restore
+
+    try:
+        plan = msgspec.json.decode(plan_file.read_bytes(), type=restore.RestorePlan)
+    except ValueError as error:
+        raise ConfigurationError(f"plan={plan_file} is not a restore plan: {error}") from error
+    restore.install_backup(path, config_file, plan, discard_data=discard_data)
+    _print_restore_point(plan.backup)
+    print_text("Next: once every node is installed, start them.")
+
+
+@cluster_app.command("restore")
+def restore_local_site(
+    path: BackupFile,
+    directory: ClusterDirectory,
+    discard_data: DiscardData = False,
+    without_coordinator: WithoutCoordinator = False,
+    timeout_s: StartTimeout = 600,
+) -> None:
+    """Return a site whose nodes are stopped to a backup, and start them."""
+    from tenbridge.cluster import restore
+    from tenbridge.cluster.launcher import Launcher
+
+    plan = restore.restore_local_site(
+        Launcher(directory),
+        path,
+        discard_data=discard_data,
+        use_coordinator=not without_coordinator,
+        timeout_s=timeout_s,
+    )
+    _print_restore_point(plan.backup)
+    print_text("Searches list the site as missing until it has embedded its documents again.")
+
+
+@cluster_app.command("replace")
+def replace_local_node(
+    name: NodeName,
+    directory: ClusterDirectory,
+    accept_data_loss: AcceptDataLoss = False,
+    timeout_s: StartTimeout = 600,
+) -> None:
+    """Replace a dead node by an empty one, which copies its shards from its peers."""
+    from tenbridge.cluster import replacement
+    from tenbridge.cluster.launcher import Launcher
+
+    replacement.replace_local_node(
+        Launcher(directory), name, accept_data_loss=accept_data_loss, timeout_s=timeout_s
+    )
+    print_text(f"{name} is catching up. `tenbridge status` reports the site as healthy once it has.")
+
+
+@provision_app.command("replace")
+def replace_deployed_node(
+    description: DescriptionFile,
+    name: NodeName,
+    directory: ProvisioningDirectory,
+    accept_data_loss: AcceptDataLoss = False,
+) -> None:
+    """Create the kit of a dead node's replacement, at the address in the description."""
+    from tenbridge.cluster import replacement
+    from tenbridge.cluster.descriptions import SiteDescription
+    from tenbridge.cluster.organisation import OrganisationDirectory
+    from tenbridge.config import load_config
+
+    organisation = OrganisationDirectory(directory)
+    has_moved = replacement.replace_deployed_node(
+        load_config(description, SiteDescription), organisation, name, accept_data_loss=accept_data_loss
+    )
+    print_text(f"Next: install {organisation.kits_directory / name} on a host without data, and start it.")
+    if has_moved:
+        print_text("Then copy consortium.toml from the other kits to their hosts, and restart them in turn.")
+        print_text(
+            f"Send {organisation.entry_file} to the operator, so that other members learn the address."
+        )
+
+
+def _format_time(seconds: float) -> str:
+    return time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime(seconds))
+
+
+def _print_summary(summary: "BackupSummary", as_json: bool) -> None:
+    if as_json:
+        print_json(summary)
+        return
+    print_text(
+        f"Backup {summary.backup_id} of {summary.site}: {summary.document_count:,} documents, "
+        f"{summary.pair_count:,} training pairs, {summary.byte_count:,} bytes."
+    )
+    print_text(f"It holds every write acknowledged before {_format_time(summary.earliest_time)}.")
+
+
+def _print_restore_point(summary: "BackupSummary") -> None:
+    print_text(
+        f"{summary.site} returns to {_format_time(summary.earliest_time)}, with {summary.document_count:,} "
+        "documents. Repeat every later write, DELETE, policy change and token revocation."
+    )

@@ -1,0 +1,91 @@
+"""Replaces a dead node by an empty one of the same name, unless that could lose acknowledged writes."""
+
+from pathlib import Path
+
+import msgspec
+
+from tenbridge.client import Client
+from tenbridge.cluster.descriptions import SiteDescription
+from tenbridge.cluster.launcher import Launcher
+from tenbridge.cluster.organisation import CONFIG_FILE, CONSORTIUM_FILE, OrganisationDirectory
+from tenbridge.cluster.provisioning import install_consortium, provision_site
+from tenbridge.cluster.restore import discard_shard_data
+from tenbridge.cluster.state import load_cluster_state
+from tenbridge.config import Consortium, SiteEntry, load_config
+from tenbridge.errors import ConfigurationError, ConflictError
+from tenbridge.files import write_atomically
+from tenbridge.protocol.api import StatusResponse
+
+
+def list_replacement_risks(site: SiteEntry, status: StatusResponse, name: str) -> list[str]:
+    """An acknowledged write is on a majority, so it may exist on the dead node and on only one other.
+
+    Every other replica must therefore answer and still have its log. It need not have caught up: after a
+    restart it cannot, until the dead node is replaced.
+    """
+    summaries = {node.name: node for node in status.nodes}
+    shards_by_risk: dict[str, list[int]] = {}
+    for shard in next(node.shards for node in site.nodes if node.name == name):
+        others = [summaries[node.name] for node in site.get_replica_nodes(shard) if node.name != name]
+        risks = [] if others else ["there is no other replica of"]
+        for other in others:
+            replica = next((each for each in other.replicas if each.shard == shard), None)
+            if replica is None:
+                risks.append(f"{other.name} does not answer for")
+            elif not replica.has_history:
+                risks.append(f"{other.name} has lost its copy of")
+        for risk in risks:
+            shards_by_risk.setdefault(risk, []).append(shard)
+    return [f"{risk} shards {shards}" for risk, shards in shards_by_risk.items()]
+
+
+def replace_local_node(launcher: Launcher, name: str, *, accept_data_loss: bool, timeout_s: float) -> None:
+    """The node's audit log stays."""
+    state = load_cluster_state(launcher.directory)
+    process = next((each for each in state.processes if each.name == name and each.role == "node"), None)
+    if process is None:
+        raise ConfigurationError(f"name={name!r} is not a node of the cluster in {launcher.directory}")
+    access = state.get_site(process.site)
+    site = load_config(Path(state.consortium_file), Consortium).get_site(access.name)
+    with Client(access.gateway_urls, access.tokens["admin"], state.ca_file) as client:
+        _check_replacement(client, site, name, accept_data_loss)
+    launcher.stop_processes([name], grace_period_s=0)
+    if (data_directory := Path(process.data_directory)).exists():
+        discard_shard_data(data_directory)
+    launcher.start_process(name, timeout_s)
+
+
+def replace_deployed_node(
+    description: SiteDescription, directory: OrganisationDirectory, name: str, *, accept_data_loss: bool
+) -> bool:
+    """Issue the node a new key and certificate for its described address. Return whether that has changed."""
+    previous = load_config(directory.entry_file, SiteEntry)
+    node = next((each for each in description.nodes if each.name == name), None)
+    kit = directory.kits_directory / name
+    if node is None or name not in [each.name for each in previous.nodes]:
+        raise ConfigurationError(f"name={name!r} is not a provisioned node of site={description.name!r}")
+    consortium = load_config(kit / CONSORTIUM_FILE, Consortium)
+    urls = [gateway.url for gateway in description.gateways]
+    with Client(urls, directory.load_tokens().secrets["admin"], directory.ca_file) as client:
+        _check_replacement(client, previous, name, accept_data_loss)
+    # Only the address changes, so manual edits of the configuration stay.
+    config = msgspec.toml.decode((kit / CONFIG_FILE).read_bytes())
+    config["listen_address"] = node.get_listen_address(node.address)
+    write_atomically(kit / CONFIG_FILE, msgspec.toml.encode(config))
+    directory.discard_identity(name)
+    entry = provision_site(description, directory)
+    sites = tuple(entry if site.name == entry.name else site for site in consortium.sites)
+    install_consortium(directory, msgspec.structs.replace(consortium, sites=sites))
+    return entry != previous
+
+
+def _check_replacement(client: Client, site: SiteEntry, name: str, accept_data_loss: bool) -> None:
+    status = client.get_status()
+    own_replicas = next(node.replicas for node in status.nodes if node.name == name)
+    if any(replica.caught_up for replica in own_replicas):
+        raise ConflictError(f"name={name!r} is serving; stop it first if it must be replaced")
+    if (risks := list_replacement_risks(site, status, name)) and not accept_data_loss:
+        raise ConflictError(
+            f"replacing name={name!r} could lose acknowledged writes: {'; '.join(risks)}. "
+            "Bring those copies back, restore a backup, or pass --accept-data-loss"
+        )

@@ -1,0 +1,225 @@
+"""Restores a site from nothing: one plan for the site, then one installation per stopped node.
+
+The plan fixes all that the backup does not, so every replica of a shard gets the same state.
+"""
+
+import asyncio
+import fcntl
+import shutil
+import time
+from collections import defaultdict
+from contextlib import ExitStack, closing
+from pathlib import Path
+
+import msgspec
+from rocksdict import Rdict, WriteBatch
+
+from tenbridge.cluster.launcher import Launcher
+from tenbridge.cluster.organisation import CONFIG_FILE
+from tenbridge.cluster.state import load_cluster_state
+from tenbridge.config import Consortium, NodeConfig, load_config
+from tenbridge.errors import ConfigurationError, ConflictError, TenbridgeError, UnavailableError
+from tenbridge.files import sync_path
+from tenbridge.protocol.backup import (
+    READ_VERSION_HISTORY,
+    BackupSummary,
+    ModelPart,
+    ShardEntries,
+    SiteHeader,
+    VersionHistory,
+    read_frame,
+    read_frames,
+    verify_backup,
+)
+from tenbridge.protocol.method import Empty
+from tenbridge.protocol.status import GET_NODE_STATUS
+from tenbridge.protocol.versions import Manifest, RolloutRecord
+from tenbridge.rollout.signing import Verifier, decode_signed
+from tenbridge.storage.database import open_database, translate_errors
+from tenbridge.storage.document_store import CONTROL_KEY
+from tenbridge.storage.generation import write_generation
+from tenbridge.storage.models import ModelStore
+from tenbridge.storage.shard_state import ControlState
+from tenbridge.transport.network import Network
+
+NODE_TIMEOUT_S = 2.0
+COORDINATOR_TIMEOUT_S = 10.0
+
+# Everything in a data directory that depends on row numbers or log positions. The audit log stays.
+_SHARD_DATA = ("log", "indexes", "terms", "training", "documents")
+_SHARD_FILES = ("record.msgpack", "erasure.json")
+_STAGING_DIRECTORY = "restore"
+
+
+class RestorePlan(msgspec.Struct, frozen=True):
+    """`generation` is the plan's time in milliseconds since the epoch."""
+
+    backup: BackupSummary
+    generation: int
+    history: VersionHistory
+
+
+def plan_restore(backup_path: Path, config_path: Path, *, use_coordinator: bool = True) -> RestorePlan:
+    """`config_path` is any node's. The site must be down, so that it promises nothing after the plan."""
+    config = load_config(config_path, NodeConfig)
+    consortium = load_config(config.consortium_file, Consortium)
+    with backup_path.open("rb") as file:
+        summary = verify_backup(file)
+    site = consortium.get_site(config.site)
+    if (summary.site, summary.shard_count) != (site.name, site.shard_count):
+        raise ConfigurationError(
+            f"{backup_path} is of site={summary.site!r} with shard_count={summary.shard_count}, "
+            f"not of site={site.name!r} with shard_count={site.shard_count}"
+        )
+    history = asyncio.run(_fetch_history(config, consortium, use_coordinator))
+    return RestorePlan(summary, time.time_ns() // 1_000_000, history)
+
+
+def restore_local_site(
+    launcher: Launcher, backup_path: Path, *, discard_data: bool, use_coordinator: bool, timeout_s: float
+) -> RestorePlan:
+    with backup_path.open("rb") as file:
+        header = read_frame(file)[0].content
+    state = load_cluster_state(launcher.directory)
+    site = state.get_site(header.site if isinstance(header, SiteHeader) else None)
+    nodes = [process for process in state.processes if (process.role, process.site) == ("node", site.name)]
+    config_paths = [Path(node.kit_directory) / CONFIG_FILE for node in nodes]
+    plan = plan_restore(backup_path, config_paths[0], use_coordinator=use_coordinator)
+    if not discard_data:
+        for node in nodes:
+            _require_no_documents(Path(node.data_directory))
+    # This ends paused nodes, and workers that a killed node has left behind.
+    launcher.stop_processes([node.name for node in nodes], grace_period_s=0)
+    for config_path in config_paths:
+        install_backup(backup_path, config_path, plan, discard_data=discard_data)
+    for node in nodes:
+        launcher.start_process(node.name, timeout_s)
+    return plan
+
+
+def _require_no_documents(data_directory: Path) -> None:
+    if any(data_directory.glob("documents/*")):
+        raise ConflictError(
+            f"data_directory={data_directory} holds documents, which may be newer than the backup; "
+            "pass --discard-data to replace them"
+        )
+
+
+def install_backup(backup_path: Path, config_path: Path, plan: RestorePlan, *, discard_data: bool) -> None:
+    """Give a stopped node its shards. Its former data goes only after the whole backup has been read."""
+    config = load_config(config_path, NodeConfig)
+    site = load_config(config.consortium_file, Consortium).get_site(config.site)
+    shards = next((node.shards for node in site.nodes if node.name == config.name), None)
+    if shards is None or plan.backup.site != site.name:
+        raise ConfigurationError(
+            f"name={config.name!r} is not a node of the plan's site={plan.backup.site!r}"
+        )
+    directory = config.data_directory
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with (directory / "lock").open("w") as lock_file:
+        try:
+            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError as error:
+            raise ConflictError(f"name={config.name!r} is running; stop it first") from error
+        if not discard_data:
+            _require_no_documents(directory)
+        staging = directory / _STAGING_DIRECTORY
+        shutil.rmtree(staging, ignore_errors=True)
+        try:
+            _unpack_backup(backup_path, plan, shards, staging, ModelStore(directory / "models"))
+            discard_shard_data(directory)
+            write_generation(directory, plan.generation)
+            staging.rename(directory / "documents")
+            sync_path(directory)
+        finally:
+            shutil.rmtree(staging, ignore_errors=True)
+
+
+def discard_shard_data(data_directory: Path) -> None:
+    for path in map(data_directory.joinpath, _SHARD_DATA):
+        if path.exists():
+            shutil.rmtree(path)
+    for name in _SHARD_FILES:
+        (data_directory / name).unlink(missing_ok=True)
+    write_generation(data_directory, 0)
+
+
+async def _fetch_history(config: NodeConfig, consortium: Consortium, use_coordinator: bool) -> VersionHistory:
+    with closing(Network(config, consortium)) as network:
+        calls = [
+            peer.call(GET_NODE_STATUS, Empty(), NODE_TIMEOUT_S)
+            for peer in network.get_site(config.site).peers
+        ]
+        replies = await asyncio.gather(*calls, return_exceptions=True)
+        if running := [reply.name for reply in replies if not isinstance(reply, BaseException)]:
+            raise ConflictError(
+                f"stop every node of site={config.site!r} first; running: {', '.join(running)}"
+            )
+        if not use_coordinator:
+            return VersionHistory()
+        failures = []
+        for coordinator in consortium.coordinators:
+            try:
+                peer = network.get_peer(coordinator.name)
+                history = await peer.call(READ_VERSION_HISTORY, Empty(), COORDINATOR_TIMEOUT_S)
+            except TenbridgeError as error:
+                failures.append(f"{coordinator.name}: {error}")
+                continue
+            verifier = Verifier(consortium.signing_public_key)
+            for signed in history.manifests:
+                verifier.open_manifest(signed)
+            return history
+    raise UnavailableError(
+        f"no coordinator supplied the version history ({'; '.join(failures)}). "
+        "If the whole consortium is being restored, pass --without-coordinator"
+    )
+
+
+def _unpack_backup(
+    backup_path: Path, plan: RestorePlan, shards: tuple[int, ...], directory: Path, models: ModelStore
+) -> None:
+    model_parts: defaultdict[str, list[bytes]] = defaultdict(list)
+    with ExitStack() as resources, translate_errors(directory):
+        databases: dict[int, Rdict] = {}
+        for shard in shards:
+            path = directory / f"shard-{shard}" / "0"
+            path.mkdir(parents=True)
+            databases[shard] = resources.enter_context(closing(open_database(path)))
+        for page, _ in read_frames(resources.enter_context(backup_path.open("rb"))):
+            if page.backup_id != plan.backup.backup_id:
+                raise ConfigurationError(
+                    f"{backup_path} has backup_id={page.backup_id}; the plan is for {plan.backup.backup_id}"
+                )
+            if isinstance(content := page.content, ModelPart):
+                model_parts[content.sha256].append(content.content)
+            elif isinstance(content, ShardEntries) and content.shard in databases:
+                batch = WriteBatch(raw_mode=True)
+                for key, value in content.entries:
+                    batch.put(
+                        key, _update_control(value, content.shard, plan) if key == CONTROL_KEY else value
+                    )
+                databases[content.shard].write(batch)
+        for database in databases.values():
+            database.flush()
+    for path in [*directory.iterdir(), directory]:
+        sync_path(path)
+    for sha256, parts in model_parts.items():
+        models.add(b"".join(parts), sha256)
+
+
+def _update_control(encoded: bytes, shard: int, plan: RestorePlan) -> bytes:
+    """Documents return to the backup's time. Versions and reserved numbers must not (P5, P6)."""
+    control, history = msgspec.msgpack.decode(encoded, type=ControlState), plan.history
+    if history.record is not None:
+        own_record = control.record and decode_signed(control.record, RolloutRecord)
+        if decode_signed(history.record, RolloutRecord).supersedes(own_record):
+            control.record = history.record
+    if shard == 0:
+        for reservation in history.reservations:
+            control.witness.reserve_number(reservation)
+        for signed in history.manifests:
+            control.witness.manifests.setdefault(decode_signed(signed, Manifest).model.version, signed)
+        # Processes cache both by revision, so no revision of the former site may occur again.
+        control.access.policy = msgspec.structs.replace(control.access.policy, revision=plan.generation)
+        control.access.token_revision = plan.generation
+    return msgspec.msgpack.encode(control)

@@ -1,0 +1,184 @@
+"""The backup format, which docs/backup.md describes, and the calls that read and restore a site's shards.
+
+A backup is a sequence of frames. Each is a checksummed `Page`, and one HTTP response.
+"""
+
+import hashlib
+import struct
+from collections.abc import Iterator
+from typing import Annotated, BinaryIO, Literal, get_args
+
+import msgspec
+from msgspec import Meta, Struct
+
+from tenbridge.errors import CorruptionError
+from tenbridge.protocol.api import RequestBody
+from tenbridge.protocol.documents import Document, TrainingPair
+from tenbridge.protocol.method import Caller, Empty, Method
+from tenbridge.protocol.versions import Reservation, Signed
+
+MAX_PAGE_BYTES = 16 * 1024 * 1024
+
+# In the order of a shard's pages. `state` is every other key of its database.
+Section = Literal["documents", "pairs", "tombstones", "state"]
+SECTIONS: tuple[Section, ...] = get_args(Section)
+
+_MAGIC = b"TBK1"
+_FRAME_HEADER = struct.Struct(">4sI32s")  # magic, payload size, SHA-256 of the payload
+
+
+class SiteHeader(Struct, frozen=True, tag=True):
+    site: str
+    shard_count: int
+
+
+class ShardEntries(Struct, frozen=True, tag=True):
+    """Keys and values of a shard's database, which held every write acknowledged before `time`."""
+
+    shard: int
+    time: float
+    section: Section
+    entries: list[tuple[bytes, bytes]]
+
+
+class ModelPart(Struct, frozen=True, tag=True):
+    sha256: str
+    content: bytes
+
+
+class Page(Struct, frozen=True):
+    """`number` counts from 0, the header. Only the last page has no `next_cursor`."""
+
+    backup_id: str
+    number: int
+    next_cursor: str | None
+    content: SiteHeader | ShardEntries | ModelPart
+
+
+def encode_frame(page: Page) -> bytes:
+    payload = msgspec.msgpack.encode(page)
+    return _FRAME_HEADER.pack(_MAGIC, len(payload), hashlib.sha256(payload).digest()) + payload
+
+
+def read_frame(source: BinaryIO) -> tuple[Page, bytes]:
+    """Return the next page and its frame."""
+    header = source.read(_FRAME_HEADER.size)
+    if len(header) < _FRAME_HEADER.size:
+        raise CorruptionError("the backup is truncated")
+    magic, size, digest = _FRAME_HEADER.unpack(header)
+    if magic != _MAGIC or size > MAX_PAGE_BYTES:
+        raise CorruptionError(f"not a backup frame: magic={magic!r}, size={size}")
+    payload = source.read(size)
+    if hashlib.sha256(payload).digest() != digest:
+        raise CorruptionError(f"a backup frame of size={size} is truncated or fails its checksum")
+    try:
+        return msgspec.msgpack.decode(payload, type=Page), header + payload
+    except ValueError as error:
+        raise CorruptionError(f"a backup frame holds no page: {error}") from error
+
+
+def read_frames(source: BinaryIO) -> Iterator[tuple[Page, bytes]]:
+    """Yield a whole backup. Raises CorruptionError at a damaged, missing, reordered or foreign page."""
+    page, frame = read_frame(source)
+    backup_id, number = page.backup_id, 0
+    while True:
+        if (page.backup_id, page.number) != (backup_id, number):
+            raise CorruptionError(
+                f"expected page={number} of backup_id={backup_id}, found page={page.number} of {page.backup_id}"
+            )
+        yield page, frame
+        if page.next_cursor is None:
+            break
+        (page, frame), number = read_frame(source), number + 1
+    if source.read(1):
+        raise CorruptionError(f"data follows the backup's last page={number}")
+
+
+class BackupSummary(Struct):
+    """Shards were read from `earliest_time` to `latest_time`, in seconds since the epoch."""
+
+    backup_id: str = ""
+    site: str = ""
+    shard_count: int = 0
+    earliest_time: float = float("inf")
+    latest_time: float = 0.0
+    document_count: int = 0
+    pair_count: int = 0
+    byte_count: int = 0
+
+    def add_page(self, page: Page, frame: bytes) -> None:
+        self.byte_count += len(frame)
+        match page.content:
+            case SiteHeader(site, shard_count):
+                self.backup_id, self.site, self.shard_count = page.backup_id, site, shard_count
+            case ShardEntries(_, time, section, entries):
+                self.earliest_time = min(self.earliest_time, time)
+                self.latest_time = max(self.latest_time, time)
+                self.document_count += len(entries) if section == "documents" else 0
+                self.pair_count += len(entries) if section == "pairs" else 0
+
+
+def verify_backup(source: BinaryIO) -> BackupSummary:
+    summary = BackupSummary()
+    for page, frame in read_frames(source):
+        summary.add_page(page, frame)
+    return summary
+
+
+class BackupQuery(RequestBody, frozen=True):
+    """Without `cursor`, a new backup starts."""
+
+    cursor: Annotated[str, Meta(max_length=4_096)] | None = None
+
+
+class RestoreResponse(Struct, frozen=True):
+    """A document is skipped when the site holds its id or has deleted it."""
+
+    restored_count: int
+    skipped_count: int
+
+
+class ExportHandle(Struct, frozen=True, array_like=True):
+    """A consistent view of one shard, held by `node`. `model_digests` are those of the shard's slots."""
+
+    node: str
+    export_id: bytes
+    time: float
+    model_digests: list[str]
+
+
+class ExportRequest(Struct, frozen=True):
+    export_id: bytes
+    section: Section
+    start_key: bytes
+
+
+class ExportReply(Struct, frozen=True):
+    """`next_key` is None at the end of the section."""
+
+    entries: list[tuple[bytes, bytes]]
+    next_key: bytes | None
+
+
+class RestoreRequest(Struct, frozen=True):
+    shard: int
+    documents: list[Document] = []
+    pairs: list[TrainingPair] = []
+    deleted_ids: list[str] = []
+
+
+class VersionHistory(Struct, frozen=True):
+    """Everything that a site may have promised as a witness, as the leading coordinator knows it."""
+
+    reservations: list[Reservation] = []
+    manifests: list[Signed] = []
+    record: Signed | None = None
+
+
+OPEN_EXPORT = Method("open_export", int, ExportHandle, Caller.OWN_GATEWAY)
+READ_EXPORT = Method("read_export", ExportRequest, ExportReply, Caller.OWN_GATEWAY, bulk=True)
+CLOSE_EXPORT = Method("close_export", bytes, Empty, Caller.OWN_GATEWAY)
+# Replies with the number of documents that it saved.
+RESTORE_ENTRIES = Method("restore_entries", RestoreRequest, int, Caller.OWN_GATEWAY, bulk=True)
+# Served by the leading coordinator.
+READ_VERSION_HISTORY = Method("read_version_history", Empty, VersionHistory, Caller.FOREIGN_NODE, bulk=True)

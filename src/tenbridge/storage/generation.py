@@ -1,0 +1,24 @@
+"""The file that names the restore from which a node's data descends. See `node/generation.py`."""
+
+from pathlib import Path
+
+from tenbridge.errors import CorruptionError
+from tenbridge.files import write_atomically
+
+_FILE_NAME = "generation"
+
+
+def read_generation(data_directory: Path) -> int:
+    path = data_directory / _FILE_NAME
+    try:
+        return int(path.read_bytes())
+    except FileNotFoundError:
+        return 0
+    except ValueError as error:
+        raise CorruptionError(
+            f"{path} is corrupt; copy it from another node, or replace this node"
+        ) from error
+
+
+def write_generation(data_directory: Path, number: int) -> None:
+    write_atomically(data_directory / _FILE_NAME, b"%d\n" % number)
