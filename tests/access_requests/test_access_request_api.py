@@ -7,7 +7,7 @@ import ssl
 import httpx
 import pytest
 
-from tenbridge import AsyncClient
+from tenbridge import AsyncClient, Client
 from tenbridge.errors import ConflictError, InvalidRequestError, NotFoundError, PermissionDeniedError
 from tests.support import LocalCluster
 from tests.support.commands import run_command, run_json_command
@@ -146,6 +146,30 @@ def test_unavailable_documents_get_the_same_answer(analyst, loader):
     assert describe_refusal() == unknown_detail
     loader.delete_document("hidden")
     assert describe_refusal() == unknown_detail
+
+
+def test_suspended_member_gets_nothing(cluster, analyst, approver, document, request_id):
+    approver.approve_access_request(request_id, document.revision, full_text=True)
+    admin = cluster.create_client(OWNER, "admin")
+    admin.change_policy(block_sites=["site-01"])
+    try:
+        with pytest.raises(PermissionDeniedError):
+            analyst.get_access_request(request_id)
+        with pytest.raises(PermissionDeniedError):
+            analyst.request_access(OWNER, document.id, "reason")
+        assert [(each.site, each.reason) for each in analyst.list_access_requests().missing_sites] == [
+            (OWNER, "refused")
+        ]
+    finally:
+        admin.change_policy(unblock_sites=["site-01"])
+
+
+def test_colleague_cannot_read_another_users_request(cluster, request_id):
+    secret = cluster.create_client("site-01", "admin").create_token("colleague", "analyst").token
+    with Client(cluster.state.get_site("site-01").gateway_urls, secret, cluster.state.ca_file) as colleague:
+        with pytest.raises(NotFoundError):
+            colleague.get_access_request(request_id)
+        assert colleague.list_access_requests().requests == []
 
 
 def test_idempotency_key_names_one_request(cluster, document):

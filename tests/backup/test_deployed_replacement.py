@@ -17,7 +17,6 @@ from tenbridge.cluster.organisation import OrganisationDirectory
 from tenbridge.cluster.ports import PortReservation
 from tenbridge.cluster.processes import ProcessGroup, spawn_process, stop_groups
 from tenbridge.config import Settings, encode_config
-from tenbridge.errors import UnavailableError
 from tests.support import wait_until
 from tests.support.commands import COMMAND, run_command
 
@@ -36,10 +35,7 @@ def test_node_is_replaced_at_a_new_address(tmp_path):
             children.pop(name).wait()
 
     def is_healthy():
-        try:
-            return client.get_status().healthy
-        except UnavailableError:
-            return False
+        return client.get_status().healthy
 
     with PortReservation() as reservation:
         addresses = [f"127.0.0.1:{port}" for port in reservation.allocate_ports(7)]

@@ -211,7 +211,7 @@ def _update_control(encoded: bytes, shard: int, plan: RestorePlan) -> bytes:
     """Documents return to the backup's time. Versions and reserved numbers must not (P5, P6)."""
     control, history = msgspec.msgpack.decode(encoded, type=ControlState), plan.history
     if history.record is not None:
-        own_record = control.record and decode_signed(control.record, RolloutRecord)
+        own_record = decode_signed(control.record, RolloutRecord) if control.record else None
         if decode_signed(history.record, RolloutRecord).supersedes(own_record):
             control.record = history.record
     if shard == 0:

@@ -96,7 +96,7 @@ class BackupRoutes:
         else:
             cursor = self._decode_cursor(encoded_cursor)
             content, following = await self._read_content(cursor)
-        next_cursor = following and replace(following, page_number=cursor.page_number + 1).encode()
+        next_cursor = replace(following, page_number=cursor.page_number + 1).encode() if following else None
         annotate_request(request, backup_id=cursor.backup_id, page=cursor.page_number)
         return web.Response(
             body=backup.encode_frame(Page(cursor.backup_id, cursor.page_number, next_cursor, content)),

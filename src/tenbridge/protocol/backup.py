@@ -84,7 +84,7 @@ def read_frames(source: BinaryIO) -> Iterator[tuple[Page, bytes]]:
     while True:
         if (page.backup_id, page.number) != (backup_id, number):
             raise CorruptionError(
-                f"expected page={number} of backup_id={backup_id}, found page={page.number} of {page.backup_id}"
+                f"found page={page.number} of backup_id={page.backup_id}, expected {number} of {backup_id}"
             )
         yield page, frame
         if page.next_cursor is None:

@@ -23,7 +23,7 @@ class DatabaseExport:
 
     def __init__(self, database: Rdict, prefixes: Mapping[Section, bytes]) -> None:
         options = ReadOptions()
-        options.fill_cache(False)
+        options.fill_cache(False)  # type: ignore[call-arg]
         self._iterator = database.iter(options)
         self._directory = Path(database.path())
         self._prefixes = prefixes

@@ -1,0 +1,85 @@
+"""The limits and the persistence of a shard's access requests."""
+
+import msgspec
+import pytest
+
+from tenbridge.errors import LimitExceededError
+from tenbridge.protocol.access_api import AccessRequest, Approval, Denial, PageQuery
+from tenbridge.protocol.access_requests import Decision
+from tenbridge.protocol.documents import Document
+from tenbridge.storage import access_requests
+from tenbridge.storage.commands import (
+    AddAccessRequestCommand,
+    DecideAccessRequestCommand,
+    DeleteCommand,
+    encode_command,
+)
+from tenbridge.storage.shard_state import ShardState
+
+
+@pytest.fixture
+def state(tmp_path, monkeypatch):
+    monkeypatch.setattr(access_requests, "MAX_PENDING_REQUESTS", 2)
+    monkeypatch.setattr(access_requests, "MAX_STORED_REQUESTS", 3)
+    state = ShardState(tmp_path / "shard", is_replicated=False)
+    state.store.put_documents([b"a"], [msgspec.msgpack.encode(Document("a", "text"))])
+    state.store.commit(0, 0)
+    return state
+
+
+def apply_command(state, command):
+    return state.apply_entry(state.applied_index + 1, 1, encode_command(command))
+
+
+def add_request(state, number, site="south", document_id="a"):
+    request = AccessRequest(
+        request_id=str(number),
+        site="north",
+        document_id=document_id,
+        requester_site=site,
+        requester="maria",
+        state="pending",
+        created_at=number,
+        justification="reason",
+    )
+    return apply_command(state, AddAccessRequestCommand(request))
+
+
+def decide_request(state, number, **choice):
+    return apply_command(state, DecideAccessRequestCommand(Decision(str(number), 0, **choice)))
+
+
+def list_states(state):
+    return {each.request_id: each.state for each in state.access_requests.list_requests(None, PageQuery())}
+
+
+def test_pending_limit_is_per_member_and_reveals_nothing_about_the_document(state):
+    assert [add_request(state, number) for number in (1, 2, 2)] == [None] * 3
+    assert isinstance(add_request(state, 3), LimitExceededError)
+    assert isinstance(add_request(state, 3, document_id="unknown"), LimitExceededError)
+    assert add_request(state, 4, site="east") is None
+    decide_request(state, 1, denial=Denial())
+    assert add_request(state, 3) is None
+
+
+def test_oldest_decided_request_makes_room_and_leaves_no_entry(state):
+    add_request(state, 1)
+    for number in (2, 3, 4):
+        add_request(state, number)
+        decide_request(state, number, approval=Approval(1, excerpt=f"excerpt {number}"))
+    assert list_states(state) == {"1": "pending", "3": "approved", "4": "approved"}
+    assert not any(b"excerpt 2" in value for value in state.store.scan_entries(b""))
+
+
+def test_replica_from_a_snapshot_ends_the_same_requests(state, tmp_path):
+    add_request(state, 1)
+    add_request(state, 2)
+    decide_request(state, 2, approval=Approval(1, full_text=True))
+    state.create_snapshot(tmp_path / "snapshot")
+    copy = ShardState(tmp_path / "copy", is_replicated=True)
+    copy.install_snapshot(tmp_path / "snapshot")
+    assert copy.access_requests.read_request("2").content.text == "text"
+    for replica in (state, copy):
+        apply_command(replica, DeleteCommand(b"key", [b"a"]))
+        assert list_states(replica) == {"1": "ended", "2": "ended"}
+    assert list(copy.store.scan_entries(b"")) == list(state.store.scan_entries(b""))
