@@ -165,7 +165,7 @@ def test_suspended_member_gets_nothing(cluster, analyst, approver, document, req
 
 
 def test_colleague_cannot_read_another_users_request(cluster, request_id):
-    secret = cluster.create_client("site-01", "admin").create_token("colleague", "analyst").token
+    secret = cluster.create_client("site-01", "admin").create_token("colleague", "analyst").secret
     with Client(cluster.state.get_site("site-01").gateway_urls, secret, cluster.state.ca_file) as colleague:
         with pytest.raises(NotFoundError):
             colleague.get_access_request(request_id)

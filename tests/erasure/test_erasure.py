@@ -171,6 +171,21 @@ def test_database_copied_from_a_peer_is_erased_again(cluster):
     assert find_files(cluster, text) == []
 
 
+def test_receipt_covers_a_quarantined_database(cluster):
+    loader, admin = cluster.create_client(SITE, "loader"), cluster.create_client(SITE, "admin")
+    text, node = create_canary(), f"{SITE}-node-0"
+    loader.put_document("c", text)
+    admin.erase_deleted_documents()
+    loader.delete_document("c")
+    cluster.kill(node)
+    for path in Path(cluster.get_process(node).data_directory).glob("documents/*/*/CURRENT"):
+        path.write_text("damaged")
+    cluster.restart(node)
+    admin.erase_deleted_documents()
+    assert "will copy the shard from its peers" in cluster.read_log(node)
+    assert find_files(cluster, text) == []
+
+
 def test_only_an_admin_forces_an_erasure(cluster):
     with pytest.raises(PermissionDeniedError):
         cluster.create_client(SITE, "loader").erase_deleted_documents()

@@ -44,6 +44,9 @@ GATEWAY_ROUTES = PUBLIC_ROUTES | {
     "GET /v1/access-inbox/{request_id}": "approver",
     "POST /v1/access-inbox/{request_id}/approval": "approver",
     "POST /v1/access-inbox/{request_id}/denial": "approver",
+    "GET /v1/backup": "admin",
+    "POST /v1/restore": "admin",
+    "POST /v1/erasures": "admin",
 }
 
 COORDINATOR_ROUTES = PUBLIC_ROUTES | {
@@ -79,6 +82,7 @@ NODE_METHODS = {
         get_search_counters get_site_status gateway_heartbeat adopt_record read_model
         read_policy commit_policy read_tokens add_token revoke_token read_audit
         review_access_request decide_access_request list_access_requests
+        open_export read_export close_export restore_entries erase_dead_rows
     """,
     "foreign_node": "",
     "foreign_gateway": """
@@ -91,9 +95,9 @@ NODE_METHODS = {
 }
 
 COORDINATOR_METHODS = {
-    "own_node": "read_coordinator_model",
+    "own_node": "read_version_history read_coordinator_model",
     "own_gateway": "get_overview",
-    "foreign_node": "read_coordinator_model",
+    "foreign_node": "read_version_history read_coordinator_model",
     "foreign_gateway": "get_overview",
     "coordinator": "read_coordinator_model",
 }

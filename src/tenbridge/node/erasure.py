@@ -118,12 +118,14 @@ class ErasureService:
             erasure.set_result(NodeReceipt(self._name, started_at, time.time(), replicas))
 
     async def _confirm_logs(self) -> bool:
-        """Return whether every replica has applied all that was acknowledged before this call."""
+        """Return whether every replica has applied all that was acknowledged before this call.
+
+        A quarantined database is removed once its replica has caught up, so it counts as not confirmed.
+        """
         self._eraser.step = "catching up with the shard logs"
+        replicas = self._shards.replicas.values()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(CONFIRMATION_TIMEOUT_S):
-                await asyncio.gather(
-                    *(replica.log.confirm_read() for replica in self._shards.replicas.values())
-                )
-                return True
+                await asyncio.gather(*(replica.log.confirm_read() for replica in replicas))
+                return not any(replica.state.directory.has_quarantined_database for replica in replicas)
         return False

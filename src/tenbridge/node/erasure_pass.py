@@ -91,9 +91,6 @@ class Eraser:
                 "snapshot transfers", self._directory.glob("log/shard-*/snapshots/*")
             )
             await self._wait_for_removal("a training round", round_directories)
-        await self._wait_for_removal(
-            "the repair of a database", self._directory.glob("documents/*/corrupt-*")
-        )
         for target in targets:
             await asyncio.to_thread(target.replica.state.directory.remove_old_generations)
         if any(target.replica.state.store is not target.store for target in targets):

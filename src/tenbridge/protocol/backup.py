@@ -69,7 +69,7 @@ def read_frame(source: BinaryIO) -> tuple[Page, bytes]:
     if magic != _MAGIC or size > MAX_PAGE_BYTES:
         raise CorruptionError(f"not a backup frame: magic={magic!r}, size={size}")
     payload = source.read(size)
-    if hashlib.sha256(payload).digest() != digest:
+    if len(payload) != size or hashlib.sha256(payload).digest() != digest:
         raise CorruptionError(f"a backup frame of size={size} is truncated or fails its checksum")
     try:
         return msgspec.msgpack.decode(payload, type=Page), header + payload

@@ -1,0 +1,37 @@
+# Backup and restore
+
+**Problem.** A restore turns time back, while P3, P5 and P6 say that some things never go back. Vector
+columns and term indexes are addressed by row number, which a restore uses again.
+
+## Format
+
+Copying RocksDB checkpoints would be fastest, but table files hold deleted text until they are compacted, so
+a backup would keep what had been deleted *before* it. The backup is therefore the live keys and values.
+
+It is paged instead of being one HTTP stream: the cursor holds all state, so the SDK's existing retries and
+gateway failover apply to each page.
+
+**Wrong guess:** that `Snapshot.iter()` in rocksdict reads the snapshot. A three-line check showed that
+`Snapshot.keys()` returned a key written after the snapshot. A backup built on it would have been silently
+inconsistent. The export keeps one plain iterator, which has its own fixed view; a test writes during it.
+
+## Never reviving a delete
+
+The first idea was to derive deleted ids from the dead rows and the id column, at no cost to deletes. That
+misses the one case in which a live restore has anything to do: a shard has lost all its copies, a client
+deletes an id that the empty shard does not know, and the restore then brings it back. So every delete writes
+a tombstone with the id, known or not. Backups carry the tombstones, so restoring an older backup after a
+newer one revives nothing either.
+
+## Restore from nothing
+
+| Option | Verdict |
+|---|---|
+| Start the site empty and restore into it | One mechanism, but meanwhile the site counts as covered with no documents, under the default policy, having forgotten what it retired. |
+| Install offline, and let the coordinator repair the versions afterwards | A gateway with an old record could be served a retired version in between. |
+| Install offline from a plan that holds the coordinator's versions | **Chosen.** All replicas get the same state, which is current before any node listens. |
+
+A very high starting term would keep a former disk from winning elections, but that node would still keep its
+vector columns, and hand them to peers for rows that now belong to other documents. So replication and vector
+requests carry a generation number. A node that sees a newer generation does *not* wipe itself: one mistaken
+`install` on a live site would then destroy every other copy.
