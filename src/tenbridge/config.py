@@ -1,5 +1,6 @@
 """Configuration files: one per process, and the consortium file that all of them share."""
 
+import logging
 import tomllib
 from pathlib import Path
 from typing import Annotated, Literal, TypeVar, get_args
@@ -10,12 +11,15 @@ from msgspec import Meta, Struct
 from tenbridge.errors import ConfigurationError
 from tenbridge.validation import convert_value
 
+logger = logging.getLogger(__name__)
+
 Seconds = Annotated[float, Meta(gt=0, le=1e9)]
 Name = Annotated[str, Meta(pattern=r"^[a-z0-9][a-z0-9-]{0,62}$")]
 # host:port, with a port of at most 65535.
 Address = Annotated[
     str, Meta(pattern=r"^.+:([1-5]?[0-9]{1,4}|6[0-4][0-9]{3}|65[0-4][0-9]{2}|655[0-2][0-9]|6553[0-5])$")
 ]
+Serial = Annotated[str, Meta(pattern=r"^[1-9a-f][0-9a-f]{0,39}$")]
 TokenRole = Literal["analyst", "loader", "approver", "auditor", "admin"]
 ALL_ROLES: tuple[TokenRole, ...] = get_args(TokenRole)
 
@@ -58,6 +62,7 @@ class SiteEntry(Section, kw_only=True, frozen=True):
     ca_certificate: str
     shard_count: Annotated[int, Meta(ge=1, le=64)]
     nodes: tuple[NodeEntry, ...]
+    revoked_serials: tuple[Serial, ...] = ()
 
     def get_replica_nodes(self, shard: int) -> tuple[NodeEntry, ...]:
         return tuple(node for node in self.nodes if shard in node.shards)
@@ -84,6 +89,7 @@ class Consortium(Section, kw_only=True, frozen=True):
     coordinators: tuple[CoordinatorEntry, ...]
     sites: tuple[SiteEntry, ...]
     settings: Settings = Settings()
+    revoked_serials: tuple[Serial, ...] = ()
 
     def get_site(self, name: str) -> SiteEntry:
         for site in self.sites:
@@ -111,6 +117,7 @@ class ProcessConfig(Section, kw_only=True, frozen=True):
     certificate_file: Path
     key_file: Path
     data_directory: Path
+    entry_file: Path | None = None
 
 
 class AuditConfig(Section, kw_only=True, frozen=True):
@@ -186,16 +193,36 @@ def load_config(path: Path, config_type: type[SectionT]) -> SectionT:
         raise ConfigurationError(f"{path}: {error}") from error
 
 
-def prepare_process(path: Path, config_type: type[ProcessConfigT]) -> tuple[ProcessConfigT, Consortium]:
-    """Read a server's configuration and its consortium file, and create its data directory."""
-    config = load_config(path, config_type)
-    if not config.consortium_file.is_file():
-        raise ConfigurationError(f"{path}: consortium_file={config.consortium_file} is not a file")
+def load_consortium(config: ProcessConfig) -> Consortium:
+    """Return the consortium, with the site's own `entry_file` in place of what the file lists for that site.
+
+    So an altered file can add no authority or node to the site and undo no revocation, and the site's own
+    revocations do not wait for the operator.
+    """
     consortium = load_config(config.consortium_file, Consortium)
     for site in consortium.sites:
         site.check_placement()
         if site is not consortium.get_site(site.name):
             raise ConfigurationError(f"{config.consortium_file}: name={site.name!r} is used by two sites")
+    if config.entry_file is None:
+        return consortium
+    own_entry = load_config(config.entry_file, SiteEntry)
+    if consortium.get_site(own_entry.name) != own_entry:
+        logger.warning(
+            "consortium_file=%s differs from entry_file=%s; entry_file applies",
+            config.consortium_file,
+            config.entry_file,
+        )
+    sites = tuple(own_entry if site.name == own_entry.name else site for site in consortium.sites)
+    return msgspec.structs.replace(consortium, sites=sites)
+
+
+def prepare_process(path: Path, config_type: type[ProcessConfigT]) -> tuple[ProcessConfigT, Consortium]:
+    """Read a server's configuration and its consortium file, and create its data directory."""
+    config = load_config(path, config_type)
+    if not config.consortium_file.is_file():
+        raise ConfigurationError(f"{path}: consortium_file={config.consortium_file} is not a file")
+    consortium = load_consortium(config)
     try:
         config.data_directory.mkdir(parents=True, exist_ok=True)
     except OSError as error:

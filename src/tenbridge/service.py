@@ -65,6 +65,8 @@ def run_service(name: str, serve: Callable[[asyncio.Event], Awaitable[None]]) ->
         await serve(stop_requested)
 
     configure_logging(name)
+    # A reload requested before its handler is installed must not end the process.
+    signal.signal(signal.SIGHUP, lambda *_: logger.warning("ignored SIGHUP: the process is still starting"))
     _, max_open_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_open_files, max_open_files))
     # A full collection over the imported modules would pause the event loop for tens of milliseconds.

@@ -16,6 +16,7 @@ from tenbridge.cli import (
     load,
     models,
     provision,
+    restart,
     servers,
     status,
 )
@@ -40,6 +41,8 @@ app.add_typer(administration.policy_app, name="policy")
 app.add_typer(administration.token_app, name="token")
 app.add_typer(audit.app, name="audit")
 app.add_typer(provision.app, name="provision")
+cluster.app.command("restart")(restart.restart_local_cluster)
+app.command("rolling-restart")(restart.restart_deployed_site)
 app.command("preflight")(provision.run_preflight)
 
 

@@ -2,6 +2,7 @@
 
 import hashlib
 from datetime import timedelta
+from enum import StrEnum
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -85,11 +86,54 @@ def renew_certificate(
     directory: ProvisioningDirectory,
     days: Annotated[int, typer.Option(min=1, max=3650, help="Days of validity.")] = 397,
 ) -> None:
-    """Issue a new certificate for one process."""
+    """Issue a new key and certificate for one process."""
     organisation = _open_organisation(directory)
     expiry = organisation.renew_certificate(name, timedelta(days=days)).not_valid_after_utc
     print_text(f"The certificate in {organisation.kits_directory / name} is valid until {expiry:%F}.")
-    print_text("Next: copy it to the host and restart that process.")
+    print_text("Next: copy key.pem and certificate.pem to the host and reload that process.")
+
+
+@app.command("revoke")
+def revoke_certificates(
+    name: Annotated[str, typer.Argument(help="The process name.")], directory: ProvisioningDirectory
+) -> None:
+    """Revoke all certificates of one process, and put a new key and certificate in its kit."""
+    from tenbridge.cluster import rotation
+
+    organisation = _open_organisation(directory)
+    print_text(f"Revoked serials: {', '.join(rotation.revoke_certificates(organisation, name))}")
+    print_text(f"Next: update and reload {name}, then your other processes.")
+    print_text(f"Then have {organisation.entry_file} assembled into the consortium file.")
+
+
+class RotationStep(StrEnum):
+    START = "start"
+    SWITCH = "switch"
+    FINISH = "finish"
+
+
+@app.command("rotate-ca")
+def rotate_authority(
+    step: Annotated[RotationStep, typer.Argument(help="Run the three steps in this order.")],
+    directory: ProvisioningDirectory,
+) -> None:
+    """Replace your certificate authority, with a period in which both are trusted."""
+    from tenbridge.cluster import rotation
+
+    organisation = _open_organisation(directory)
+    distribution = f"have {organisation.entry_file} assembled into the consortium file"
+    if step is RotationStep.START:
+        rotation.add_next_authority(organisation)
+        print_text(f"Next: update and reload your processes, and {distribution}.")
+        print_text(
+            f"Run `switch` once every member has reloaded and your API clients use {organisation.ca_file}."
+        )
+    elif step is RotationStep.SWITCH:
+        rotation.switch_authority(organisation)
+        print_text("Next: update and reload your processes, one at a time. Then run `finish`.")
+    else:
+        rotation.remove_previous_authority(organisation)
+        print_text(f"Next: update and reload your processes, and {distribution}.")
 
 
 def run_preflight(

@@ -68,7 +68,9 @@ class Launcher:
             reservation.protect_ports(port for process in processes for port in process.ports)
             try:
                 self._start_processes(layout, processes, timeout_s)
-                with closing(ReadinessProbe(load_cluster_state(self.directory))) as probe:
+                state = load_cluster_state(self.directory)
+                tokens = {url: site.tokens["admin"] for site in state.sites for url in site.gateway_urls}
+                with closing(ReadinessProbe(tokens, Path(state.ca_file))) as probe:
                     self._wait_for(processes, probe.find_blocker, timeout_s)
             except BaseException:
                 self.stop_processes(list(self._children), grace_period_s=0)
@@ -78,7 +80,7 @@ class Launcher:
     def start_process(self, name: str, timeout_s: float = START_TIMEOUT_S) -> None:
         """Start process `name` unless it is running, and wait until it listens."""
         load_cluster_state(self.directory)
-        layout = self._load_layout()
+        layout = self.load_layout()
         self._start_processes(layout, [layout.get_process(name)], timeout_s)
 
     def stop_processes(
@@ -103,7 +105,7 @@ class Launcher:
             topology = _parse_topology(options)
             (self.directory / "logs").mkdir(parents=True, exist_ok=True)
             write_atomically(layout_file, encode_config(create_layout(self.directory, topology, reservation)))
-        layout = self._load_layout()
+        layout = self.load_layout()
         for key, value in options.items():
             if value != (existing := getattr(layout.topology, key)):
                 raise ConfigurationError(
@@ -246,7 +248,7 @@ class Launcher:
     def _get_marker(self, name: str) -> str:
         return f"{name}@{self.directory}"
 
-    def _load_layout(self) -> Layout:
+    def load_layout(self) -> Layout:
         layout = load_config(self.directory / _LAYOUT_FILE, Layout)
         if layout.directory != self.directory:
             raise ConfigurationError(f"directory={self.directory} must be moved back to {layout.directory}")

@@ -2,16 +2,26 @@
 
 from collections.abc import Sequence
 from datetime import timedelta
-from functools import cached_property
 from pathlib import Path
 
 from cryptography import x509
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.x509.oid import NameOID
+from msgspec.structs import replace
 
 from tenbridge.cluster.descriptions import OrganisationDescription, ProcessDescription
-from tenbridge.config import Section, TokenEntry, TokenRole, encode_config, load_config, split_address
+from tenbridge.config import (
+    OPERATOR,
+    Consortium,
+    Section,
+    SiteEntry,
+    TokenEntry,
+    TokenRole,
+    encode_config,
+    load_config,
+    split_address,
+)
 from tenbridge.errors import ConfigurationError
 from tenbridge.files import write_atomically
 from tenbridge.security import certificates
@@ -23,6 +33,7 @@ CA_FILE = "ca.pem"
 CERTIFICATE_FILE = "certificate.pem"
 CONFIG_FILE = "config.toml"
 CONSORTIUM_FILE = "consortium.toml"
+ENTRY_FILE = "entry.toml"
 KEY_FILE = "key.pem"
 SIGNING_KEY_FILE = "signing-key.pem"
 _DESCRIPTION_FILE = "description.toml"
@@ -44,25 +55,27 @@ class OrganisationDirectory:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.ca_file = path / CA_FILE
-        self.entry_file = path / "entry.toml"
+        self.entry_file = path / ENTRY_FILE
         self.kits_directory = path / "kits"
         self.tokens_file = path / "private" / "tokens.toml"
         self.signing_key_file = path / "private" / SIGNING_KEY_FILE
-        self._ca_key_file = path / "private" / "ca-key.pem"
+        self.ca_key_file = path / "private" / "ca-key.pem"
+        self.next_ca_key_file = path / "private" / "next-ca-key.pem"
+        self._issued_directory = path / "private" / "issued"
 
-    @cached_property
+    @property
     def authority(self) -> CertificateAuthority:
         try:
-            return CertificateAuthority.decode(self.ca_file.read_bytes(), self._ca_key_file.read_bytes())
+            return CertificateAuthority.decode(self.ca_file.read_bytes(), self.ca_key_file.read_bytes())
         except (OSError, ValueError) as error:
             raise ConfigurationError(f"directory={self.path} has no usable authority: {error}") from error
 
     def ensure_authority(self, organisation: str) -> str:
         """Return the PEM certificate of the organisation's authority."""
         if not self.ca_file.exists():
-            self._ca_key_file.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+            self.ca_key_file.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
             authority = CertificateAuthority.create(organisation)
-            write_atomically(self._ca_key_file, certificates.encode_private_key(authority.private_key))
+            write_atomically(self.ca_key_file, certificates.encode_private_key(authority.private_key))
             write_atomically(
                 self.ca_file, certificates.encode_certificate(authority.certificate), PUBLIC_MODE
             )
@@ -113,13 +126,15 @@ class OrganisationDirectory:
                 "delete that kit to generate it again"
             )
         files = {_DESCRIPTION_FILE: description, CA_FILE: self.ca_file.read_bytes(), **files}
-        key_pem = certificates.encode_private_key(certificates.generate_private_key())
-        for name, content in {**files, KEY_FILE: key_pem}.items():
+        for name, content in files.items():
             if not (kit / name).exists():
                 write_atomically(kit / name, content)
         if not (kit / CERTIFICATE_FILE).exists():
             hosts = [split_address(address)[0] for address in process.addresses]
-            self._write_certificate(kit, process.role, hosts, certificates.PROCESS_VALIDITY)
+            self._write_credentials(kit, process.role, hosts, certificates.PROCESS_VALIDITY)
+
+    def list_kits(self) -> list[Path]:
+        return sorted(path.parent for path in self.kits_directory.glob(f"*/{CERTIFICATE_FILE}"))
 
     def discard_identity(self, name: str) -> None:
         """Let the next `ensure_kit` give process `name` a new key, also for another address."""
@@ -127,23 +142,55 @@ class OrganisationDirectory:
             (self.kits_directory / name / file_name).unlink(missing_ok=True)
 
     def renew_certificate(self, name: str, validity: timedelta) -> x509.Certificate:
-        """Reissue the certificate of process `name` for its existing key, so that only one file changes."""
+        """Give process `name` a new key and certificate. The earlier certificate stays valid."""
         kit = self.kits_directory / name
-        if not (kit / CERTIFICATE_FILE).is_file():
+        if kit not in self.list_kits():
             raise ConfigurationError(f"name={name!r} has no kit in {self.kits_directory}")
         previous = x509.load_pem_x509_certificate((kit / CERTIFICATE_FILE).read_bytes())
         role = certificates.get_subject_attribute(previous, NameOID.ORGANIZATIONAL_UNIT_NAME)
-        return self._write_certificate(kit, role, certificates.list_certificate_hosts(previous), validity)
+        return self._write_credentials(kit, role, certificates.list_certificate_hosts(previous), validity)
 
-    def write_entry(self, entry: Section) -> None:
-        write_atomically(self.entry_file, encode_config(entry), PUBLIC_MODE)
+    def list_issued_certificates(self, name: str) -> list[x509.Certificate]:
+        """Return every certificate of process `name`, also if its kit has been deleted."""
+        paths = [path for path in self._issued_directory.glob("*/*.pem") if path.parent.name == name]
+        if not paths:
+            raise ConfigurationError(f"name={name!r} has no certificate in {self._issued_directory}")
+        return [x509.load_pem_x509_certificate(path.read_bytes()) for path in paths]
 
-    def _write_certificate(
+    def write_authorities(self, authorities: Sequence[x509.Certificate]) -> None:
+        """Make `authorities` the trust roots of the API clients, the kits and the entry."""
+        bundle = b"".join(map(certificates.encode_certificate, authorities))
+        for path in (self.ca_file, *(kit / CA_FILE for kit in self.list_kits())):
+            write_atomically(path, bundle, PUBLIC_MODE)
+        self.write_entry(replace(self.load_entry(), ca_certificate=bundle.decode()))
+
+    def load_entry(self) -> SiteEntry | Consortium:
+        """The operator's entry is a consortium without sites."""
+        if self.authority.organisation == OPERATOR:
+            return load_config(self.entry_file, Consortium)
+        return load_config(self.entry_file, SiteEntry)
+
+    def list_revoked_serials(self) -> tuple[str, ...]:
+        return self.load_entry().revoked_serials if self.entry_file.exists() else ()
+
+    def write_entry(self, entry: SiteEntry | Consortium) -> None:
+        """A site's kits get a copy, which overrides what the consortium file says about the site."""
+        kits = self.list_kits() if isinstance(entry, SiteEntry) else []
+        for path in (self.entry_file, *(kit / ENTRY_FILE for kit in kits)):
+            write_atomically(path, encode_config(entry), PUBLIC_MODE)
+
+    def _write_credentials(
         self, kit: Path, role: str, hosts: Sequence[str], validity: timedelta
     ) -> x509.Certificate:
-        public_key = certificates.decode_private_key((kit / KEY_FILE).read_bytes()).public_key()
+        key = certificates.generate_private_key()
         certificate = self.authority.issue_certificate(
-            public_key, role=role, name=kit.name, hosts=hosts, validity=validity
+            key.public_key(), role=role, name=kit.name, hosts=hosts, validity=validity
         )
-        write_atomically(kit / CERTIFICATE_FILE, certificates.encode_certificate(certificate), PUBLIC_MODE)
+        pem = certificates.encode_certificate(certificate)
+        # Recorded first, so that no certificate exists that a revocation would miss.
+        record_file = self._issued_directory / kit.name / f"{certificates.format_serial(certificate)}.pem"
+        record_file.parent.mkdir(parents=True, exist_ok=True)
+        write_atomically(record_file, pem)
+        write_atomically(kit / KEY_FILE, certificates.encode_private_key(key))
+        write_atomically(kit / CERTIFICATE_FILE, pem, PUBLIC_MODE)
         return certificate

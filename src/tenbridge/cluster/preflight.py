@@ -21,13 +21,13 @@ from msgspec import Struct
 
 from tenbridge.config import (
     OPERATOR,
-    Consortium,
     CoordinatorConfig,
     EtcdConfig,
     GatewayConfig,
     NodeConfig,
     Section,
     load_config,
+    load_consortium,
     split_address,
 )
 from tenbridge.errors import ConfigurationError, TenbridgeError
@@ -67,7 +67,7 @@ def run_checks(config_file: Path, *, contact_peers: bool) -> list[CheckResult]:
 class Preflight:
     def __init__(self, config_file: Path) -> None:
         self._config = _load_process_config(config_file)
-        self._consortium = load_config(self._config.consortium_file, Consortium)
+        self._consortium = load_consortium(self._config)
         self._trust_store = TrustStore(self._consortium)
 
     def list_checks(self, contact_peers: bool) -> Iterator[tuple[str, Callable[[], Outcome]]]:

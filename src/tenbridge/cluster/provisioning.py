@@ -11,7 +11,6 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
-from cryptography import x509
 from cryptography.x509.oid import NameOID
 
 from tenbridge.cluster.descriptions import (
@@ -25,6 +24,7 @@ from tenbridge.cluster.organisation import (
     CERTIFICATE_FILE,
     CONFIG_FILE,
     CONSORTIUM_FILE,
+    ENTRY_FILE,
     KEY_FILE,
     PUBLIC_MODE,
     SIGNING_KEY_FILE,
@@ -51,6 +51,7 @@ from tenbridge.config import (
 from tenbridge.errors import ConfigurationError
 from tenbridge.files import write_atomically
 from tenbridge.security.certificates import get_subject_attribute
+from tenbridge.security.tls import load_authorities
 
 OPERATOR_TOKEN_ROLE: TokenRole = "admin"
 
@@ -69,6 +70,7 @@ def provision_site(
             NodeEntry(name=node.name, address=node.address, shards=shards)
             for node, shards in zip(site.nodes, placement, strict=True)
         ),
+        revoked_serials=directory.list_revoked_serials(),
     )
     if directory.entry_file.exists():
         _check_same_placement(load_config(directory.entry_file, SiteEntry), entry)
@@ -76,6 +78,7 @@ def provision_site(
     pseudonym_key = directory.load_tokens().pseudonym_key
     for process in site.processes:
         common = _get_common_fields(site, process, consortium_file)
+        common["entry_file"] = Path(ENTRY_FILE)
         address = process.get_listen_address(process.address)
         config = (
             NodeConfig(**common, site=site.name, listen_address=address)
@@ -87,6 +90,8 @@ def provision_site(
         directory.ensure_kit(
             site, process, {CONFIG_FILE: encode_config(config), **create_unit_file(site, process)}
         )
+    for node in site.nodes:
+        _write_training_fields(site, directory.kits_directory / node.name / CONFIG_FILE)
     directory.write_entry(entry)
     return entry
 
@@ -106,6 +111,7 @@ def provision_operator(
             for coordinator in operator.coordinators
         ),
         sites=(),
+        revoked_serials=directory.list_revoked_serials(),
     )
     tokens = directory.ensure_tokens([OPERATOR_TOKEN_ROLE])
     etcd = EtcdConfig(
@@ -210,13 +216,20 @@ def _get_common_fields(
     }
 
 
+def _write_training_fields(site: SiteDescription, config_file: Path) -> None:
+    """Any node may train for its site, so these fields must be equal on all nodes, existing ones included."""
+    config = load_config(config_file, NodeConfig)
+    if (config.train, config.excluded_terms) != (site.train, site.excluded_terms):
+        # The plain table keeps the relative paths that `load_config` resolves.
+        table = msgspec.toml.decode(config_file.read_text(encoding="utf-8-sig"))
+        fields = {"train": site.train, "excluded_terms": site.excluded_terms}
+        write_atomically(config_file, msgspec.toml.encode(table | fields))
+
+
 def _check_site_entry(site: SiteEntry) -> None:
-    try:
-        authority = x509.load_pem_x509_certificate(site.ca_certificate.encode())
-    except ValueError as error:
-        raise ConfigurationError(f"site={site.name!r}: ca_certificate is not a PEM certificate") from error
-    if (organisation := get_subject_attribute(authority, NameOID.ORGANIZATION_NAME)) != site.name:
-        raise ConfigurationError(f"site={site.name!r}: ca_certificate belongs to {organisation!r}")
+    for authority in load_authorities(site.name, site.ca_certificate):
+        if (organisation := get_subject_attribute(authority, NameOID.ORGANIZATION_NAME)) != site.name:
+            raise ConfigurationError(f"site={site.name!r}: ca_certificate belongs to {organisation!r}")
     site.check_placement()
 
 

@@ -1,18 +1,18 @@
-"""Readiness of a local cluster, as its gateways report it."""
+"""Readiness of sites, as their gateways report it."""
 
 import ssl
+from collections.abc import Mapping
+from pathlib import Path
 
 import httpx
-
-from tenbridge.cluster.state import ClusterState
 
 
 class ReadinessProbe:
     """Asks each gateway until it has been ready once."""
 
-    def __init__(self, state: ClusterState) -> None:
-        self._tokens = {url: site.tokens["admin"] for site in state.sites for url in site.gateway_urls}
-        context = ssl.create_default_context(cafile=state.ca_file)
+    def __init__(self, tokens_by_url: Mapping[str, str], ca_file: Path) -> None:
+        self._tokens = dict(tokens_by_url)
+        context = ssl.create_default_context(cafile=ca_file)
         self._http = httpx.Client(verify=context, timeout=5, trust_env=False)
 
     def find_blocker(self) -> str | None:

@@ -31,7 +31,7 @@ After=network-online.target time-sync.target
 User={user}
 Environment={environment}
 ExecStart={command}
-Restart=always
+{reload_line}Restart=always
 RestartSec=2
 TimeoutStopSec=30
 KillMode=mixed
@@ -77,16 +77,18 @@ def build_etcd_command(operator: OperatorDescription, member: EtcdDescription) -
 def create_unit_file(organisation: OrganisationDescription, process: ProcessDescription) -> dict[str, bytes]:
     """Return the name and content of the systemd unit that runs `process`."""
     if isinstance(organisation, OperatorDescription) and isinstance(process, EtcdDescription):
-        command = build_etcd_command(organisation, process)
+        command, reload_line = build_etcd_command(organisation, process), ""
     else:
         config_file = organisation.kit_directory / process.name / CONFIG_FILE
         command = [str(organisation.executable), process.role, "--config", str(config_file)]
+        reload_line = "ExecReload=/bin/kill -HUP $MAINPID\n"
     unit = _UNIT_TEMPLATE.format(
         role=process.role,
         name=process.name,
         user=organisation.user,
         environment=_quote_words([f"{name}={value}" for name, value in PROCESS_ENVIRONMENT.items()]),
         command=_quote_words(command).replace("$", "$$"),
+        reload_line=reload_line,
         open_file_limit=OPEN_FILE_LIMIT,
         data_directory=_quote_words([str(organisation.data_directory)]),
     )

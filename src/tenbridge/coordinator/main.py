@@ -1,12 +1,14 @@
 """Entry point of the coordinator process."""
 
 import asyncio
+import logging
 from contextlib import AsyncExitStack
 from functools import partial
 from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import load_pem_private_key, load_pem_public_key
+from msgspec.structs import replace
 from prometheus_client import CollectorRegistry, ProcessCollector
 
 from tenbridge.config import Consortium, CoordinatorConfig, prepare_process
@@ -17,6 +19,8 @@ from tenbridge.coordinator.overview import describe_consortium
 from tenbridge.coordinator.proxy import LeaderProxy
 from tenbridge.coordinator.service import CoordinatorService
 from tenbridge.errors import ConfigurationError
+from tenbridge.operations.metrics import ProcessMonitor
+from tenbridge.operations.reloading import Reloader
 from tenbridge.protocol.backup import READ_VERSION_HISTORY
 from tenbridge.protocol.overview import GET_OVERVIEW
 from tenbridge.protocol.versions import READ_COORDINATOR_MODEL
@@ -24,19 +28,28 @@ from tenbridge.registry.base import Registry
 from tenbridge.registry.etcd import EtcdRegistry
 from tenbridge.registry.sqlite import SqliteRegistry
 from tenbridge.security.tokens import TokenVerifier
-from tenbridge.service import run_service
+from tenbridge.service import TaskSet, run_service
 from tenbridge.storage.models import ModelStore
 from tenbridge.transport.network import Network
 from tenbridge.web.routes import create_application, create_metrics_route
 from tenbridge.web.server import start_https_server
 
+logger = logging.getLogger(__name__)
+
 
 def run(config_path: Path) -> None:
+    config, _ = prepare_process(config_path, CoordinatorConfig)
+
+    async def serve_until_stopped(stop_requested: asyncio.Event) -> None:
+        while not stop_requested.is_set():
+            await serve(config_path, stop_requested)
+
+    run_service(config.name, serve_until_stopped)
+
+
+async def serve(config_path: Path, stop_requested: asyncio.Event) -> None:
+    """Return on `stop_requested`, or after a reload that needs a new term as leader or new clients."""
     config, consortium = prepare_process(config_path, CoordinatorConfig)
-    run_service(config.name, lambda stop_requested: serve(config, consortium, stop_requested))
-
-
-async def serve(config: CoordinatorConfig, consortium: Consortium, stop_requested: asyncio.Event) -> None:
     signing_key = _load_signing_key(config.signing_key_file, consortium)
     async with AsyncExitStack() as resources:
         registry = _open_registry(config, consortium)
@@ -46,6 +59,9 @@ async def serve(config: CoordinatorConfig, consortium: Consortium, stop_requeste
         models = ModelStore(model_directory)
         network = Network(config, consortium)
         resources.callback(network.close)
+        tasks = TaskSet()
+        resources.push_async_callback(tasks.close)
+        reloader = Reloader(config_path, config, network, tasks)
         network.register(READ_COORDINATOR_MODEL, models.read_chunk)
         await network.listen(config.listen_address)
 
@@ -58,6 +74,7 @@ async def serve(config: CoordinatorConfig, consortium: Consortium, stop_requeste
 
         metrics = CollectorRegistry()
         metrics.register(CoordinatorCollector(service))
+        metrics.register(ProcessMonitor(config.data_directory, network, reloader))
         ProcessCollector(registry=metrics)
         routes = [
             *CoordinatorApi(service, proxy, model_directory).create_routes(),
@@ -69,10 +86,31 @@ async def serve(config: CoordinatorConfig, consortium: Consortium, stop_requeste
         )
         resources.push_async_callback(server.cleanup)
 
+        restart_requested = asyncio.Event()
+        initial_certificate = network.certificate
+
+        def apply_reload(new_config: CoordinatorConfig, new_consortium: Consortium) -> None:
+            _load_signing_key(new_config.signing_key_file, new_consortium)
+            server.load_certificate(new_config.certificate_file, new_config.key_file)
+            has_stale_etcd_client = config.etcd is not None and network.certificate != initial_certificate
+            is_changed = new_config != config or _get_term_inputs(new_consortium) != _get_term_inputs(
+                consortium
+            )
+            if is_changed or has_stale_etcd_client:
+                logger.info("restarting the service to apply the reloaded files")
+                restart_requested.set()
+
+        reloader.callbacks.append(apply_reload)
         async with asyncio.TaskGroup() as group:
             service_task = group.create_task(service.run())
-            await stop_requested.wait()
+            waits = [tasks.spawn(event.wait(), "wait") for event in (stop_requested, restart_requested)]
+            await asyncio.wait(waits, return_when=asyncio.FIRST_COMPLETED)
             service_task.cancel()
+
+
+def _get_term_inputs(consortium: Consortium) -> object:
+    """Return the part of `consortium` that the service reads only at its start."""
+    return replace(consortium, sites=(), revoked_serials=()), [site.name for site in consortium.sites]
 
 
 def _open_registry(config: CoordinatorConfig, consortium: Consortium) -> Registry:

@@ -11,7 +11,6 @@ import msgspec
 from aiohttp import web
 
 from tenbridge.audit.log import AuditLog
-from tenbridge.config import Consortium
 from tenbridge.errors import InvalidRequestError, PermissionDeniedError, TenbridgeError
 from tenbridge.gateway.bodies import MAX_SMALL_BODY_BYTES, WriteAdmission
 from tenbridge.gateway.parsing import MAX_LINE_BYTES, check_id, check_size
@@ -47,12 +46,15 @@ LIST_TIMEOUT_S = 2.0
 
 
 class AccessRequestRoutes:
-    def __init__(self, network: Network, consortium: Consortium, audit: AuditLog) -> None:
+    def __init__(self, network: Network, audit: AuditLog) -> None:
         self._network = network
         self._audit = audit
         self._site = network.get_site(network.identity.site)
-        self._foreign_names = [site.name for site in consortium.sites if site.name != network.identity.site]
         self._admission = WriteAdmission()
+
+    @property
+    def _foreign_names(self) -> list[str]:
+        return self._network.list_foreign_sites()
 
     def list_routes(self) -> list[Route]:
         analyst_route = partial(Route, roles=("analyst",), response_type=AccessRequest)

@@ -12,7 +12,7 @@ from aiohttp import web
 from msgspec import UNSET
 
 from tenbridge.audit.log import AuditLog
-from tenbridge.config import Consortium, GatewayConfig
+from tenbridge.config import GatewayConfig
 from tenbridge.errors import ConflictError, InvalidRequestError, NotFoundError
 from tenbridge.gateway.authentication import READ_TIMEOUT_S, NamedTokens
 from tenbridge.protocol.admin_api import (
@@ -33,7 +33,7 @@ from tenbridge.protocol.policy import (
     StoredToken,
 )
 from tenbridge.security.tokens import NAMED_PREFIX, create_secret, hash_token
-from tenbridge.transport.network import SiteClient
+from tenbridge.transport.network import Network, SiteClient
 from tenbridge.web.json import create_json_response, decode_json
 from tenbridge.web.routes import Route, get_request_id, get_token, read_body
 
@@ -89,7 +89,7 @@ class AdminRoutes:
     def __init__(
         self,
         config: GatewayConfig,
-        consortium: Consortium,
+        network: Network,
         site: SiteClient,
         tokens: NamedTokens,
         audit: AuditLog,
@@ -98,8 +98,8 @@ class AdminRoutes:
         self._tokens = tokens
         self._audit = audit
         self._bootstrap_names = {entry.name for entry in config.tokens}
-        self._other_sites = {entry.name for entry in consortium.sites} - {config.site}
-        self._commit_timeout_s = COMMIT_TIMEOUT_LEASES * consortium.settings.lease_duration_s
+        self._network = network
+        self._commit_timeout_s = COMMIT_TIMEOUT_LEASES * network.consortium.settings.lease_duration_s
 
     def list_routes(self) -> list[Route]:
         readers, admin = ("admin", "auditor"), ("admin",)
@@ -144,7 +144,7 @@ class AdminRoutes:
         await self._record_change("policy_change", request, change=msgspec.to_builtins(change))
         for _ in range(MAX_COMMIT_ATTEMPTS):
             current_policy = await self._read_policy()
-            _check_site_names(change, current_policy, self._other_sites)
+            _check_site_names(change, current_policy, set(self._network.list_foreign_sites()))
             policy = apply_change(current_policy, change)
             try:
                 await self._site.call_leader(0, COMMIT_POLICY, policy, self._commit_timeout_s)

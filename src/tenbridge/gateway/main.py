@@ -22,6 +22,8 @@ from tenbridge.gateway.erasure_route import ErasureRoute
 from tenbridge.gateway.models import ModelSlots
 from tenbridge.gateway.search_route import SearchRoute
 from tenbridge.gateway.status_routes import StatusRoutes
+from tenbridge.operations.metrics import ProcessMonitor
+from tenbridge.operations.reloading import Reloader
 from tenbridge.rollout.signing import Verifier
 from tenbridge.search.engine import SearchEngine
 from tenbridge.search.metrics import SearchMetrics
@@ -35,7 +37,12 @@ logger = logging.getLogger(__name__)
 
 
 def create_gateway(
-    config: GatewayConfig, consortium: Consortium, network: Network, tasks: TaskSet, audit: AuditLog
+    config: GatewayConfig,
+    consortium: Consortium,
+    network: Network,
+    tasks: TaskSet,
+    audit: AuditLog,
+    reloader: Reloader[GatewayConfig],
 ) -> web.Application:
     """Start the background work in `tasks`, and return the HTTP application."""
     site = network.get_site(consortium.get_site(config.site).name)
@@ -44,35 +51,47 @@ def create_gateway(
     metrics = SearchMetrics(registry)
     engine = SearchEngine(network, consortium, versions, metrics, tasks)
     engine.routes.connect_entry_nodes()
+
+    def update_routes(_: GatewayConfig, reloaded_consortium: Consortium) -> None:
+        engine.create_routes(network, reloaded_consortium)
+        engine.routes.connect_entry_nodes()
+
+    reloader.callbacks.append(update_routes)
+    monitor = ProcessMonitor(config.data_directory, network, reloader)
     ModelSlots(config.data_directory, site, versions).start(tasks)
     named_tokens = NamedTokens(site, tasks)
     routes = [
         *SearchRoute(engine, site, metrics, SearchAuditor(config)).list_routes(),
-        *AdminRoutes(config, consortium, site, named_tokens, audit).list_routes(),
+        *AdminRoutes(config, network, site, named_tokens, audit).list_routes(),
         *ConsoleRoutes(network, consortium).list_routes(),
         *AuditRoutes(audit, site).list_routes(),
         *DocumentRoutes(site, consortium.settings.lease_duration_s).list_routes(),
-        *AccessRequestRoutes(network, consortium, audit).list_routes(),
+        *AccessRequestRoutes(network, audit).list_routes(),
         *ErasureRoute(site, audit).list_routes(),
         *BackupRoutes(site).list_routes(),
-        *StatusRoutes(engine, versions, site, registry).list_routes(),
+        *StatusRoutes(engine, versions, site, registry, monitor).list_routes(),
     ]
     return create_application(routes, GatewayAuthenticator(config, named_tokens), "Tenbridge gateway", audit)
 
 
-async def serve(config: GatewayConfig, consortium: Consortium, stop_requested: asyncio.Event) -> None:
+async def serve(
+    config_path: Path, config: GatewayConfig, consortium: Consortium, stop_requested: asyncio.Event
+) -> None:
     network = Network(config, consortium)
     tasks = TaskSet()
+    reloader = Reloader(config_path, config, network, tasks)
     audit = AuditLog(config)
     try:
-        application = create_gateway(config, consortium, network, tasks, audit)
+        application = create_gateway(config, consortium, network, tasks, audit, reloader)
         runner = await start_https_server(
             application, config.https_address, config.certificate_file, config.key_file
         )
+        reloader.callbacks.append(lambda new, _: runner.load_certificate(new.certificate_file, new.key_file))
         logger.info("listening on https_address=%s", config.https_address)
         async with audit.run_writer():
             await stop_requested.wait()
             # Requests in progress finish first, while the connections to the nodes are still open.
+            await runner.drain_requests()
             await runner.cleanup()
     finally:
         await tasks.close()
@@ -81,4 +100,4 @@ async def serve(config: GatewayConfig, consortium: Consortium, stop_requested: a
 
 def run(config_path: Path) -> None:
     config, consortium = prepare_process(config_path, GatewayConfig)
-    run_service(config.name, partial(serve, config, consortium))
+    run_service(config.name, partial(serve, config_path, config, consortium))

@@ -3,14 +3,14 @@
 import asyncio
 import contextlib
 
-import msgspec
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_latest
-from prometheus_client.core import CounterMetricFamily
 
 from tenbridge.clock import read_clock
 from tenbridge.config import ALL_ROLES
 from tenbridge.errors import TenbridgeError, UnavailableError
+from tenbridge.gateway.site_metrics import SiteScrape
+from tenbridge.operations.metrics import ProcessMonitor
 from tenbridge.protocol.api import NodeSummary, ReadinessResponse, StatusResponse
 from tenbridge.protocol.method import Empty
 from tenbridge.protocol.search import GET_SEARCH_COUNTERS, SearchCounters
@@ -30,23 +30,6 @@ CONNECT_WAIT_S = MAX_RECONNECT_DELAY_S + 0.2
 CONNECT_POLL_INTERVAL_S = 0.02
 
 
-class _NodeCounterCollector:
-    """The counters of the nodes that answered one scrape."""
-
-    def __init__(self, counters_by_node: dict[str, SearchCounters]) -> None:
-        self._counters_by_node = counters_by_node
-
-    def collect(self) -> list[CounterMetricFamily]:
-        families = []
-        for field in msgspec.structs.fields(SearchCounters):
-            documentation = f"Total of {field.name.replace('_', ' ')} at a node of this site"
-            family = CounterMetricFamily(f"tenbridge_{field.name}", documentation, labels=["node"])
-            for node, counters in self._counters_by_node.items():
-                family.add_metric([node], getattr(counters, field.name))
-            families.append(family)
-        return families
-
-
 def _summarize_node(name: str, status: NodeStatus | None) -> NodeSummary:
     if status is None:
         return NodeSummary(name=name, reachable=False, replicas=[])
@@ -57,12 +40,18 @@ def _summarize_node(name: str, status: NodeStatus | None) -> NodeSummary:
 
 class StatusRoutes:
     def __init__(
-        self, engine: SearchEngine, versions: VersionTracker, site: SiteClient, registry: CollectorRegistry
+        self,
+        engine: SearchEngine,
+        versions: VersionTracker,
+        site: SiteClient,
+        registry: CollectorRegistry,
+        monitor: ProcessMonitor,
     ) -> None:
         self._engine = engine
         self._versions = versions
         self._site = site
         self._registry = registry
+        self._monitor = monitor
 
     def list_routes(self) -> list[Route]:
         roles = ALL_ROLES
@@ -121,6 +110,11 @@ class StatusRoutes:
                     GET_SEARCH_COUNTERS, Empty(), COUNTERS_TIMEOUT_S
                 )
 
-        await asyncio.gather(*map(fetch_counters, self._site.peers))
-        body = generate_latest(self._registry) + generate_latest(_NodeCounterCollector(counters_by_node))
+        counter_fetches = asyncio.gather(*map(fetch_counters, self._site.peers))
+        status, _ = await asyncio.gather(self._fetch_site_status(), counter_fetches)
+        figures = self._monitor.read_named_figures()
+        scrape = SiteScrape(
+            self._site.entry, status, counters_by_node, figures, self._versions.released_version
+        )
+        body = generate_latest(self._registry) + generate_latest(scrape)
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})

@@ -32,6 +32,8 @@ from tenbridge.node.status import StatusService
 from tenbridge.node.term_indexing import TermMaintenance
 from tenbridge.node.training_service import TrainingService
 from tenbridge.node.worker_client import WorkerClient
+from tenbridge.operations.metrics import ProcessMonitor
+from tenbridge.operations.reloading import Reloader
 from tenbridge.protocol.audit import READ_AUDIT
 from tenbridge.rollout.signing import Verifier
 from tenbridge.service import TaskSet, run_service
@@ -49,19 +51,22 @@ def run(config_path: Path) -> None:
             fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError as error:
             raise ConfigurationError(f"data_directory={config.data_directory} is in use") from error
-        run_service(config.name, partial(_serve, config, consortium))
+        run_service(config.name, partial(_serve, config_path, config, consortium))
 
 
-async def _serve(config: NodeConfig, consortium: Consortium, stop_requested: asyncio.Event) -> None:
+async def _serve(
+    config_path: Path, config: NodeConfig, consortium: Consortium, stop_requested: asyncio.Event
+) -> None:
     network = Network(config, consortium)
     audit = AuditLog(config)
     async with audit.run_writer():
-        needs_restart = await _run_services(config, consortium, network, audit, stop_requested)
+        needs_restart = await _run_services(config_path, config, consortium, network, audit, stop_requested)
     if needs_restart:
         restart_process()
 
 
 async def _run_services(
+    config_path: Path,
     config: NodeConfig,
     consortium: Consortium,
     network: Network,
@@ -71,6 +76,7 @@ async def _run_services(
     """Return whether the process must restart to replace a corrupt database."""
     directory, settings = config.data_directory, consortium.settings
     tasks = TaskSet()
+    reloader = Reloader(config_path, config, network, tasks)
     shards = LocalShards(network, consortium.get_site(config.site), directory, settings.lease_duration_s)
     models = NodeModels(network, consortium, directory / "models")
     verifier = Verifier(consortium.signing_public_key)
@@ -89,9 +95,10 @@ async def _run_services(
     SearchService(network, consortium, shards, control, PolicyService(network, shards, tasks), audit)
     ForeignAccessService(network, audit)
     ShardAccessService(network, shards)
-    StatusService(network, shards, slots, backfill, embedder)
+    StatusService(network, shards, slots, backfill, embedder, ProcessMonitor(directory, network, reloader))
     network.register(READ_AUDIT, lambda _, query: audit.read_chunk(query))
-    TrainingService(network, config, consortium, sampler, worker, models)
+    training = TrainingService(network, config, consortium, sampler, worker, models)
+    reloader.callbacks.append(training.configure)
     leadership = LeadershipBalancer(shards, slots, tasks)
     VectorScrubber(shards, tasks)
     repair = DatabaseRepair(network, shards, tasks, stop_requested.set)

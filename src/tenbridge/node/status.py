@@ -9,6 +9,7 @@ from tenbridge.node.backfill import Backfill
 from tenbridge.node.embedding import RowEmbedder
 from tenbridge.node.shards import LocalShards, ShardReplica
 from tenbridge.node.slots import VersionSlots
+from tenbridge.operations.metrics import ProcessMonitor
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.protocol.status import (
     GATEWAY_TIMEOUT_S,
@@ -39,6 +40,7 @@ class StatusService:
         slots: VersionSlots,
         backfill: Backfill,
         embedder: RowEmbedder,
+        monitor: ProcessMonitor,
     ) -> None:
         self._name = network.identity.name
         self._site = network.get_site(network.identity.site)
@@ -46,6 +48,7 @@ class StatusService:
         self._slots = slots
         self._backfill = backfill
         self._embedder = embedder
+        self._monitor = monitor
         self._gateways: dict[str, tuple[float, list[str]]] = {}
         self._progress_samples: dict[int, deque[tuple[float, int]]] = {}
         network.register_callback(GET_NODE_STATUS, lambda call, _: call.reply(self._get_node_status()))
@@ -101,6 +104,8 @@ class StatusService:
             },
             problems=self._list_problems(),
             embedded_row_count=self._embedder.embedded_row_count,
+            lease_lapse_count=sum(replica.log.lease_lapse_count for replica in shards.replicas.values()),
+            figures=self._monitor.read_figures(),
         )
 
     def _list_problems(self) -> list[str]:

@@ -69,15 +69,11 @@ class TrainingService:
         worker: WorkerClient,
         models: NodeModels,
     ) -> None:
-        self._config = config
+        self.configure(config, consortium)
         self._sampler = sampler
         self._worker = worker
         self._models = models
         self._trust_store = network.trust_store
-        self._signer = load_signer(config.certificate_file, config.key_file)
-        self._policy = QuorumPolicy(
-            tuple(site.name for site in consortium.sites), consortium.settings.min_round_participants
-        )
         self._tasks = TaskSet()
         self._active: _ActiveRound | None = None
         self._highest_round = -1
@@ -86,6 +82,14 @@ class TrainingService:
         network.register(RUN_ROUND_STEP, self._handle_step)
         network.register(READ_MASKED_UPDATE, self._handle_read)
         network.register(END_ROUND, self._handle_end)
+
+    def configure(self, config: NodeConfig, consortium: Consortium) -> None:
+        """A round in progress keeps its signer and its members."""
+        self._config = config
+        self._signer = load_signer(config.certificate_file, config.key_file)
+        self._policy = QuorumPolicy(
+            tuple(site.name for site in consortium.sites), consortium.settings.min_round_participants
+        )
 
     async def _handle_step(self, caller: Identity, request: StepRequest) -> StepReply:
         step = request.step

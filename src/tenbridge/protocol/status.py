@@ -38,6 +38,18 @@ class ReplicaStatus(Struct, frozen=True, kw_only=True):
     has_history: bool = True
 
 
+class ProcessFigures(Struct, frozen=True, kw_only=True):
+    """The fields are named after their metrics."""
+
+    disk_free_bytes: int
+    disk_size_bytes: int
+    certificate_expiry_timestamp_seconds: float
+    authority_expiry_timestamp_seconds: float
+    reload_failed: bool
+    restart_required: bool
+    cpu_seconds: float
+
+
 class NodeStatus(Struct, frozen=True, kw_only=True):
     name: str
     record: Signed | None
@@ -49,6 +61,8 @@ class NodeStatus(Struct, frozen=True, kw_only=True):
     gateway_models: dict[str, list[str]]
     problems: list[str]
     embedded_row_count: int = 0
+    lease_lapse_count: int = 0
+    figures: ProcessFigures | None = None
 
 
 class SiteStatus(Struct, frozen=True, kw_only=True):

@@ -106,21 +106,26 @@ class SearchEngine:
         self._metrics = metrics
         self._tasks = tasks
         self._min_coverage = consortium.settings.min_coverage
-        max_shard_count = max(site.shard_count for site in consortium.sites)
         self._contexts: dict[bool, ScatterContext] = {}
         # Other scopes than the plain ones have a batcher only until it dispatches.
-        self._batchers: dict[_Scope, Batcher[_Query]] = {}
-        for scope in _PLAIN_SCOPES:
-            routes = SiteRoutes(network, consortium, scope.options)
-            context = ScatterContext(network.identity.site, routes, versions, metrics, max_shard_count)
-            self._contexts[scope.options.exact] = context
-            self._batchers[scope] = Batcher(partial(self._dispatch_batch, scope))
-        self.routes = self._contexts[False].routes
+        self._batchers: dict[_Scope, Batcher[_Query]] = {
+            scope: Batcher(partial(self._dispatch_batch, scope)) for scope in _PLAIN_SCOPES
+        }
+        self.create_routes(network, consortium)
         self._admission = AdmissionController()
         self._exact_slots = asyncio.Semaphore(MAX_RUNNING_EXACT_QUERIES)
         self._exact_query_count = 0
         self._version_waiter_count = 0
         self._probe_task: asyncio.Task[None] | None = None
+
+    def create_routes(self, network: Network, consortium: Consortium) -> None:
+        """Route to the sites of `consortium`. Batches in flight keep their earlier routes."""
+        site, max_shard_count = network.identity.site, max(each.shard_count for each in consortium.sites)
+        for scope in _PLAIN_SCOPES:
+            routes = SiteRoutes(network, consortium, scope.options)
+            context = ScatterContext(site, routes, self._versions, self._metrics, max_shard_count)
+            self._contexts[scope.options.exact] = context
+        self.routes = self._contexts[False].routes
 
     async def search(
         self, request: SearchRequest, arrival_time: float, origin: QueryOrigin | None = None

@@ -16,6 +16,9 @@ class SearchMetrics:
         self.site_failovers = create_counter("site_failovers", "Site requests that replaced a failed one")
         self.reruns = create_counter("search_reruns", "Searches repeated under a newer model version")
         self.errors = create_counter("search_errors", "Refused searches", "code")
+        # A series that first appears with the value 1 would show no increase.
+        for code in ("insufficient_coverage", "overloaded"):
+            self.errors.labels(code)
         self.missing_sites = create_counter(
             "search_missing_sites", "Sites that a search did not cover", "site", "reason"
         )

@@ -8,6 +8,7 @@ from datetime import UTC, datetime, timedelta
 from typing import Self
 
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec, ed25519
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
@@ -46,6 +47,18 @@ def get_subject_attribute(certificate: x509.Certificate, oid: x509.ObjectIdentif
     return next((str(attribute.value) for attribute in certificate.subject.get_attributes_for_oid(oid)), "")
 
 
+def format_serial(certificate: x509.Certificate) -> str:
+    return f"{certificate.serial_number:x}"
+
+
+def is_issued_by(certificate: x509.Certificate, authority: x509.Certificate) -> bool:
+    try:
+        certificate.verify_directly_issued_by(authority)
+    except (ValueError, TypeError, InvalidSignature):
+        return False
+    return True
+
+
 def list_certificate_hosts(certificate: x509.Certificate) -> list[str]:
     names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
     return [str(name.value) for name in names]
@@ -57,17 +70,22 @@ class CertificateAuthority:
     private_key: ec.EllipticCurvePrivateKey
 
     @classmethod
-    def create(cls, organisation: str) -> Self:
+    def create(cls, organisation: str, key: ec.EllipticCurvePrivateKey | None = None) -> Self:
         """Create a self-signed authority that cannot delegate to intermediate authorities."""
-        key = generate_private_key()
+        key = key or generate_private_key()
         # OpenSSL finds an issuer by its subject, so authorities in one bundle need distinct subjects.
         subject = _create_subject(organisation, "authority", f"Tenbridge CA {secrets.token_hex(8)}")
         builder = _start_certificate(subject, key.public_key(), AUTHORITY_VALIDITY, is_authority=True)
         return cls(_sign_certificate(builder, subject, key), key)
 
     @classmethod
-    def decode(cls, certificate_pem: bytes, key_pem: bytes) -> Self:
-        return cls(x509.load_pem_x509_certificate(certificate_pem), decode_private_key(key_pem))
+    def decode(cls, bundle_pem: bytes, key_pem: bytes) -> Self:
+        """Return the authority of the bundle that `key_pem` belongs to."""
+        key = decode_private_key(key_pem)
+        for certificate in x509.load_pem_x509_certificates(bundle_pem):
+            if certificate.public_key() == key.public_key():
+                return cls(certificate, key)
+        raise ValueError("no certificate matches the private key")
 
     @property
     def organisation(self) -> str:

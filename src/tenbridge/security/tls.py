@@ -4,27 +4,41 @@ import ssl
 from typing import cast, get_args
 
 from cryptography import x509
-from cryptography.exceptions import InvalidSignature
 from cryptography.x509.oid import NameOID
 
-from tenbridge.config import OPERATOR, Consortium, ProcessConfig
+from tenbridge.config import OPERATOR, Consortium, ProcessConfig, SiteEntry
 from tenbridge.errors import AuthenticationError, ConfigurationError
 from tenbridge.protocol.method import Identity, Role
+from tenbridge.security.certificates import format_serial, is_issued_by
 
 
 class TrustStore:
-    """One certificate authority per organisation, each trusted for that organisation's name only."""
+    """The certificate authorities of each organisation, which are trusted for its name only.
+
+    An organisation has one authority, or two while it rotates it.
+    """
 
     def __init__(self, consortium: Consortium) -> None:
-        authorities = {site.name: site.ca_certificate for site in consortium.sites}
-        authorities[OPERATOR] = consortium.ca_certificate
-        self._bundle = "\n".join(authorities.values())
-        self._authorities: dict[str, x509.Certificate] = {}
-        for name, pem in authorities.items():
-            try:
-                self._authorities[name] = x509.load_pem_x509_certificate(pem.encode())
-            except ValueError as error:
-                raise ConfigurationError(f"ca_certificate of {name!r} is not a PEM certificate") from error
+        self.update_members(consortium)
+
+    def update_members(self, consortium: Consortium) -> None:
+        """After a ConfigurationError nothing has changed."""
+        entries: dict[str, Consortium | SiteEntry] = {OPERATOR: consortium}
+        for site in consortium.sites:
+            if site.name in entries:
+                raise ConfigurationError(f"site={site.name!r} occurs twice in the consortium file")
+            entries[site.name] = site
+        self._authorities = {
+            name: load_authorities(name, entry.ca_certificate) for name, entry in entries.items()
+        }
+        self._revoked_serials = {name: set(entry.revoked_serials) for name, entry in entries.items()}
+        self._bundle = "\n".join(entry.ca_certificate for entry in entries.values())
+
+    def find_issuer(self, organisation: str, certificate: x509.Certificate) -> x509.Certificate:
+        for authority in self._authorities.get(organisation, ()):
+            if is_issued_by(certificate, authority):
+                return authority
+        raise AuthenticationError("certificate was not issued by the organisation it names")
 
     def verify_certificate(self, der: bytes) -> Identity:
         """Return the subject, provided that the organisation it names issued the certificate."""
@@ -34,9 +48,11 @@ class TrustStore:
                 str(certificate.subject.get_attributes_for_oid(oid)[0].value)
                 for oid in (NameOID.ORGANIZATION_NAME, NameOID.ORGANIZATIONAL_UNIT_NAME, NameOID.COMMON_NAME)
             )
-            certificate.verify_directly_issued_by(self._authorities[site])
-        except (ValueError, TypeError, LookupError, InvalidSignature) as error:
-            raise AuthenticationError("certificate was not issued by the organisation it names") from error
+        except (ValueError, LookupError) as error:
+            raise AuthenticationError("certificate names no organisation, role and process") from error
+        self.find_issuer(site, certificate)
+        if (serial := format_serial(certificate)) in self._revoked_serials[site]:
+            raise AuthenticationError(f"certificate serial={serial} of name={name!r} is revoked")
         if role not in get_args(Role) or (role == "coordinator") != (site == OPERATOR):
             raise AuthenticationError(f"role={role!r} is not valid for organisation={site!r}")
         return Identity(site, cast(Role, role), name)
@@ -66,3 +82,10 @@ class TrustStore:
         except OSError as error:
             raise ConfigurationError(f"key_file={config.key_file}: {error}") from error
         return context
+
+
+def load_authorities(organisation: str, pem: str) -> list[x509.Certificate]:
+    try:
+        return x509.load_pem_x509_certificates(pem.encode())
+    except ValueError as error:
+        raise ConfigurationError(f"ca_certificate of {organisation!r} is not a PEM certificate") from error

@@ -124,8 +124,9 @@ class Connection(asyncio.Protocol):
         self._handshake_timer.cancel()
         if self._tls.selected_alpn_protocol() != WIRE_PROTOCOL:
             raise AuthenticationError(f"the other end does not speak protocol={WIRE_PROTOCOL!r}")
-        certificate = self._tls.getpeercert(binary_form=True) or b""
-        self.accept_identity(self._trust_store.verify_certificate(certificate))
+        self.certificate = self._tls.getpeercert(binary_form=True) or b""
+        self.remote_identity = self._trust_store.verify_certificate(self.certificate)
+        self.accept_identity(self.remote_identity)
         self.is_open = True
 
     def _flush_queue(self) -> None:

@@ -88,12 +88,12 @@ class Channel:
         self.calls: dict[int, tuple[Method[Any, Any], Callable[[Any], None]]] = {}
         self.unsent_frames: dict[int, tuple[bytes, bytes]] = {}
         self.has_failed = False
+        self.context = context
         self._trust_store = trust_store
-        self._context = context
         self._task: asyncio.Task[None] | None = None
 
     def start(self) -> None:
-        if self._task is None:
+        if self._task is None and not self.peer.is_closed:
             self._task = asyncio.create_task(self._maintain_connection(), name=f"connect {self.peer.name}")
 
     def close(self) -> None:
@@ -101,15 +101,24 @@ class Channel:
             self._task.cancel()
         if self.connection is not None:
             self.connection.close()
+            self.connection = None
+        self._fail_calls("it was removed, or this process is stopping")
 
     def fail_call(self, call_id: int, error: TenbridgeError) -> None:
         if (call := self.calls.pop(call_id, None)) is not None:
             call[1](error)
 
+    def _fail_calls(self, reason: str) -> None:
+        self.has_failed = True
+        self.unsent_frames.clear()
+        failure = UnreachableError(f"{self.peer.name} at {self.peer.address} is unreachable: {reason}")
+        for call_id in self.calls:
+            asyncio.get_running_loop().call_soon(self.fail_call, call_id, failure)
+
     async def _open_connection(self) -> ClientConnection:
         async with asyncio.timeout(SYN_TIMEOUT_S):
             _, connection = await asyncio.get_running_loop().create_connection(
-                lambda: ClientConnection(self._trust_store, self._context, self),
+                lambda: ClientConnection(self._trust_store, self.context, self),
                 *split_address(self.peer.address),
             )
         try:
@@ -122,7 +131,6 @@ class Channel:
         return connection
 
     async def _maintain_connection(self) -> None:
-        loop = asyncio.get_running_loop()
         delay_s = MIN_RECONNECT_DELAY_S
         while True:
             try:
@@ -140,11 +148,7 @@ class Channel:
                     delay_s = MIN_RECONNECT_DELAY_S
                 if self.peer.on_disconnect is not None:
                     self.peer.on_disconnect(self.peer.name)
-            self.has_failed = True
-            self.unsent_frames.clear()
-            failure = UnreachableError(f"{self.peer.name} at {self.peer.address} is unreachable: {reason}")
-            for call_id in self.calls:
-                loop.call_soon(self.fail_call, call_id, failure)
+            self._fail_calls(reason)
             await asyncio.sleep(delay_s * random.uniform(0.5, 1))
             delay_s = min(2 * delay_s, MAX_RECONNECT_DELAY_S)
 
@@ -158,6 +162,7 @@ class Peer:
         self.identity = identity
         self.name = identity.name
         self.address = address
+        self.is_closed = False
         self.last_receive_time = 0.0
         self.round_trip_s = 0.0
         self.on_disconnect: Callable[[str], None] | None = None
@@ -173,8 +178,19 @@ class Peer:
         self._channels[0].start()
 
     def close(self) -> None:
+        """Fail the calls in progress and all later ones."""
+        self.is_closed = True
         for channel in self._channels:
             channel.close()
+
+    def update_endpoint(self, address: str, context: ssl.SSLContext) -> None:
+        """Use `address` and `context` from the next connection on."""
+        self.address = address
+        for channel in self._channels:
+            channel.context = context
+
+    def list_connections(self) -> list[ClientConnection]:
+        return [channel.connection for channel in self._channels if channel.connection is not None]
 
     def start_call(
         self,

@@ -1,44 +1,86 @@
 """The HTTPS listener."""
 
+import asyncio
 import ssl
 from pathlib import Path
 
 from aiohttp import web
+from aiohttp.typedefs import Handler
 
+from tenbridge.clock import read_clock
 from tenbridge.config import split_address
 from tenbridge.errors import ConfigurationError
 
 KEEPALIVE_TIMEOUT_S = 300.0
+DRAIN_TIMEOUT_S = 7.0
+# A busy client sends its next request within this time, and is then told to close its connection.
+DRAIN_IDLE_PERIOD_S = 0.25
 SHUTDOWN_TIMEOUT_S = 2.0
 CONNECTION_BACKLOG = 2048
 
 
+class HttpsServer(web.AppRunner):
+    """A handler is cancelled when its client disconnects. There is no access log: paths hold document ids."""
+
+    def __init__(self, application: web.Application) -> None:
+        super().__init__(
+            application,
+            access_log=None,
+            handler_cancellation=True,
+            keepalive_timeout=KEEPALIVE_TIMEOUT_S,
+            shutdown_timeout=SHUTDOWN_TIMEOUT_S,
+        )
+        self.context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+        self._request_count = 0
+        self._is_draining = False
+
+        @web.middleware
+        async def track_request(request: web.Request, handler: Handler) -> web.StreamResponse:
+            self._request_count += 1
+            try:
+                response = await handler(request)
+            finally:
+                self._request_count -= 1
+            if self._is_draining:
+                response.force_close()
+            return response
+
+        application.middlewares.insert(0, track_request)
+
+    def load_certificate(self, certificate_file: Path, key_file: Path) -> None:
+        """Present this certificate to new connections."""
+        try:
+            # A failed load would leave `context` with a certificate that its key does not match.
+            for context in (ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), self.context):
+                context.load_cert_chain(certificate_file, key_file)
+        except OSError as error:
+            raise ConfigurationError(
+                f"cannot load certificate_file={certificate_file} with key_file={key_file}: {error}"
+            ) from error
+
+    async def drain_requests(self) -> None:
+        """Stop listening, and keep serving the open connections until they are idle."""
+        self._is_draining = True
+        for site in self.sites:
+            await site.stop()
+        deadline = read_clock() + DRAIN_TIMEOUT_S
+        while self.server is not None and self.server.connections and read_clock() < deadline:
+            await asyncio.sleep(DRAIN_IDLE_PERIOD_S)
+            if not self._request_count:
+                return
+
+
 async def start_https_server(
     application: web.Application, address: str, certificate_file: Path, key_file: Path
-) -> web.AppRunner:
-    """Listen on `address` until `cleanup` is called on the result.
-
-    A handler is cancelled when its client disconnects. There is no access log, since paths hold document ids.
-    """
-    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    try:
-        context.load_cert_chain(certificate_file, key_file)
-    except OSError as error:
-        raise ConfigurationError(
-            f"cannot load certificate_file={certificate_file} with key_file={key_file}: {error}"
-        ) from error
-    runner = web.AppRunner(
-        application,
-        access_log=None,
-        handler_cancellation=True,
-        keepalive_timeout=KEEPALIVE_TIMEOUT_S,
-        shutdown_timeout=SHUTDOWN_TIMEOUT_S,
-    )
-    await runner.setup()
+) -> HttpsServer:
+    """Listen on `address` until `cleanup` is called on the result."""
+    server = HttpsServer(application)
+    server.load_certificate(certificate_file, key_file)
+    await server.setup()
     host, port = split_address(address)
     try:
-        await web.TCPSite(runner, host, port, ssl_context=context, backlog=CONNECTION_BACKLOG).start()
+        await web.TCPSite(server, host, port, ssl_context=server.context, backlog=CONNECTION_BACKLOG).start()
     except OSError as error:
-        await runner.cleanup()
+        await server.cleanup()
         raise ConfigurationError(f"cannot listen on https_address={address!r}: {error}") from error
-    return runner
+    return server

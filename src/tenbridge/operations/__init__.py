@@ -1,0 +1,1 @@
+"""What a running process offers its operator: reloading and metrics."""

@@ -1,0 +1,67 @@
+"""The figures that every process reports about itself, and their Prometheus form."""
+
+import shutil
+import time
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import Any
+
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from tenbridge.operations.reloading import Reloader
+from tenbridge.protocol.status import ProcessFigures
+from tenbridge.transport.network import Network
+
+_GAUGES = {
+    "disk_free_bytes": "Free space on the file system of the data directory",
+    "disk_size_bytes": "Size of the file system of the data directory",
+    "certificate_expiry_timestamp_seconds": "End of the validity of the certificate in use",
+    "authority_expiry_timestamp_seconds": "End of the validity of the authority that issued it",
+    "reload_failed": "1 if the last reload found an invalid file",
+    "restart_required": "1 if the last reload found a change that needs a restart",
+}
+
+
+class ProcessMonitor(Collector):
+    def __init__(self, data_directory: Path, network: Network, reloader: Reloader[Any]) -> None:
+        self._data_directory = data_directory
+        self._network = network
+        self._reloader = reloader
+
+    def read_figures(self) -> ProcessFigures:
+        network = self._network
+        try:
+            size_bytes, _, free_bytes = shutil.disk_usage(self._data_directory)
+        except OSError:
+            size_bytes = free_bytes = 0
+        authority = network.trust_store.find_issuer(network.identity.site, network.certificate)
+        return ProcessFigures(
+            disk_free_bytes=free_bytes,
+            disk_size_bytes=size_bytes,
+            certificate_expiry_timestamp_seconds=network.certificate.not_valid_after_utc.timestamp(),
+            authority_expiry_timestamp_seconds=authority.not_valid_after_utc.timestamp(),
+            reload_failed=self._reloader.has_failed,
+            restart_required=bool(self._reloader.pending_fields),
+            cpu_seconds=time.process_time(),
+        )
+
+    def read_named_figures(self) -> dict[str, ProcessFigures]:
+        return {self._network.identity.name: self.read_figures()}
+
+    def collect(self) -> Iterator[Metric]:
+        return collect_process_metrics(self.read_named_figures())
+
+
+def collect_process_metrics(figures_by_process: Mapping[str, ProcessFigures]) -> Iterator[Metric]:
+    families: dict[str, GaugeMetricFamily | CounterMetricFamily] = {
+        field: GaugeMetricFamily(f"tenbridge_{field}", documentation, labels=["process"])
+        for field, documentation in _GAUGES.items()
+    }
+    families["cpu_seconds"] = CounterMetricFamily(
+        "tenbridge_cpu_seconds", "CPU time of the process, without a node's worker", labels=["process"]
+    )
+    for field, family in families.items():
+        for process, figures in figures_by_process.items():
+            family.add_metric([process], getattr(figures, field))
+        yield family
