@@ -97,7 +97,7 @@ async def _run_services(
     ShardAccessService(network, shards)
     StatusService(network, shards, slots, backfill, embedder, ProcessMonitor(directory, network, reloader))
     network.register(READ_AUDIT, lambda _, query: audit.read_chunk(query))
-    training = TrainingService(network, config, consortium, sampler, worker, models)
+    training = TrainingService(network, reloader.config, network.consortium, sampler, worker, models)
     reloader.callbacks.append(training.configure)
     leadership = LeadershipBalancer(shards, slots, tasks)
     VectorScrubber(shards, tasks)

@@ -29,6 +29,7 @@ class Reloader(Generic[ConfigT]):
 
     def __init__(self, config_path: Path, config: ConfigT, network: Network, tasks: TaskSet) -> None:
         self.callbacks: list[Callable[[ConfigT, Consortium], None]] = []
+        self.config = config
         self.has_failed = False
         # The changed fields that only a restart applies.
         self.pending_fields: list[str] = []
@@ -52,7 +53,7 @@ class Reloader(Generic[ConfigT]):
             self.has_failed = True
             logger.error("reload failed: %s", error)
             return
-        self.has_failed = False
+        self.config, self.has_failed = config, False
         self.pending_fields = [
             *_list_pending_fields(self._initial_config, config),
             *_list_pending_fields(self._initial_consortium, consortium),
