@@ -82,6 +82,17 @@ def read_gateway_metric(cluster, name, site="site-00", ca_file=None):
     return [sample for sample in samples if sample.name == name]
 
 
+def train_model(cluster, loaders):
+    """Give each loader's site training pairs, and return the round, which must commit."""
+    for loader in loaders:
+        loader.put_document("training-case", "cash deposits below the reporting limit")
+        loader.put_training_pairs([{"query": "structuring", "document_id": "training-case"}])
+    coordinator = cluster.create_coordinator_client()
+    result = coordinator.wait_for_round(coordinator.start_round())
+    assert result.state == "committed", result.failure_reason
+    return result
+
+
 class Load:
     """Searches at every gateway of `sites`, and writes at each of them. No HTTP error is retried.
 

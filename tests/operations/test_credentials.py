@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from tenbridge import CoordinatorClient
 from tenbridge.config import OPERATOR, NodeEntry, ProcessConfig, split_address
 from tenbridge.errors import PermissionDeniedError, UnreachableError
 from tenbridge.protocol.documents import GET_DOCUMENT, GetRequest
@@ -26,8 +27,9 @@ from tests.operations.support import (
     replace_consortium_file,
     run_load,
     run_provision_command,
+    train_model,
 )
-from tests.support import LocalCluster
+from tests.support import LocalCluster, wait_until
 
 
 @pytest.fixture(scope="module")
@@ -55,11 +57,6 @@ def call_node(kit, consortium, node, method, request):
             network.close()
 
     return asyncio.run(send_request())
-
-
-def train_model(cluster):
-    with cluster.create_coordinator_client() as coordinator:
-        assert coordinator.wait_for_round(coordinator.start_round()).state == "committed"
 
 
 def test_renewal_changes_the_key_of_https_and_internal_tls(cluster):
@@ -177,8 +174,26 @@ def test_authorities_rotate_under_load_and_rounds_still_commit(cluster, tmp_path
     with run_load(cluster, cluster.site_names):
         run_step("switch")
         run_step("finish")
-        train_model(cluster)
+        train_model(cluster, [cluster.create_client(site, "loader") for site in cluster.site_names])
     consortium = load_consortium_file(cluster)
     assert old_consortium.sites[0].ca_certificate not in consortium.sites[0].ca_certificate
     with pytest.raises(UnreachableError):
         call_node(old_kit, old_consortium, "site-01-node-0", PING_SEARCH, Empty())
+
+
+@pytest.mark.skipif(shutil.which("etcd") is None, reason="etcd is not on PATH")
+def test_operator_rotates_the_authority_of_etcd_and_three_coordinators(start_cluster):
+    cluster = start_cluster(
+        settings=SETTINGS, sites=1, shards=1, replicas=1, nodes_per_site=1, coordinators=3
+    )
+    for step in ("start", "switch", "finish"):
+        run_provision_command(cluster, OPERATOR, "rotate-ca", step)
+        publish_entries(cluster)
+        for member in cluster.list_names("etcd"):
+            cluster.restart(member)
+        reload_processes(cluster, cluster.list_names(site="site-00"))
+        reload_processes(cluster, cluster.list_names("coordinator"), "restarting the service")
+    access, ca_file = cluster.state.coordinator, open_organisation(cluster, OPERATOR).ca_file
+    for url in access.urls:
+        with CoordinatorClient(url, access.token, ca_file) as coordinator:
+            assert wait_until(lambda coordinator=coordinator: coordinator.list_models().active_version) == 1

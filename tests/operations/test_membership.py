@@ -12,7 +12,14 @@ from tenbridge.cluster.ports import PortReservation
 from tenbridge.cluster.processes import ProcessGroup, spawn_process, stop_groups
 from tenbridge.config import NodeConfig, load_config
 from tenbridge.errors import UnavailableError
-from tests.operations.support import SETTINGS, open_organisation, publish_entries, reload_processes, run_load
+from tests.operations.support import (
+    SETTINGS,
+    open_organisation,
+    publish_entries,
+    reload_processes,
+    run_load,
+    train_model,
+)
 from tests.support import wait_until
 from tests.support.commands import COMMAND
 
@@ -79,8 +86,8 @@ def test_bank_joins_and_leaves_during_cutovers_without_a_failed_search(start_clu
             wait_for_search(joining_version, 3)
             east_loader.put_document("case-1", "laundered casino chips")
             wait_until(lambda: analyst.search("laundered casino chips").hits[0].site == "east")
-            trained = coordinator.wait_for_round(coordinator.start_round())
-            assert trained.state == "committed" and "east" in trained.contributors
+            loaders = [cluster.create_client(name, "loader") for name in cluster.site_names]
+            assert "east" in train_model(cluster, [east_loader, *loaders]).contributors
             leaving_version = coordinator.roll_back_model(1)
             assert wait_until(lambda: east_analyst.search("forged invoice")).coverage.site_count == 3
 

@@ -8,9 +8,17 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tenbridge.cluster.descriptions import NodeDescription
+from tenbridge.cluster.launcher import Launcher
 from tenbridge.cluster.rolling_restart import run_restart_command
+from tenbridge.config import encode_config
 from tenbridge.errors import ConfigurationError, UnavailableError
-from tests.operations.support import SETTINGS, create_http_client, read_gateway_metric, run_load
+from tests.operations.support import (
+    SETTINGS,
+    create_http_client,
+    open_organisation,
+    read_gateway_metric,
+    run_load,
+)
 from tests.support import LocalCluster, wait_until
 from tests.support.commands import run_command
 
@@ -68,6 +76,18 @@ def test_rolling_restart_stops_nothing_at_an_unhealthy_site(cluster):
     assert "site-00-node-2 does not answer" in result.stderr
     assert cluster.state.processes == processes
     cluster.restart("site-00-node-2")
+
+
+def test_deployed_restart_runs_the_command_for_each_process(cluster, tmp_path):
+    cluster.wait_until_healthy()
+    description_file = tmp_path / "site.toml"
+    description_file.write_bytes(encode_config(Launcher(cluster.directory).load_layout().sites[1]))
+    directory = open_organisation(cluster, "site-01").path
+    command = f"touch {tmp_path}/{{name}}"
+    run_command("rolling-restart", description_file, "--directory", directory, "--command", command)
+    assert sorted(path.name for path in tmp_path.glob("site-01-*")) == sorted(
+        cluster.list_names(site="site-01")
+    )
 
 
 def test_restart_command_gets_the_name_and_host_as_plain_words(tmp_path):
