@@ -56,9 +56,9 @@ def resize_file_system(directory, size):
     subprocess.run(["mount", "-o", f"remount,size={size}", directory], check=True)
 
 
-def corrupt_index_files(directory, generator):
-    """Overwrite a range in up to three index files. Return their paths."""
-    paths = [path for path in list_files(Path(directory, "indexes")) if get_used_size(path)]
+def corrupt_ranges(pattern, directory, generator):
+    """Overwrite a range in up to three of the files that match `pattern`. Return their paths."""
+    paths = [path for path in list_files(*Path(directory).glob(pattern)) if get_used_size(path)]
     paths = generator.sample(paths, min(3, len(paths)))
     for path in paths:
         used_size = get_used_size(path)

@@ -3,6 +3,7 @@
 import asyncio
 import signal
 import time
+from functools import partial
 
 from tests.faults import disks
 
@@ -147,7 +148,15 @@ async def roll_back_disks(fault, names):
 
 
 async def corrupt_segment(fault):
-    await corrupt_files(fault, disks.corrupt_index_files)
+    await corrupt_files(fault, partial(disks.corrupt_ranges, "indexes"))
+
+
+async def corrupt_document_store(fault):
+    await corrupt_files(fault, partial(disks.corrupt_ranges, "documents/*/*/*.sst"))
+
+
+async def corrupt_weights(fault):
+    await corrupt_files(fault, partial(disks.corrupt_ranges, "models"))
 
 
 async def corrupt_log_tail(fault):
@@ -218,6 +227,8 @@ UNPRIVILEGED_FAULTS = {
     replace_stateless_disk: 1,
     corrupt_segment: 1,
     corrupt_log_tail: 1,
+    corrupt_document_store: 1,
+    corrupt_weights: 1,
     lose_registry: 1,
     roll_back_registry: 1,
     crash_coordinator_in_phase: 4,
