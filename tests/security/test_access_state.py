@@ -36,6 +36,13 @@ def test_delayed_creation_does_not_restore_a_revoked_token():
     assert state.tokens[token.sha256].is_revoked
 
 
+def test_different_histories_have_different_token_revisions():
+    original, restored = AccessState(), AccessState()
+    original.add_token(create_token("ana"))
+    restored.add_token(create_token("bo"))
+    assert original.token_revision != restored.token_revision
+
+
 def test_expired_tokens_free_their_names_and_capacity(monkeypatch):
     monkeypatch.setattr(access_state, "MAX_TOKENS", 1)
     state = AccessState()

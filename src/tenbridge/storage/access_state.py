@@ -1,5 +1,7 @@
 """The policy and the named tokens, as part of shard 0's state. A repeated command changes nothing."""
 
+import hashlib
+
 import msgspec
 
 from tenbridge.errors import ConflictError, LimitExceededError, TenbridgeError
@@ -32,10 +34,15 @@ class AccessState(msgspec.Struct):
         if len(unexpired) >= MAX_TOKENS:
             return LimitExceededError(f"the site has reached the limit of {MAX_TOKENS} unexpired tokens")
         self.tokens = unexpired | {token.sha256: token}
-        self.token_revision += 1
+        self._advance_token_revision(token.sha256)
         return None
 
     def revoke_token(self, sha256: str) -> None:
         if (token := self.tokens.get(sha256)) is not None and not token.is_revoked:
             self.tokens[sha256] = msgspec.structs.replace(token, is_revoked=True)
-            self.token_revision += 1
+            self._advance_token_revision(sha256)
+
+    def _advance_token_revision(self, sha256: str) -> None:
+        """A counter would repeat its values after a restore, and a gateway would then keep a stale copy."""
+        digest = hashlib.sha256(f"{self.token_revision} {sha256}".encode()).digest()
+        self.token_revision = int.from_bytes(digest[:7])
