@@ -162,7 +162,7 @@ def replace_deployed_node(
     )
     print_text(f"Next: install {organisation.kits_directory / name} on a host without data, and start it.")
     if has_moved:
-        print_text("Then copy consortium.toml from the other kits to their hosts, and restart them in turn.")
+        print_text("Then copy the other kits to their hosts, and reload those processes.")
         print_text(
             f"Send {organisation.entry_file} to the operator, so that other members learn the address."
         )

@@ -17,7 +17,7 @@ from rocksdict import Rdict, WriteBatch
 from tenbridge.cluster.launcher import Launcher
 from tenbridge.cluster.organisation import CONFIG_FILE
 from tenbridge.cluster.state import load_cluster_state
-from tenbridge.config import Consortium, NodeConfig, load_config
+from tenbridge.config import Consortium, NodeConfig, load_config, load_consortium
 from tenbridge.errors import ConfigurationError, ConflictError, TenbridgeError, UnavailableError
 from tenbridge.files import sync_path
 from tenbridge.protocol.backup import (
@@ -62,7 +62,7 @@ class RestorePlan(msgspec.Struct, frozen=True):
 def plan_restore(backup_path: Path, config_path: Path, *, use_coordinator: bool = True) -> RestorePlan:
     """`config_path` is any node's. The site must be down, so that it promises nothing after the plan."""
     config = load_config(config_path, NodeConfig)
-    consortium = load_config(config.consortium_file, Consortium)
+    consortium = load_consortium(config)
     with backup_path.open("rb") as file:
         summary = verify_backup(file)
     site = consortium.get_site(config.site)
@@ -108,7 +108,7 @@ def _require_no_documents(data_directory: Path) -> None:
 def install_backup(backup_path: Path, config_path: Path, plan: RestorePlan, *, discard_data: bool) -> None:
     """Give a stopped node its shards. Its former data goes only after the whole backup has been read."""
     config = load_config(config_path, NodeConfig)
-    site = load_config(config.consortium_file, Consortium).get_site(config.site)
+    site = load_consortium(config).get_site(config.site)
     shards = next((node.shards for node in site.nodes if node.name == config.name), None)
     if shards is None or plan.backup.site != site.name:
         raise ConfigurationError(
