@@ -112,3 +112,5 @@ def test_training_fields_reach_the_kits_of_existing_nodes(tmp_path):
     fields = {"train": False, "excluded_terms": ("Project Heron",)}
     provisioning.provision_site(replace(site, **fields), east)
     assert load_config(config_file, NodeConfig) == replace(old_config, **fields)
+    provisioning.provision_site(site, east)
+    assert not load_config(config_file, NodeConfig).train

@@ -93,8 +93,8 @@ class SiteDescription(OrganisationDescription, frozen=True, kw_only=True):
     replica_count: Annotated[int, Meta(ge=1, le=3)] = 3
     nodes: Annotated[tuple[NodeDescription, ...], Meta(min_length=1)]
     gateways: Annotated[tuple[GatewayDescription, ...], Meta(min_length=1)]
-    train: bool = True
-    excluded_terms: tuple[str, ...] = ()
+    train: bool | None = None
+    excluded_terms: tuple[str, ...] | None = None
 
     @property
     def processes(self) -> tuple[ProcessDescription, ...]:

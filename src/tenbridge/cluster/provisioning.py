@@ -217,13 +217,15 @@ def _get_common_fields(
 
 
 def _write_training_fields(site: SiteDescription, config_file: Path) -> None:
-    """Any node may train for its site, so these fields must be equal on all nodes, existing ones included."""
-    config = load_config(config_file, NodeConfig)
-    if (config.train, config.excluded_terms) != (site.train, site.excluded_terms):
-        # The plain table keeps the relative paths that `load_config` resolves.
+    """Any node may train for its site, so existing kits get these fields too.
+
+    A field that the description omits keeps its value, so that no manual opt-out is undone.
+    """
+    fields = {"train": site.train, "excluded_terms": site.excluded_terms}
+    if described_fields := {name: value for name, value in fields.items() if value is not None}:
+        # The plain table keeps the relative paths that `load_config` would resolve.
         table = msgspec.toml.decode(config_file.read_text(encoding="utf-8-sig"))
-        fields = {"train": site.train, "excluded_terms": site.excluded_terms}
-        write_atomically(config_file, msgspec.toml.encode(table | fields))
+        write_atomically(config_file, msgspec.toml.encode(table | described_fields))
 
 
 def _check_site_entry(site: SiteEntry) -> None:
