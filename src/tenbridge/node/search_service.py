@@ -13,6 +13,7 @@ from tenbridge.node.control import SiteControl
 from tenbridge.node.lease_queue import LeaseWaitQueue
 from tenbridge.node.policy import PolicyService
 from tenbridge.node.search_local import LocalSearcher
+from tenbridge.node.utilization import UtilizationMeter
 from tenbridge.node.search_router import MIN_SHARD_HEDGE_DELAY_S, RouterContext, ShardRoutes, SiteSearch
 from tenbridge.node.shards import LocalShards
 from tenbridge.protocol.audit import ServedBatch
@@ -59,6 +60,7 @@ class SearchService:
         self._searcher = LocalSearcher(shards, self._counters)
         # Every task belongs to an incoming call, and is cancelled when that call's connection closes.
         tasks = TaskSet()
+        self._meter = UtilizationMeter()
         self._lease_queue = LeaseWaitQueue(shards, tasks)
         self._routed_calls: dict[str, set[IncomingCall]] = {}
         self._contexts: dict[bool, RouterContext] = {}
@@ -106,8 +108,9 @@ class SearchService:
                 self._send_reply(call, result)
                 return
             plan = None
-        self._check_vectors(batch)
-        if plan is not None:
+        if plan is None:
+            self._check_vectors(batch)
+        else:
             request = replace(request, shards=[shard for shard in shards if shard not in local_shards])
 
         routed_calls = self._routed_calls.setdefault(call.caller.site, set())
@@ -177,5 +180,6 @@ class SearchService:
                 result.failure,
                 result.record,
                 result.is_withheld,
+                self._meter.read_utilization(),
             )
         )

@@ -42,6 +42,7 @@ class SearchOptions(Struct, frozen=True, array_like=True, gc=False):
 class QueryBatch(Struct, frozen=True, array_like=True, gc=False):
     """`vectors` holds one float32 row per element of `limits`, which are the queries' k.
 
+    `floors` is empty, or holds for each row the score below which the caller expects to discard hits.
     The last `len(identifiers)` rows repeat the queries that hold identifiers. Their hits contain one of them.
 
     A batch without queries is a version probe. It succeeds at a site that has not retired `version`.
@@ -80,6 +81,7 @@ class SiteReply(Struct, frozen=True, array_like=True, gc=False):
     supersedes the requested version. The site's own gateways get whole `documents`, which may omit some hits
     when they are very large. Other sites get them without text, if any metadata field is released.
     `is_withheld` means that there are no hits because the filter needs a field that is not released.
+    `utilization` is the node's recent CPU time per second.
     """
 
     active_version: int
@@ -88,6 +90,7 @@ class SiteReply(Struct, frozen=True, array_like=True, gc=False):
     failure: MissingReason | None = None
     record: Signed | None = None
     is_withheld: bool = False
+    utilization: float = 0.0
 
 
 class ShardRequest(Struct, frozen=True, array_like=True, gc=False):

@@ -1,6 +1,7 @@
 """A query's path through the gateway: admission, batching, encoding, fan-out and the version rules."""
 
 import asyncio
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -26,6 +27,7 @@ from tenbridge.protocol.versions import RolloutRecord
 from tenbridge.rollout.quorums import compute_required
 from tenbridge.search.admission import AdmissionController
 from tenbridge.search.batching import Batcher, compute_window_limit
+from tenbridge.search.floors import MIN_SITE_COUNT, ScoreFloors
 from tenbridge.search.metrics import SearchMetrics
 from tenbridge.search.scatter import Outcome, RankedId, Scatter, ScatterContext, Waiter, create_probe
 from tenbridge.search.sites import SiteRoutes
@@ -67,6 +69,7 @@ class _Query:
     deadline: float
     identifiers: tuple[int, ...]
     future: "asyncio.Future[tuple[Outcome, int] | None]"
+    floor: float
     identifier_index: int | None = None
 
 
@@ -113,6 +116,8 @@ class SearchEngine:
         }
         self.create_routes(network, consortium)
         self._admission = AdmissionController()
+        self._floors = ScoreFloors()
+        self._has_many_sites = len(consortium.sites) >= MIN_SITE_COUNT
         self._exact_slots = asyncio.Semaphore(MAX_RUNNING_EXACT_QUERIES)
         self._exact_query_count = 0
         self._version_waiter_count = 0
@@ -174,19 +179,29 @@ class SearchEngine:
         self, request: SearchRequest, origin: QueryOrigin | None, deadline: float
     ) -> SearchResult:
         scope, identifiers = _create_scope(request), hash_identifiers(request.query)
+        # The scores of filtered and identifier queries follow other distributions.
+        uses_floors = self._has_many_sites and scope is _PLAIN_SCOPES[False] and not identifiers
+        floor = self._floors.get_floor(request.k) if uses_floors else -math.inf
         while True:
             await self._wait_for_model(request.min_version or 0, deadline)
-            query = _Query(request, origin, deadline, identifiers, asyncio.get_running_loop().create_future())
+            future = asyncio.get_running_loop().create_future()
+            query = _Query(request, origin, deadline, identifiers, future, floor)
             if (batcher := self._batchers.get(scope)) is None:
                 batcher = self._batchers[scope] = Batcher(partial(self._dispatch_transient_batch, scope))
             batcher.add_item(
                 query, 2 * request.k if identifiers else request.k, self._admission.in_flight_count > 1
             )
             if (result := await query.future) is not None:
-                break
+                outcome, index = result
+                self._check_coverage(outcome, scope.sites, request.min_coverage)
+                if not uses_floors:
+                    break
+                hits = outcome.hits[index]
+                kth_score = hits[-1][2] if len(hits) == request.k else -math.inf
+                if self._floors.accept_result(request.k, floor, kth_score):
+                    break
+                floor = -math.inf
             self._metrics.reruns.inc()
-        outcome, index = result
-        self._check_coverage(outcome, scope.sites, request.min_coverage)
         version = outcome.record.active.version
         if not await self._wait_for_release(version, deadline):
             raise VersionNotReadyError(
@@ -344,6 +359,7 @@ def _create_batch(
             limits.append(query.request.k)
             identifiers.append(query.identifiers)
     model = record.active
+    floors = [query.floor for query in queries] + [-math.inf] * len(identifiers)
     return QueryBatch(
-        model.version, model.sha256, content, tuple(limits), options, identifiers=tuple(identifiers)
+        model.version, model.sha256, content, tuple(limits), options, tuple(floors), tuple(identifiers)
     )

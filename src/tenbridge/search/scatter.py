@@ -167,6 +167,8 @@ class Scatter:
         else:
             failure = reply.failure
             self._context.versions.report_site_version(self._sites[unit], reply.active_version)
+            if attempt.kind is AttemptKind.FIRST:
+                self._context.routes.record_utilization(self._sites[unit], reply.utilization)
             if reply.record is not None and self._adopt_superseding_record(reply.record):
                 self._resolve_waiters(self._waiters, None)
                 self._stop()

@@ -13,6 +13,10 @@ MIN_SITE_HEDGE_DELAY_S = 0.02
 FOREIGN_ENTRY_NODE_COUNT = 3
 # A busy gateway moves to the next node with every batch. A quiet one stays, and so meets fewer pauses.
 QUERIES_PER_ROTATION = 16
+# Where every node hosts every shard, all gateways use the first node, whose caches then stay warm, until it is
+# this busy. They return to it when the load, divided among the nodes, would leave it well below that.
+SPREAD_UTILIZATION = 0.7
+CONCENTRATE_UTILIZATION = 0.55
 
 
 class SiteRoutes:
@@ -26,13 +30,18 @@ class SiteRoutes:
         # The latest time at which each site left a batch unanswered for long.
         self.overdue_times: dict[str, float] = {}
         self._routes: dict[str, Route] = {}
-        self._query_count = 0
+        self._mirrored_sites: set[str] = set()
         gateway = network.identity
+        self._query_count = zlib.crc32(gateway.name.encode())
         for site in consortium.sites:
             peers = network.get_site(site.name).peers
-            offset = zlib.crc32(f"{gateway.name}/{site.name}".encode()) % len(peers)
-            peers = peers[offset:] + peers[:offset]
-            spread = len(peers) if site.name == gateway.site else min(len(peers), FOREIGN_ENTRY_NODE_COUNT)
+            if all(len(node.shards) == site.shard_count for node in site.nodes):
+                self._mirrored_sites.add(site.name)
+                spread = 1
+            else:
+                offset = zlib.crc32(f"{gateway.name}/{site.name}".encode()) % len(peers)
+                peers = peers[offset:] + peers[:offset]
+                spread = len(peers) if site.name == gateway.site else min(len(peers), FOREIGN_ENTRY_NODE_COUNT)
             self._routes[site.name] = Route([create_peer_target(peer) for peer in peers], self.policy, spread)
             self.peers.update((peer.name, peer) for peer in peers)
 
@@ -44,6 +53,14 @@ class SiteRoutes:
         self._query_count += min(query_count, QUERIES_PER_ROTATION)
         return self._query_count // QUERIES_PER_ROTATION
 
+    def record_utilization(self, site: str, utilization: float) -> None:
+        if site in self._mirrored_sites:
+            route = self._routes[site]
+            if utilization > SPREAD_UTILIZATION:
+                route.spread = len(route.targets)
+            elif utilization * route.spread < CONCENTRATE_UTILIZATION:
+                route.spread = 1
+
     def get_longest_round_trip_s(self) -> float:
         return max([route.targets[0].link.round_trip_s for route in self._routes.values()])
 
@@ -52,7 +69,7 @@ class SiteRoutes:
 
     def connect_entry_nodes(self) -> None:
         for route in self._routes.values():
-            for target in route.targets[: route.spread]:
+            for target in route.targets[: max(route.spread, FOREIGN_ENTRY_NODE_COUNT)]:
                 self.peers[target.name].connect()
 
     def is_every_site_connected(self) -> bool:
