@@ -13,9 +13,9 @@ from tenbridge.node.control import SiteControl
 from tenbridge.node.lease_queue import LeaseWaitQueue
 from tenbridge.node.policy import PolicyService
 from tenbridge.node.search_local import LocalSearcher
-from tenbridge.node.utilization import UtilizationMeter
 from tenbridge.node.search_router import MIN_SHARD_HEDGE_DELAY_S, RouterContext, ShardRoutes, SiteSearch
 from tenbridge.node.shards import LocalShards
+from tenbridge.node.utilization import UtilizationMeter
 from tenbridge.protocol.audit import ServedBatch
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.protocol.search import (

@@ -198,7 +198,7 @@ class SearchEngine:
                     break
                 hits = outcome.hits[index]
                 kth_score = hits[-1][2] if len(hits) == request.k else -math.inf
-                if self._floors.accept_result(request.k, floor, kth_score):
+                if self._floors.accept_result(request.k, floor, kth_score) or read_clock() >= deadline:
                     break
                 floor = -math.inf
             self._metrics.reruns.inc()

@@ -13,8 +13,8 @@ MIN_SITE_HEDGE_DELAY_S = 0.02
 FOREIGN_ENTRY_NODE_COUNT = 3
 # A busy gateway moves to the next node with every batch. A quiet one stays, and so meets fewer pauses.
 QUERIES_PER_ROTATION = 16
-# Where every node hosts every shard, all gateways use the first node, whose caches then stay warm, until it is
-# this busy. They return to it when the load, divided among the nodes, would leave it well below that.
+# Where every node hosts every shard, all gateways use the first node, whose caches then stay warm, until it
+# is this busy. They return to it when the load, divided among the nodes, would leave it well below that.
 SPREAD_UTILIZATION = 0.7
 CONCENTRATE_UTILIZATION = 0.55
 
@@ -41,7 +41,9 @@ class SiteRoutes:
             else:
                 offset = zlib.crc32(f"{gateway.name}/{site.name}".encode()) % len(peers)
                 peers = peers[offset:] + peers[:offset]
-                spread = len(peers) if site.name == gateway.site else min(len(peers), FOREIGN_ENTRY_NODE_COUNT)
+                spread = (
+                    len(peers) if site.name == gateway.site else min(len(peers), FOREIGN_ENTRY_NODE_COUNT)
+                )
             self._routes[site.name] = Route([create_peer_target(peer) for peer in peers], self.policy, spread)
             self.peers.update((peer.name, peer) for peer in peers)
 
