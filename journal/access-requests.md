@@ -21,3 +21,7 @@ amount 10^25, which is valid JSON, failed with `OverflowError`. Replies that hol
 
 **Order of checks.** The per-member limit is checked before the document is looked up. Otherwise a member at
 its limit could tell existing ids from others without ever appearing in the inbox.
+
+**Measured** on a shared machine, with 2,000 documents: 200 cycles of request, document read, approval and
+content read took 3.5 s (18 ms each), and an inbox page of 200 took 10 ms. With 100,000 documents, just after
+their load, the cycles took 14 s and the page 10 ms.

@@ -35,3 +35,12 @@ A very high starting term would keep a former disk from winning elections, but t
 vector columns, and hand them to peers for rows that now belong to other documents. So replication and vector
 requests carry a generation number. A node that sees a newer generation does *not* wipe itself: one mistaken
 `install` on a live site would then destroy every other copy.
+
+## Measured
+
+On a shared machine with a load average near 40, a backup of 2,000 documents took 0.39 s, and one of 100,000
+(71 MB) 2.4 s, with searches at a median of 3.3 ms and at most 29 ms. The four searches during a restore of
+2,000 documents into a site that had just started empty took up to 839 ms; the cause was not established.
+
+A test that changes every byte of a backup in turn found that a larger length in the last frame passed its
+checksum, because the read stopped at the end of the file. The length is now compared too.
