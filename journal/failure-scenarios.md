@@ -68,3 +68,12 @@ The 50 rounds ran on three sites of 5,000 documents. Measuring the data director
 they stayed at 4.8 to 5.0 MiB per node without the model archive. But reference cycles through the backfill's
 tracebacks kept closed indexes alive, and with them the mappings of their deleted files.
 
+| Node of the first site, round 10 to round 50 | Anonymous memory (MiB) | Mapped data files |
+|---|---|---|
+| Before | 52-60 to 86-98 | 18-21, rising to as many as 84 |
+| The backfill keeps no index in a variable | 43-49 to 53-60 | 6 throughout |
+| A failed remote call also raises a new exception object, which forms no cycle | 43-45 to 48-50 | Within the test's limit |
+
+Other changes to the search path landed between the first two rows. About 0.12 MiB per round remains. The likely
+cause, not confirmed, is RocksDB's write buffer: each control entry rewrites the list of manifests, and the run
+ends before the first flush.

@@ -253,7 +253,8 @@ class Peer:
         if result is None:
             raise DeadlineExceededError(f"{self.name} did not answer {method.name} in {timeout_s:.3g} s")
         if isinstance(result, TenbridgeError):
-            raise result
+            # Raising `result` itself would form a cycle through this frame, which holds the callers' data.
+            raise type(result)(result.detail, **result.fields)
         return result
 
     def notify(self, method: Method[RequestT, Any], request: RequestT) -> None:
