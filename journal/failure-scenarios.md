@@ -49,6 +49,7 @@ Files without a directory are in `tests/process/`. Test names are abbreviated.
 | Review | A shard's only replica assigned row numbers again after losing its log tail, and kept the old vectors. |
 | Review | `python -m tenbridge.node` ended with a traceback on a bad configuration file. |
 | Test | Port 99999 was accepted, and the process started without an error. |
+| Test | The launcher took a node that was restarting itself for dead: during `execve` its environment reads as empty. |
 | Test | Retired indexes stayed mapped: see below. |
 
 One expectation was wrong. The P5 test first required a late site to catch up while the coordinator was down. It

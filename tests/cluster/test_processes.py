@@ -37,6 +37,17 @@ def test_paused_group_that_ignores_sigterm_is_stopped(group):
     assert signal_groups([group], 0) == {}
 
 
+def test_process_that_executes_itself_again_counts_as_running(tmp_path):
+    (tmp_path / "script").write_text('exec sh "$0"')
+    process = spawn_process(["sh", str(tmp_path / "script")], str(tmp_path), tmp_path / "log")
+    group = ProcessGroup(process.pid, str(tmp_path))
+    try:
+        assert all(group.is_leader_running() for _ in range(2_000))
+    finally:
+        process.kill()
+        process.wait()
+
+
 def test_child_is_stopped_after_its_leader_was_killed(group):
     os.kill(group.pid, signal.SIGKILL)
     wait_until(lambda: not group.is_leader_running())

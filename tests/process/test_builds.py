@@ -25,7 +25,7 @@ from tests.process.support import (
 from tests.support import wait_until
 
 DOCUMENT_COUNT = 600
-ROWS_PER_S = 150
+ROWS_PER_S = 300
 
 
 @pytest.fixture(scope="module")

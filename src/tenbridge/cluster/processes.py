@@ -19,6 +19,8 @@ from tenbridge.errors import UnavailableError
 
 _MARKER_VARIABLE = "TENBRIDGE_PROCESS"
 _KILL_TIMEOUT_S = 30
+_EXEC_TIMEOUT_S = 2
+_MAX_ENVIRONMENT_BYTES = 2 << 20
 _POLL_INTERVAL_S = 0.05
 
 
@@ -100,10 +102,20 @@ def stop_groups(groups: Sequence[ProcessGroup], grace_period_s: float) -> None:
 
 
 def _has_marker(pid: int, marker: str) -> bool:
-    try:
-        environment = Path(f"/proc/{pid}/environ").read_bytes()
-    except OSError:
-        return False
+    """The environment reads as empty during execve: at a start, and when a node restarts itself."""
+    environment = b""
+
+    def read_environment() -> bool:
+        nonlocal environment
+        # One unbuffered read, because an execve between two reads would truncate the result.
+        try:
+            with open(f"/proc/{pid}/environ", "rb", buffering=0) as file:
+                environment = file.read(_MAX_ENVIRONMENT_BYTES)
+        except OSError:
+            return True
+        return bool(environment) or _get_group_id(pid) is None
+
+    poll_until(read_environment, _EXEC_TIMEOUT_S, interval_s=0.001)
     return os.fsencode(f"{_MARKER_VARIABLE}={marker}") in environment.split(b"\0")
 
 
