@@ -21,3 +21,10 @@ planned never ends under continuous deletes; one job planned after the pass bega
 
 `compact_range` in rocksdict releases the GIL: while 200 MB were compacted in 0.69 s, a Python thread that
 slept 1 ms at a time was never delayed beyond 4.4 ms. So compaction runs in a thread of the node.
+
+## Measured
+
+On a shared machine with a load average of 40 to 60, a forced pass after deleting 1% took 0.27 s for 2,000
+documents and 7.0 s for 100,000, where it ended with the segment rebuild. Straight after loading those
+100,000, it spent the first 14 s in the term index and had nearly finished at 18 s. A benchmark run with
+200,000 documents did not finish within its 130 s limit. Search latency during a large pass was not measured.
