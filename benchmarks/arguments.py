@@ -7,7 +7,7 @@ from typing import get_args
 
 from msgspec.structs import replace
 
-from benchmarks.parallel import count_cores
+from benchmarks.parallel import Part, count_cores
 from benchmarks.profiles import PROFILES, Dataset, RunOptions, StallModel
 
 
@@ -20,6 +20,13 @@ def parse_positive(text: str) -> float:
 def parse_count(text: str) -> int:
     parse_positive(text)
     return int(text)
+
+
+def parse_part(text: str) -> Part:
+    part = Part(*map(parse_count, text.partition("/")[::2]))
+    if part.number > part.total:
+        raise argparse.ArgumentTypeError(f"expected NUMBER/TOTAL with NUMBER <= TOTAL, got {text!r}")
+    return part
 
 
 def parse_setting(text: str) -> tuple[str, str]:
@@ -45,6 +52,12 @@ def add_jobs_argument(parser: argparse.ArgumentParser) -> None:
     )
 
 
+def add_executable_argument(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--tenbridge", default=str(Path(sys.executable).with_name("tenbridge")), help="executable to measure"
+    )
+
+
 def _select_given(arguments: argparse.Namespace, names: tuple[str, ...]) -> dict[str, object]:
     return {name: value for name in names if (value := getattr(arguments, name, None)) is not None}
 
@@ -62,13 +75,11 @@ def create_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser("python -m benchmarks.run", description="See docs/benchmarks.md.")
     add_dataset_arguments(parser)
     add_jobs_argument(parser)
+    add_executable_argument(parser)
 
     group = parser.add_argument_group("cluster")
     group.add_argument("--directory", type=Path, help="keeps the cluster, running, and the reports")
     group.add_argument("--stop", action="store_true", help="stop the cluster in --directory at the end")
-    group.add_argument(
-        "--tenbridge", default=str(Path(sys.executable).with_name("tenbridge")), help="executable to measure"
-    )
     group.add_argument("--nodes-per-site", type=parse_count, default=3)
     group.add_argument("--gateways-per-site", type=parse_count)
     group.add_argument("--set", type=parse_setting, action="append", default=[], metavar="KEY=VALUE")

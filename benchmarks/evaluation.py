@@ -12,7 +12,7 @@ from benchmarks.corpus import get_corpus
 from benchmarks.ground_truth import (
     REQUEST_FILE_NAME,
     TruthRequest,
-    get_truth_path,
+    find_truth_paths,
     select_top_scores,
     write_ground_truth,
 )
@@ -21,6 +21,7 @@ from benchmarks.measurement import WINDOW_FILE_NAME, Window
 from benchmarks.parallel import create_process_pool
 from benchmarks.records import WriteRecord, read_records
 from benchmarks.report import REPORT_FILE_NAME, Report, create_report
+from benchmarks.resources import sum_usage
 
 
 class Evaluation:
@@ -43,16 +44,20 @@ class Evaluation:
     def write_report(self) -> Report:
         """Compute the ground truth of the sites that supplied none. Then remove the large files."""
         window, directory = self._window, self._directory
-        paths = {site: get_truth_path(directory, site) for site in range(window.dataset.site_count)}
-        missing_sites = [site for site, path in paths.items() if not path.exists()]
+        sites = range(window.dataset.site_count)
+        missing_sites = [site for site in sites if not find_truth_paths(directory, site)]
         write_ground_truth(self._request, directory, missing_sites, self._process_count)
         site_numbers = {name: number for number, name in enumerate(window.site_names)}
         checker = AccuracyChecker(get_corpus(window.dataset.seed), site_numbers, self._history, directory)
-        loaded_scores = select_top_scores([np.load(path) for path in paths.values()])
+        loaded_scores = select_top_scores(
+            [np.load(path) for site in sites for path in find_truth_paths(directory, site)]
+        )
         # This process has a BLAS thread per core, and those spin between many small products.
         with create_process_pool(1) as pool:
             accuracy = pool.submit(checker.check_answers, self._analysis.samples, loaded_scores).result()
         writes = read_records(directory.glob("writes-*"), WriteRecord)
+        if usage_paths := list(directory.glob("usage-*")):
+            window.resources = sum_usage(usage_paths, window.start_time, window.duration_s)
         report = create_report(window, self._analysis, accuracy, writes)
         (directory / REPORT_FILE_NAME).write_bytes(msgspec.json.format(msgspec.json.encode(report)))
         if not report.violation_counts:

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from benchmarks.api import get_weights_path
 from benchmarks.corpus import get_corpus
-from benchmarks.parallel import create_process_pool
+from benchmarks.parallel import WHOLE_SITE, Part, create_process_pool
 from benchmarks.profiles import Dataset
 from tenbridge import load_encoder
 
@@ -40,8 +40,18 @@ def get_encoder(directory: Path, version: int):
     return load_encoder(get_weights_path(directory, version))
 
 
-def get_truth_path(directory: Path, site: int) -> Path:
-    return directory / f"truth-{site}.npy"
+def get_truth_path(directory: Path, site: int, part: Part) -> Path:
+    return directory / f"truth-{site}-{part.number}-of-{part.total}.npy"
+
+
+def find_truth_paths(directory: Path, site: int) -> list[Path]:
+    """The files that together cover `site`; empty if a part is missing."""
+    for first_path in directory.glob(f"truth-{site}-1-of-*.npy"):
+        total = int(first_path.stem.rpartition("-")[2])
+        paths = [get_truth_path(directory, site, Part(index + 1, total)) for index in range(total)]
+        if all(path.exists() for path in paths):
+            return paths
+    return []
 
 
 def select_top_scores(blocks: Sequence[Scores]) -> Scores:
@@ -52,20 +62,20 @@ def select_top_scores(blocks: Sequence[Scores]) -> Scores:
 
 
 def write_ground_truth(
-    request: TruthRequest, directory: Path, sites: Sequence[int], process_count: int
+    request: TruthRequest, directory: Path, sites: Sequence[int], process_count: int, part: Part = WHOLE_SITE
 ) -> None:
     """Save the top scores of each of `sites` in `directory`, which must hold the weights."""
     with create_process_pool(process_count) as pool:
         futures = {}
         for site in sites:
-            indices = range(request.dataset.site_sizes[site])
+            indices = part.select_indices(range(request.dataset.site_sizes[site]))
             futures[site] = [
                 pool.submit(_score_documents, request, directory, site, indices[start:][:_TASK_DOCUMENTS])
-                for start in indices[::_TASK_DOCUMENTS]
+                for start in range(0, len(indices), _TASK_DOCUMENTS)
             ]
         for site in sites:
             scores = select_top_scores([future.result() for future in futures.pop(site)])
-            np.save(get_truth_path(directory, site), scores)
+            np.save(get_truth_path(directory, site, part), scores)
 
 
 def _score_documents(request: TruthRequest, directory: Path, site: int, documents: range) -> Scores:

@@ -3,9 +3,25 @@
 import multiprocessing
 import os
 from concurrent.futures import ProcessPoolExecutor
+from typing import NamedTuple
 
 # The driver runs threads, which do not survive a fork.
 PROCESS_CONTEXT = multiprocessing.get_context("spawn")
+
+
+class Part(NamedTuple):
+    """One machine's share of a site's documents. `number` counts from 1."""
+
+    number: int
+    total: int
+
+    def select_indices(self, indices: range) -> range:
+        return indices[
+            len(indices) * (self.number - 1) // self.total : len(indices) * self.number // self.total
+        ]
+
+
+WHOLE_SITE = Part(1, 1)
 
 
 def count_cores() -> int:

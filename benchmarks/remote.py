@@ -8,14 +8,23 @@ from pathlib import Path
 import msgspec
 
 from benchmarks.api import ClusterApi
-from benchmarks.arguments import add_dataset_arguments, add_jobs_argument, create_dataset, parse_positive
+from benchmarks.arguments import (
+    add_dataset_arguments,
+    add_jobs_argument,
+    create_dataset,
+    parse_count,
+    parse_part,
+    parse_positive,
+)
 from benchmarks.cluster import BenchmarkError, read_cluster
+from benchmarks.corpus import compute_site_sizes
 from benchmarks.evaluation import Evaluation
 from benchmarks.faults import pause_at_random
 from benchmarks.ground_truth import REQUEST_FILE_NAME, TruthRequest, write_ground_truth
+from benchmarks.parallel import WHOLE_SITE
 from benchmarks.preparation import get_bulk_range, load_documents
 from benchmarks.profiles import PROFILES
-from benchmarks.resources import ResourceMonitor
+from benchmarks.resources import ResourceMonitor, UsageSample
 from benchmarks.run import configure_process, publish_report
 from benchmarks.summary import format_main_number
 
@@ -23,12 +32,16 @@ from benchmarks.summary import format_main_number
 def load_site(arguments: argparse.Namespace) -> None:
     """Load the documents of one site that follow its training documents."""
     dataset = create_dataset(arguments, PROFILES[arguments.profile].dataset)
-    ranges = {arguments.site: get_bulk_range(dataset, arguments.site)}
+    indices = get_bulk_range(dataset, arguments.site)
+    if arguments.loaded_documents:
+        loaded_sizes = compute_site_sizes(arguments.loaded_documents, dataset.site_count)
+        indices = range(loaded_sizes[arguments.site], indices.stop)
+    ranges = {arguments.site: arguments.part.select_indices(indices)}
     load_documents(read_cluster(arguments.cluster_file), dataset.seed, ranges, arguments.jobs)
 
 
 def monitor_processes(arguments: argparse.Namespace) -> None:
-    """Pause this machine's nodes at random, and print the resources that its servers used."""
+    """Pause this machine's nodes at random, and print a usage sample of its servers every second."""
     roles = {pid: role for role in ("node", "gateway", "coordinator") for pid in getattr(arguments, role)}
     monitor = ResourceMonitor(roles)
     deadline = time.monotonic() + arguments.duration
@@ -36,21 +49,21 @@ def monitor_processes(arguments: argparse.Namespace) -> None:
         while time.monotonic() < deadline:
             time.sleep(1)
             monitor.take_sample()
-    print(msgspec.json.encode(monitor.get_usage()).decode())
+            print(msgspec.json.encode(UsageSample(time.time(), monitor.get_usage())).decode())
 
 
 def compute_truth(arguments: argparse.Namespace) -> None:
-    """Answer the truth request in the run directory for one site, and save truth-SITE.npy beside it."""
+    """Answer the truth request in the run directory for one site, and save a truth file beside it."""
     directory = arguments.run_directory
     request = msgspec.json.decode((directory / REQUEST_FILE_NAME).read_bytes(), type=TruthRequest)
     with ClusterApi(read_cluster(arguments.cluster_file)) as api:
         for version in set(request.versions):
             api.download_weights(version, directory)
-    write_ground_truth(request, directory, [arguments.site], arguments.jobs)
+    write_ground_truth(request, directory, [arguments.site], arguments.jobs, arguments.part)
 
 
 def finish_report(arguments: argparse.Namespace) -> None:
-    """On the driver's machine: evaluate a recorded run with the truth files that the sites supplied."""
+    """On the driver's machine: evaluate a recorded run with the truth and usage files of the sites."""
     report = publish_report(Evaluation(arguments.run_directory, arguments.jobs))
     print(format_main_number(report.window.options.rate if report.meets_target() else 0, report.deviations))
 
@@ -68,9 +81,13 @@ def main() -> None:
     for name, function in functions.items():
         parsers[name].set_defaults(function=function)
     add_dataset_arguments(parsers["load"])
+    parsers["load"].add_argument(
+        "--loaded-documents", type=parse_count, help="--documents of an earlier load"
+    )
     for name in ("load", "truth"):
         parsers[name].add_argument("--cluster-file", type=Path, required=True)
         parsers[name].add_argument("--site", type=int, required=True, help="position in cluster.json")
+        parsers[name].add_argument("--part", type=parse_part, default=WHOLE_SITE, metavar="NUMBER/TOTAL")
     for name in ("truth", "report"):
         parsers[name].add_argument("--run-directory", type=Path, required=True)
     for name in ("load", "truth", "report"):

@@ -6,6 +6,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
+import msgspec
 from msgspec import Struct
 
 _TICKS_PER_S = os.sysconf("SC_CLK_TCK")
@@ -18,6 +19,13 @@ class ResourceUsage(Struct, kw_only=True):
     cpu_s: dict[str, float]
     peak_resident_bytes: int
     peak_anonymous_bytes: int
+
+
+class UsageSample(Struct):
+    """A line of a usage file: what one machine's servers have used up to the Unix time `time`."""
+
+    time: float
+    usage: ResourceUsage
 
 
 class ResourceMonitor:
@@ -65,6 +73,22 @@ class ResourceMonitor:
             peak_resident_bytes=self._peak_resident_pages * _PAGE_BYTES,
             peak_anonymous_bytes=self._peak_anonymous_pages * _PAGE_BYTES,
         )
+
+
+def sum_usage(paths: Iterable[Path], start_time: float, duration_s: float) -> ResourceUsage:
+    """Add up the usage files of several machines, from the samples nearest to the ends of the window."""
+    total = ResourceUsage(cpu_s={}, peak_resident_bytes=0, peak_anonymous_bytes=0)
+    for path in paths:
+        samples = msgspec.json.Decoder(UsageSample).decode_lines(path.read_bytes().rpartition(b"\n")[0])
+        first, last = (
+            min(samples, key=lambda sample: abs(sample.time - end_time)).usage
+            for end_time in (start_time, start_time + duration_s)
+        )
+        for role, seconds in last.cpu_s.items():
+            total.cpu_s[role] = total.cpu_s.get(role, 0) + seconds - first.cpu_s.get(role, 0)
+        total.peak_resident_bytes += last.peak_resident_bytes
+        total.peak_anonymous_bytes += last.peak_anonymous_bytes
+    return total
 
 
 def _read_process_statistics() -> Iterator[tuple[int, list[bytes]]]:

@@ -58,7 +58,10 @@ class Driver:
         prepared = read_preparation(self._directory)
         defaults = prepared.dataset if prepared else PROFILES[self._arguments.profile].dataset
         dataset = create_dataset(self._arguments, defaults)
-        if prepared is not None and prepared.dataset != dataset:
+        if self._arguments.at_sites:
+            # The sites may have loaded more documents since the preparation.
+            defaults = replace(defaults, document_count=dataset.document_count)
+        if prepared is not None and defaults != dataset:
             raise BenchmarkError(f"{self._directory} holds {prepared.dataset}, not {dataset}")
         return dataset
 
