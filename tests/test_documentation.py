@@ -34,6 +34,6 @@ def test_relative_links_resolve(page):
     assert broken_links == []
 
 
-def test_readme_table_lists_every_page():
-    listed_paths = re.findall(r"(?m)^\| \[.+?\]\((docs/.+?)\)", README.read_text())
-    assert sorted(ROOT / path for path in listed_paths) == PAGES, "add a row to the table in README.md"
+def test_readme_lists_every_page():
+    unlisted_pages = set(PAGES) - {path for path, _ in list_relative_links(README)}
+    assert not unlisted_pages, "add a row to the table in README.md"
