@@ -33,6 +33,7 @@ The local machine had 32 cores and a load average of 30 to 80 from other work, e
 | 9 | 80 s of kills and of two new faults, corrupt document stores and weights, with 30,000 documents per site | No violation. Only 2 of 8 store corruptions found a table file to damage. |
 | 10 | `run --seed 4 --duration 400` at caa9464, with the two new faults in the schedule | No violation; 57 faults, 35 cutovers |
 | 11 | `pytest tests/faults` at caa9464 | Passed in 66 s |
+| 12 | 50 s of coordinator crashes during retirements only, at caa9464 | No violation; 6 crashes, 13 cutovers |
 
 ## What went wrong
 

@@ -1,6 +1,7 @@
 """The faults. Each coroutine injects one fault, holds it and heals it. Its caller restarts what it killed."""
 
 import asyncio
+import os
 import signal
 import time
 from functools import partial
@@ -11,6 +12,7 @@ ROUND_PHASES = ("train", "share", "mask", "confirm", "unmask", "evaluate", "publ
 ROLLOUT_PHASES = ("building", "retiring")
 PHASE_TIMEOUT_S = 12
 EXIT_TIMEOUT_S = 10
+LOG_TAIL_BYTES = 4096
 
 
 async def kill_process(fault):
@@ -194,15 +196,26 @@ async def crash_coordinator_in_phase(fault):
     url = fault.cluster.coordinator.urls[fault.cluster.list_names("coordinator").index(names[0])]
     await fault.models.start_round()
     deadline = time.monotonic() + PHASE_TIMEOUT_S
+    log_file = fault.cluster.get_process(names[0]).log_file
     phase = None
     while phase is None and time.monotonic() < deadline:
         await asyncio.sleep(0.002)
-        status = (await fault.client.get_coordinator_status(url)).response
-        phase = next((phase for phase in list_phases(status) if phase in accepted_phases), None)
+        if expected_phase == "retiring":
+            phase = "retiring" if is_retiring(log_file) else None
+        else:
+            status = (await fault.client.get_coordinator_status(url)).response
+            phase = next((phase for phase in list_phases(status) if phase in accepted_phases), None)
     await fault.machine.kill(names)
     fault.details["phase"] = phase
     fault.crash_counts[phase] += 1
     await asyncio.sleep(fault.generator.uniform(0, 5))
+
+
+def is_retiring(log_file):
+    """A retirement is rarely visible through the status route, so the log is read."""
+    with open(log_file, "rb") as file:
+        file.seek(max(0, os.path.getsize(log_file) - LOG_TAIL_BYTES))
+        return file.read().rpartition(b"retirement_complete=")[2].startswith(b"False")
 
 
 def list_phases(status):
