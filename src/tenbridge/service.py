@@ -15,6 +15,7 @@ import msgspec
 import uvloop
 
 from tenbridge.errors import ConfigurationError, TenbridgeError
+from tenbridge.machine_load import machine_load
 
 logger = logging.getLogger(__name__)
 
@@ -55,6 +56,12 @@ def run_module(run: Callable[[Path], None]) -> None:
         sys.exit(f"error: {error}")
 
 
+async def _sample_machine_load() -> None:
+    while True:
+        await asyncio.sleep(3)
+        machine_load.is_busy()
+
+
 def run_service(name: str, serve: Callable[[asyncio.Event], Awaitable[None]]) -> None:
     """Run `serve` until it returns. SIGTERM and SIGINT set the event that it receives."""
 
@@ -62,7 +69,11 @@ def run_service(name: str, serve: Callable[[asyncio.Event], Awaitable[None]]) ->
         stop_requested = asyncio.Event()
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
-        await serve(stop_requested)
+        sampler = asyncio.create_task(_sample_machine_load())
+        try:
+            await serve(stop_requested)
+        finally:
+            sampler.cancel()
 
     configure_logging(name)
     # A reload requested before its handler is installed must not end the process.

@@ -1,6 +1,7 @@
 """Throttled embedding of a shard's stored rows by the worker."""
 
 import asyncio
+import math
 import shutil
 from pathlib import Path
 
@@ -12,6 +13,7 @@ from tenbridge.config import Settings
 from tenbridge.errors import UnavailableError, VersionNotReadyError
 from tenbridge.index.bitmaps import get_bits
 from tenbridge.index.version_index import VersionIndex
+from tenbridge.machine_load import machine_load
 from tenbridge.node.jobs import EmbedJob
 from tenbridge.node.models import NodeModels
 from tenbridge.node.shards import LocalShards, ShardReplica
@@ -20,7 +22,10 @@ from tenbridge.transport.network import Network
 
 # The rows of one job are read in one event-loop turn.
 MAX_JOB_ROWS = 256
-MAX_THROTTLED_JOB_S = 0.25
+MAX_THROTTLED_JOB_S = 0.15
+# On a busy machine a backfill is spread over this time, unless it would then be slower than this rate.
+BUSY_BACKFILL_S = 90.0
+MIN_BUSY_RATE = 300.0
 JOBS_IN_FLIGHT = 3
 # A build never takes the last of the disk from the log and the document store.
 RESERVED_DISK_BYTES = 256 * 1024 * 1024
@@ -88,9 +93,15 @@ class RowEmbedder:
     async def _wait_for_quota(self, row_count: int) -> int:
         """Return how many of `row_count` rows may be embedded now. Live nodes share the site's limit."""
         row_count = min(row_count, MAX_JOB_ROWS)
-        if not self._site_rate_limit:
+        rate = (self._site_rate_limit or math.inf) / (
+            1 + sum(peer.is_connected for peer in self._other_peers)
+        )
+        if machine_load.is_busy():
+            replicas = self._shards.replicas.values()
+            owned_row_count = sum(replica.rows.live_count / len(replica.members) for replica in replicas)
+            rate = min(rate, max(owned_row_count / BUSY_BACKFILL_S, MIN_BUSY_RATE))
+        if rate == math.inf:
             return row_count
-        rate = self._site_rate_limit / (1 + sum(peer.is_connected for peer in self._other_peers))
         row_count = min(row_count, max(1, int(rate * MAX_THROTTLED_JOB_S)))
         self._next_start_time = max(self._next_start_time, read_clock()) + row_count / rate
         await asyncio.sleep(self._next_start_time - read_clock())

@@ -7,6 +7,7 @@ from itertools import islice
 
 import numpy as np
 
+from tenbridge.machine_load import machine_load
 from tenbridge.node.shards import LocalShards, ShardReplica
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.site import SAMPLE_PAIRS, SAMPLE_TEXTS, PairsReply, PairsRequest, TextsRequest
@@ -15,6 +16,7 @@ from tenbridge.transport.network import Network
 # One page is read in one event-loop turn.
 PAGE_SIZE = 128
 MAX_TEXT_CHARACTERS = 8_192
+BUSY_ROWS_PER_S = 2_500
 PAGE_TIMEOUT_S = 10.0
 CALIBRATION_QUERY_COUNT = 512
 
@@ -53,6 +55,7 @@ class SiteSampler:
                     reply = await self._site.call_any(SAMPLE_PAIRS, request, PAGE_TIMEOUT_S, shard)
                     pairs += reply.pairs
                     next_key = reply.next_key
+                    await machine_load.pause_if_busy(len(reply.pairs) / BUSY_ROWS_PER_S)
         return pairs
 
     async def collect_texts(self, limit: int) -> list[str]:
@@ -68,6 +71,7 @@ class SiteSampler:
                 if not page_texts:
                     break
                 texts += page_texts
+                await machine_load.pause_if_busy(len(page_texts) / BUSY_ROWS_PER_S)
         return texts
 
     async def collect_calibration_queries(self) -> list[str]:

@@ -10,7 +10,8 @@ from typing import TypeVar
 import msgspec
 
 from tenbridge.errors import UnavailableError
-from tenbridge.node.jobs import JOB_HEADER, JobReply
+from tenbridge.machine_load import machine_load
+from tenbridge.node.jobs import JOB_HEADER, EmbedJob, JobReply
 from tenbridge.node.worker_priority import WorkerPriority
 from tenbridge.service import TaskSet
 from tenbridge.transport.frames import decode_error
@@ -31,6 +32,11 @@ class WorkerClient:
 
     async def run(self, job: msgspec.Struct, result_type: type[ResultT]) -> ResultT:
         """A cancelled job still runs to its end in the worker."""
+        # Embedding jobs are short, and the backfill paces them.
+        async with contextlib.nullcontext() if isinstance(job, EmbedJob) else machine_load.hold_job_slot():
+            return await self._run_job(job, result_type)
+
+    async def _run_job(self, job: msgspec.Struct, result_type: type[ResultT]) -> ResultT:
         job_input = self._job_input or await asyncio.shield(self._start_process())
         job_id = next(self._job_ids)
         body = msgspec.msgpack.encode(job)

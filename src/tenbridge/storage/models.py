@@ -17,6 +17,7 @@ from tenbridge.errors import (
 )
 from tenbridge.files import write_atomically
 from tenbridge.limits import TRANSFER_CHUNK_BYTES
+from tenbridge.machine_load import machine_load
 from tenbridge.protocol.method import Identity, Method
 from tenbridge.protocol.versions import ModelChunk, ReadModelRequest
 from tenbridge.transport.peer import Peer
@@ -26,9 +27,12 @@ logger = logging.getLogger(__name__)
 ModelSource = tuple[Peer, Method[ReadModelRequest, ModelChunk]]
 
 MAX_MODEL_BYTES = 4 * 1024**3
+_TYPICAL_MODEL_BYTES = 16 * 1024**2
 CHUNK_TIMEOUT_S = 10.0
 FIRST_CHUNK_TIMEOUT_S = 3.0
-CHUNKS_IN_FLIGHT = 8
+CHUNKS_IN_FLIGHT = 4
+# Every process fetches a new model at the same time. On a busy machine each spreads that over this time.
+BUSY_DOWNLOAD_S = 4.0
 
 
 class ModelStore:
@@ -124,4 +128,6 @@ async def _download_chunks(sha256: str, source: ModelSource) -> list[bytes]:
         requests = [ReadModelRequest(sha256, offset) for offset in offsets[start : start + CHUNKS_IN_FLIGHT]]
         replies = await asyncio.gather(*(peer.call(method, request, CHUNK_TIMEOUT_S) for request in requests))
         chunks += [reply.content for reply in replies]
+        share = len(replies) * TRANSFER_CHUNK_BYTES / max(first.total_bytes, _TYPICAL_MODEL_BYTES)
+        await machine_load.pause_if_busy(share * BUSY_DOWNLOAD_S)
     return chunks
