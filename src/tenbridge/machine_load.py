@@ -15,7 +15,7 @@ from pathlib import Path
 
 BUSY_SHARE = 0.3
 SAMPLE_INTERVAL_S = 1.0
-CORES_PER_JOB_SLOT = 8
+CORES_PER_JOB_SLOT = 6
 MIN_JOB_SLOTS = 2
 # A paused process keeps its slot, so the wait for one is bounded.
 MAX_SLOT_WAIT_S = 60.0

@@ -19,6 +19,8 @@ from tenbridge.machine_load import machine_load
 
 logger = logging.getLogger(__name__)
 
+MAINTENANCE_INTERVAL_S = 3.0
+
 
 class JsonFormatter(logging.Formatter):
     def __init__(self, process_name: str) -> None:
@@ -56,10 +58,14 @@ def run_module(run: Callable[[Path], None]) -> None:
         sys.exit(f"error: {error}")
 
 
-async def _sample_machine_load() -> None:
+async def _maintain_process() -> None:
+    await asyncio.sleep(MAINTENANCE_INTERVAL_S)
+    # The first full collection would otherwise come under load, and visit the state of every connection.
+    gc.collect()
+    gc.freeze()
     while True:
-        await asyncio.sleep(3)
         machine_load.is_busy()
+        await asyncio.sleep(MAINTENANCE_INTERVAL_S)
 
 
 def run_service(name: str, serve: Callable[[asyncio.Event], Awaitable[None]]) -> None:
@@ -69,11 +75,11 @@ def run_service(name: str, serve: Callable[[asyncio.Event], Awaitable[None]]) ->
         stop_requested = asyncio.Event()
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
-        sampler = asyncio.create_task(_sample_machine_load())
+        maintenance = asyncio.create_task(_maintain_process())
         try:
             await serve(stop_requested)
         finally:
-            sampler.cancel()
+            maintenance.cancel()
 
     configure_logging(name)
     # A reload requested before its handler is installed must not end the process.

@@ -24,7 +24,7 @@ from tenbridge.transport.network import Network
 MAX_JOB_ROWS = 256
 MAX_THROTTLED_JOB_S = 0.15
 # On a busy machine a backfill is spread over this time, unless it would then be slower than this rate.
-BUSY_BACKFILL_S = 90.0
+BUSY_BACKFILL_S = 70.0
 MIN_BUSY_RATE = 300.0
 JOBS_IN_FLIGHT = 3
 # A build never takes the last of the disk from the log and the document store.

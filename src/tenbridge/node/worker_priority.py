@@ -1,6 +1,6 @@
 """The CPU priority of the worker: it yields to searches at once, but does not starve.
 
-Measurements are in journal/worker-priority.md.
+Measurements are in journal/background-work.md.
 """
 
 import asyncio

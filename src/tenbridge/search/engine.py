@@ -115,6 +115,7 @@ class SearchEngine:
             scope: Batcher(partial(self._dispatch_batch, scope)) for scope in _PLAIN_SCOPES
         }
         self.create_routes(network, consortium)
+        tasks.repeat(lambda: self.routes.ping_entry_nodes(), 0.1, "ping entry nodes")
         self._admission = AdmissionController()
         self._floors = ScoreFloors()
         self._has_many_sites = len(consortium.sites) >= MIN_SITE_COUNT

@@ -1,11 +1,13 @@
 """A gateway's routes to the sites."""
 
+import asyncio
 import zlib
 
+from tenbridge.clock import read_clock
 from tenbridge.config import Consortium
 from tenbridge.protocol.search import SearchOptions
 from tenbridge.search.driver import create_peer_target
-from tenbridge.search.routing import Route, create_hedge_policy
+from tenbridge.search.routing import Route, Target, create_hedge_policy
 from tenbridge.transport.network import Network, Peer
 
 MIN_SITE_HEDGE_DELAY_S = 0.02
@@ -17,6 +19,8 @@ QUERIES_PER_ROTATION = 16
 # is this busy. They return to it when the load, divided among the nodes, would leave it well below that.
 SPREAD_UTILIZATION = 0.7
 CONCENTRATE_UTILIZATION = 0.55
+PING_CYCLE_S = 15.0
+PINGS_PER_STEP = 8
 
 
 class SiteRoutes:
@@ -70,9 +74,31 @@ class SiteRoutes:
         return self.overdue_times.get(site, 0.0) > self.get_route(site).last_success_time
 
     def connect_entry_nodes(self) -> None:
-        for route in self._routes.values():
-            for target in route.targets[: max(route.spread, FOREIGN_ENTRY_NODE_COUNT)]:
-                self.peers[target.name].connect()
+        for target in self._list_entry_targets():
+            self.peers[target.name].connect()
+
+    async def ping_entry_nodes(self) -> None:
+        """Ping each entry node once per `PING_CYCLE_S`, so that it keeps a reference for this clock.
+
+        Without one, a hedge makes it drop its leases, just when its peers may be too slow to renew them.
+        """
+        targets = self._list_entry_targets()
+        for start in range(0, len(targets), PINGS_PER_STEP):
+            await asyncio.sleep(PING_CYCLE_S * PINGS_PER_STEP / max(len(targets), PINGS_PER_STEP))
+            for target in targets[start : start + PINGS_PER_STEP]:
+                if (
+                    target.link.is_connected
+                    and read_clock() - target.link.last_receive_time > PING_CYCLE_S / 2
+                ):
+                    target.send_ping()
+
+    def _list_entry_targets(self) -> list[Target]:
+        routes = self._routes.values()
+        return [
+            target
+            for route in routes
+            for target in route.targets[: max(route.spread, FOREIGN_ENTRY_NODE_COUNT)]
+        ]
 
     def is_every_site_connected(self) -> bool:
         return all(
