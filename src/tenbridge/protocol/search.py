@@ -81,7 +81,7 @@ class SiteReply(Struct, frozen=True, array_like=True, gc=False):
     supersedes the requested version. The site's own gateways get whole `documents`, which may omit some hits
     when they are very large. Other sites get them without text, if any metadata field is released.
     `is_withheld` means that there are no hits because the filter needs a field that is not released.
-    `utilization` is the node's recent CPU time per second.
+    `utilization` is the number of cores that the node recently used or waited for.
     """
 
     active_version: int
