@@ -172,3 +172,23 @@ def test_replacement_is_refused_unless_the_other_copies_exist(cluster):
     replace_node(first, "--accept-data-loss", expected_exit_code=0)
     cluster.wait_until_healthy(site)
     assert loader.get_status().document_count == 100
+
+
+def test_policy_survives_the_loss_of_shard_0_on_the_other_nodes(start_cluster):
+    settings = SETTINGS | {"min_coverage": 0.5}
+    cluster = start_cluster(settings=settings, sites=2, shards=2, replicas=1, nodes_per_site=2)
+    admin, analyst = cluster.create_client("site-00", "admin"), cluster.create_client("site-01")
+    load_documents(cluster.create_client("site-00", "loader"), "a", 20)
+    admin.change_policy(released_fields=["country"])
+    policy = admin.change_policy(default_quota=100_000)
+    host = next(each.name for each in cluster.state.processes if each.site == "site-00" and 0 in each.shards)
+    # The search succeeds only once both nodes hold the latest revision.
+    cluster.wait_until(lambda: analyst.search("a file").hits)
+
+    cluster.wipe(host)
+    cluster.restart(host)
+    cluster.wait_until_healthy()
+    cluster.wait_until(lambda: admin.get_policy() == policy, 10)
+    assert cluster.wait_until(lambda: analyst.search("a file").hits, 10)
+    admin.change_policy(block_sites=["site-01"])
+    assert analyst.search("a file").hits == []

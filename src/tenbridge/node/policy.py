@@ -14,6 +14,7 @@ from tenbridge.protocol.policy import (
     COMMIT_POLICY,
     READ_POLICY,
     READ_TOKENS,
+    REINSTATE_POLICY,
     REPORT_QUOTA_USAGE,
     REVOKE_TOKEN,
     SitePolicy,
@@ -31,15 +32,18 @@ SPREAD_INTERVAL_S = 0.5
 class PolicyService:
     def __init__(self, network: Network, shards: LocalShards, tasks: TaskSet) -> None:
         self._shards = shards
+        self._tasks = tasks
         self._quotas = QuotaLedger()
         site = network.get_site(network.identity.site)
         self._peers = [peer for peer in site.peers if peer.name != network.identity.name]
+        self._shard_0_peers = [network.get_peer(node.name) for node in site.entry.get_replica_nodes(0)]
         network.register(READ_POLICY, self._read_policy)
         network.register(READ_TOKENS, self._read_tokens)
         network.register(COMMIT_POLICY, lambda _, policy: self._commit_barrier(SetPolicyCommand(policy)))
         network.register(ADD_TOKEN, lambda _, token: self._commit_barrier(AddTokenCommand(token)))
         network.register(REVOKE_TOKEN, lambda _, sha256: self._commit_barrier(RevokeTokenCommand(sha256)))
         network.register_callback(ANNOUNCE_POLICY, lambda _, policy: shards.learn_policy(policy))
+        network.register_callback(REINSTATE_POLICY, self._reinstate_policy)
         network.register_callback(REPORT_QUOTA_USAGE, self._add_peer_usage)
         tasks.repeat(self._notify_peers, SPREAD_INTERVAL_S, "spread policy", shards.create_change_event())
 
@@ -69,6 +73,12 @@ class PolicyService:
         tokens = None if state.token_revision == known_token_revision else list(state.tokens.values())
         return TokensReply(state.token_revision, tokens)
 
+    def _reinstate_policy(self, call: IncomingCall, policy: SitePolicy) -> None:
+        """The default policy would expose the surviving shards, whose nodes also ignore lower revisions."""
+        replica = self._shards.get_replica(0)
+        if replica.log.is_leader and not replica.state.control.access.policy.revision:
+            self._tasks.spawn(self._commit_barrier(SetPolicyCommand(policy)), "reinstate the policy")
+
     def _add_peer_usage(self, call: IncomingCall, usage: dict[str, int]) -> None:
         self._quotas.add_peer_usage(usage, self._shards.policy, read_clock())
 
@@ -80,3 +90,6 @@ class PolicyService:
                 peer.notify(ANNOUNCE_POLICY, policy)
             if usage:
                 peer.notify(REPORT_QUOTA_USAGE, usage)
+        if policy.revision and 0 not in self._shards.replicas:
+            for peer in self._shard_0_peers:
+                peer.notify(REINSTATE_POLICY, policy)

@@ -50,6 +50,8 @@ class TokensReply(Struct, frozen=True):
 
 
 ANNOUNCE_POLICY = Method("announce_policy", SitePolicy, Empty, Caller.OWN_NODE)
+# From the nodes without shard 0 to its replicas, which need it after they have all lost their data.
+REINSTATE_POLICY = Method("reinstate_policy", SitePolicy, Empty, Caller.OWN_NODE)
 # The queries that the sender has answered since its last report, by member with a quota.
 REPORT_QUOTA_USAGE = Method("report_quota_usage", dict[str, int], Empty, Caller.OWN_NODE)
 

@@ -14,6 +14,10 @@ def summarize_site(site: SiteEntry, nodes: Sequence[NodeStatus]) -> SiteStatus:
     for node in nodes:
         if node.record and (node_record := decode_signed(node.record, RolloutRecord)).supersedes(record):
             signed_record, record = node.record, node_record
+    # After shard 0 has lost every copy, only other nodes hold the record. The coordinator must send it again.
+    shard_0_records = [node.record for node in nodes if any(item.shard == 0 for item in node.replicas)]
+    if shard_0_records and not any(shard_0_records):
+        signed_record = None
     builds = [_assess_build(site, nodes, model) for model in (record.models if record else ())]
     newest_replicas: dict[int, ReplicaStatus] = {}
     for replica in sorted((item for node in nodes for item in node.replicas), key=lambda r: r.applied_index):

@@ -18,8 +18,11 @@ class AccessState(msgspec.Struct):
     tokens: dict[str, StoredToken] = {}
 
     def set_policy(self, policy: SitePolicy) -> TenbridgeError | None:
-        """Compare and swap on the revision, so that a delayed change cannot undo a later one."""
-        if policy.revision == self.policy.revision + 1:
+        """Compare and swap on the revision, so that a delayed change cannot undo a later one.
+
+        A shard without a policy accepts any revision, so that it can continue from the one that it has lost.
+        """
+        if self.policy.revision in (0, policy.revision - 1):
             self.policy = policy
         elif policy != self.policy:
             return ConflictError(f"the policy was changed concurrently to revision={self.policy.revision}")
