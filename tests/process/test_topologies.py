@@ -60,6 +60,23 @@ def test_only_replica_reuses_no_vector_after_losing_the_tail_of_its_log(tmp_path
         ScoreChecker(cluster).check_site(Gateway(cluster), texts | new_texts)
 
 
+def test_only_replica_reuses_no_posting_after_losing_the_tail_of_its_log(tmp_path):
+    with create_cluster(tmp_path, sites=1, shards=1, replicas=1, nodes_per_site=1) as cluster:
+        directory = get_data_directory(cluster, "site-00-node-0")
+        path = max(directory.glob("log/shard-0/log/*.log"))
+        put_texts(cluster, {"kept": "kept"})
+        content = path.read_bytes()
+        put_texts(cluster, {f"lost-{index}": "lost " * 20 for index in range(2_000)})
+        cluster.wait_until(lambda: list(directory.glob("terms/shard-0/*.terms1")))
+        cluster.kill("site-00-node-0")
+        path.write_bytes(content)
+        cluster.start()
+        put_texts(cluster, {"new": "new"})
+        gateway = Gateway(cluster)
+        for term, expected_ids in {"kept": ["kept"], "lost": [], "new": ["new"]}.items():
+            assert [hit["id"] for hit in gateway.search("file", terms=[term])["hits"]] == expected_ids
+
+
 @pytest.mark.parametrize(("nodes_per_site", "shards"), [(3, 2), (8, 8)])
 def test_wiped_nodes_are_refilled_by_snapshot_under_load(tmp_path, nodes_per_site, shards):
     with (

@@ -40,7 +40,7 @@ class TermMaintenance:
     async def _open_shard(self, replica: ShardReplica, tasks: TaskSet) -> None:
         directory = self._directory / f"shard-{replica.shard}"
         terms = await asyncio.get_running_loop().run_in_executor(
-            self._executor, ShardTerms, directory, replica
+            self._executor, ShardTerms, directory, replica, len(replica.members) > 1
         )
         wake_event = asyncio.Event()
 

@@ -91,7 +91,7 @@ class ShardTerms:
     file is pending, and is indexed from the store.
     """
 
-    def __init__(self, directory: Path, source: RowSource) -> None:
+    def __init__(self, directory: Path, source: RowSource, is_replicated: bool = True) -> None:
         directory.mkdir(parents=True, exist_ok=True)
         self._directory = directory
         self._source = source
@@ -100,8 +100,10 @@ class ShardTerms:
         self._held_parts: set[PendingRows] = set()
         self._held_bytes = 0
         for segment in sorted(_load_segments(directory), key=lambda each: (each.start, -each.stop)):
-            # After a crash, the store can be behind the segments until it has replayed the log.
-            if self._stop <= segment.start <= max(self._stop, source.rows.row_count):
+            # After a crash, the store can be behind the segments until it has replayed the log. A shard's
+            # only replica may have lost that part of its log, and then assigns the same rows again.
+            is_trusted = is_replicated or not _is_newer(segment, source.rows)
+            if is_trusted and self._stop <= segment.start <= max(self._stop, source.rows.row_count):
                 self._cover_stored_rows(segment.start)
                 self._append_parts([segment])
             elif segment.path is not None:
@@ -204,6 +206,14 @@ class ShardTerms:
             if segment.stop - segment.start < MIN_FILE_ROWS
             else save_segment(self._directory, segment)
         )
+
+
+def _is_newer(segment: Segment, rows: RowSnapshot) -> bool:
+    """Return whether `segment` reflects a put or a delete that `rows` does not."""
+    return (
+        segment.stop > rows.row_count
+        or count_set_bits(rows.liveness, segment.start, segment.stop) > segment.stored_count
+    )
 
 
 def _is_stale(segment: Segment, rows: RowSnapshot, purged_rows: RowSnapshot | None) -> bool:
