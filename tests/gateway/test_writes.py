@@ -10,6 +10,7 @@ from tenbridge.gateway import bodies, writes
 from tenbridge.gateway.bodies import ByteBudget, WriteRequest
 from tenbridge.gateway.writes import DocumentWriter
 from tenbridge.limits import MAX_ENTRY_BYTES, MAX_ENTRY_ITEMS, MAX_TEXT_BYTES
+from tenbridge.protocol.documents import Document, PutReply
 
 
 class FakeSite:
@@ -67,6 +68,19 @@ def test_overloaded_shard_is_retried_with_the_same_key():
     site = FakeSite(failures=[OverloadedError("busy")])
     assert asyncio.run(site.load_documents([("a", "text")])).acknowledged == 1
     assert [request.key for request in site.requests] == [site.requests[0].key] * 2
+
+
+def test_private_write_has_time_to_wait_out_a_lease():
+    lease_duration_s = 25
+
+    async def call_leader(shard, method, request, timeout_s):
+        assert timeout_s > writes.WRITE_TIMEOUT_S + lease_duration_s
+        return PutReply(1)
+
+    writer = DocumentWriter(SimpleNamespace(entry=FakeSite.entry, call_leader=call_leader), lease_duration_s)
+    write = WriteRequest(b'{"id": "a", "text": "text", "private": true}', b"digest")
+    assert asyncio.run(writer.put_document(write, Document("a", "text", private=True))) == 1
+    assert asyncio.run(writer.put_documents(write)).acknowledged == 1
 
 
 def test_cancellation_drops_unsent_entries():

@@ -27,6 +27,7 @@ from tenbridge.protocol.documents import (
     DeleteCasesRequest,
     DeleteRequest,
     Document,
+    PutReply,
     PutRequest,
     TrainingPair,
     compute_shard,
@@ -54,18 +55,20 @@ class DocumentWriter:
     def __init__(self, site: SiteClient, lease_duration_s: float) -> None:
         self._site = site
         self._shard_count = site.entry.shard_count
-        self._delete_timeout_s = WRITE_TIMEOUT_S + 2 * lease_duration_s
+        # A delete or a private put is acknowledged only after the lease of a silent replica has expired.
+        self._barrier_timeout_s = 2 * lease_duration_s
+        self._delete_timeout_s = WRITE_TIMEOUT_S + self._barrier_timeout_s
 
     async def put_document(self, write: WriteRequest, document: Document) -> int:
         """Return the revision."""
         shard = compute_shard(document.id, self._shard_count)
         request = PutRequest(shard, write.derive_key(shard, 0), [document])
-        return (await self._call_leader(shard, PUT_DOCUMENTS, request, WRITE_TIMEOUT_S)).first_revision
+        return (await self._send_put(request, WRITE_TIMEOUT_S)).first_revision
 
     async def put_documents(self, write: WriteRequest) -> BulkResponse:
         async def send_chunk(chunk: Chunk[Document]) -> list[LineError]:
             request = PutRequest(chunk.shard, write.derive_key(chunk.shard, chunk.number), chunk.items)
-            await self._call_leader(chunk.shard, PUT_DOCUMENTS, request, BULK_WRITE_TIMEOUT_S)
+            await self._send_put(request, BULK_WRITE_TIMEOUT_S)
             return []
 
         return await self._load_lines(write.body, parse_document_line, send_chunk)
@@ -144,6 +147,11 @@ class DocumentWriter:
                     slice_bytes = 0
                     await pipeline.send_full_chunks()
         return BulkResponse(acknowledged_count, sorted(errors, key=lambda error: error.line))
+
+    async def _send_put(self, request: PutRequest, timeout_s: float) -> PutReply:
+        if any(document.private for document in request.documents):
+            timeout_s += self._barrier_timeout_s
+        return await self._call_leader(request.shard, PUT_DOCUMENTS, request, timeout_s)
 
     async def _call_leader(
         self, shard: int, method: Method[RequestT, ReplyT], request: RequestT, timeout_s: float
