@@ -1,6 +1,6 @@
 #!/bin/sh
 # Runs the index tests against C modules built with AddressSanitizer and UndefinedBehaviorSanitizer.
-# Usage, from the repository root: PYTHON=.venv/bin/python tests/index/run_sanitizers.sh [pytest options]
+# `make test-sanitizers` runs it from the repository root. Arguments are passed to pytest.
 set -eu
 python=${PYTHON:-python3}
 build_directory=$(mktemp -d)

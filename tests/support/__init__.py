@@ -1,4 +1,4 @@
-"""Helpers for tests that run real processes."""
+"""Support for tests that run real processes."""
 
 from tests.support.local_cluster import LocalCluster
 from tests.support.waiting import wait_until
