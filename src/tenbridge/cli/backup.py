@@ -1,4 +1,4 @@
-"""Commands that back up and restore a site, and replace its nodes."""
+"""Commands that back up and restore a site."""
 
 import time
 from pathlib import Path
@@ -10,7 +10,6 @@ import typer
 from tenbridge.cli.cluster import ClusterDirectory, StartTimeout
 from tenbridge.cli.connection import Connection, JsonFlag, add_connection_options
 from tenbridge.cli.output import print_json, print_text
-from tenbridge.cli.provision import DescriptionFile, ProvisioningDirectory
 from tenbridge.cli.servers import ConfigFile
 from tenbridge.errors import ConfigurationError
 from tenbridge.files import write_atomically
@@ -20,15 +19,10 @@ if TYPE_CHECKING:
 
 app = typer.Typer(help="Back up and restore your site.", no_args_is_help=True)
 cluster_app = typer.Typer()
-provision_app = typer.Typer()
 
 BackupFile = Annotated[Path, typer.Argument(metavar="FILE")]
-NodeName = Annotated[str, typer.Argument(help="The dead node's name.")]
 DiscardData = Annotated[
     bool, typer.Option("--discard-data", help="Replace documents that a node still holds.")
-]
-AcceptDataLoss = Annotated[
-    bool, typer.Option("--accept-data-loss", help="Go on although acknowledged writes may be lost.")
 ]
 WithoutCoordinator = Annotated[
     bool,
@@ -124,48 +118,6 @@ def restore_local_site(
     )
     _print_restore_point(plan.backup)
     print_text("Searches list the site as missing until it has embedded its documents again.")
-
-
-@cluster_app.command("replace")
-def replace_local_node(
-    name: NodeName,
-    directory: ClusterDirectory,
-    accept_data_loss: AcceptDataLoss = False,
-    timeout_s: StartTimeout = 600,
-) -> None:
-    """Replace a dead node by an empty one, which copies its shards from its peers."""
-    from tenbridge.cluster import replacement
-    from tenbridge.cluster.launcher import Launcher
-
-    replacement.replace_local_node(
-        Launcher(directory), name, accept_data_loss=accept_data_loss, timeout_s=timeout_s
-    )
-    print_text(f"{name} is catching up. `tenbridge status` reports the site as healthy once it has.")
-
-
-@provision_app.command("replace")
-def replace_deployed_node(
-    description: DescriptionFile,
-    name: NodeName,
-    directory: ProvisioningDirectory,
-    accept_data_loss: AcceptDataLoss = False,
-) -> None:
-    """Create the kit of a dead node's replacement, at the address in the description."""
-    from tenbridge.cluster import replacement
-    from tenbridge.cluster.descriptions import SiteDescription
-    from tenbridge.cluster.organisation import OrganisationDirectory
-    from tenbridge.config import load_config
-
-    organisation = OrganisationDirectory(directory)
-    has_moved = replacement.replace_deployed_node(
-        load_config(description, SiteDescription), organisation, name, accept_data_loss=accept_data_loss
-    )
-    print_text(f"Next: install {organisation.kits_directory / name} on a host without data, and start it.")
-    if has_moved:
-        print_text("Then copy the other kits to their hosts, and reload those processes.")
-        print_text(
-            f"Send {organisation.entry_file} to the operator, so that other members learn the address."
-        )
 
 
 def _format_time(seconds: float) -> str:

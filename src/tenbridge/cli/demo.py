@@ -11,8 +11,8 @@ from itertools import cycle
 from pathlib import Path
 
 from tenbridge.cli.demo_data import PATTERNS, create_site_data
-from tenbridge.cli.documents import print_search_response
 from tenbridge.cli.output import print_text
+from tenbridge.cli.search import print_search_response
 from tenbridge.client import Client, CoordinatorClient
 from tenbridge.cluster.launcher import Launcher
 from tenbridge.cluster.state import STATE_FILE, ClusterState

@@ -1,113 +1,16 @@
-"""Commands that search, read and delete documents."""
+"""Commands that read and delete documents."""
 
-import sys
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import Annotated
 
 import typer
 
 from tenbridge.cli.connection import Connection, JsonFlag, add_connection_options
+from tenbridge.cli.input import read_lines
 from tenbridge.cli.output import print_json, print_table, print_text
-from tenbridge.cli.search_options import find_quoted_phrases, parse_filter
-from tenbridge.errors import InsufficientCoverageError, InvalidRequestError
-
-if TYPE_CHECKING:
-    from tenbridge.protocol.api import Hit, SearchResponse
+from tenbridge.errors import InvalidRequestError
 
 app = typer.Typer()
-
-_EXCERPT_LENGTH = 60
-
-TermsOption = Annotated[
-    list[str] | None, typer.Option("--term", help="A word or phrase that every hit contains.")
-]
-FilterOption = Annotated[
-    list[str] | None, typer.Option("--filter", help="FIELD=VALUE, or a bound such as 'opened>=2024-01-01'.")
-]
-SitesOption = Annotated[list[str] | None, typer.Option("--only-site", help="Search only these sites.")]
-GroupFlag = Annotated[bool, typer.Option("--group-by-case", help="Show only the best hit of each case.")]
-
-
-@app.command("search")
-@add_connection_options
-def search_documents(
-    connection: Connection,
-    query: Annotated[
-        list[str], typer.Argument(help='The query text. Every hit contains its "quoted phrases".')
-    ],
-    k: Annotated[int, typer.Option("-k", "--k", help="Number of hits.")] = 10,
-    min_coverage: Annotated[float | None, typer.Option(help="Raise the share of sites required.")] = None,
-    min_version: Annotated[int | None, typer.Option(help="Refuse older model versions.")] = None,
-    timeout_ms: Annotated[float | None, typer.Option(help="The search's deadline.")] = None,
-    exact: Annotated[bool, typer.Option("--exact", help="Scan every vector.")] = False,
-    purpose: Annotated[str | None, typer.Option(help="The reason for the search.")] = None,
-    terms: TermsOption = None,
-    conditions: FilterOption = None,
-    sites: SitesOption = None,
-    group_by_case: GroupFlag = False,
-    as_json: JsonFlag = False,
-) -> None:
-    """Search all sites."""
-    text = " ".join(query)
-    with connection.open_gateway("analyst") as client:
-        try:
-            response = client.search(
-                text,
-                k,
-                min_coverage=min_coverage,
-                min_version=min_version,
-                timeout_ms=timeout_ms,
-                exact=exact,
-                purpose=purpose,
-                terms=[*(terms or ()), *find_quoted_phrases(text)] or None,
-                filter=parse_filter(conditions or (), sites or ()) or None,
-                group_by="case_id" if group_by_case else None,
-            )
-        except InsufficientCoverageError as error:
-            missing = ", ".join(
-                f"{site['site']} ({site['reason']})" for site in error.fields["missing_sites"]
-            )
-            raise InsufficientCoverageError(f"{error}; not searched: {missing}") from error
-    if as_json:
-        print_json(response)
-    else:
-        print_search_response(response)
-
-
-@app.command("search-batch")
-@add_connection_options
-def search_batch(
-    connection: Connection,
-    queries_file: Annotated[Path, typer.Argument(help="A file with one query per line; - is stdin.")],
-    k: Annotated[int, typer.Option("-k", "--k", help="Number of hits per query.")] = 10,
-    purpose: Annotated[str | None, typer.Option(help="The reason for the searches.")] = None,
-    terms: TermsOption = None,
-    conditions: FilterOption = None,
-    sites: SitesOption = None,
-    group_by_case: GroupFlag = False,
-    as_json: JsonFlag = False,
-) -> None:
-    """Run many searches. The exit status is 1 if any of them failed."""
-    queries = [line for line in _read_lines(queries_file) if line.strip()]
-    with connection.open_gateway("analyst") as client:
-        results = client.search_batch(
-            [{"query": query, "terms": [*(terms or ()), *find_quoted_phrases(query)]} for query in queries],
-            k=k,
-            purpose=purpose,
-            filter=parse_filter(conditions or (), sites or ()),
-            group_by="case_id" if group_by_case else None,
-        )
-    if as_json:
-        print_json(results)
-    else:
-        for query, result in zip(queries, results, strict=True):
-            print_text(f"\nQuery: {query}")
-            if result.response is not None:
-                print_search_response(result.response)
-            elif result.error is not None:
-                print_text(f"FAILED ({result.error.code}): {result.error.detail}")
-    if any(result.error is not None for result in results):
-        raise typer.Exit(1)
 
 
 @app.command("get")
@@ -143,7 +46,7 @@ def delete_documents(
     """Delete documents of your own site. No later search returns them."""
     if not document_ids and not case_ids and ids_file is None:
         raise InvalidRequestError("no document is selected: pass ids, --ids-file or --case")
-    all_ids = [*(document_ids or ()), *(_read_lines(ids_file) if ids_file else ())]
+    all_ids = [*(document_ids or ()), *(read_lines(ids_file) if ids_file else ())]
     with connection.open_gateway("loader") as client:
         acknowledged = client.delete_documents(all_ids).acknowledged
         acknowledged += client.delete_cases(case_ids or ()).acknowledged
@@ -151,44 +54,3 @@ def delete_documents(
         print_json({"acknowledged": acknowledged})
     else:
         print_text(f"Deleted or already absent: {acknowledged:,}")
-
-
-def print_search_response(response: "SearchResponse") -> None:
-    if response.identifier_hits is not None:
-        print_text("Documents that contain the identifier:")
-        _print_hits(response.identifier_hits)
-        print_text("\nSimilar documents:")
-    _print_hits(response.hits)
-    coverage = response.coverage
-    print_text(
-        f"Model version {response.model_version}, {coverage.covered_site_count} of {coverage.site_count} "
-        f"sites searched, {response.took_ms:.0f} ms."
-    )
-    for missing in response.missing_sites:
-        print_text(f"NOT SEARCHED: {missing.site} ({missing.reason})")
-    for site in response.withheld_sites:
-        print_text(f"NOT SEARCHED: {site} (it does not release a field of the filter)")
-
-
-def _print_hits(hits: "list[Hit]") -> None:
-    rows = [
-        (rank, f"{hit.score:.4f}", hit.site, hit.id, _describe_hit(hit))
-        for rank, hit in enumerate(hits, start=1)
-    ]
-    if rows:
-        print_table(("rank", "score", "site", "id", "text (own site only)"), rows)
-    else:
-        print_text("No hits at the sites that answered.")
-
-
-def _describe_hit(hit: "Hit") -> str | None:
-    text = " ".join((hit.text or " ".join(f"{key}={value}" for key, value in hit.metadata.items())).split())
-    return (text if len(text) <= _EXCERPT_LENGTH else f"{text[: _EXCERPT_LENGTH - 3]}...") or None
-
-
-def _read_lines(path: Path) -> list[str]:
-    content = sys.stdin.buffer.read() if str(path) == "-" else path.read_bytes()
-    try:
-        return [line.decode("utf-8-sig") for line in content.splitlines() if line]
-    except UnicodeDecodeError as error:
-        raise InvalidRequestError(f"file={path} is not UTF-8: {error}") from error

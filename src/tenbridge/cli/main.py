@@ -7,7 +7,6 @@ import typer
 
 from tenbridge.cli import (
     access_requests,
-    administration,
     audit,
     backup,
     cluster,
@@ -15,10 +14,14 @@ from tenbridge.cli import (
     erasure,
     load,
     models,
+    policy,
     provision,
+    replacement,
     restart,
+    search,
     servers,
     status,
+    tokens,
 )
 from tenbridge.cli.output import print_diagnostic
 from tenbridge.errors import TenbridgeError
@@ -30,15 +33,16 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
     rich_markup_mode=None,
 )
-for module in (load, documents, erasure, status, models, servers):
+for module in (load, search, documents, erasure, status, models, servers):
     app.add_typer(module.app)
 app.add_typer(access_requests.app, name="access")
 app.add_typer(backup.app, name="backup")
 cluster.app.add_typer(backup.cluster_app)
-provision.app.add_typer(backup.provision_app)
+cluster.app.add_typer(replacement.cluster_app)
+provision.app.add_typer(replacement.provision_app)
 app.add_typer(cluster.app, name="cluster")
-app.add_typer(administration.policy_app, name="policy")
-app.add_typer(administration.token_app, name="token")
+app.add_typer(policy.app, name="policy")
+app.add_typer(tokens.app, name="token")
 app.add_typer(audit.app, name="audit")
 app.add_typer(provision.app, name="provision")
 cluster.app.command("restart")(restart.restart_local_cluster)

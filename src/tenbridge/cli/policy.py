@@ -1,26 +1,22 @@
-"""Commands for a site's policy and named tokens."""
+"""Commands for a site's policy."""
 
-from typing import TYPE_CHECKING, Annotated, Any, cast
+from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
 from tenbridge.cli.connection import Connection, JsonFlag, add_connection_options
-from tenbridge.cli.output import print_diagnostic, print_json, print_table, print_text
-from tenbridge.config import ALL_ROLES, TokenRole
+from tenbridge.cli.output import print_json, print_table
 from tenbridge.errors import InvalidRequestError
 
 if TYPE_CHECKING:
     from tenbridge.protocol.admin_api import PolicyResponse
 
-policy_app = typer.Typer(help="Decide what other members get from your site.", no_args_is_help=True)
-token_app = typer.Typer(help="Manage your site's named tokens.", no_args_is_help=True)
+app = typer.Typer(help="Decide what other members get from your site.", no_args_is_help=True)
 
 Members = Annotated[list[str] | None, typer.Argument(metavar="[MEMBER]...")]
 
-_SECONDS_PER_DAY = 86_400
 
-
-@policy_app.command("show")
+@app.command("show")
 @add_connection_options
 def show_policy(connection: Connection, as_json: JsonFlag = False) -> None:
     """Print the policy."""
@@ -28,7 +24,7 @@ def show_policy(connection: Connection, as_json: JsonFlag = False) -> None:
         _print_policy(client.get_policy(), as_json)
 
 
-@policy_app.command("release")
+@app.command("release")
 @add_connection_options
 def release_fields(
     connection: Connection,
@@ -42,7 +38,7 @@ def release_fields(
     _change_policy(connection, as_json, released_fields=fields or [])
 
 
-@policy_app.command("block")
+@app.command("block")
 @add_connection_options
 def block_members(
     connection: Connection,
@@ -55,7 +51,7 @@ def block_members(
     _change_policy(connection, as_json, **({"block_sites": members} if members else {"serve_foreign": False}))
 
 
-@policy_app.command("unblock")
+@app.command("unblock")
 @add_connection_options
 def unblock_members(
     connection: Connection,
@@ -70,7 +66,7 @@ def unblock_members(
     )
 
 
-@policy_app.command("quota")
+@app.command("quota")
 @add_connection_options
 def set_quota(
     connection: Connection,
@@ -87,54 +83,6 @@ def set_quota(
         _change_policy(connection, as_json, quotas=dict.fromkeys(members, value))
     else:
         _change_policy(connection, as_json, default_quota=value)
-
-
-@token_app.command("create")
-@add_connection_options
-def create_token(
-    connection: Connection,
-    name: str,
-    role: Annotated[str, typer.Option(help=f"One of: {', '.join(ALL_ROLES)}.")],
-    days: Annotated[float, typer.Option(help="Lifetime.")] = 90,
-    as_json: JsonFlag = False,
-) -> None:
-    """Create a token and print its secret, which cannot be shown again."""
-    with connection.open_gateway("admin") as client:
-        token = client.create_token(name, cast(TokenRole, role.lower()), days * _SECONDS_PER_DAY)
-    if as_json:
-        print_json(token)
-    else:
-        print_diagnostic(
-            f"Created {token.name} with role {token.role}, valid until {token.expires_at:%F %R} UTC."
-        )
-        print_text(token.secret)
-
-
-@token_app.command("list")
-@add_connection_options
-def list_tokens(connection: Connection, as_json: JsonFlag = False) -> None:
-    """List the named tokens. Bootstrap tokens are in the gateways' configuration files."""
-    with connection.open_gateway("admin") as client:
-        tokens = client.list_tokens()
-    if as_json:
-        print_json(tokens)
-    else:
-        rows = [
-            (each.name, each.role, each.state, f"{each.expires_at:%F %R}", each.created_by) for each in tokens
-        ]
-        print_table(("name", "role", "state", "expires (utc)", "created by"), rows)
-
-
-@token_app.command("revoke")
-@add_connection_options
-def revoke_token(connection: Connection, name: str, as_json: JsonFlag = False) -> None:
-    """Revoke a token at all of the site's gateways, within three seconds."""
-    with connection.open_gateway("admin") as client:
-        token = client.revoke_token(name)
-    if as_json:
-        print_json(token)
-    else:
-        print_text(f"Revoked {token.name}.")
 
 
 def _check_selection(members: list[str] | None, all_members: bool) -> None:

@@ -1,0 +1,15 @@
+"""Lists that a command reads from a file."""
+
+import sys
+from pathlib import Path
+
+from tenbridge.errors import InvalidRequestError
+
+
+def read_lines(path: Path) -> list[str]:
+    """Return the lines that are not empty. The path `-` is stdin."""
+    content = sys.stdin.buffer.read() if str(path) == "-" else path.read_bytes()
+    try:
+        return [line.decode("utf-8-sig") for line in content.splitlines() if line]
+    except UnicodeDecodeError as error:
+        raise InvalidRequestError(f"file={path} is not UTF-8: {error}") from error
