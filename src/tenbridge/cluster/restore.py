@@ -39,6 +39,7 @@ from tenbridge.storage.database import open_database, translate_errors
 from tenbridge.storage.document_store import CONTROL_KEY
 from tenbridge.storage.generation import write_generation
 from tenbridge.storage.models import ModelStore
+from tenbridge.storage.record_file import RECORD_FILE
 from tenbridge.storage.shard_state import ControlState
 from tenbridge.transport.network import Network
 
@@ -47,7 +48,7 @@ COORDINATOR_TIMEOUT_S = 10.0
 
 # Everything in a data directory that depends on row numbers or log positions. The audit log stays.
 _SHARD_DATA = ("log", "indexes", "terms", "training", "documents")
-_SHARD_FILES = ("record.msgpack", "erasure.json")
+_SHARD_FILES = (RECORD_FILE, "erasure.json")
 _STAGING_DIRECTORY = "restore"
 
 

@@ -6,16 +6,14 @@ import random
 from functools import partial
 from pathlib import Path
 
-import msgspec
-
 from tenbridge.encoder.loading import load_encoder
-from tenbridge.errors import CorruptionError, UnavailableError
-from tenbridge.files import write_atomically
+from tenbridge.errors import UnavailableError
 from tenbridge.protocol.status import SEND_GATEWAY_HEARTBEAT, GatewayHeartbeat
-from tenbridge.protocol.versions import READ_MODEL, Signed
+from tenbridge.protocol.versions import READ_MODEL
 from tenbridge.search.versions import VersionTracker
 from tenbridge.service import TaskSet
 from tenbridge.storage.models import ModelStore
+from tenbridge.storage.record_file import RecordFile
 from tenbridge.transport.network import Peer, SiteClient
 
 logger = logging.getLogger(__name__)
@@ -30,28 +28,17 @@ class ModelSlots:
 
     def __init__(self, directory: Path, site: SiteClient, versions: VersionTracker) -> None:
         self._store = ModelStore(directory / "models")
-        self._record_path = directory / "record.msgpack"
+        self._record_file = RecordFile(directory)
         self._site = site
         self._versions = versions
-        self._saved_record: Signed | None = None
         self._heartbeat_events = {peer: asyncio.Event() for peer in site.peers}
-        self._restore_record()
+        self._record_file.restore_record(versions.adopt_record)
 
     def start(self, tasks: TaskSet) -> None:
         for peer, event in self._heartbeat_events.items():
             send_heartbeat = partial(self._send_heartbeat, peer)
             tasks.repeat(send_heartbeat, HEARTBEAT_INTERVAL_S, f"heartbeat to {peer.name}", event)
         tasks.repeat(self._load_models, LOAD_RETRY_INTERVAL_S, "load models", self._versions.record_changed)
-
-    def _restore_record(self) -> None:
-        if not self._record_path.exists():
-            return
-        try:
-            signed = msgspec.msgpack.decode(self._record_path.read_bytes(), type=Signed)
-            self._versions.adopt_record(signed)
-            self._saved_record = signed
-        except (msgspec.DecodeError, CorruptionError) as error:
-            logger.warning("ignoring the corrupt file %s: %s", self._record_path, error)
 
     async def _send_heartbeat(self, peer: Peer) -> None:
         heartbeat = GatewayHeartbeat(list(self._versions.encoders))
@@ -68,9 +55,7 @@ class ModelSlots:
         digests = [model.sha256 for model in record.models]
         if versions.encoders.keys() - digests:
             versions.set_encoders({key: each for key, each in versions.encoders.items() if key in digests})
-        if signed != self._saved_record:
-            await asyncio.to_thread(write_atomically, self._record_path, msgspec.msgpack.encode(signed))
-            self._saved_record = signed
+        if await self._record_file.save_record(signed):
             await asyncio.to_thread(self._store.remove_except, digests, 0)
         for sha256 in digests:
             if sha256 not in versions.encoders:

@@ -2,25 +2,20 @@
 
 import asyncio
 import contextlib
-import logging
 import shutil
 from pathlib import Path
-
-import msgspec
 
 from tenbridge.config import Settings
 from tenbridge.encoder.base import Encoder
 from tenbridge.encoder.loading import load_encoder
-from tenbridge.errors import CorruptionError, VersionNotReadyError
-from tenbridge.files import sync_path, write_atomically
+from tenbridge.errors import VersionNotReadyError
+from tenbridge.files import sync_path
 from tenbridge.index.version_index import VersionIndex
 from tenbridge.node.models import NodeModels
 from tenbridge.node.shards import LocalShards
-from tenbridge.protocol.versions import Signed
 from tenbridge.rollout.signing import Verifier
 from tenbridge.service import TaskSet
-
-logger = logging.getLogger(__name__)
+from tenbridge.storage.record_file import RecordFile
 
 SLOT_COUNT = 2
 
@@ -45,11 +40,12 @@ class VersionSlots:
         self._shards = shards
         self._models = models
         self._settings = settings
-        self._record_path = data_directory / "record.msgpack"
-        self._saved_record: Signed | None = None
+        self._record_file = RecordFile(data_directory)
         self._directory_lock = asyncio.Lock()
         self.directory.mkdir(parents=True, exist_ok=True)
-        self._restore_record(verifier)
+        self._record_file.restore_record(
+            lambda signed: shards.learn_record(signed, verifier.open_record(signed))
+        )
 
     async def start(self, tasks: TaskSet) -> None:
         """Open the indexes before the log is replayed, so that they receive the vectors in its entries."""
@@ -76,21 +72,8 @@ class VersionSlots:
             with contextlib.suppress(FileNotFoundError):
                 await asyncio.to_thread(sync_path, path)
 
-    def _restore_record(self, verifier: Verifier) -> None:
-        if not self._record_path.exists():
-            return
-        try:
-            signed = msgspec.msgpack.decode(self._record_path.read_bytes(), type=Signed)
-            self._shards.learn_record(signed, verifier.open_record(signed))
-            self._saved_record = signed
-        except (ValueError, CorruptionError) as error:
-            logger.warning("ignoring the corrupt file %s: %s", self._record_path, error)
-
     async def _save_record(self) -> None:
-        signed = self._shards.signed_record
-        if signed != self._saved_record:
-            await asyncio.to_thread(write_atomically, self._record_path, msgspec.msgpack.encode(signed))
-            self._saved_record = signed
+        await self._record_file.save_record(self._shards.signed_record)
 
     def _get_dimensions(self) -> dict[str, int]:
         """Map the digest of each slot's model to its dimension, the active one first."""
