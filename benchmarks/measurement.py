@@ -205,13 +205,13 @@ class Measurement:
 
     def _kill_nodes(self) -> list[str]:
         """Kill one node, with its worker, in each of the largest sites."""
-        victims = [
+        selected_nodes = [
             random.choice([node for node in self._nodes if node.site == site.name])
             for site in self._api.cluster.sites[: self._options.killed_site_count]
         ]
-        for node in victims:
+        for node in selected_nodes:
             send_signal(-node.pid, signal.SIGKILL)
-        return [node.name for node in victims]
+        return [node.name for node in selected_nodes]
 
     def _read_back_writes(self, start_time: float) -> Iterator[str]:
         """Read a sample of the documents that were written during the window."""

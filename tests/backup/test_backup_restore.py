@@ -8,6 +8,7 @@ import pytest
 
 from tenbridge.errors import CorruptionError, InvalidRequestError, NotFoundError, PermissionDeniedError
 from tenbridge.storage.shard_state import ShardState
+from tests.process.support import get_data_directory
 from tests.support import LocalCluster
 from tests.support.commands import run_command, run_json_command
 
@@ -34,10 +35,6 @@ def read_texts(loader, *document_ids):
             return None
 
     return list(map(read_text, document_ids))
-
-
-def get_data_directory(cluster, name):
-    return Path(cluster.get_process(name).data_directory)
 
 
 def test_restore_into_a_live_site_revives_and_overwrites_nothing(cluster, tmp_path):

@@ -82,8 +82,8 @@ class IndexedShards:
 
     def uses_segments(self, shards=None):
         snapshots = self.get_snapshots(shards)
-        estimate = self.index.estimate_search_seconds
-        return estimate(snapshots, 1, exact=False) < estimate(snapshots, 1, exact=True)
+        approximate, exact = (self.index.prepare_scan(snapshots, exact) for exact in (False, True))
+        return approximate.seconds_per_query < exact.seconds_per_query
 
     def compute_scores(self, queries, shards=None):
         """Return the live ids and their exact scores per query."""

@@ -11,6 +11,7 @@ from tenbridge.errors import UnavailableError
 from tenbridge.files import write_atomically
 from tenbridge.replication.host import ReplicationHost
 from tenbridge.replication.settings import LogLimits
+from tests.support.async_waiting import wait_until
 
 SMALL_LIMITS = LogLimits(
     window_bytes=20_000, max_cached_bytes=50_000, segment_bytes=20_000, checkpoint_bytes=50_000
@@ -60,13 +61,6 @@ class ListStateMachine:
         (directory / "entries").replace(self.path)
         self._load_entries()
         self.installed_snapshot_count += 1
-
-
-async def wait_until(condition, timeout_s=60):
-    async with asyncio.timeout(timeout_s):
-        while not (result := condition()):
-            await asyncio.sleep(0.005)
-    return result
 
 
 class HostCluster:

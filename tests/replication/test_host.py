@@ -23,7 +23,8 @@ from tenbridge.replication.host import ReplicationHost
 from tenbridge.replication.messages import Chunk, Probe, decode_messages, encode_messages
 from tenbridge.replication.segments import SegmentedLog
 from tenbridge.replication.settings import LogLimits
-from tests.replication.harness import SMALL_LIMITS, HostCluster, ListStateMachine, wait_until
+from tests.replication.harness import SMALL_LIMITS, HostCluster, ListStateMachine
+from tests.support.async_waiting import wait_until
 
 
 @pytest.fixture

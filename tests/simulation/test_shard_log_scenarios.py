@@ -49,23 +49,23 @@ def test_new_group_elects_its_preferred_leader_at_once(member_count):
 
 
 @pytest.mark.parametrize("closes_connections", [True, False])
-@pytest.mark.parametrize("victim_index", [0, 1, 2])
-def test_one_dead_replica_causes_no_lease_lapse_and_deletes_resume(victim_index, closes_connections):
+@pytest.mark.parametrize("failed_index", [0, 1, 2])
+def test_one_dead_replica_causes_no_lease_lapse_and_deletes_resume(failed_index, closes_connections):
     for seed in SEEDS:
         cluster, *nodes = start_cluster(seed)
-        victim = nodes.pop(victim_index)
+        failed_node = nodes.pop(failed_index)
         cluster.submit_write()
         cluster.run_for(cluster.random.random() * 0.005)
         if closes_connections:
-            cluster.kill(victim)
+            cluster.kill(failed_node)
         else:
-            victim.crash()
+            failed_node.crash()
         for _ in range(290):
             cluster.submit_write(is_barrier=True)
             cluster.run_for(0.01)
             assert all(node.has_lease() for node in nodes)
         assert cluster.counters["barriers"] > 0
-        assert len(cluster.history.leaders) == 1 + (victim_index == 0)
+        assert len(cluster.history.leaders) == 1 + (failed_index == 0)
 
 
 def test_short_pauses_cause_no_election_and_no_lease_lapse():
@@ -107,7 +107,7 @@ def test_isolated_leader_steps_down():
     assert leader not in cluster.list_leaders()
 
 
-def test_leader_with_a_stuck_disk_is_replaced():
+def test_leader_with_a_stalled_disk_is_replaced():
     cluster, leader, *_ = start_cluster()
     leader.write_delay_s = 1000
     cluster.submit_write()
@@ -124,9 +124,9 @@ def test_slower_follower_keeps_its_lease_at_full_throughput():
         assert slow.has_lease()
 
 
-def test_follower_with_a_stuck_disk_does_not_hold_back_writes():
-    cluster, _, stuck, _ = start_cluster()
-    stuck.write_delay_s = 1000
+def test_follower_with_a_stalled_disk_does_not_hold_back_writes():
+    cluster, _, stalled_node, _ = start_cluster()
+    stalled_node.write_delay_s = 1000
     assert sum(write_entry(cluster) for _ in range(100)) < 2
 
 

@@ -16,6 +16,7 @@ from tenbridge.training.errors import RoundFailedError
 from tenbridge.training.jobs import EvaluateJob, MaskJob, TrainJob
 from tenbridge.training.samples import SiteSample
 from tenbridge.transport.peer import Peer
+from tests.support.async_waiting import wait_until
 from tests.training.consortium import create_sample, start_consortium
 from tests.training.support import SITES
 
@@ -34,12 +35,6 @@ def run_in_event_loop(test):
 @pytest.fixture(autouse=True)
 def shorten_silence_timeout(monkeypatch):
     monkeypatch.setattr(coordinator_round, "MAX_SILENCE_S", SILENCE_S)
-
-
-async def wait_until(condition):
-    async with asyncio.timeout(30):
-        while not condition():
-            await asyncio.sleep(0.01)
 
 
 async def restart_node(node, **config_changes):

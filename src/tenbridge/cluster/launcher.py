@@ -157,7 +157,7 @@ class Launcher:
             if is_new_cluster:
                 self._spawn(process, build_etcd_command(layout.operator, member))
             else:
-                with self._lock("etcd"):
+                with self._hold_lock("etcd"):
                     self._restart_etcd_member(layout, process, member, timeout_s)
 
     def _restart_etcd_member(
@@ -185,7 +185,7 @@ class Launcher:
         self._spawn(process, [*command, "--initial-cluster-state=existing"])
 
     def _spawn(self, process: LocalProcess, command: Sequence[str]) -> None:
-        with self._lock("cluster"):
+        with self._hold_lock("cluster"):
             state = load_cluster_state(self.directory)
             for record in state.processes:
                 if (
@@ -258,7 +258,7 @@ class Launcher:
         write_atomically(self.directory / STATE_FILE, msgspec.json.format(msgspec.json.encode(state)) + b"\n")
 
     @contextmanager
-    def _lock(self, name: str) -> Iterator[None]:
+    def _hold_lock(self, name: str) -> Iterator[None]:
         with (self.directory / f"{name}.lock").open("w") as file:
             fcntl.flock(file, fcntl.LOCK_EX)
             yield

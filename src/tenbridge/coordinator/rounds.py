@@ -76,12 +76,14 @@ class Round:
                 finally:
                     self._timeout = None
         except TimeoutError:
-            await self._fail(self._cancellation_reason or f"exceeded round_timeout_s={timeout_s}")
+            await self._fail_round(self._cancellation_reason or f"exceeded round_timeout_s={timeout_s}")
         except TenbridgeError as error:
-            await self._fail(error.detail)
+            await self._fail_round(error.detail)
         except Exception as error:
             logger.exception("round=%d raised an unexpected error", self._info.round)
-            await self._fail(f"unexpected {type(error).__name__}; the coordinator's log has the details")
+            await self._fail_round(
+                f"unexpected {type(error).__name__}; the coordinator's log has the details"
+            )
         else:
             info = describe_committed_round(self._info, manifest, self._context.read_time())
             await self._history.commit(manifests=[signed], rounds=[info])
@@ -123,7 +125,7 @@ class Round:
         )
         await self._history.commit(rounds=[self._info])
 
-    async def _fail(self, reason: str) -> None:
+    async def _fail_round(self, reason: str) -> None:
         info = describe_failed_round(self._info, reason, self._context.read_time())
         await self._history.commit(rounds=[info])
         logger.warning("round=%d failed: %s", info.round, reason)

@@ -160,11 +160,6 @@ class VersionIndex:
         # Unmapping a deleted file frees its pages and blocks, which is slow for a large one.
         threading.Thread(target=replaced.clear, name="release segments", daemon=True).start()
 
-    def estimate_search_seconds(
-        self, snapshots: Mapping[int, RowSnapshot], query_count: int, exact: bool
-    ) -> float:
-        return query_count * self._choose_segments(snapshots, exact)[1]
-
     def search(
         self,
         snapshots: Mapping[int, RowSnapshot],

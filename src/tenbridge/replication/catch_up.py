@@ -15,7 +15,7 @@ from tenbridge.replication.runtime import Runtime
 from tenbridge.replication.snapshots import SnapshotDownload, SnapshotUpload, list_file_sizes
 from tenbridge.replication.storage import ReplicaStorage
 
-_logger = logging.getLogger(__name__)
+logger = logging.getLogger(__name__)
 
 _FAILURE_BACKOFF_S = 2.0
 
@@ -80,7 +80,7 @@ class SnapshotTransfers:
             self._uploads[peer] = upload
             await upload.run(is_needed, report_progress)
         except Exception:
-            _logger.exception("snapshot upload of shard %d to %s failed", core.group, peer)
+            logger.exception("snapshot upload of shard %d to %s failed", core.group, peer)
             await asyncio.sleep(_FAILURE_BACKOFF_S)
         await run_blocking(shutil.rmtree, directory, True)
         del self._uploads[peer]
@@ -91,7 +91,7 @@ class SnapshotTransfers:
         try:
             is_complete = await download.run(is_needed)
         except (OSError, TenbridgeError) as error:
-            _logger.warning("snapshot download of shard %d failed: %s", self._core.group, error)
+            logger.warning("snapshot download of shard %d failed: %s", self._core.group, error)
             is_complete, backoff_s = False, _FAILURE_BACKOFF_S
         if is_complete:
             await self._storage.install_snapshot(directory, offer.term, offer.position)

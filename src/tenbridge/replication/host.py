@@ -31,7 +31,7 @@ from tenbridge.replication.state_machine import StateMachine
 
 __all__ = ["Replica", "ReplicationHost", "ReplicationStatus", "StateMachine"]
 
-_logger = logging.getLogger(__name__)
+logger = logging.getLogger(__name__)
 
 _APPLY_BUDGET_S = 0.002
 # uvloop rounds timers to milliseconds, and an early timer would find nothing due.
@@ -112,7 +112,7 @@ class ReplicationHost:
         try:
             messages = decode_messages(payload)
         except msgspec.DecodeError as error:
-            _logger.warning("dropped a malformed replication payload from %s: %s", sender, error)
+            logger.warning("dropped a malformed replication payload from %s: %s", sender, error)
             return
         now = read_clock()
         try:
@@ -126,7 +126,7 @@ class ReplicationHost:
                     replica.core.receive(sender, message, now)
                     self._scheduled_groups[message.group] = None
         except Exception as error:
-            self._fail(error)
+            self._report_failure(error)
         self._schedule_turn()
 
     def report_disconnect(self, peer: str) -> None:
@@ -175,7 +175,7 @@ class ReplicationHost:
                 replica.core.handle_timer(now)
                 self._scheduled_groups[group] = None
         except Exception as error:
-            self._fail(error)
+            self._report_failure(error)
         self._schedule_turn()
 
     def _run_turn(self) -> None:
@@ -188,7 +188,7 @@ class ReplicationHost:
             for peer, messages in outgoing.items():
                 self._send_payload(peer, encode_messages(messages))
         except Exception as error:
-            self._fail(error)
+            self._report_failure(error)
 
     def _process_groups(self, loop: asyncio.AbstractEventLoop) -> None:
         groups, self._scheduled_groups = self._scheduled_groups, {}
@@ -218,9 +218,9 @@ class ReplicationHost:
     def _finish_task(self, task: asyncio.Task[None]) -> None:
         self._tasks.remove(task)
         if not task.cancelled() and (error := task.exception()) is not None:
-            self._fail(error)
+            self._report_failure(error)
 
-    def _fail(self, error: BaseException) -> None:
+    def _report_failure(self, error: BaseException) -> None:
         self._failure = self._failure or error
         self._failed.set()
         self._stop()

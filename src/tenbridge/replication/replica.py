@@ -19,7 +19,7 @@ from tenbridge.replication.settings import LogLimits, Timing
 from tenbridge.replication.state_machine import StateMachine
 from tenbridge.replication.storage import ReplicaStorage
 
-_logger = logging.getLogger(__name__)
+logger = logging.getLogger(__name__)
 
 
 class ReplicationStatus(Struct, frozen=True, kw_only=True):
@@ -63,7 +63,7 @@ class Replica:
             # The state machine becomes the only local copy of what it has applied.
             state_machine.flush()
             if stored.entries:
-                _logger.warning("the log of shard %d lacks applied_index=%d", group, applied.log_index)
+                logger.warning("the log of shard %d lacks applied_index=%d", group, applied.log_index)
                 segments.discard_entries(applied.log_index)
         self.core = ReplicaCore(group, name, members, stored, applied, timing, limits, Random(), read_clock())
         self.storage = ReplicaStorage(self.core, segments, state_machine, limits, runtime)

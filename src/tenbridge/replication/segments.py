@@ -20,7 +20,7 @@ from tenbridge.replication.log import LogWrite, StoredLog
 from tenbridge.replication.messages import Entry, Position
 from tenbridge.replication.settings import ENTRY_OVERHEAD_BYTES
 
-_logger = logging.getLogger(__name__)
+logger = logging.getLogger(__name__)
 
 _CHECKSUM = struct.Struct("<I")
 _HEADER = struct.Struct("<IQQQ")  # payload size, index, term, previous term
@@ -105,7 +105,7 @@ class SegmentedLog:
                 yield segment_number << _OFFSET_BITS | offset, record
                 offset = file.tell()
         if offset < file_size:
-            _logger.warning("log segment %s is invalid from offset=%d of %d bytes", path, offset, file_size)
+            logger.warning("log segment %s is invalid from offset=%d of %d bytes", path, offset, file_size)
 
     def write(self, write: LogWrite) -> None:
         """Make `write` durable, with one fsync unless it starts a segment."""

@@ -12,7 +12,7 @@ from tenbridge.replication.segments import SegmentedLog
 from tenbridge.replication.settings import LogLimits
 from tenbridge.replication.state_machine import StateMachine
 
-_logger = logging.getLogger(__name__)
+logger = logging.getLogger(__name__)
 
 _ERASURE_POLL_INTERVAL_S = 0.02
 
@@ -114,9 +114,7 @@ class ReplicaStorage:
                 self._state_machine.install_snapshot(directory)
                 self._core.complete_snapshot(position)
                 self._runtime.schedule(self._core.group)
-                _logger.info(
-                    "shard %d installed a snapshot at index=%d", self._core.group, position.log_index
-                )
+                logger.info("shard %d installed a snapshot at index=%d", self._core.group, position.log_index)
                 await self._runtime.run_blocking(self._segments.discard_entries, position.log_index)
 
     def close(self) -> None:

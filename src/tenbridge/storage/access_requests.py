@@ -91,7 +91,7 @@ class AccessRequestStore:
             return
         if request.state != "pending" and (approval is not None or request.state != "approved"):
             raise ConflictError(f"request_id={request.request_id!r} already has state={request.state!r}")
-        content, record_digest = (None, b"") if approval is None else self._release(request, approval)
+        content, record_digest = (None, b"") if approval is None else self._select_content(request, approval)
         request = replace(
             request, state="approved" if approval else "declined", decided_at=decision.decided_at
         )
@@ -141,7 +141,7 @@ class AccessRequestStore:
         newest = heapq.nlargest(page.limit + 1, matches, key=lambda header: header.cursor)
         return [self._add_remarks(header.request) for header in newest]
 
-    def _release(self, request: AccessRequest, approval: Approval) -> tuple[bytes, bytes]:
+    def _select_content(self, request: AccessRequest, approval: Approval) -> tuple[bytes, bytes]:
         """Return the encoded content, and the digest of the record that it was taken from."""
         document, revision = self.find_document(request.document_id) or (None, 0)
         if document is None or revision != approval.revision:
