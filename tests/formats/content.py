@@ -1,0 +1,28 @@
+"""What the stored cluster holds. The stored archive fixes these values, so they never change."""
+
+from pathlib import Path
+
+ARCHIVE_PATH = Path(__file__).with_name("cluster-1.tar.xz")
+PUBLIC_KEY_FILE = "signing-public-key.pem"
+BACKUP_FILE = "site-00.backup"
+
+SETTINGS = {"encoder_buckets": 256}
+TOPOLOGY = {"sites": 2, "shards": 2}
+OWNER, REQUESTER = "site-00", "site-01"
+ACTIVE_VERSION = 2
+
+# Enough for files of both indexes. Few distinct texts keep the archive small.
+DOCUMENT_COUNT = 2_400
+TEXTS = [f"{subject} {action}" for subject in ("wire", "card", "loan") for action in ("reversed", "disputed")]
+PAIR_COUNT = 12
+PRIVATE_TEXT = "internal note on account 4417123456789113"
+EXCERPT = "released excerpt"
+# Saved with this idempotency key, and deleted afterwards.
+REPLAYED_ID, IDEMPOTENCY_KEY = "replayed", "stored-key"
+
+
+def create_documents():
+    return [
+        {"id": f"file/{index}", "text": TEXTS[index % len(TEXTS)], "metadata": {"amount": index, "note": "n"}}
+        for index in range(DOCUMENT_COUNT)
+    ]
