@@ -185,7 +185,7 @@ def test_policy_survives_the_loss_of_shard_0_on_the_other_nodes(start_cluster):
     cluster.wipe(host)
     cluster.restart(host)
     cluster.wait_until_healthy()
-    cluster.wait_until(lambda: admin.get_policy() == policy, 10)
-    assert cluster.wait_until(lambda: analyst.search("a file").hits, 10)
+    cluster.wait_until(lambda: admin.get_policy() == policy)
+    assert cluster.wait_until(lambda: analyst.search("a file").hits)
     admin.change_policy(block_sites=["site-01"])
     assert analyst.search("a file").hits == []
