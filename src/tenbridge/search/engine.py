@@ -18,6 +18,7 @@ from tenbridge.errors import (
     InsufficientCoverageError,
     InvalidRequestError,
     OverloadedError,
+    UnavailableError,
     VersionNotReadyError,
 )
 from tenbridge.protocol.api import SearchRequest
@@ -88,6 +89,10 @@ def count_required_sites(record: RolloutRecord, min_coverage: float | None) -> i
     if min_coverage is None:
         return record.required
     return max(record.required, compute_required(len(record.members), min_coverage))
+
+
+def _get_kth_score(hits: list[RankedId], k: int) -> float:
+    return hits[-1][2] if len(hits) == k else -math.inf
 
 
 def _create_scope(request: SearchRequest) -> _Scope:
@@ -183,6 +188,42 @@ class SearchEngine:
         # The scores of filtered and identifier queries follow other distributions.
         uses_floors = self._has_many_sites and scope is _PLAIN_SCOPES[False] and not identifiers
         floor = self._floors.get_floor(request.k) if uses_floors else -math.inf
+        result = await self._fetch_result(request, origin, deadline, scope, identifiers, floor)
+        if uses_floors:
+            kth_score = _get_kth_score(result.hits, request.k)
+            if not self._floors.accept_result(request.k, floor, kth_score) and read_clock() < deadline:
+                result = await self._repeat_without_floor(request, origin, result)
+        version = result.outcome.record.active.version
+        if not await self._wait_for_release(version, deadline):
+            raise VersionNotReadyError(
+                f"too few sites had retired the versions below model_version={version} at the deadline"
+            )
+        return result
+
+    async def _repeat_without_floor(
+        self, request: SearchRequest, origin: QueryOrigin | None, first: SearchResult
+    ) -> SearchResult:
+        """The repetition only improves recall, so `first` stands if it fails or covers fewer sites."""
+        self._metrics.reruns.inc()
+        try:
+            second = await self._fetch_result(
+                request, origin, first.deadline, _PLAIN_SCOPES[False], (), -math.inf
+            )
+        except UnavailableError:
+            return first
+        self._floors.accept_result(request.k, -math.inf, _get_kth_score(second.hits, request.k))
+        return max(second, first, key=lambda result: result.outcome.coverage.covered_site_count)
+
+    async def _fetch_result(
+        self,
+        request: SearchRequest,
+        origin: QueryOrigin | None,
+        deadline: float,
+        scope: _Scope,
+        identifiers: tuple[int, ...],
+        floor: float,
+    ) -> SearchResult:
+        """Fan out until enough sites have answered under a version that none reports as superseded."""
         while True:
             await self._wait_for_model(request.min_version or 0, deadline)
             future = asyncio.get_running_loop().create_future()
@@ -192,22 +233,11 @@ class SearchEngine:
             batcher.add_item(
                 query, 2 * request.k if identifiers else request.k, self._admission.in_flight_count > 1
             )
-            if (result := await query.future) is not None:
-                outcome, index = result
-                self._check_coverage(outcome, scope.sites, request.min_coverage)
-                if not uses_floors:
-                    break
-                hits = outcome.hits[index]
-                kth_score = hits[-1][2] if len(hits) == request.k else -math.inf
-                if self._floors.accept_result(request.k, floor, kth_score) or read_clock() >= deadline:
-                    break
-                floor = -math.inf
+            if (answer := await query.future) is not None:
+                break
             self._metrics.reruns.inc()
-        version = outcome.record.active.version
-        if not await self._wait_for_release(version, deadline):
-            raise VersionNotReadyError(
-                f"too few sites had retired the versions below model_version={version} at the deadline"
-            )
+        outcome, index = answer
+        self._check_coverage(outcome, scope.sites, request.min_coverage)
         identifier_hits = None if query.identifier_index is None else outcome.hits[query.identifier_index]
         return SearchResult(outcome, outcome.hits[index], identifier_hits, deadline)
 
