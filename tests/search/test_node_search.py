@@ -9,7 +9,8 @@ import pytest
 from tenbridge.errors import ConfigurationError, InvalidRequestError, OverloadedError, UnreachableError
 from tenbridge.index.hits import select_hits
 from tenbridge.node import lease_queue, search_local, search_router, search_service
-from tenbridge.node.search_local import STALL_VARIABLE, ScanPool, read_stall_fraction
+from tenbridge.node.scan_pool import ScanPool
+from tenbridge.node.search_local import STALL_VARIABLE, read_stall_fraction
 from tenbridge.node.search_service import SearchService
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.method import Identity

@@ -4,9 +4,7 @@ import asyncio
 import logging
 import os
 import random
-import threading
 from collections.abc import Callable, Collection, Iterable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
 from tenbridge.clock import read_clock
@@ -19,6 +17,7 @@ from tenbridge.errors import (
 )
 from tenbridge.index.hits import list_hit_rows
 from tenbridge.index.version_index import PreparedScan
+from tenbridge.node.scan_pool import ScanPool
 from tenbridge.node.shards import LocalShards
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.search import QueryBatch, SearchCounters, ShardRequest, ShardResult
@@ -74,29 +73,6 @@ def read_stall_fraction() -> float:
     if not 0 <= fraction <= 1:
         raise ConfigurationError(f"{STALL_VARIABLE}={value!r} is not between 0 and 1")
     return fraction
-
-
-class ScanPool:
-    """Threads behind a queue that is bounded by its estimated delay."""
-
-    def __init__(self, thread_count: int, max_queue_delay_s: float) -> None:
-        self._executor = ThreadPoolExecutor(thread_count, "scan")
-        self._max_queued_s = thread_count * max_queue_delay_s
-        self._queued_s = 0.0
-        self._lock = threading.Lock()
-
-    async def run_scan(self, scan: Callable[[], ShardResult], estimated_s: float) -> ShardResult:
-        """Cancellation removes a scan that has not started."""
-        if self._queued_s > self._max_queued_s:
-            raise OverloadedError(f"queued_s={self._queued_s:.3g} exceeds {self._max_queued_s:.3g}")
-        self._add_queued_time(estimated_s)
-        future = self._executor.submit(scan)
-        future.add_done_callback(lambda _: self._add_queued_time(-estimated_s))
-        return await asyncio.wrap_future(future)
-
-    def _add_queued_time(self, seconds: float) -> None:
-        with self._lock:
-            self._queued_s += seconds
 
 
 @dataclass(slots=True)

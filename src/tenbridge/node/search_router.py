@@ -191,7 +191,7 @@ class SiteSearch:
         if not fanout.pending:
             return
         if result.record is not None:
-            self._complete(result)
+            self._complete_search(result)
             return
         units = list(map(self._request.shards.index, result.shards))
         if result.failure is not None:
@@ -199,13 +199,13 @@ class SiteSearch:
         elif fanout.record_success(attempt, units, read_clock()):
             self._results.append(result)
         if fanout.failures.keys() - fanout.pending.keys():
-            self._fail()
+            self._fail_search()
         elif not fanout.pending:
-            self._complete(self._merge_results())
+            self._complete_search(self._merge_results())
 
     def _handle_timer(self, now: float) -> None:
         if now >= self._deadline or not self._fanout.pending:
-            self._fail()
+            self._fail_search()
         else:
             self._timer.schedule(min(self._fanout.send_hedges(now), self._deadline), now)
 
@@ -229,10 +229,10 @@ class SiteSearch:
             documents = limit_documents(documents)
         return ShardResult(self._request.shards, block, documents, is_withheld=results[0].is_withheld)
 
-    def _fail(self) -> None:
+    def _fail_search(self) -> None:
         reason = combine_reasons("incomplete", *self._fanout.failures.values())
-        self._complete(ShardResult(self._request.shards, failure=reason))
+        self._complete_search(ShardResult(self._request.shards, failure=reason))
 
-    def _complete(self, result: ShardResult) -> None:
+    def _complete_search(self, result: ShardResult) -> None:
         self.cancel()
         self._finish(result)

@@ -204,22 +204,22 @@ class Scatter:
             for site in pending_sites:
                 if routes.get_route(site).last_success_time < self._start_time:
                     routes.overdue_times[site] = now
-        is_stuck = all(map(routes.is_unresponsive, pending_sites))
-        self._answer_waiters([waiter for waiter in self._waiters if self._is_due(waiter, now, is_stuck)])
+        is_stalled = all(map(routes.is_unresponsive, pending_sites))
+        self._answer_waiters([waiter for waiter in self._waiters if self._is_due(waiter, now, is_stalled)])
         self._waiters = [waiter for waiter in self._waiters if not waiter.future.done()]
         # Attempts at unresponsive sites outlive the waiters, because a late success ends that state.
-        is_lingering = pending_sites and is_stuck and elapsed_s < min(self._timeout_s, 2 * overdue_s)
-        if self._waiters or is_lingering:
+        awaits_recovery = pending_sites and is_stalled and elapsed_s < min(self._timeout_s, 2 * overdue_s)
+        if self._waiters or awaits_recovery:
             self._schedule_timer(fanout.send_hedges(now), now)
         else:
             self._stop()
 
-    def _is_due(self, waiter: Waiter, now: float, is_stuck: bool) -> bool:
+    def _is_due(self, waiter: Waiter, now: float, is_stalled: bool) -> bool:
         if now >= waiter.deadline or not self._fanout.pending:
             return True
         depends_on_pending = 0 < waiter.required_site_count - len(self._replies) <= len(self._fanout.pending)
         grace_s = GRACE_FRACTION * (waiter.deadline - self._start_time)
-        return is_stuck and not depends_on_pending and now >= self._start_time + grace_s
+        return is_stalled and not depends_on_pending and now >= self._start_time + grace_s
 
     def _schedule_timer(self, due_time: float, now: float) -> None:
         self._timer.schedule(min([due_time, *(waiter.deadline for waiter in self._waiters)]), now)
