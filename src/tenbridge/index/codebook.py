@@ -1,6 +1,8 @@
 """Spherical k-means with 7-bit centroids. `_native/scan_source/kernels.h` defines the layout."""
 
 import math
+import os
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,6 +18,9 @@ _MAX_LIST_COUNT = 24_576
 _LISTS_PER_SQUARE_ROOT = 8
 _MIN_ROWS_PER_LIST = 32
 _ITERATION_COUNT = 4
+# Assignment is most of a large build. Its threads inherit the worker's low priority.
+_SCORES_PER_PART = 1 << 25
+_MAX_THREAD_COUNT = 4
 
 
 def pad_dimension(dimension: int) -> int:
@@ -43,7 +48,18 @@ class Codebook:
     def assign_lists(self, vectors: NDArray[np.float16], lists_per_vector: int) -> NDArray[np.uint32]:
         """Return one row of list numbers per vector, beginning with the nearest centroid's."""
         lists = np.empty((len(vectors), lists_per_vector), np.uint32)
-        scan.assign_lists(self.dimension, self.groups, self.centroids, vectors, lists_per_vector, lists)
+
+        def assign_part(part: NDArray[np.float16], part_lists: NDArray[np.uint32]) -> None:
+            scan.assign_lists(self.dimension, self.groups, self.centroids, part, lists_per_vector, part_lists)
+
+        part_count = len(vectors) * self.list_count // _SCORES_PER_PART
+        if part_count < 2:
+            assign_part(vectors, lists)
+            return lists
+        with ThreadPoolExecutor(min(os.cpu_count() or 1, _MAX_THREAD_COUNT)) as pool:
+            list(
+                pool.map(assign_part, np.array_split(vectors, part_count), np.array_split(lists, part_count))
+            )
         return lists
 
     def compute_best_scores(self, vectors: NDArray[np.float16]) -> NDArray[np.float32]:

@@ -28,7 +28,7 @@ from tenbridge.index.segment import (
     write_segment,
 )
 
-_CHUNK_ROWS = 1 << 14
+_CHUNK_ROWS = 1 << 16
 _LISTS_PER_VECTOR = 2
 _FACTOR_BYTES = 2
 _UNCALIBRATED = Calibration(Effort(0, 0, 0, 0), 0)
