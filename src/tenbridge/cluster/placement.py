@@ -14,8 +14,9 @@ _SWAP_ATTEMPTS = 3_000
 def place_shards(shard_count: int, replica_count: int, node_count: int) -> tuple[tuple[int, ...], ...]:
     """Return the shards of each node, deterministically.
 
-    Replica counts of nodes differ by at most one. Two nodes share as few shards as possible, so the
-    load of a stalled node is spread over many peers.
+    Replica counts of nodes differ by at most one. If `replica_count` divides `node_count`, the nodes
+    form groups with equal shards, so a search needs one node of each group (journal/consortium-runs.md).
+    Otherwise two nodes share as few shards as possible, to spread a stalled node's load widely.
     """
     if not replica_count <= node_count <= shard_count * replica_count:
         raise ConfigurationError(
@@ -26,7 +27,8 @@ def place_shards(shard_count: int, replica_count: int, node_count: int) -> tuple
         frozenset((shard * replica_count + replica) % node_count for replica in range(replica_count))
         for shard in range(shard_count)
     ]
-    _spread_groups(groups)
+    if node_count % replica_count:
+        _spread_groups(groups)
     return tuple(
         tuple(shard for shard, group in enumerate(groups) if node in group) for node in range(node_count)
     )
