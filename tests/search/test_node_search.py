@@ -8,7 +8,7 @@ import pytest
 
 from tenbridge.errors import ConfigurationError, InvalidRequestError, OverloadedError, UnreachableError
 from tenbridge.index.hits import select_hits
-from tenbridge.node import lease_queue, search_local, search_router, search_service
+from tenbridge.node import lease_queue, loop_load, search_local, search_router, search_service
 from tenbridge.node.scan_pool import ScanPool
 from tenbridge.node.search_local import STALL_VARIABLE, read_stall_fraction
 from tenbridge.node.search_service import SearchService
@@ -173,7 +173,7 @@ def test_inline_searches_earn_the_tokens_of_later_hedges(run_scenario, monkeypat
 
 
 def test_threaded_search_gives_the_same_hits(run_scenario, monkeypatch):
-    monkeypatch.setattr(search_local, "MAX_INLINE_S", -1)
+    monkeypatch.setattr(loop_load, "MAX_INLINE_S", -1)
 
     async def scenario(node):
         node.check_reply(await node.start_search().future)
@@ -253,14 +253,14 @@ def test_stall_injection_is_off_by_default_and_validated(monkeypatch):
 def test_scan_pool_refuses_work_beyond_its_queue_delay():
     async def run():
         pool, loop, release = ScanPool(1, 0.25), asyncio.get_running_loop(), asyncio.Event()
-        blocked = asyncio.create_task(
-            pool.run_scan(lambda: asyncio.run_coroutine_threadsafe(release.wait(), loop).result(), 1.0)
+        blocked = asyncio.wrap_future(
+            pool.submit_scan(lambda: asyncio.run_coroutine_threadsafe(release.wait(), loop).result(), 1.0)
         )
         await asyncio.sleep(0)
         with pytest.raises(OverloadedError):
-            await pool.run_scan(list, 0.01)
+            pool.submit_scan(list, 0.01)
         release.set()
         await blocked
-        assert await pool.run_scan(list, 0.01) == []
+        assert await asyncio.wrap_future(pool.submit_scan(list, 0.01)) == []
 
     asyncio.run(run())

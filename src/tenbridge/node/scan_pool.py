@@ -1,13 +1,10 @@
 """The threads that run scans too long for the event loop."""
 
-import asyncio
 import threading
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 
-from tenbridge.errors import (
-    OverloadedError,
-)
+from tenbridge.errors import OverloadedError
 from tenbridge.protocol.search import ShardResult
 
 
@@ -20,14 +17,14 @@ class ScanPool:
         self._queued_s = 0.0
         self._lock = threading.Lock()
 
-    async def run_scan(self, scan: Callable[[], ShardResult], estimated_s: float) -> ShardResult:
+    def submit_scan(self, scan: Callable[[], ShardResult], estimated_s: float) -> Future[ShardResult]:
         """Cancellation removes a scan that has not started."""
         if self._queued_s > self._max_queued_s:
             raise OverloadedError(f"queued_s={self._queued_s:.3g} exceeds {self._max_queued_s:.3g}")
         self._add_queued_time(estimated_s)
         future = self._executor.submit(scan)
         future.add_done_callback(lambda _: self._add_queued_time(-estimated_s))
-        return await asyncio.wrap_future(future)
+        return future
 
     def _add_queued_time(self, seconds: float) -> None:
         with self._lock:

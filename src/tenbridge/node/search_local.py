@@ -5,6 +5,7 @@ import logging
 import os
 import random
 from collections.abc import Callable, Collection, Iterable, Sequence
+from concurrent.futures import Future
 from dataclasses import dataclass, field
 
 from tenbridge.clock import read_clock
@@ -17,6 +18,7 @@ from tenbridge.errors import (
 )
 from tenbridge.index.hits import list_hit_rows
 from tenbridge.index.version_index import PreparedScan
+from tenbridge.node.loop_load import LoopLoad
 from tenbridge.node.scan_pool import ScanPool
 from tenbridge.node.shards import LocalShards
 from tenbridge.protocol.documents import Document
@@ -30,8 +32,6 @@ from tenbridge.terms.scan import TermScan
 
 logger = logging.getLogger(__name__)
 
-# Handing a shorter scan to a thread costs more than the event loop gains.
-MAX_INLINE_S = 0.002
 MAX_CACHED_PLANS = 256
 DOCUMENT_READ_S = 10e-6
 DOCUMENTS_PER_READ = 32
@@ -96,6 +96,7 @@ class LocalSearcher:
     def __init__(self, shards: LocalShards, counters: SearchCounters) -> None:
         self._shards = shards
         self._counters = counters
+        self.loop_load = LoopLoad()
         self._stall_fraction = read_stall_fraction()
         thread_count = min(len(os.sched_getaffinity(0)), MAX_SCAN_THREADS)
         self._pool = ScanPool(thread_count, MAX_QUEUE_DELAY_S)
@@ -109,13 +110,11 @@ class LocalSearcher:
         self._counters.injected_stalls += len(stalled_shards)
         return stalled_shards
 
-    def plan_inline_search(self, request: ShardRequest, shards: Sequence[int]) -> SearchPlan | None:
-        """Return a plan for `run_inline` if every one of `shards` can serve now and the scan is short."""
-        plan = self._find_ready_plan(request, shards)
-        return plan if plan is not None and _estimate_seconds(request.batch, plan) <= MAX_INLINE_S else None
+    def find_ready_plan(self, request: ShardRequest, shards: Sequence[int]) -> SearchPlan | None:
+        """Return a plan for `start_scan` if every one of `shards` can serve now.
 
-    def _find_ready_plan(self, request: ShardRequest, shards: Sequence[int]) -> SearchPlan | None:
-        """A plan stays valid, but for its leases, and cached, until the node applies an entry."""
+        A plan stays valid, but for its leases, and cached, until the node applies an entry.
+        """
         batch, cache = request.batch, self._shards.search_cache
         if not shards or not batch.limits or batch.options.selection is not None:
             return None
@@ -141,9 +140,25 @@ class LocalSearcher:
                 return None
         return plan
 
-    def run_inline(self, request: ShardRequest, plan: SearchPlan) -> ShardResult:
-        self._count_scans(request, plan)
-        return _scan_shards(request.batch, plan)
+    def start_scan(
+        self, request: ShardRequest, plan: SearchPlan, report: Reporter
+    ) -> Callable[[], None] | None:
+        """Call `report` in the event loop. For a scan in the pool, return a function that dequeues it."""
+        scan = self._submit_plan(request, plan)
+        if isinstance(scan, ShardResult):
+            report(scan)
+            return None
+        loop = asyncio.get_running_loop()
+
+        def report_result(future: Future[ShardResult]) -> None:
+            if not future.cancelled() and not loop.is_closed():
+                loop.call_soon_threadsafe(report, future.result())
+
+        def cancel_scan() -> None:
+            scan.cancel()
+
+        scan.add_done_callback(report_result)
+        return cancel_scan
 
     async def search(self, request: ShardRequest, stalled_shards: Collection[int], report: Reporter) -> None:
         """Report each shard exactly once, so that a waiting shard does not delay the others."""
@@ -156,7 +171,7 @@ class LocalSearcher:
     async def _search_shards(
         self, request: ShardRequest, shards: list[int], report: Reporter, is_confirmed: bool
     ) -> None:
-        plan = None if is_confirmed else self._find_ready_plan(request, shards)
+        plan = None if is_confirmed else self.find_ready_plan(request, shards)
         plan = plan or self._plan_search(request, shards, is_confirmed)
         async with asyncio.TaskGroup() as group:
             for shard in plan.unconfirmed_shards:
@@ -164,7 +179,8 @@ class LocalSearcher:
             for failure in plan.failures:
                 report(failure)
             if plan.snapshots:
-                report(await self._run_plan(request, plan))
+                scan = self._submit_plan(request, plan)
+                report(scan if isinstance(scan, ShardResult) else await asyncio.wrap_future(scan))
 
     async def _search_after_confirmation(self, request: ShardRequest, shard: int, report: Reporter) -> None:
         try:
@@ -247,14 +263,14 @@ class LocalSearcher:
         if request.is_hedge:
             self._counters.hedged_shard_scans += scan_count
 
-    async def _run_plan(self, request: ShardRequest, plan: SearchPlan) -> ShardResult:
-        estimated_s = _estimate_seconds(request.batch, plan)
-        if estimated_s <= MAX_INLINE_S:
-            return self.run_inline(request, plan)
+    def _submit_plan(self, request: ShardRequest, plan: SearchPlan) -> ShardResult | Future[ShardResult]:
         self._count_scans(request, plan)
+        estimated_s = _estimate_seconds(request.batch, plan)
+        if estimated_s <= self.loop_load.inline_limit_s:
+            return _scan_shards(request.batch, plan)
         pool = self._exact_pool if request.batch.options.exact else self._pool
         try:
-            return await pool.run_scan(lambda: _scan_shards(request.batch, plan), estimated_s)
+            return pool.submit_scan(lambda: _scan_shards(request.batch, plan), estimated_s)
         except OverloadedError:
             return ShardResult(list(plan.snapshots), failure="overloaded")
 

@@ -13,7 +13,7 @@ from tenbridge.clock import read_clock
 from tenbridge.config import SiteEntry
 from tenbridge.errors import TenbridgeError
 from tenbridge.index.hits import merge_hit_blocks, select_hits
-from tenbridge.node.search_local import STALL_S, LocalSearcher, limit_documents
+from tenbridge.node.search_local import STALL_S, LocalSearcher, SearchPlan, limit_documents
 from tenbridge.protocol.search import SEARCH_SHARDS, SearchCounters, ShardRequest, ShardResult
 from tenbridge.search.driver import FanoutTimer, create_peer_target
 from tenbridge.search.hedging import Attempt, AttemptKind, Fanout, classify_error, combine_reasons
@@ -91,8 +91,8 @@ class RouterContext:
 class SiteSearch:
     """Calls `finish` once, unless cancelled, with the merged result of `request.shards` or with a failure.
 
-    `stalled_shards` were drawn already for the first local attempt. The caller may search further shards
-    itself, and pass them to `add_result` before it returns to the event loop.
+    `stalled_shards` were drawn already for the first local attempt. `local_plan` covers further shards,
+    which can serve now and so are scanned without routing.
     """
 
     def __init__(
@@ -100,6 +100,7 @@ class SiteSearch:
         context: RouterContext,
         request: ShardRequest,
         stalled_shards: Collection[int],
+        local_plan: SearchPlan | None,
         deadline: float,
         finish: Callable[[ShardResult], None],
     ) -> None:
@@ -109,6 +110,9 @@ class SiteSearch:
         self._stalled_shards = stalled_shards
         self._deadline = now + DEADLINE_FRACTION * (deadline - now)
         self._finish = finish
+        # Set until its scan has reported, or the search has ended.
+        self._local_plan = local_plan
+        self._cancel_local_scan: Callable[[], None] | None = None
         self._results: list[ShardResult] = []
         self._local_tasks: dict[Attempt, asyncio.Task[None] | asyncio.TimerHandle] = {}
         self._timer = FanoutTimer(self._handle_timer)
@@ -124,11 +128,21 @@ class SiteSearch:
         now = read_clock()
         self._fanout.start(now)
         self._timer.schedule(min(now + self._context.routes.policy.min_delay_s, self._deadline), now)
+        if self._local_plan is not None:
+            self._cancel_local_scan = self._context.searcher.start_scan(
+                self._request, self._local_plan, self._handle_local_result
+            )
 
-    def add_result(self, result: ShardResult) -> None:
-        self._results.append(result)
+    def _handle_local_result(self, result: ShardResult) -> None:
+        if self._local_plan is not None:
+            self._local_plan = None
+            self._results.append(result)
+            self._complete_if_settled()
 
     def cancel(self) -> None:
+        if self._cancel_local_scan is not None:
+            self._cancel_local_scan()
+        self._local_plan = self._cancel_local_scan = None
         self._timer.cancel()
         self._fanout.cancel()
         self._local_tasks.clear()
@@ -198,13 +212,17 @@ class SiteSearch:
             fanout.record_failure(attempt, units, result.failure, read_clock(), result.needs_lease)
         elif fanout.record_success(attempt, units, read_clock()):
             self._results.append(result)
+        self._complete_if_settled()
+
+    def _complete_if_settled(self) -> None:
+        fanout = self._fanout
         if fanout.failures.keys() - fanout.pending.keys():
             self._fail_search()
-        elif not fanout.pending:
+        elif not fanout.pending and self._local_plan is None:
             self._complete_search(self._merge_results())
 
     def _handle_timer(self, now: float) -> None:
-        if now >= self._deadline or not self._fanout.pending:
+        if now >= self._deadline or (not self._fanout.pending and self._local_plan is None):
             self._fail_search()
         else:
             self._timer.schedule(min(self._fanout.send_hedges(now), self._deadline), now)

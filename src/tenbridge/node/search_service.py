@@ -74,6 +74,7 @@ class SearchService:
         network.register_callback(GET_SEARCH_COUNTERS, lambda call, _: call.reply(self._counters))
 
     def _search_site(self, call: IncomingCall, site_request: SiteRequest) -> None:
+        self._searcher.loop_load.admit_search()
         batch = site_request.batch
         if site_request.record is not None:
             self._control.offer_record(site_request.record)
@@ -90,27 +91,23 @@ class SearchService:
         self._route_search(call, ShardRequest(batch, shards, with_documents, policy_revision=revision))
 
     def _route_search(self, call: IncomingCall, request: ShardRequest) -> None:
-        """Scan the local shards in this event-loop turn if that is quick, and fan out over the rest."""
+        """Scan the local shards if they can serve now, and fan out over the rest."""
         batch, shards = request.batch, request.shards
         context = self._contexts[batch.options.exact]
         local_shards = self._local_shards
         stalled_shards = self._searcher.draw_stalls(local_shards) if batch.limits else ()
         if stalled_shards:
             local_shards = [shard for shard in local_shards if shard not in stalled_shards]
-        plan = self._searcher.plan_inline_search(request, local_shards)
+        plan = self._searcher.find_ready_plan(request, local_shards)
         if plan is not None:
             context.routes.inline_query_count += len(batch.limits)
         elif self._lease_queue.hold_call(call, partial(self._route_search, call, request)):
             return
         if plan is not None and len(local_shards) == len(shards):
-            result = self._searcher.run_inline(request, plan)
-            if result.failure is None:
-                self._send_reply(call, result)
-                return
-            plan = None
-        if plan is None:
-            self._check_vectors(batch)
-        else:
+            call.on_cancel = self._searcher.start_scan(request, plan, partial(self._send_reply, call))
+            return
+        self._check_vectors(batch)
+        if plan is not None:
             request = replace(request, shards=[shard for shard in shards if shard not in local_shards])
 
         routed_calls = self._routed_calls.setdefault(call.caller.site, set())
@@ -125,12 +122,10 @@ class SearchService:
             routed_calls.discard(call)
             search.cancel()
 
-        search = SiteSearch(context, request, stalled_shards, call.deadline, finish_search)
+        search = SiteSearch(context, request, stalled_shards, plan, call.deadline, finish_search)
         routed_calls.add(call)
         call.on_cancel = cancel_search
         search.start()
-        if plan is not None:
-            search.add_result(self._searcher.run_inline(request, plan))
 
     def _admit_foreign_batch(self, caller: Identity, request: SiteRequest) -> bool:
         # A well-formed batch has at most one identifier row per query. Further rows must not be free.
@@ -144,9 +139,10 @@ class SearchService:
     def _search_shards(self, call: IncomingCall, request: ShardRequest) -> None:
         if not self._shards.replicas.keys() >= set(request.shards):
             raise InvalidRequestError(f"this node does not host all of shards={request.shards}")
+        self._searcher.loop_load.admit_search()
         stalled_shards = self._searcher.draw_stalls(request.shards)
-        if not stalled_shards and (plan := self._searcher.plan_inline_search(request, request.shards)):
-            call.reply([self._searcher.run_inline(request, plan)])
+        if not stalled_shards and (plan := self._searcher.find_ready_plan(request, request.shards)):
+            call.on_cancel = self._searcher.start_scan(request, plan, lambda result: call.reply([result]))
             return
         if self._lease_queue.hold_call(call, partial(self._search_shards, call, request)):
             return
