@@ -172,8 +172,10 @@ def test_inline_searches_earn_the_tokens_of_later_hedges(run_scenario, monkeypat
     run_scenario(scenario)
 
 
-def test_threaded_search_gives_the_same_hits(run_scenario, monkeypatch):
+@pytest.mark.parametrize("stalled_shards", [(), [1]])
+def test_threaded_search_gives_the_same_hits(run_scenario, monkeypatch, stalled_shards):
     monkeypatch.setattr(loop_load, "MAX_INLINE_S", -1)
+    monkeypatch.setattr(search_local.LocalSearcher, "draw_stalls", lambda *_: stalled_shards)
 
     async def scenario(node):
         node.check_reply(await node.start_search().future)
@@ -225,6 +227,8 @@ def test_unknown_version_is_refused(run_scenario):
 @pytest.mark.parametrize("vectors", [QUERY[:, :8], QUERY * np.float32("nan")])
 def test_malformed_vectors_are_refused(run_scenario, vectors):
     async def scenario(node):
+        assert (await node.start_search(vectors=vectors).future).failure == "refused"
+        node.replicas[1].is_leased = False
         with pytest.raises(InvalidRequestError, match="vectors"):
             node.start_search(vectors=vectors)
 
