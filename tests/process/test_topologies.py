@@ -60,7 +60,7 @@ def test_only_replica_reuses_no_vector_after_losing_the_tail_of_its_log(tmp_path
         ScoreChecker(cluster).check_site(Gateway(cluster), texts | new_texts)
 
 
-def test_only_replica_reuses_no_posting_after_losing_the_tail_of_its_log(tmp_path):
+def test_only_replica_reuses_no_segment_after_losing_the_tail_of_its_log(tmp_path):
     with create_cluster(tmp_path, sites=1, shards=1, replicas=1, nodes_per_site=1) as cluster:
         directory = get_data_directory(cluster, "site-00-node-0")
         path = max(directory.glob("log/shard-0/log/*.log"))
@@ -68,6 +68,7 @@ def test_only_replica_reuses_no_posting_after_losing_the_tail_of_its_log(tmp_pat
         content = path.read_bytes()
         put_texts(cluster, {f"lost-{index}": "lost " * 20 for index in range(2_000)})
         cluster.wait_until(lambda: list(directory.glob("terms/shard-0/*.terms1")))
+        cluster.wait_until(lambda: list(directory.glob("indexes/*/*.segment")))
         cluster.kill("site-00-node-0")
         path.write_bytes(content)
         cluster.start()
@@ -75,6 +76,9 @@ def test_only_replica_reuses_no_posting_after_losing_the_tail_of_its_log(tmp_pat
         gateway = Gateway(cluster)
         for term, expected_ids in {"kept": ["kept"], "lost": [], "new": ["new"]}.items():
             assert [hit["id"] for hit in gateway.search("file", terms=[term])["hits"]] == expected_ids
+        # A segment that reaches beyond the shard's rows could never be rebuilt.
+        cluster.create_client(role="loader").delete_document("new")
+        assert cluster.create_client(role="admin").erase_deleted_documents(timeout_s=120).nodes
 
 
 @pytest.mark.parametrize(("nodes_per_site", "shards"), [(3, 2), (8, 8)])

@@ -4,6 +4,7 @@ import logging
 import math
 import threading
 from collections.abc import Mapping, Sequence
+from itertools import takewhile
 from pathlib import Path
 from typing import NamedTuple
 
@@ -79,6 +80,12 @@ class VersionIndex:
         self._last_write_time = -math.inf
         while self._load_segment(len(self._chain.segments), verify_checksum=True):
             pass
+        self._remove_unused_segments()
+
+    def discard_newer_segments(self, snapshots: Mapping[int, RowSnapshot]) -> None:
+        """Remove the first segment that reflects a write unknown to `snapshots`, and all later ones."""
+        segments = takewhile(lambda segment: not _is_newer(segment, snapshots), self._chain.segments)
+        self._chain = _SegmentChain(self._shards, list(segments))
         self._remove_unused_segments()
 
     def write_vectors(self, shard: int, rows: NDArray[np.int64], vectors: NDArray[np.float16]) -> None:
@@ -230,6 +237,13 @@ class VersionIndex:
         used = {get_segment_path(self._directory, level) for level in range(len(self._chain.segments))}
         for path in set(self._directory.glob("*.segment")) - used:
             path.unlink()
+
+
+def _is_newer(segment: Segment, snapshots: Mapping[int, RowSnapshot]) -> bool:
+    if any(snapshot.row_count < segment.header.stops[shard] for shard, snapshot in snapshots.items()):
+        return True
+    usage = _measure_usage(segment, snapshots)
+    return usage.live_count > usage.stored_count
 
 
 def _measure_usage(segment: Segment, snapshots: Mapping[int, RowSnapshot]) -> SegmentUsage:

@@ -106,6 +106,10 @@ class VersionSlots:
                     list(self._shards.replicas),
                     self._settings.recall_target,
                 )
+                # A shard's only replica may have lost the tail of its log, and then reassigns those rows.
+                replicas = self._shards.replicas.values()
+                if snapshots := {each.shard: each.rows for each in replicas if len(each.members) == 1}:
+                    indexes[sha256].discard_newer_segments(snapshots)
                 self._shards.report_change()
 
     async def _update_encoders(self) -> None:
