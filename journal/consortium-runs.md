@@ -1,0 +1,69 @@
+# The consortium profile on separate machines
+
+Every run is listed, and each was made once. Current figures are in
+[performance-consortium.md](../docs/performance-consortium.md).
+
+## Hardware and caveats
+
+154 virtual machines with 656 vCPUs (AMD EPYC, Zen 5; 4 GiB per vCPU; 24 GB of free disk each).
+
+| Machines | vCPUs each | Processes |
+|---|---|---|
+| 60 | 5 | Sites 0-9, six nodes each, because a node's disk holds about 15M documents |
+| 18, 36, 36 | 5, 4, 3 | Sites 10-15, 16-27 and 28-39, three nodes each |
+| 3 | 2 | A coordinator and an etcd member, in three zones |
+| 1 | 8 | The driver |
+
+- The 48 gateways share the machines of nodes: five at site 0, three at site 1, two at sites 2 and 3.
+- Only eight network zones were available. Seven hold five or six banks each and form a ring with round trips of
+  5, 18 and 30 ms. Banks in one zone have no added delay. The eighth holds the driver, which would otherwise add
+  a wide-area round trip to most queries.
+- All traffic passes through user-space tunnels on the machines' own vCPUs. A TCP connection from the driver,
+  with no added delay, took 4 to 6 ms. That is part of every latency here.
+- The physical hosts were shared. Single machines lost up to 0.46 vCPUs to steal time, and sites of nearly equal
+  size loaded at 29,000 and 43,000 documents/s. A query waits for the slowest of 40 sites.
+
+## 40M documents
+
+Eight rounds took 18 to 21 s each. All runs have both stall models.
+
+| Run | Code | Queries/s | Result |
+|---|---|---|---|
+| 1 | Inline scans up to 2 ms | 3,000, with migration | Collapse: 343,631 of 343,632 queries slow or refused. Stopped after 111 s. |
+| 2 | The same | 1,000 for 20 s | Collapse: 99.5% misses, nearly all partial |
+| 3 | Event-loop limits | 1,500 for 30 s | p50 200 ms, 1.7% misses; no lease lapsed; 74 ms of CPU per query |
+| 4 | The same | 600 for 95 s, with migration | p50 71 ms, p99 233 ms, no miss, recall@10 0.971, no broken promise; 102 ms of CPU per query, plus 74 in workers |
+
+### The collapse
+
+In run 1, four sites had no replica with a lease for as long as the load lasted, while half of their machines'
+vCPUs idled. Their event loops were 80% to 94% busy. Scans were estimated below the 2 ms limit and ran inline, and
+they took several times their estimate on these machines. A turn of the loop served the whole backlog of all
+connections, so lease renewals came late. Each search then failed over to two peers in the same state and ended
+in a confirmation per shard, which sustained the backlog: run 2 had 26,800 shard failovers and 13 lease lapses per
+second. The gateways' admission control did not help, because 36 sites still met the minimum coverage.
+
+Two changes went in together, so their separate gains are unknown:
+
+- The inline limit halves while the loop is over 60% busy. A threaded scan is a callback, with no task and no
+  routing of the local shards.
+- A turn of the loop refuses searches after 100 ms.
+
+At one and a half times the rate of run 2, shard failovers fell to 4,200 per second and the lapses to none.
+
+### Six nodes cost three times as much as three
+
+In run 3, site 0 (2.9M documents, six nodes) used 6.5 cores and site 10 (1.4M, three nodes) 2.0, with the same
+documents per node. The placement minimised the overlap between nodes, as a simulation had recommended, so a
+search needed about three nodes. Each of them scores its whole codebook and pays for two messages. Six nodes now
+form two groups with equal shards. Sites 0-9 were provisioned again in that way before the large load.
+
+### Where the tail comes from
+
+Latencies in the last 25 s of run 4 have three modes:
+
+| Latency | Share | Cause |
+|---|---|---|
+| 40-90 ms | 87% | Batch window, the driver's hop, 30 ms to the farthest zone, and one shard hedge |
+| 90-130 ms | 11% | By arithmetic, a paused entry node at one of the 11 or 12 farthest sites: two round trips and 20 ms |
+| 200-250 ms | 1% | A stall that was not hedged. Only the busier gateways show it, which points to their hedge budgets. |
