@@ -27,8 +27,8 @@ rows and copying vectors all run in the nodes' event loops.
 | **Pace only while normal-priority work uses over 30% of the machine** | Below |
 
 While the machine is busy, training and index jobs of all its nodes share one slot per six cores, a backfill is
-spread over 70 s (at 300 rows/s per node or more), samples are read at 2,500 rows/s, and a download takes 4 s. Sites
-of millions of documents are slower than that anyway.
+spread over 70 s (at 300 rows/s per node or more), samples are read at 2,500 rows/s, and a download takes 4 s. The download time was later
+made 0.1 s per site, and three busy cores a further condition, so that small clusters are not slowed. Sites of millions of documents are slower than that anyway.
 
 | 40 sites, 4M documents | Rate | Commit | Activation | Over 100 ms or refused |
 |---|---|---|---|---|

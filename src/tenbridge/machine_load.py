@@ -14,9 +14,12 @@ from collections.abc import AsyncIterator
 from pathlib import Path
 
 BUSY_SHARE = 0.3
+# Any work fills that share of a small machine, where pacing would only stretch every round and build.
+MIN_BUSY_CORES = 3
 SAMPLE_INTERVAL_S = 1.0
 CORES_PER_JOB_SLOT = 6
 MIN_JOB_SLOTS = 2
+SLOT_NAME = "tenbridge-job-slot"
 # A paused process keeps its slot, so the wait for one is bounded.
 MAX_SLOT_WAIT_S = 60.0
 SLOT_POLL_INTERVAL_S = 0.2
@@ -40,7 +43,8 @@ class MachineLoad:
         """Judges the time since the previous sample, which `run_service` keeps short."""
         if time.monotonic() - self._sample_time >= SAMPLE_INTERVAL_S:
             previous, self._ticks = self._ticks, _read_cpu_ticks()
-            self._is_busy = self._ticks[0] - previous[0] > BUSY_SHARE * (self._ticks[1] - previous[1])
+            busy_share = max(BUSY_SHARE, MIN_BUSY_CORES / (os.cpu_count() or 1))
+            self._is_busy = self._ticks[0] - previous[0] > busy_share * (self._ticks[1] - previous[1])
             self._sample_time = time.monotonic()
         return self._is_busy
 
@@ -64,7 +68,7 @@ class MachineLoad:
 def _bind_free_slot(slot: socket.socket) -> bool:
     for number in range(max((os.cpu_count() or 1) // CORES_PER_JOB_SLOT, MIN_JOB_SLOTS)):
         with contextlib.suppress(OSError):
-            slot.bind(f"\0tenbridge-job-slot-{number}")
+            slot.bind(f"\0{SLOT_NAME}-{number}")
             return True
     return False
 

@@ -58,7 +58,7 @@ def create_gateway(
 
     reloader.callbacks.append(update_routes)
     monitor = ProcessMonitor(config.data_directory, network, reloader)
-    ModelSlots(config.data_directory, site, versions).start(tasks)
+    ModelSlots(config.data_directory, site, versions, len(consortium.sites)).start(tasks)
     named_tokens = NamedTokens(site, tasks)
     routes = [
         *SearchRoute(engine, site, metrics, SearchAuditor(config)).list_routes(),

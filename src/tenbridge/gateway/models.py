@@ -26,8 +26,8 @@ LOAD_RETRY_INTERVAL_S = 0.25
 class ModelSlots:
     """The record and its weights stay on disk, so a restarted gateway serves while its own site is down."""
 
-    def __init__(self, directory: Path, site: SiteClient, versions: VersionTracker) -> None:
-        self._store = ModelStore(directory / "models")
+    def __init__(self, directory: Path, site: SiteClient, versions: VersionTracker, site_count: int) -> None:
+        self._store = ModelStore(directory / "models", site_count)
         self._record_file = RecordFile(directory)
         self._site = site
         self._versions = versions

@@ -21,7 +21,7 @@ VERIFIED_FILES_PER_PASS = 2
 
 class NodeModels:
     def __init__(self, network: Network, consortium: Consortium, directory: Path) -> None:
-        self.store = ModelStore(directory)
+        self.store = ModelStore(directory, len(consortium.sites))
         self._site_sources: list[ModelSource] = [
             (peer, READ_MODEL)
             for peer in network.get_site(network.identity.site).peers

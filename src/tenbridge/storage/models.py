@@ -31,12 +31,13 @@ _TYPICAL_MODEL_BYTES = 16 * 1024**2
 CHUNK_TIMEOUT_S = 10.0
 FIRST_CHUNK_TIMEOUT_S = 3.0
 CHUNKS_IN_FLIGHT = 4
-# Every process fetches a new model at the same time. On a busy machine each spreads that over this time.
-BUSY_DOWNLOAD_S = 4.0
+# Every process fetches a new model at the same time. A busy machine spreads that over this time.
+BUSY_DOWNLOAD_S_PER_SITE = 0.1
 
 
 class ModelStore:
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, site_count: int = 1) -> None:
+        self._busy_download_s = BUSY_DOWNLOAD_S_PER_SITE * site_count
         self._directory = directory
         self._verified_digests: set[str] = set()
         self._downloads: dict[str, asyncio.Task[None]] = {}
@@ -109,7 +110,7 @@ class ModelStore:
         failures = []
         for source in sources:
             try:
-                chunks = await _download_chunks(sha256, source)
+                chunks = await _download_chunks(sha256, source, self._busy_download_s)
                 await asyncio.to_thread(lambda chunks: self.add(b"".join(chunks), sha256), chunks)
                 return
             except TenbridgeError as error:
@@ -117,7 +118,7 @@ class ModelStore:
         raise UnavailableError(f"no source delivered the weights with sha256={sha256}: {sorted(failures)}")
 
 
-async def _download_chunks(sha256: str, source: ModelSource) -> list[bytes]:
+async def _download_chunks(sha256: str, source: ModelSource, busy_download_s: float) -> list[bytes]:
     peer, method = source
     first = await peer.call(method, ReadModelRequest(sha256, 0), FIRST_CHUNK_TIMEOUT_S)
     if first.total_bytes > MAX_MODEL_BYTES:
@@ -129,5 +130,5 @@ async def _download_chunks(sha256: str, source: ModelSource) -> list[bytes]:
         replies = await asyncio.gather(*(peer.call(method, request, CHUNK_TIMEOUT_S) for request in requests))
         chunks += [reply.content for reply in replies]
         share = len(replies) * TRANSFER_CHUNK_BYTES / max(first.total_bytes, _TYPICAL_MODEL_BYTES)
-        await machine_load.pause_if_busy(share * BUSY_DOWNLOAD_S)
+        await machine_load.pause_if_busy(share * busy_download_s)
     return chunks

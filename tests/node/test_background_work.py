@@ -1,0 +1,70 @@
+import asyncio
+import os
+import subprocess
+import sys
+
+import pytest
+
+from tenbridge import machine_load
+from tenbridge.node import worker_priority
+
+
+@pytest.mark.parametrize(
+    ("core_count", "foreground_share", "expected"),
+    [(32, 0.2, False), (32, 0.4, True), (4, 0.5, False), (4, 0.9, True), (2, 1.0, False)],
+)
+def test_busy_needs_a_share_of_the_machine_and_three_cores(
+    monkeypatch, core_count, foreground_share, expected
+):
+    ticks = iter([(0, 0), (round(1000 * foreground_share), 1000)])
+    monkeypatch.setattr(machine_load, "_read_cpu_ticks", lambda: next(ticks))
+    monkeypatch.setattr(machine_load, "SAMPLE_INTERVAL_S", 0)
+    monkeypatch.setattr(os, "cpu_count", lambda: core_count)
+    assert machine_load.MachineLoad().is_busy() == expected
+
+
+@pytest.mark.parametrize(
+    ("is_busy", "max_wait_s", "expected_peak"), [(True, 60, 2), (True, 0, 6), (False, 60, 6)]
+)
+def test_job_slots_limit_a_busy_machine_until_the_timeout(monkeypatch, is_busy, max_wait_s, expected_peak):
+    monkeypatch.setattr(machine_load, "SLOT_NAME", f"tenbridge-test-{os.getpid()}")
+    monkeypatch.setattr(machine_load, "MAX_SLOT_WAIT_S", max_wait_s)
+    monkeypatch.setattr(os, "cpu_count", lambda: 2)
+    load = machine_load.MachineLoad()
+    monkeypatch.setattr(load, "is_busy", lambda: is_busy)
+    running, counts = set(), []
+
+    async def run_job(number):
+        async with load.hold_job_slot():
+            running.add(number)
+            counts.append(len(running))
+            await asyncio.sleep(0.01)
+            running.remove(number)
+
+    async def run_jobs():
+        await asyncio.gather(*map(run_job, range(6)))
+
+    asyncio.run(run_jobs())
+    assert (len(counts), max(counts)) == (6, expected_peak)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="leaving the idle scheduling class needs a privilege")
+def test_worker_leaves_the_idle_class_when_its_jobs_make_no_progress(monkeypatch):
+    monkeypatch.setattr(worker_priority, "SAMPLE_INTERVAL_S", 0.05)
+    jobs = []
+
+    async def observe_policies(pid):
+        task = asyncio.create_task(worker_priority.WorkerPriority(pid).manage_priority(lambda: bool(jobs)))
+        await asyncio.sleep(0.3)
+        assert os.sched_getscheduler(pid) == os.SCHED_IDLE
+        jobs.append("job")
+        async with asyncio.timeout(60):
+            while os.sched_getscheduler(pid) == os.SCHED_IDLE:
+                await asyncio.sleep(0.01)
+        assert os.sched_getscheduler(pid) == os.SCHED_BATCH
+        task.cancel()
+
+    with subprocess.Popen(
+        [sys.executable, "-c", "import sys; sys.stdin.read()"], stdin=subprocess.PIPE
+    ) as worker:
+        asyncio.run(observe_policies(worker.pid))
