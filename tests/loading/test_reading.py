@@ -17,7 +17,7 @@ from tenbridge.loading import readers
 from tenbridge.loading.chunking import split_text
 from tenbridge.loading.inventory import Inventory
 from tenbridge.loading.mapping import RowMapper
-from tenbridge.loading.options import LoadOptions
+from tenbridge.loading.options import LoadOptions, normalize_name
 from tenbridge.loading.readers import InputReader
 from tenbridge.loading.report import RejectionReport
 from tenbridge.loading.rows import Rejection
@@ -74,6 +74,26 @@ def test_columns_are_selected_joined_and_typed(tmp_path):
     )
     metadata = {"opened": "2024-02-01", "amount": 1234.5}
     assert documents == [{"id": "1", "text": "Mule\n\nFunds left", "metadata": metadata, "private": True}]
+
+
+@pytest.mark.parametrize("name", ["privat", "prviate", "is_private", "isPrivate", "Private?", "Private Flag"])
+def test_misspelled_private_column_is_rejected(tmp_path, name):
+    path = write_file(tmp_path / "a.jsonl", json.dumps({"id": "1", "text": "x", name: True}))
+    column = normalize_name(name)
+    documents, (rejection,) = map_input(path)
+    assert documents == [] and column in rejection.detail
+    assert map_input(path, private_column=column) == ([{"id": "1", "text": "x", "private": True}], [])
+    assert map_input(path, metadata_columns=(column,))[0][0]["metadata"] == {column: True}
+
+
+def test_private_flag_within_metadata_is_rejected(tmp_path):
+    rows = [
+        {"id": "1", "text": "x", "metadata": {"private": True}},
+        {"id": "2", "text": "x", "metadata": {"private": True}, "private": True},
+        {"id": "3", "text": "x", "private_banking": True, "priority": 1, "rate": 2},
+    ]
+    documents, (rejection,) = map_input(write_file(tmp_path / "a.jsonl", "\n".join(map(json.dumps, rows))))
+    assert (rejection.id, [document["id"] for document in documents]) == ("1", ["2", "3"])
 
 
 def test_bad_rows_are_located(tmp_path):

@@ -4,7 +4,8 @@ import re
 import reprlib
 from collections.abc import Callable
 from decimal import Decimal
-from functools import partial
+from difflib import SequenceMatcher
+from functools import lru_cache, partial
 from typing import Any, TypeVar
 
 import msgspec
@@ -13,7 +14,7 @@ from tenbridge.errors import InvalidRequestError
 from tenbridge.limits import MAX_ID_BYTES
 from tenbridge.loading.chunking import get_chunk_id, split_text
 from tenbridge.loading.inventory import Inventory
-from tenbridge.loading.options import CASE_FIELD, DEFAULT_CHUNK_SIZE, LoadOptions
+from tenbridge.loading.options import CASE_FIELD, DEFAULT_CHUNK_SIZE, LoadOptions, normalize_name
 from tenbridge.loading.rows import Rejection, Row, UnreadableRow
 from tenbridge.loading.values import parse_boolean, parse_date, parse_number
 from tenbridge.protocol.api import DocumentLine, TrainingPairLine
@@ -23,6 +24,9 @@ T = TypeVar("T")
 # What a spreadsheet makes of a long number, after dropping its last digits.
 _ROUNDED_NUMBER = re.compile(r"\d[.,]\d+E\+\d+")
 _MISSING_VALUES = frozenset(("", "-", "n/a", "na", "#n/a", "nan", "null"))
+_FLAG_AFFIXES = re.compile(r"^(is|has)_?|_?(flag|ind|indicator|yn)$|\W")
+# One wrong, missing or transposed letter of "private" scores at least 0.85, and "pirate" 0.77.
+_MIN_NAME_SIMILARITY = 0.8
 
 _encode_json = msgspec.json.Encoder(decimal_format="number").encode
 
@@ -135,11 +139,33 @@ class RowMapper:
         return metadata
 
     def _read_private_flag(self, values: dict[str, Any]) -> bool:
-        """A missing column that the user selected is an error: ignoring it would share the document."""
+        """A missing or misspelled column is an error: ignoring it would share the document."""
         name = self._options.private_name
-        if self._options.private_column and name not in values:
+        if name in values:
+            return values[name] is not None and _parse_value(name, str(values[name]), parse_boolean)
+        if self._options.private_column:
             raise ValueError(f"{name} is missing")
-        return values.get(name) is not None and _parse_value(name, str(values[name]), parse_boolean)
+        self._reject_misplaced_flag(values)
+        return False
+
+    def _reject_misplaced_flag(self, values: dict[str, Any]) -> None:
+        for name in filter(_resembles_private, values):
+            if name not in self._used_columns and name not in self._selected_columns:
+                raise ValueError(
+                    f"column={reprlib.repr(name)} resembles 'private', and the row would be shared; "
+                    "select it with --private, or with --metadata if it is not that flag"
+                )
+        if isinstance(nested := values.get("metadata"), dict) and "metadata" not in self._selected_columns:
+            for name in filter(_resembles_private, nested):
+                raise ValueError(
+                    f"metadata field={reprlib.repr(name)} does not hide the row; add a top-level 'private'"
+                )
+
+
+@lru_cache(maxsize=4_096)
+def _resembles_private(name: str) -> bool:
+    stem = _FLAG_AFFIXES.sub("", normalize_name(name[:100]))
+    return SequenceMatcher(None, stem, "private").ratio() >= _MIN_NAME_SIMILARITY
 
 
 def _parse_value(name: str, value: str, parse: Callable[[str], T]) -> T:
