@@ -1,5 +1,6 @@
 import gzip
 import json
+from importlib.metadata import version
 
 import pytest
 
@@ -22,6 +23,21 @@ def cluster(tmp_path_factory):
 @pytest.fixture
 def directory(cluster):
     return "--directory", cluster.directory
+
+
+def test_version_is_printed():
+    assert run_command("--version").stdout.split() == ["tenbridge", version("tenbridge")]
+
+
+def test_column_spelling_in_a_filter_gets_a_warning(directory):
+    assert "as 'account_no'" in run_command("search", *directory, "x", "--filter", "Account No=1").stderr
+    assert run_command("search", *directory, "x", "--filter", "account_no=1").stderr == ""
+
+
+def test_get_shows_the_private_flag(directory):
+    run_command("load", *directory, "-", stdin='{"id": "hidden", "text": "x", "private": true}')
+    assert run_command("get", *directory, "hidden").stdout.splitlines()[1].split()[2] == "yes"
+    assert run_command("delete", *directory, "hidden").stdout == "Documents deleted or already absent: 1\n"
 
 
 def test_load_saves_valid_lines_and_locates_the_others(directory, tmp_path):

@@ -5,11 +5,12 @@ import sys
 from types import SimpleNamespace
 from urllib.parse import unquote
 
+import numpy as np
 import pytest
 
 import tenbridge
 from tenbridge import errors
-from tenbridge.client.batching import split_batches
+from tenbridge.client.batching import encode_json, split_batches
 from tenbridge.client.session import Call, Session, Sleep
 
 SAVED = (200, {"acknowledged": 1, "errors": []})
@@ -135,3 +136,8 @@ def test_sync_and_async_clients_have_the_same_methods(name):
 def test_import_loads_no_heavy_dependency(module):
     script = f"import sys, {module}; print(sorted({{'httpx', 'numpy', 'cryptography'}} & set(sys.modules)))"
     assert subprocess.check_output([sys.executable, "-c", script], text=True).strip() == "[]"
+
+
+def test_numpy_values_are_encoded_as_json():
+    value = {"k": np.int64(3), "amounts": np.array([1.5], np.float32), "private": np.True_}
+    assert encode_json(value) == b'{"k":3,"amounts":[1.5],"private":true}'

@@ -26,9 +26,8 @@ def get_document(
     if as_json:
         print_json(document)
     else:
-        print_table(
-            ("id", "revision", "metadata"), [(document.id, document.revision, document.metadata or None)]
-        )
+        row = (document.id, document.revision, "yes" if document.private else "no", document.metadata or None)
+        print_table(("id", "revision", "private", "metadata"), [row])
         print_text(f"\n{document.text}")
 
 
@@ -48,9 +47,12 @@ def delete_documents(
         raise InvalidRequestError("no document is selected: pass ids, --ids-file or --case")
     all_ids = [*(document_ids or ()), *(read_lines(ids_file) if ids_file else ())]
     with connection.open_gateway("loader") as client:
-        acknowledged = client.delete_documents(all_ids).acknowledged
-        acknowledged += client.delete_cases(case_ids or ()).acknowledged
+        document_count = client.delete_documents(all_ids).acknowledged
+        case_count = client.delete_cases(case_ids or ()).acknowledged
     if as_json:
-        print_json({"acknowledged": acknowledged})
-    else:
-        print_text(f"Deleted or already absent: {acknowledged:,}")
+        print_json({"acknowledged": document_count + case_count})
+        return
+    if document_count or not case_count:
+        print_text(f"Documents deleted or already absent: {document_count:,}")
+    if case_count:
+        print_text(f"Cases deleted or already absent: {case_count:,}")

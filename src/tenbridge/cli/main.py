@@ -2,6 +2,7 @@
 
 import signal
 import sys
+from typing import Annotated
 
 import typer
 
@@ -23,7 +24,7 @@ from tenbridge.cli import (
     status,
     tokens,
 )
-from tenbridge.cli.output import print_diagnostic
+from tenbridge.cli.output import print_diagnostic, print_text
 from tenbridge.errors import TenbridgeError
 
 app = typer.Typer(
@@ -48,6 +49,23 @@ app.add_typer(provision.app, name="provision")
 cluster.app.command("restart")(restart.restart_local_cluster)
 app.command("rolling-restart")(restart.restart_deployed_site)
 app.command("preflight")(provision.run_preflight)
+
+
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        from importlib.metadata import version
+
+        print_text(f"tenbridge {version('tenbridge')}")
+        raise typer.Exit
+
+
+@app.callback()
+def parse_global_options(
+    version: Annotated[
+        bool, typer.Option("--version", callback=_print_version, help="Print the version.")
+    ] = False,
+) -> None:
+    pass
 
 
 @app.command("demo")

@@ -6,6 +6,7 @@ import typer
 
 from tenbridge.cli.connection import Connection, JsonFlag, add_connection_options
 from tenbridge.cli.output import print_json, print_table
+from tenbridge.cli.search_options import warn_about_field_names
 from tenbridge.errors import InvalidRequestError
 
 if TYPE_CHECKING:
@@ -35,6 +36,7 @@ def release_fields(
     """Replace the list of metadata fields that other members see and filter on."""
     if bool(fields) == release_none:
         raise InvalidRequestError("pass either field names or --none")
+    warn_about_field_names(fields or ())
     _change_policy(connection, as_json, released_fields=fields or [])
 
 

@@ -1,12 +1,14 @@
 """The search command's notation for phrases and filters."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 import msgspec
 
+from tenbridge.cli.output import print_diagnostic
 from tenbridge.errors import InvalidRequestError
+from tenbridge.loading.options import normalize_name
 
 _QUOTED_PHRASE = re.compile('["\u201c\u201e]([^"\u201c\u201d]*\\w[^"\u201c\u201d]*)["\u201c\u201d]')
 _CONDITION = re.compile(r"([^<>=!]+)(>=|<=|>|<|=)(.+)", re.DOTALL)
@@ -35,7 +37,17 @@ def parse_filter(conditions: Sequence[str], sites: Sequence[str]) -> dict[str, A
             operators.setdefault("in", []).extend(
                 [value] if isinstance(value, str) or name == "site" else [value, text]
             )
+    warn_about_field_names(fields)
     return fields
+
+
+def warn_about_field_names(names: Iterable[str]) -> None:
+    """A column's name as the export spells it would match no document, without any error."""
+    for name in names:
+        if (stored_name := normalize_name(name)) != name:
+            print_diagnostic(
+                f"warning: field names match exactly; `load` stores column {name!r} as {stored_name!r}"
+            )
 
 
 def _parse_value(text: str) -> Any:

@@ -7,6 +7,7 @@ import typer
 from tenbridge.cli.connection import Connection, JsonFlag, add_connection_options
 from tenbridge.cli.output import print_diagnostic, print_json, print_table, print_text
 from tenbridge.config import ALL_ROLES, TokenRole
+from tenbridge.errors import InvalidRequestError
 
 app = typer.Typer(help="Manage your site's named tokens.", no_args_is_help=True)
 
@@ -23,6 +24,8 @@ def create_token(
     as_json: JsonFlag = False,
 ) -> None:
     """Create a token and print its secret, which cannot be shown again."""
+    if role.lower() not in ALL_ROLES:
+        raise InvalidRequestError(f"role={role!r} is not one of {', '.join(ALL_ROLES)}")
     with connection.open_gateway("admin") as client:
         token = client.create_token(name, cast(TokenRole, role.lower()), days * _SECONDS_PER_DAY)
     if as_json:

@@ -37,7 +37,7 @@ class Batch:
 
 def encode_json(value: object) -> bytes:
     try:
-        return msgspec.json.encode(value, enc_hook=_convert_mapping)
+        return msgspec.json.encode(value, enc_hook=_convert_value)
     except (TypeError, ValueError, RecursionError) as error:
         raise InvalidRequestError(f"the value cannot be encoded as JSON: {error}") from error
 
@@ -79,7 +79,10 @@ def _encode_line(item: object) -> bytes:
     return line
 
 
-def _convert_mapping(value: object) -> dict[Any, Any]:
+def _convert_value(value: object) -> Any:
+    """Data frames yield NumPy scalars and arrays, which are recognised without importing NumPy."""
+    if hasattr(value, "tolist"):
+        return value.tolist()
     if isinstance(value, Mapping):
         return dict(value)
     raise TypeError(f"type={type(value).__name__} is not supported")
