@@ -69,3 +69,34 @@ load average was above 30):
 | 200,000 | 4.5 | 4.5 | 4.7 | 3.9 | 5.6 | 55 | 16 | 237 |
 
 All 60 identifier queries sent right after each load found their document.
+
+## Text that consists of numbers
+
+After 100,000 documents were loaded, each node used several cores for 20 s and searches failed. The documents were
+70 hexadecimal words each, so every word started about five runs that could be an identifier: 7.6 KB of index per
+document, against 160 bytes for words of letters. A bank statement is similar. The failed searches held identifiers,
+and each first had to index the whole backlog.
+
+The first guess was the priority of the build threads. `perf` instead showed half of the time in
+`smp_call_function_many_cond` and `__send_ipi_mask`. The hash table came from `calloc`, and a probe reads a slot
+before it writes one. So each page was first mapped to the zero page and then copied, and each copy flushed the TLB
+of every core that ran a thread of the node. A single-threaded benchmark cannot show that.
+
+One site of 3 nodes on a shared 32-core machine, one run each. One client searched continuously, and every second
+query held identifiers. The changes are cumulative.
+
+| Change | CPU per node | Load | Failed searches | Last failure after the load |
+|---|---|---|---|---|
+| Before | 125 s | 3.8 s | 107 | 15 s |
+| Builds and merges in a thread of niceness 10; no copy under the GIL when saving | 122 s | 3.7 s | 132 | 15 s |
+| The table is written before it is read | 44 s | 3.1 s | 16 | 6 s |
+| Writes wait for a backlog of 8 MiB of index per shard | 45 s | 11.7 s | 2 | None |
+| The same, with words of letters | 5 s | 2.4 s | 0 | None |
+
+The lower priority gained nothing in these runs, which had idle cores. It stays for machines that have none, where
+it was not measured. Only the C code is niced, in a thread of its own: a niced thread that holds the GIL would
+stall the event loop.
+
+The limit on the backlog makes such a load three times slower, which is the rate at which it can be indexed. It is
+stricter than the existing limit of 32,768 rows only above 256 bytes of index per row. Indexing fewer runs would
+cost less, but would miss identifiers with unusual grouping.

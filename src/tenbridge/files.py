@@ -14,12 +14,14 @@ def sync_path(path: Path) -> None:
         os.close(descriptor)
 
 
-def write_atomically(path: Path, content: bytes | bytearray, mode: int = 0o600) -> None:
-    """Replace `path` so that a crash leaves either the old or the new content."""
+def write_atomically(
+    path: Path, content: bytes | bytearray | list[bytes | memoryview], mode: int = 0o600
+) -> None:
+    """Replace `path` so that a crash leaves either the old or the new content. A list is concatenated."""
     temporary_path = path.with_name(f"{path.name}.{secrets.token_hex(4)}.tmp")
     try:
         with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
-            file.write(content)
+            file.writelines(content if isinstance(content, list) else [content])
             file.flush()
             os.fsync(file.fileno())
         temporary_path.replace(path)

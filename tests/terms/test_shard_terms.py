@@ -110,6 +110,19 @@ def test_a_replica_with_many_pending_rows_is_not_searchable(shard, monkeypatch):
     assert shard.terms.get_view().is_searchable and shard.terms.is_falling_behind()
 
 
+@pytest.mark.parametrize(("word_format", "expected_to_wait"), [("{}", True), ("word,", False)])
+def test_writes_wait_for_a_backlog_of_costly_rows(shard, monkeypatch, word_format, expected_to_wait):
+    monkeypatch.setattr(shard_terms, "MAX_BACKLOG_BYTES", 200_000)
+    texts = [" ".join(map(word_format.format, range(100 * row, 100 * row + 100))) for row in range(200)]
+    documents = [Document(str(row), text) for row, text in enumerate(texts)]
+    shard.put_documents(documents)
+    shard.run_jobs()
+    shard.put_documents(documents)
+    assert shard.terms.is_falling_behind() == expected_to_wait
+    shard.run_jobs()
+    assert not shard.terms.is_falling_behind()
+
+
 def test_damaged_input_never_selects_a_row_outside_the_mask(shard):
     generator = random.Random(3)
     shard.put_documents([Document(str(index), f"alpha {index}") for index in range(300)])

@@ -8,14 +8,22 @@ import numpy as np
 from numpy.typing import NDArray
 
 def build_segment(
-    start: int, stop: int, documents: tuple[tuple[int, str, bytes], ...], classes: bytes, /
+    start: int,
+    stop: int,
+    documents: tuple[tuple[int, str, bytes], ...],
+    classes: bytes,
+    in_background: bool,
+    /,
 ) -> bytes:
-    """`documents` holds (row, text, metadata as compact JSON), in ascending order of rows."""
+    """`documents` holds (row, text, metadata as compact JSON), in ascending order of rows.
+
+    `in_background` does the work at a low CPU priority.
+    """
 
 def merge_segments(
     segments: tuple[memoryview, ...], liveness: NDArray[np.uint8], live_count: int, /
 ) -> bytes:
-    """Join consecutive segments and drop their dead rows."""
+    """Join consecutive segments and drop their dead rows, at a low CPU priority."""
 
 def count_posting_bytes(segments: tuple[memoryview, ...], ranges: bytes, /) -> int:
     """Return the size of the postings in `ranges`, at least one byte per row. Counting stops at 100,000."""

@@ -75,11 +75,11 @@ class PendingRows:
         """Build a temporary segment for the first search that needs these rows. Thread-safe."""
         with self._lock:
             if self._content is None:
-                self._content = build_segment([self]).content
+                self._content = build_segment([self], in_background=False).content
             return self._content
 
 
-def build_segment(parts: Sequence[PendingRows]) -> Segment:
+def build_segment(parts: Sequence[PendingRows], *, in_background: bool) -> Segment:
     """Index the first of consecutive `parts`, and as many more as MAX_BUILD_BYTES allows."""
     documents: list[tuple[int, str, bytes]] = []
     byte_count = 0
@@ -93,7 +93,9 @@ def build_segment(parts: Sequence[PendingRows]) -> Segment:
         byte_count += sum(map(len, records))
         if byte_count >= MAX_BUILD_BYTES:
             break
-    content = native.build_segment(parts[0].start, part.stop, tuple(documents), get_character_classes())
+    content = native.build_segment(
+        parts[0].start, part.stop, tuple(documents), get_character_classes(), in_background
+    )
     return Segment(memoryview(content))
 
 
@@ -107,7 +109,8 @@ def merge_segments(segments: Sequence[Segment], rows: RowSnapshot) -> Segment:
 def save_segment(directory: Path, segment: Segment) -> Segment:
     """Return the same segment, mapped from its new file."""
     path = directory / f"{segment.start}-{segment.stop}{FILE_SUFFIX}"
-    write_atomically(path, b"".join((segment.content, zlib.crc32(segment.content).to_bytes(_CHECKSUM_BYTES))))
+    # Joining the two parts would copy up to 128 MiB while holding the GIL.
+    write_atomically(path, [segment.content, zlib.crc32(segment.content).to_bytes(_CHECKSUM_BYTES)])
     return Segment(_map_file(path)[:-_CHECKSUM_BYTES], path)
 
 

@@ -35,6 +35,9 @@ MIN_JOB_PARTS = 16
 MIN_JOB_BYTES = 32 * 1024
 # A replica with more pending rows leaves term searches to its peers.
 MAX_PENDING_ROWS = 65_536
+# Writes wait while the pending rows would give more index than this, which takes about 0.15 s to build.
+# A table of numbers gives 20 times the index of prose, so a row count alone does not bound that time.
+MAX_BACKLOG_BYTES = 8 * 1024 * 1024
 # Beyond this, pending rows are read from the store again instead of being held in memory.
 MAX_HELD_BYTES = 64 * 1024 * 1024
 # A smaller segment stays in memory, and is built again after a restart.
@@ -99,6 +102,7 @@ class ShardTerms:
         self._stop = 0
         self._held_parts: set[PendingRows] = set()
         self._held_bytes = 0
+        self._index_bytes_per_row = 0.0
         for segment in sorted(_load_segments(directory), key=lambda each: (each.start, -each.stop)):
             # After a crash, the store can be behind the segments until it has replayed the log. A shard's
             # only replica may have lost that part of its log, and then assigns the same rows again.
@@ -129,7 +133,10 @@ class ShardTerms:
 
     def is_falling_behind(self) -> bool:
         """Return whether writes should wait for the builds. A replica that rebuilds its index delays none."""
-        return MAX_PENDING_ROWS // 2 < self._view.pending_row_count <= MAX_PENDING_ROWS
+        row_count = self._view.pending_row_count
+        if row_count > MAX_PENDING_ROWS // 2:
+            return self._view.is_searchable
+        return row_count * self._index_bytes_per_row > MAX_BACKLOG_BYTES and self.is_build_due()
 
     def is_build_due(self) -> bool:
         pending = self._view.pending_parts
@@ -190,8 +197,9 @@ class ShardTerms:
 
     def _build_rows(self, earlier: list[Segment], run: list[PendingRows], rows: RowSnapshot) -> Segment:
         """A segment absorbs its predecessors until one covers more rows, so n rows need O(log n) segments."""
-        segments = [build_segment(run)]
+        segments = [build_segment(run, in_background=True)]
         size = len(segments[0].content)
+        self._index_bytes_per_row = size / (segments[0].stop - segments[0].start)
         for segment in reversed(earlier):
             size += len(segment.content)
             if segment.stop - segment.start > segments[-1].stop - segment.stop or size > MAX_MERGE_BYTES:

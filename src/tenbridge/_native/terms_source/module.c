@@ -2,6 +2,7 @@
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
+#include "background.h"
 #include "postings.h"
 
 #define REQUIRE(condition, ...) ((condition) || (PyErr_Format(PyExc_ValueError, __VA_ARGS__), false))
@@ -12,6 +13,28 @@ enum { MAX_COUNTED_BYTES = 100000, MAX_RANGE_BYTES_WITH_GIL = 2048 };
 typedef struct {
     uint64_t field, low, high;
 } KeyRange;
+
+typedef struct {
+    Writer *writer;
+    const Source *sources;
+} Build;
+
+typedef struct {
+    Writer *writer;
+    const Segment *segments;
+    size_t segment_count;
+    const uint8_t *liveness;
+} Merge;
+
+static bool run_build(void *context) {
+    Build *build = context;
+    return build_segment(build->writer, build->sources, build->writer->header.stored_count);
+}
+
+static bool run_merge(void *context) {
+    Merge *merge = context;
+    return merge_segments(merge->writer, merge->segments, merge->segment_count, merge->liveness);
+}
 
 /* The caller's tuple keeps the segments alive, and they are immutable. Returns NULL with an exception set. */
 static Segment *parse_segments(PyObject *contents) {
@@ -71,15 +94,17 @@ static PyObject *bind_build_segment(PyObject *Py_UNUSED(module), PyObject *argum
     PyObject *documents, *result = NULL;
     const char *classes;
     Py_ssize_t class_count;
-    if (!PyArg_ParseTuple(arguments, "IIO!y#", &header->start, &header->stop, &PyTuple_Type, &documents, &classes,
-                          &class_count))
+    int in_background;
+    if (!PyArg_ParseTuple(arguments, "IIO!y#p", &header->start, &header->stop, &PyTuple_Type, &documents, &classes,
+                          &class_count, &in_background))
         return NULL;
     header->stored_count = PyTuple_GET_SIZE(documents);
     Source *sources = PyMem_New(Source, header->stored_count);
     if (!sources) return PyErr_NoMemory();
     if (parse_sources(sources, header, documents, classes, class_count)) {
         PyThreadState *thread = PyEval_SaveThread();
-        bool is_written = build_segment(&writer, sources, header->stored_count);
+        Build build = {&writer, sources};
+        bool is_written = in_background ? run_in_background(run_build, &build) : run_build(&build);
         PyEval_RestoreThread(thread);
         result = release_segment(&writer, is_written);
     }
@@ -108,7 +133,7 @@ static PyObject *bind_merge_segments(PyObject *Py_UNUSED(module), PyObject *argu
         writer.header.start = segments[0].header.start;
         writer.header.stop = segments[count - 1].header.stop;
         PyThreadState *thread = PyEval_SaveThread();
-        bool is_written = merge_segments(&writer, segments, count, liveness.buf);
+        bool is_written = run_in_background(run_merge, &(Merge){&writer, segments, count, liveness.buf});
         PyEval_RestoreThread(thread);
         result = release_segment(&writer, is_written);
     }

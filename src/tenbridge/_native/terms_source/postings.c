@@ -115,8 +115,11 @@ static inline Slot *find_slot(Slot *slots, size_t slot_count, Key key) {
 
 static bool grow_table(Builder *builder) {
     size_t slot_count = builder->slot_count ? 2 * builder->slot_count : MIN_SLOT_COUNT;
-    Slot *slots = calloc(slot_count, sizeof *slots);
+    /* Probing a page from calloc would map the shared zero page, and the first write to it would then
+     * interrupt every core that runs a thread of this process (journal/term-index.md). */
+    Slot *slots = malloc(slot_count * sizeof *slots);
     if (!slots) return false;
+    for (size_t i = 0; i < slot_count; i++) slots[i].head = 0;
     for (size_t i = 0; i < builder->slot_count; i++)
         if (builder->slots[i].head) *find_slot(slots, slot_count, builder->slots[i].key) = builder->slots[i];
     free(builder->slots);
