@@ -50,8 +50,13 @@ The lower rates were then measured in one process, with the same sites and the g
 | **0.00002** | 0.864 | 0.371 -> 0.397 | Passed |
 | 0.00001 | 0.859 | 0.371 -> 0.395 | Passed |
 
-The chosen rate has not been run through a cluster, nor for more than one round. A site with many more pairs takes
-more steps, and may meet the gate again.
+Through a cluster, the chosen rate passed the gate and raised nDCG@10 on the test queries from 0.851 to 0.867
+([docs/encoders.md](../docs/encoders.md#from-the-hashed-encoder-to-a-transformer)). The identifier MRR fell there, from
+0.367 to 0.335 on 384 probes. No second round was run. A site with many more pairs takes more steps, and may meet the
+gate again.
+
+Three searches timed out during the cutover from the hashed encoder, and none during the next. The import of PyTorch,
+which holds the GIL, is the suspected cause; that was not confirmed.
 
 ## Not measured
 
