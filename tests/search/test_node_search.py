@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from tenbridge.errors import ConfigurationError, InvalidRequestError, OverloadedError, UnreachableError
-from tenbridge.index.hits import select_hits
+from tenbridge.index.hits import list_hit_rows, select_hits
 from tenbridge.node import lease_queue, loop_load, search_local, search_router, search_service
 from tenbridge.node.scan_pool import ScanPool
 from tenbridge.node.search_local import STALL_VARIABLE, read_stall_fraction
@@ -123,6 +123,7 @@ def test_local_search_is_inline_and_only_the_own_site_gets_text(run_scenario):
         foreign, own = node.start_search().future.result(), node.start_search("site-00").future.result()
         node.check_reply(foreign)
         assert foreign.documents == []
+        assert (list_hit_rows(foreign.block), len(list_hit_rows(own.block))) == ([(0, 0)], 10)
         assert {document.id for document in own.documents} == set(node.expected_ids)
 
     run_scenario(scenario)

@@ -29,6 +29,11 @@ def list_hit_rows(block: bytes) -> list[tuple[int, int]]:
     return list(dict.fromkeys(_call_parser(hits.list_rows, block)))
 
 
+def clear_hit_rows(block: bytes) -> bytes:
+    """Set every shard and row to zero. Row numbers would tell another site the volume of writes."""
+    return _call_parser(hits.clear_rows, block)
+
+
 def check_hit_block(block: bytes, query_count: int) -> None:
     _call_parser(hits.check_block, block, query_count)
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from tenbridge.audit.log import AuditLog
 from tenbridge.config import Consortium
 from tenbridge.errors import InvalidRequestError, OverloadedError
+from tenbridge.index.hits import clear_hit_rows
 from tenbridge.node.control import SiteControl
 from tenbridge.node.lease_queue import LeaseWaitQueue
 from tenbridge.node.policy import PolicyService
@@ -168,10 +169,11 @@ class SearchService:
     def _send_reply(self, call: IncomingCall, result: ShardResult) -> None:
         record = self._shards.record
         active_version = 0 if record is None else record.active.version
+        is_foreign = call.caller.site != self._site_name
         call.reply(
             SiteReply(
                 active_version,
-                result.block,
+                clear_hit_rows(result.block) if is_foreign and result.block else result.block,
                 result.documents,
                 result.failure,
                 result.record,

@@ -216,6 +216,23 @@ static PyObject *list_rows(PyObject *Py_UNUSED(module), PyObject *block) {
     return rows;
 }
 
+static PyObject *clear_rows(PyObject *Py_UNUSED(module), PyObject *block) {
+    if (!validate_block(block, -1)) return NULL;
+    PyObject *result = PyBytes_FromStringAndSize(NULL, PyBytes_GET_SIZE(block));
+    if (!result) return NULL;
+    const char *position = PyBytes_AS_STRING(block);
+    uint32_t query_count = read_count(&position);
+    for (char *output = write_count(PyBytes_AS_STRING(result), query_count); query_count; query_count--) {
+        uint32_t hit_count = read_count(&position);
+        for (output = write_count(output, hit_count); hit_count; hit_count--) {
+            Hit hit = read_hit(&position);
+            hit.header.row = hit.header.shard = 0;
+            output = write_hit(output, hit.header, hit.id);
+        }
+    }
+    return result;
+}
+
 static PyObject *check_block(PyObject *Py_UNUSED(module), PyObject *arguments) {
     PyObject *block;
     Py_ssize_t query_count;
@@ -228,6 +245,7 @@ static PyMethodDef methods[] = {
     {"merge_blocks", merge_blocks, METH_VARARGS, NULL},
     {"select_hits", select_hits, METH_VARARGS, NULL},
     {"list_rows", list_rows, METH_O, NULL},
+    {"clear_rows", clear_rows, METH_O, NULL},
     {"check_block", check_block, METH_VARARGS, NULL},
     {0},
 };
