@@ -33,3 +33,36 @@ and get no floor.
 restart, for a reason we did not find. **We could not measure a CPU gain in the cluster:** nodes used 14.2 ms per
 query before and 15.0 ms after, at 1,000 queries/s, on a loaded machine. We kept floors on the strength of the index
 benchmark, since scans dominate at production size. That comparison should be repeated on an idle machine.
+
+## The queries near the floor
+
+The mean hid a loss. `benchmarks.index.floors` replays `ScoreFloors` over 40 sites with 4M vectors, and compares the
+queries near their floor with exact search. No sampled query had its top 10 in one site, so the benchmark also moves
+each top 10 into one site and rebuilds. Recall@10, with the same queries' recall without floors in brackets:
+
+| Design | Repeated | Uniform sample | Top 10 in one site | Below the floor, within the tolerance |
+|---|---|---|---|---|
+| Quantile 0.025, tolerance 0.035 (above) | 0.29% | 0.986 (0.996) | 0.976 (0.990) | **0.796** (0.969) |
+| The same, tolerance 0.02 | 0.75% | 0.988 | 0.978 | 0.865 |
+| The same, tolerance 0.01 | 1.33% | 0.989 | 0.979 | 0.926 |
+| No narrowing, quantile 0.01, tolerance 0.015 | 0.31% | 0.996 (0.997) | 0.992 (0.993) | 0.933 (0.959) |
+| **No narrowing, quantile 0.005, no tolerance** | 0.50% | 0.996 (0.997) | 0.991 (0.992) | none: all are repeated |
+
+Our first guess, tighter constants, was wrong. A floor also narrowed the probe, and that lost hits *above* it: for
+the lowest 5% of queries, a floor equal to the true 10th score gave 0.841, and only one 0.08 lower gave 0.956. A
+floor now limits only the rerank and the widening, and the first figure became 0.965.
+
+With the last design, queries within 0.02 above their floor have 0.964 (0.969), or 0.922 (0.931) with their top 10
+in one site. The repeated 0.5% have 0.929, which is the index's own recall: the queries with the lowest scores are
+its hardest, and the target is a mean.
+
+The price is most of the gain. Short queries at batch 4, three alternated runs on a shared machine:
+
+| Floor | Postings | Reranks | CPU ms per query |
+|---|---|---|---|
+| None | 963,000 | 25,700 | 5.9, 6.4, 5.9 and 6.0, 5.7, 6.2 |
+| 0.464, narrowing (before) | 787,000 | 16,600 | 5.2, 4.6, 4.4 |
+| 0.464, no narrowing | 947,000 | 17,600 | 5.2, 5.5, 5.7 |
+| 0.444, no narrowing (about the present floor) | 956,000 | 21,300 | 5.9, 5.7, 6.3 |
+
+On this model floors now save 17% of the reranks and no CPU time that we could measure.

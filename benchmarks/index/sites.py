@@ -24,6 +24,11 @@ def create_snapshot(shard: int, is_live: np.ndarray) -> RowSnapshot:
     return RowSnapshot(len(is_live), int(is_live.sum()), liveness, offsets, digits.ravel() + ord("0"))
 
 
+def parse_vector_index(document_id: str) -> int:
+    """`create_snapshot` writes the least significant digit first."""
+    return int(document_id[::-1])
+
+
 class Site:
     """One node that holds all shards of a site. Vector i is in shard i % SHARD_COUNT."""
 

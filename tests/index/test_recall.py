@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from tenbridge._native import scan
 from tenbridge.errors import InvalidRequestError
 from tests.index.support import IndexedShards, create_vectors, normalize_rows
 
@@ -77,6 +78,15 @@ def test_floor_keeps_the_hits_above_it_and_the_list_length(node):
         node.search(QUERIES[:1], 10, floors=[np.nan])
     with pytest.raises(InvalidRequestError, match="floors has length=1"):
         node.search(QUERIES, 10, floors=[0.5])
+
+
+def test_floor_saves_reranks_but_does_not_narrow_the_probe(node):
+    prepared = node.index.prepare_scan(node.get_snapshots(), exact=False)
+    arguments = prepared.shards, prepared.segments, QUERIES.tobytes(), DIMENSION, (10,) * len(QUERIES)
+    _, scanned_count, reranked_count = scan.search(*arguments, ())
+    _, floor_scanned_count, floor_reranked_count = scan.search(*arguments, (np.inf,) * len(QUERIES))
+    assert floor_reranked_count < reranked_count
+    assert floor_scanned_count > 0.8 * scanned_count
 
 
 def test_result_does_not_depend_on_the_batch(node):

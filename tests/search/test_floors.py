@@ -1,7 +1,7 @@
 import math
 import random
 
-from tenbridge.search.floors import HISTORY_LENGTH, TOLERANCE, UPDATE_INTERVAL, ScoreFloors
+from tenbridge.search.floors import HISTORY_LENGTH, UPDATE_INTERVAL, ScoreFloors
 
 
 def count_repeats(floors, scores):
@@ -16,14 +16,14 @@ def count_repeats(floors, scores):
 def test_floor_is_a_low_quantile_of_its_own_k():
     floors, generator = ScoreFloors(), random.Random(1)
     count_repeats(floors, [generator.uniform(0.4, 0.8) for _ in range(HISTORY_LENGTH)])
-    assert 0.4 < floors.get_floor(10) < 0.425
+    assert 0.4 < floors.get_floor(10) < 0.41
     assert floors.get_floor(100) == -math.inf
 
 
-def test_list_far_below_its_floor_or_too_short_is_repeated():
+def test_list_below_its_floor_or_too_short_is_repeated():
     floors = ScoreFloors()
-    assert floors.accept_result(10, 0.5, 0.5 - TOLERANCE / 2)
-    assert not floors.accept_result(10, 0.5, 0.5 - 2 * TOLERANCE)
+    assert floors.accept_result(10, 0.5, 0.5)
+    assert not floors.accept_result(10, 0.5, 0.499)
     assert not floors.accept_result(10, 0.5, -math.inf)
 
 

@@ -1,7 +1,7 @@
 """Score floors: what the k-th merged score of a query is almost sure to reach. No I/O.
 
-Most sites have no hit near the merged top k. With a floor, they stop looking for the best of their poor hits.
-A query whose merged list falls clearly short of its floor is repeated without one (journal/score-floors.md).
+Most sites have no hit near the merged top k. With a floor, they do not rerank the candidates below it.
+A query whose merged list ends below its floor is repeated without one (journal/score-floors.md).
 """
 
 import math
@@ -9,8 +9,8 @@ from collections import deque
 
 # With fewer sites, each one's own k-th score is already close to the merged one.
 MIN_SITE_COUNT = 8
-QUANTILE = 0.025
-TOLERANCE = 0.035
+# This share of the queries is repeated, so it must stay well under the 1% that decides the p99.
+QUANTILE = 0.005
 HISTORY_LENGTH = 400
 # A floor is first set after this many scores, and then updated as often.
 UPDATE_INTERVAL = 40
@@ -29,7 +29,7 @@ class ScoreFloors:
 
     def accept_result(self, k: int, floor: float, kth_score: float) -> bool:
         """Return whether a list found under `floor` stands. `kth_score` is -inf for a list shorter than k."""
-        if kth_score < floor - TOLERANCE:
+        if kth_score < floor:
             return False
         history = self._histories.setdefault(k, deque(maxlen=HISTORY_LENGTH))
         history.append(kth_score)

@@ -40,7 +40,7 @@ typedef struct {
     const int32_t *centroid_scores;
     float inverse_norm, table_step, table_base;
     float score_step, score_base; /* Centroid score = score_base + score_step * integer score. */
-    float best_centroid_score, initial_floor;
+    float best_centroid_score, initial_threshold;
     int32_t probed_from; /* The lists with at least this integer score have been scanned. */
     uint32_t queue_size, next_rerank_size, top_bucket;
     uint16_t buckets[BUCKET_COUNT];
@@ -118,7 +118,8 @@ static void start_probe(Probe *probe, Ranking *ranking, const Segment *segment, 
     for (size_t d = 0; d < padded_dimension; d++) component_sum += quantized_query[d];
     probe->score_base = -CENTROID_BIAS * component_sum * probe->score_step;
     probe->ranking = ranking;
-    probe->initial_floor = select_maximum(ranking->threshold, ranking->floor) * probe->inverse_norm;
+    /* A floor must not narrow the probe: hits just above it would be lost (journal/score-floors.md). */
+    probe->initial_threshold = ranking->threshold * probe->inverse_norm;
     probe->probed_from = INT32_MAX;
     clear_queue(probe);
 }
@@ -213,7 +214,7 @@ static float compute_probe_limit(const Probe *probe, const Effort *effort, bool 
     float limit = best > 0 ? effort->probe_ratio * best : -INFINITY;
     float shortfall = is_threshold_known ? typical_score - get_threshold(probe) : 0;
     if (shortfall > 0) return limit - WIDENING_SLOPE * effort->mean_projection * shortfall;
-    float excess = select_maximum(probe->initial_floor - typical_score, 0);
+    float excess = select_maximum(probe->initial_threshold - typical_score, 0);
     return select_minimum(limit + NARROWING_SLOPE * effort->mean_projection * excess, best);
 }
 
