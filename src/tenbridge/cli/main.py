@@ -1,5 +1,7 @@
 """The `tenbridge` command. Commands import what they need when they run, which keeps start-up fast."""
 
+import atexit
+import gc
 import signal
 import sys
 from typing import Annotated
@@ -76,7 +78,16 @@ def run_demo() -> None:
     demo.run_demo()
 
 
+def _reduce_process_overhead() -> None:
+    """Most of a short command's time is imports and their disposal (journal/command-start-up.md)."""
+    # httpx imports its own optional command line, with click and pygments, unless that import fails.
+    sys.modules.setdefault("httpx._main", None)  # type: ignore[arg-type]
+    # The interpreter's final garbage collections skip frozen objects.
+    atexit.register(gc.freeze)
+
+
 def main() -> None:
+    _reduce_process_overhead()
     # These signals unwind like Ctrl-C, so that a command stops the processes it has started.
     for signal_number in (signal.SIGTERM, signal.SIGHUP):
         if signal.getsignal(signal_number) == signal.SIG_DFL:
