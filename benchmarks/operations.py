@@ -1,39 +1,37 @@
-"""Times backup, both restores, node replacement, erasure and access requests on a local cluster.
+"""Times every operation of a site on a local cluster; see docs/operation-times.md.
 
-Searches run at 50 per second throughout, and each operation reports their latency.
+During the long operations, searches run at 50 per second, and each operation reports their latency.
 """
 
 import argparse
-import random
 import shutil
 import statistics
 import tempfile
 import threading
 import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
-from tenbridge import Client
+from benchmarks.interfaces import (
+    FOREIGN_SITE,
+    SITE,
+    create_document,
+    create_text,
+    open_client,
+    print_request_times,
+    run_command,
+)
+from tenbridge import Client, CoordinatorClient
 from tenbridge.cluster.launcher import Launcher
 from tenbridge.cluster.replacement import replace_local_node
 from tenbridge.cluster.restore import restore_local_site
 from tenbridge.cluster.state import ClusterState
 from tenbridge.errors import TenbridgeError
 
-SITE = "site-00"
 SEARCH_INTERVAL_S = 0.02
 TIMEOUT_S = 600
-ACCESS_REQUEST_COUNT = 200
-WORDS = [f"{random.Random(index).getrandbits(24):x}" for index in range(20_000)]
-
-
-def open_client(state: ClusterState, role: str, site: str = SITE) -> Client:
-    access = state.get_site(site)
-    return Client(access.gateway_urls, access.tokens[role], state.ca_file, read_retry_timeout_s=0)
-
-
-def create_text(word_count: int) -> str:
-    return " ".join(random.choices(WORDS, k=word_count))
+SETTLING_TIME_S = 10
 
 
 def measure_operation(name: str, searcher: Client, operation: Callable[[], object]) -> None:
@@ -58,31 +56,52 @@ def measure_operation(name: str, searcher: Client, operation: Callable[[], objec
         finished.set()
         thread.join()
     print(
-        f"{name:<34}{duration_s:7.2f} s  searches={len(latencies_ms)} failed={len(failures)} "
+        f"{name:<36}{duration_s:7.2f} s  searches={len(latencies_ms)} failed={len(failures)} "
         f"median={statistics.median(latencies_ms or [0]):.1f} ms max={max(latencies_ms, default=0):.1f} ms",
         flush=True,
     )
 
 
-def run_operations(launcher: Launcher, document_count: int) -> None:
-    state = launcher.start_cluster({"sites": 2}, {})
-    admin, loader, searcher, approver = (
-        open_client(state, role) for role in ("admin", "loader", "analyst", "approver")
-    )
-    requester = open_client(state, "analyst", "site-01")
+def measure_loading(state: ClusterState, document_count: int) -> None:
+    searcher, loader = open_client(state, "analyst"), open_client(state, "loader")
+    documents = list(map(create_document, range(document_count)))
+    measure_operation("load through the SDK", searcher, lambda: loader.put_documents(documents))
+    measure_operation("straight after the load", searcher, lambda: time.sleep(SETTLING_TIME_S))
+    measure_operation("idle", searcher, lambda: time.sleep(3))
+    pair_documents = documents[: document_count // 10]
+    foreign_loader = open_client(state, "loader", FOREIGN_SITE)
+    foreign_loader.put_documents(pair_documents)
+    for client in (loader, foreign_loader):
+        client.put_training_pairs(
+            {"query": document["text"][:34], "document_id": document["id"]} for document in pair_documents
+        )
+
+
+def measure_models(state: ClusterState, directory: Path) -> None:
+    searcher = open_client(state, "analyst")
+    coordinator = CoordinatorClient(state.coordinator.urls, state.coordinator.token, state.ca_file)
+    round_number = coordinator.start_round()
+    measure_operation("round", searcher, lambda: coordinator.wait_for_round(round_number, TIMEOUT_S))
+    if (version := coordinator.get_round(round_number).model_version) is None:
+        raise RuntimeError(f"round={round_number} produced no version")
+    measure_operation("rollout", searcher, lambda: coordinator.wait_for_version(version, TIMEOUT_S))
+    measure_operation("download weights", searcher, lambda: coordinator.download_weights(version))
+    for arguments in (["rollback", "1", "--wait"], ["round", "--wait"]):
+        command = partial(run_command, *arguments, "--directory", directory)
+        measure_operation(f"tenbridge {' '.join(arguments)}", searcher, command)
+
+
+def measure_maintenance(launcher: Launcher, state: ClusterState, document_count: int) -> None:
+    admin, loader, searcher = (open_client(state, role) for role in ("admin", "loader", "analyst"))
     nodes = [process for process in state.processes if (process.role, process.site) == ("node", SITE)]
     names, backup_path = [node.name for node in nodes], launcher.directory / "site.backup"
 
     def wait_until_healthy() -> None:
         launcher.start_cluster({}, {})
 
-    def approve_requests() -> None:
-        for index in range(ACCESS_REQUEST_COUNT):
-            request_id = requester.request_access(SITE, str(index), "reason").request_id
-            approver.approve_access_request(
-                request_id, loader.get_document(str(index)).revision, full_text=True
-            )
-            requester.get_access_request(request_id)
+    def restart_nodes(stopped_names: list[str]) -> None:
+        launcher.stop_processes(stopped_names, grace_period_s=0)
+        wait_until_healthy()
 
     def replace_node() -> None:
         launcher.stop_processes(names[:1], grace_period_s=0)
@@ -96,14 +115,11 @@ def run_operations(launcher: Launcher, document_count: int) -> None:
         )
         wait_until_healthy()
 
-    documents = ({"id": str(index), "text": create_text(70)} for index in range(document_count))
-    loader.put_documents(documents)
-    time.sleep(10)
-    measure_operation("idle", searcher, lambda: time.sleep(3))
-    measure_operation(f"{ACCESS_REQUEST_COUNT} requests, approvals and reads", searcher, approve_requests)
-    measure_operation("inbox page of 200", searcher, lambda: approver.list_access_inbox(limit=200))
+    measure_operation("kill and restart a node", searcher, lambda: restart_nodes(names[:1]))
+    measure_operation("kill and restart all nodes", searcher, lambda: restart_nodes(names))
     measure_operation("backup", searcher, lambda: admin.create_backup(backup_path))
     print(f"backup bytes={backup_path.stat().st_size}")
+    measure_operation("erasure, first pass", searcher, admin.erase_deleted_documents)
     measure_operation("erasure, nothing deleted", searcher, admin.erase_deleted_documents)
     loader.delete_documents(map(str, range(0, document_count, 100)))
     measure_operation("erasure, 1% deleted", searcher, admin.erase_deleted_documents)
@@ -119,12 +135,16 @@ def run_operations(launcher: Launcher, document_count: int) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--documents", type=int, default=200_000)
+    parser.add_argument("--documents", type=int, default=100_000)
     document_count = parser.parse_args().documents
     with tempfile.TemporaryDirectory() as directory:
         launcher = Launcher(Path(directory))
         try:
-            run_operations(launcher, document_count)
+            state = launcher.start_cluster({"sites": 2}, {})
+            measure_loading(state, document_count)
+            print_request_times(state, launcher.directory, document_count)
+            measure_models(state, launcher.directory)
+            measure_maintenance(launcher, state, document_count)
         finally:
             launcher.stop_processes(grace_period_s=0)
 

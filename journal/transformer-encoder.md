@@ -55,8 +55,9 @@ Through a cluster, the chosen rate passed the gate and raised nDCG@10 on the tes
 0.367 to 0.335 on 384 probes. No second round was run. A site with many more pairs takes more steps, and may meet the
 gate again.
 
-Three searches timed out during the cutover from the hashed encoder, and none during the next. The import of PyTorch,
-which holds the GIL, is the suspected cause; that was not confirmed.
+Three searches timed out during the cutover from the hashed encoder, and none during the next. The likely cause is the
+import of PyTorch. In a separate process it took 5 s in a thread, and stalled the main thread five times for 0.14 to
+0.32 s, mostly in garbage collections. It is not fixed.
 
 ## Not measured
 

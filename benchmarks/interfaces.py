@@ -1,0 +1,297 @@
+"""Times each request through raw HTTPS, the SDK and the command line. `benchmarks.operations` runs it."""
+
+import http.client
+import itertools
+import json
+import random
+import ssl
+import statistics
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
+
+from tenbridge import Client
+from tenbridge.cluster.state import ClusterState
+
+SITE = "site-00"
+FOREIGN_SITE = "site-01"
+WORDS_PER_TEXT = 70
+REPETITIONS = 15
+CLI_REPETITIONS = 5
+CLI_TIMEOUT_S = 120
+WORDS = ["".join(random.Random(index).choices("abcdefghijklmnopqrstuvwxyz", k=6)) for index in range(20_000)]
+
+
+def open_client(state: ClusterState, role: str, site: str = SITE) -> Client:
+    access = state.get_site(site)
+    return Client(access.gateway_urls, access.tokens[role], state.ca_file, read_retry_timeout_s=0)
+
+
+def create_text(word_count: int) -> str:
+    return " ".join(random.choices(WORDS, k=word_count))
+
+
+def create_document(index: int) -> dict[str, Any]:
+    text = f"{create_text(WORDS_PER_TEXT - 1)} {10**11 + index}"
+    return {
+        "id": str(index),
+        "text": text,
+        "metadata": {"case_id": f"case-{index // 8}", "kind": index % 100},
+    }
+
+
+def encode_lines(items: Iterable[object]) -> str:
+    return "\n".join(map(json.dumps, items))
+
+
+def run_command(*arguments: object, stdin: str = "") -> None:
+    command = [sys.executable, "-m", "tenbridge", *map(str, arguments)]
+    subprocess.run(command, input=stdin, text=True, stdout=subprocess.PIPE, check=True, timeout=CLI_TIMEOUT_S)
+
+
+@dataclass(frozen=True)
+class Request:
+    """One request in its three forms."""
+
+    role: str
+    route: str
+    body: dict[str, Any] | str | None
+    call_sdk: Callable[[Client], object]
+    command: Sequence[object]
+    stdin: str = ""
+    site: str = SITE
+
+
+class Requests:
+    """Each `create_*` method prepares the site, untimed, and returns a request that has not been sent before.
+
+    Request sizes are proportional to the site's `document_count`.
+    """
+
+    def __init__(self, state: ClusterState, document_count: int) -> None:
+        self._document_count = document_count
+        self._scale = max(1, document_count // 10_000)
+        self._numbers = itertools.count(document_count)
+        self._loader, self._admin = open_client(state, "loader"), open_client(state, "admin")
+        self._requester = open_client(state, "analyst", FOREIGN_SITE)
+
+    def list_factories(self) -> dict[str, Callable[[], Request]]:
+        scale = self._scale
+        return {
+            "status": lambda: Request("analyst", "GET /v1/status", None, Client.get_status, ["status"]),
+            f"search, k={10 * scale}": lambda: self.create_search(create_text(5), [], k=10 * scale),
+            "search, identifier": lambda: self.create_search(f"account {10**11 + self._choose_index()}", []),
+            "search, term": lambda: self.create_search(create_text(5), ["--term", WORDS[0]], terms=WORDS[:1]),
+            "search, 1% filter": lambda: self.create_search(
+                create_text(5), ["--filter", "kind=7"], filter={"kind": 7}
+            ),
+            "search, grouped": lambda: self.create_search(
+                create_text(5), ["--group-by-case"], group_by="case_id"
+            ),
+            "search, exact": lambda: self.create_search(create_text(5), ["--exact"], exact=True),
+            f"batch of {6 * scale} searches": self.create_batch,
+            f"put {WORDS_PER_TEXT * scale} words": self.create_put,
+            f"get {WORDS_PER_TEXT * scale} words": self.create_get,
+            "delete": self.create_delete,
+            f"put {200 * scale} documents": self.create_bulk_put,
+            f"delete {200 * scale} documents": self.create_bulk_delete,
+            f"delete a case of {20 * scale}": self.create_case_delete,
+            "request access": self.create_access_request,
+            "approve access": self.create_approval,
+            "create a token": self.create_token_request,
+            "revoke a token": self.create_revocation,
+            "change the policy": self.create_policy_change,
+        }
+
+    def create_search(self, query: str, flags: list[str], k: int = 10, **options: Any) -> Request:
+        body = {"query": query, "k": k, **options}
+        command = ["search", query, "-k", k, *flags]
+        return Request("analyst", "POST /v1/search", body, lambda client: client.search(**body), command)
+
+    def create_batch(self) -> Request:
+        queries = [create_text(5) for _ in range(min(6 * self._scale, 64))]
+        return Request(
+            "analyst",
+            "POST /v1/search/batch",
+            {"searches": [{"query": query} for query in queries]},
+            lambda client: client.search_batch(queries),
+            ["search-batch", "-"],
+            "\n".join(queries),
+        )
+
+    def create_put(self) -> Request:
+        name, text = self._create_name(), create_text(WORDS_PER_TEXT * self._scale)
+        return Request(
+            "loader",
+            f"PUT /v1/documents/{name}",
+            {"text": text},
+            lambda client: client.put_document(name, text),
+            ["load", "-"],
+            encode_lines([{"id": name, "text": text}]),
+        )
+
+    def create_get(self) -> Request:
+        (name,) = self._save_documents(1, WORDS_PER_TEXT * self._scale)
+        route = f"GET /v1/documents/{name}"
+        return Request("analyst", route, None, lambda client: client.get_document(name), ["get", name])
+
+    def create_delete(self) -> Request:
+        (name,) = self._save_documents(1)
+        route = f"DELETE /v1/documents/{name}"
+        return Request("loader", route, None, lambda client: client.delete_document(name), ["delete", name])
+
+    def create_bulk_put(self) -> Request:
+        """Every repetition overwrites the same documents, so the site keeps its size."""
+        documents = [
+            {"id": f"bulk-{index}", "text": create_text(WORDS_PER_TEXT)} for index in range(200 * self._scale)
+        ]
+        lines = encode_lines(documents)
+        return Request(
+            "loader",
+            "POST /v1/documents",
+            lines,
+            lambda client: client.put_documents(documents),
+            ["load", "-"],
+            lines,
+        )
+
+    def create_bulk_delete(self) -> Request:
+        names = self._save_documents(200 * self._scale)
+        return Request(
+            "loader",
+            "POST /v1/deletions",
+            {"ids": names},
+            lambda client: client.delete_documents(names),
+            ["delete", "--ids-file", "-"],
+            "\n".join(names),
+        )
+
+    def create_case_delete(self) -> Request:
+        case_id = self._create_name()
+        self._save_documents(20 * self._scale, case_id=case_id)
+        return Request(
+            "loader",
+            "POST /v1/deletions",
+            {"case_ids": [case_id]},
+            lambda client: client.delete_cases([case_id]),
+            ["delete", "--case", case_id],
+        )
+
+    def create_access_request(self) -> Request:
+        name = str(self._choose_index())
+        return Request(
+            "analyst",
+            "POST /v1/access-requests",
+            {"site": SITE, "id": name, "justification": "reason"},
+            lambda client: client.request_access(SITE, name, "reason"),
+            ["access", "request", SITE, name, "--justification", "reason"],
+            site=FOREIGN_SITE,
+        )
+
+    def create_approval(self) -> Request:
+        name = str(self._choose_index())
+        request_id = self._requester.request_access(SITE, name, "reason").request_id
+        revision = self._loader.get_document(name).revision
+        return Request(
+            "approver",
+            f"POST /v1/access-inbox/{request_id}/approval",
+            {"revision": revision, "full_text": True},
+            lambda client: client.approve_access_request(request_id, revision, full_text=True),
+            ["access", "approve", request_id, "--revision", revision, "--full-text"],
+        )
+
+    def create_token_request(self) -> Request:
+        name = self._create_name()
+        return Request(
+            "admin",
+            "POST /v1/tokens",
+            {"name": name, "role": "analyst"},
+            lambda client: client.create_token(name, "analyst"),
+            ["token", "create", name, "--role", "analyst", "--json"],
+        )
+
+    def create_revocation(self) -> Request:
+        name = self._admin.create_token(self._create_name(), "analyst").name
+        route, command = f"DELETE /v1/tokens/{name}", ["token", "revoke", name]
+        return Request("admin", route, None, lambda client: client.revoke_token(name), command)
+
+    def create_policy_change(self) -> Request:
+        name = self._create_name()
+        return Request(
+            "admin",
+            "PATCH /v1/policy",
+            {"released_fields": [name]},
+            lambda client: client.change_policy(released_fields=[name]),
+            ["policy", "release", name],
+        )
+
+    def _choose_index(self) -> int:
+        return random.randrange(self._document_count)
+
+    def _create_name(self) -> str:
+        return f"item_{next(self._numbers)}"
+
+    def _save_documents(self, count: int, word_count: int = WORDS_PER_TEXT, **metadata: str) -> list[str]:
+        names = [self._create_name() for _ in range(count)]
+        self._loader.put_documents(
+            {"id": name, "text": create_text(word_count), "metadata": metadata} for name in names
+        )
+        return names
+
+
+def time_https(state: ClusterState, request: Request) -> float:
+    """The connection is established before the clock starts, as for the SDK."""
+    site = state.get_site(request.site)
+    context = ssl.create_default_context(cafile=state.ca_file)
+    connection = http.client.HTTPSConnection(urlsplit(site.gateway_urls[0]).netloc, context=context)
+    headers = {"Authorization": f"Bearer {site.tokens[request.role]}"}
+    body = json.dumps(request.body) if isinstance(request.body, dict) else request.body
+    connection.request("GET", "/livez")
+    connection.getresponse().read()
+    start_time = time.perf_counter()
+    connection.request(*request.route.split(), body and body.encode(), headers)
+    response = connection.getresponse()
+    content = response.read()
+    duration_s = time.perf_counter() - start_time
+    connection.close()
+    if response.status >= 300:
+        raise RuntimeError(f"{request.route} answered status={response.status}: {content!r}")
+    return duration_s
+
+
+def time_sdk(state: ClusterState, request: Request) -> float:
+    with open_client(state, request.role, request.site) as client:
+        client.get_identity()
+        return time_call(lambda: request.call_sdk(client))
+
+
+def time_command(directory: Path, request: Request) -> float:
+    arguments = [*request.command, "--directory", directory, "--site", request.site]
+    return time_call(lambda: run_command(*arguments, stdin=request.stdin))
+
+
+def time_call(function: Callable[[], object]) -> float:
+    start_time = time.perf_counter()
+    function()
+    return time.perf_counter() - start_time
+
+
+def print_request_times(state: ClusterState, directory: Path, document_count: int) -> None:
+    def print_row(name: str, *samples: list[float]) -> None:
+        cells = (f"{statistics.median(each) * 1000:9.1f}" if each else " " * 9 for each in samples)
+        print(f"{name:<34}{''.join(cells)}", flush=True)
+
+    print(f"{'median ms':<34}{'HTTP':>9}{'SDK':>9}{'CLI':>9}")
+    print_row("--help", [], [], [time_call(lambda: run_command("--help")) for _ in range(CLI_REPETITIONS)])
+    for name, create_request in Requests(state, document_count).list_factories().items():
+        print_row(
+            name,
+            [time_https(state, create_request()) for _ in range(REPETITIONS)],
+            [time_sdk(state, create_request()) for _ in range(REPETITIONS)],
+            [time_command(directory, create_request()) for _ in range(CLI_REPETITIONS)],
+        )
