@@ -67,3 +67,30 @@ Latencies in the last 25 s of run 4 have three modes:
 | 40-90 ms | 87% | Batch window, the driver's hop, 30 ms to the farthest zone, and one shard hedge |
 | 90-130 ms | 11% | By arithmetic, a paused entry node at one of the 11 or 12 farthest sites: two round trips and 20 ms |
 | 200-250 ms | 1% | A stall that was not hedged. Only the busier gateways show it, which points to their hedge budgets. |
+
+## Loading 400M documents
+
+Sites 10-39 kept their 40M share and loaded the rest. Every node's machine generated a part of its site's corpus.
+All servers were restarted once during the load, and the loaders' retries covered that.
+
+| | Result |
+|---|---|
+| All sites | 381M documents in 729 s |
+| Site 0: 28.6M documents, six nodes | 43,200 documents/s |
+| Site 10: three nodes | 22,900 documents/s. The node process used 2.4 cores or more, most in the term index and the encoder. |
+| Indexing site 0, 14.3M rows per node | About 190 s and 42 core-minutes in all: 29 µs per row |
+| Site 0, node 0 | 304 B of index, 473 B of documents and 127 B of term index per document |
+
+The workers were suspended by hand for the last 60% of the load, so that each node built one large segment and no
+intermediate ones. An unattended load does more indexing.
+
+Builds had one thread. Assignment to lists now uses up to four: a worker ran at 3.6 cores for about 85 s, and then
+at one core for about 100 s, for postings and calibration. One thread would have needed about 420 s by that sum; it
+was not timed.
+
+## 400M documents
+
+| Run | Queries/s | Result |
+|---|---|---|
+| 5 | 1,000 for 25 s | Overload: p50 329 ms, 22% misses, most of them site 0. 188 ms of CPU per query. |
+| 6 | 600 for 30 s | p50 92 ms, p99 416 ms, no miss. 189 ms of CPU per query: 178 in nodes, 11 in gateways. |
