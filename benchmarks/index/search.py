@@ -31,14 +31,16 @@ def open_sites(dataset: Dataset, directory: Path) -> list[Site]:
     return sites
 
 
+def compute_exact_scores(dataset: Dataset, sites: list[Site]) -> list[np.ndarray]:
+    limits = dataset.limits.tolist()
+    return select_scores([site.search(dataset.queries, limits, exact=True) for site in sites], limits)
+
+
 def load_exact_scores(dataset: Dataset, sites: list[Site]) -> list[np.ndarray]:
     """Return each query's exact best scores, which are cached in the dataset's directory."""
     path = dataset.directory / "exact-scores.npz"
     if not path.exists():
-        limits = dataset.limits.tolist()
-        np.savez(
-            path, *select_scores([site.search(dataset.queries, limits, exact=True) for site in sites], limits)
-        )
+        np.savez(path, *compute_exact_scores(dataset, sites))
     return list(np.load(path).values())
 
 
