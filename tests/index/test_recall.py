@@ -84,9 +84,9 @@ def test_floor_saves_reranks_but_does_not_narrow_the_probe(node):
     prepared = node.index.prepare_scan(node.get_snapshots(), exact=False)
     arguments = prepared.shards, prepared.segments, QUERIES.tobytes(), DIMENSION, (10,) * len(QUERIES)
     _, scanned_count, reranked_count = scan.search(*arguments, ())
-    _, floor_scanned_count, floor_reranked_count = scan.search(*arguments, (1.0,) * len(QUERIES))
+    _, floor_scanned_count, floor_reranked_count = scan.search(*arguments, (0.6,) * len(QUERIES))
     assert floor_reranked_count < reranked_count
-    assert floor_scanned_count > 0.8 * scanned_count
+    assert floor_scanned_count == pytest.approx(scanned_count, rel=0.05)
 
 
 def test_result_does_not_depend_on_the_batch(node):

@@ -51,6 +51,11 @@ def _hash_key(key: bytes) -> bytes:
     return hashlib.blake2b(key, digest_size=16).digest()
 
 
+def _get_values(database: Rdict, keys: list[Any]) -> list[bytes | None]:
+    """Releases the GIL."""
+    return database.get(keys)  # type: ignore[return-value]
+
+
 def _read_value(database: Rdict, name: str, value_type: type[T], default: T) -> T:
     value = database.get(_VALUE + name.encode())
     return default if value is None else msgspec.msgpack.decode(value, type=value_type)
@@ -63,16 +68,19 @@ def _read_position(database: Rdict) -> tuple[int, int]:
 class DocumentReader:
     """Reads the rows that were live when it was opened."""
 
-    __slots__ = ("_directory", "_snapshot")
+    __slots__ = ("_database", "_directory", "_snapshot")
 
     def __init__(self, database: Rdict, directory: Path) -> None:
+        self._database = database
         self._directory = directory
         self._snapshot = database.snapshot()
 
     def read_records(self, rows: Sequence[int]) -> list[bytes]:
-        snapshot = self._snapshot
+        """A snapshot is read under the GIL. Rows are immutable, so only those removed since need it."""
+        keys = [_RECORD + _pack_number(row) for row in rows]
         with translate_errors(self._directory):
-            return [snapshot[_RECORD + _pack_number(row)] for row in rows]
+            records = _get_values(self._database, keys)
+            return [record or self._snapshot[key] for key, record in zip(keys, records, strict=True)]
 
     def read_documents(self, rows: Sequence[int]) -> list[Document]:
         return list(map(_decode_document, self.read_records(rows)))
@@ -121,7 +129,7 @@ class DocumentStore:
         first_row = self._table.row_count
         put = self._batch.put
         id_keys = [_ROW_BY_ID + document_id for document_id in ids]
-        live_rows = dict(zip(id_keys, self._get_values(id_keys), strict=True))
+        live_rows = dict(zip(id_keys, _get_values(self._database, id_keys), strict=True))
         for row, (id_key, record) in enumerate(zip(id_keys, records, strict=True), first_row):
             if (old_row := live_rows[id_key]) is not None:
                 self._remove_row(old_row)
@@ -160,12 +168,12 @@ class DocumentStore:
     def knows_id(self, document_id: bytes) -> bool:
         """Return whether the id is live or was ever deleted. Once true, it stays true."""
         with translate_errors(self._directory):
-            values = self._get_values([_ROW_BY_ID + document_id, _TOMBSTONE + document_id])
+            values = _get_values(self._database, [_ROW_BY_ID + document_id, _TOMBSTONE + document_id])
         return values != [None, None]
 
     def restore_references(self, pairs: Sequence[TrainingPair], deleted_ids: Sequence[str]) -> None:
         """A pair whose id was ever deleted is left out: the live document may be another one."""
-        tombstones = self._get_values([_TOMBSTONE + pair.document_id.encode() for pair in pairs])
+        tombstones = _get_values(self._database, [_TOMBSTONE + pair.document_id.encode() for pair in pairs])
         self.add_pairs([pair for pair, tombstone in zip(pairs, tombstones, strict=True) if tombstone is None])
         for document_id in deleted_ids:
             self._batch.put(_TOMBSTONE + document_id.encode(), b"")
@@ -190,7 +198,7 @@ class DocumentStore:
     def read_result(self, key_epoch: int, key: bytes) -> list[Any] | None:
         """Return `[result]` if `key` was applied in this epoch or the previous one."""
         keys = [_RESULT + _pack_number(epoch) + key for epoch in (key_epoch, key_epoch - 1)]
-        value = next(filter(None, self._get_values(keys)), None)
+        value = next(filter(None, _get_values(self._database, keys)), None)
         return None if value is None else [msgspec.msgpack.decode(value)]
 
     def write_result(self, key_epoch: int, key: bytes, result: object) -> None:
@@ -208,7 +216,7 @@ class DocumentStore:
     def read_entry(self, key: bytes) -> bytes | None:
         """Entries belong to other parts of the state machine. Their keys start with a capital letter."""
         with translate_errors(self._directory):
-            return self._get_values([key])[0]
+            return _get_values(self._database, [key])[0]
 
     def scan_entries(self, prefix: bytes) -> Iterator[bytes]:
         return (value for _, value in scan_prefix(self._database, prefix))
@@ -242,9 +250,6 @@ class DocumentStore:
             copy = open_database(directory, read_only=True)
             verify_database(copy)
             return _read_position(copy)
-
-    def _get_values(self, keys: list[Any]) -> list[bytes | None]:
-        return self._database.get(keys)  # type: ignore[return-value]
 
     def _remove_row(self, packed_row: bytes) -> None:
         self._batch.delete(_RECORD + packed_row)
