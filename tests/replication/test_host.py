@@ -5,6 +5,7 @@ import errno
 import os
 import shutil
 import threading
+import time
 from collections import Counter
 from random import Random
 
@@ -84,6 +85,30 @@ def test_concurrent_proposals_share_fsyncs_and_get_their_own_results(run_cluster
         assert len(fsyncs) < 10
 
     run_cluster(scenario)
+
+
+def test_backlog_gets_a_larger_apply_budget_in_a_busy_loop(run_cluster, monkeypatch):
+    """Each entry takes longer than the minimum budget, which alone would allow one entry per turn."""
+    entry_counts = [0]
+    apply_entry = ListStateMachine.apply_entry
+
+    def apply_slowly(*arguments):
+        time.sleep(0.003)
+        entry_counts[-1] += 1
+        return apply_entry(*arguments)
+
+    async def scenario(cluster):
+        await cluster.write(b"first")
+        monkeypatch.setattr(ListStateMachine, "apply_entry", apply_slowly)
+        writes = asyncio.gather(*(cluster.write(b"%d" % number) for number in range(40)))
+        while not writes.done():
+            time.sleep(0.03)
+            entry_counts.append(0)
+            await asyncio.sleep(0)
+        await writes
+        assert max(entry_counts) > 2
+
+    run_cluster(scenario, member_count=1)
 
 
 def test_large_entries_stay_within_the_window_of_a_silent_follower(run_cluster):

@@ -34,6 +34,9 @@ __all__ = ["Replica", "ReplicationHost", "ReplicationStatus", "StateMachine"]
 logger = logging.getLogger(__name__)
 
 _APPLY_BUDGET_S = 0.002
+# A backlog gets as much time as other work took since its last turn, up to this. With a fixed budget, the
+# long turns of a busy loop let it grow until the leases lapse (journal/site-profile.md).
+_MAX_APPLY_BUDGET_S = 0.05
 # uvloop rounds timers to milliseconds, and an early timer would find nothing due.
 _TIMER_SLACK_S = 0.001
 # One each for the log, the state machine and two snapshot transfers. Threads start on demand.
@@ -73,6 +76,7 @@ class ReplicationHost:
         # An insertion-ordered set, so that groups take turns with the apply budget.
         self._scheduled_groups: dict[int, None] = {}
         self._is_turn_scheduled = False
+        self._interruption_time = NEVER
         self._outgoing: defaultdict[str, list[Message]] = defaultdict(list)
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = NEVER
@@ -192,7 +196,9 @@ class ReplicationHost:
 
     def _process_groups(self, loop: asyncio.AbstractEventLoop) -> None:
         groups, self._scheduled_groups = self._scheduled_groups, {}
-        apply_deadline = read_clock() + _APPLY_BUDGET_S
+        start_time = read_clock()
+        budget_s = min(max(start_time - self._interruption_time, _APPLY_BUDGET_S), _MAX_APPLY_BUDGET_S)
+        apply_deadline = start_time + budget_s
         interrupted_group = None
         for group in groups:
             if interrupted_group is not None:
@@ -203,6 +209,7 @@ class ReplicationHost:
         if interrupted_group is not None:
             self.schedule(interrupted_group)
         now = read_clock()
+        self._interruption_time = NEVER if interrupted_group is None else now
         timer_deadline = NEVER
         for group in groups:
             replica = self.replicas[group]
