@@ -18,6 +18,8 @@ _REQUEST_LINES = 5_000
 _TASK_DOCUMENTS = 20_000
 _TIMEOUT_S = 19_800
 _HEALTH_TIMEOUT_S = 300
+# For 2 s after a write, an index reports ready whatever the size of its tail.
+_PAUSE_AFTER_LOAD_S = 3
 
 
 class Preparation(Struct, kw_only=True):
@@ -50,6 +52,7 @@ def prepare_cluster(
     if load_bulk and not state.is_loaded:
         ranges = {site: get_bulk_range(dataset, site) for site in range(dataset.site_count)}
         state.load_documents_per_s = load_documents(api.cluster, dataset.seed, ranges, process_count)
+        time.sleep(_PAUSE_AFTER_LOAD_S)
         state.is_loaded = True
         state_file.write_bytes(msgspec.json.encode(state))
 
