@@ -25,3 +25,39 @@ Run 2 had about 30,000 shard failovers per node in a minute, with nodes at 1.3 c
 collection and the frozen-clock rule, wrongly: the leases had simply lapsed, and followers were up to 80 entries
 behind. A turn of the loop applied entries for 2 ms, however long the searches between turns took. A backlog now
 gets as much time as other work took since its last turn, up to 50 ms.
+
+## Bulk load
+
+7.9M documents through the API, onto disk. The target of 100,000 documents/s was missed.
+
+| Nodes | Loader processes | Documents/s | Load average |
+|---|---|---|---|
+| 3 | 8 | 45,100 | 15 to 22 |
+| 8 | 16 | 85,900 | 19 to 43 |
+
+On 3 nodes the GIL was held in 75% of the samples: 64% of that by the event loop and 27% by the term index's
+threads. The profile is flat. Its largest entries are decoding documents for the term index (15%), the RocksDB
+write (9%) and filling its batch (5%). We changed nothing. Not tried: entries of more than 256 documents, and
+decoding for the term index in C.
+
+## Re-embedding and indexing
+
+500,000 documents on 3 nodes without queries, from the commit of a round until every node was ready: 14.8 core-seconds
+in the nodes and 45.5 in their workers, or 121 µs per document for all three replicas. The load average was 40 to
+60, so the backfill paced itself and took 83 s. **Extrapolated** to 30M documents on 4 cores, that is 15.1 minutes
+against a target of 15.
+
+## pgvector
+
+`benchmarks.index.peers` on 500,000 vectors and 320 queries, in one run. The native index had a recall@10 of 0.981,
+306 bytes per vector and a build of 14.5 µs per vector. Builds of pgvector used 4 processes.
+
+| Peer | Setting | Recall@10 | Peer / native CPU ms per query, alternated | Build |
+|---|---|---|---|---|
+| Fast-scan, √n lists per shard | 69 probes, depth 40 | 0.981 | 1.44 / 0.14, 1.20 / 0.11, 1.22 / 0.12 | 19 µs per vector |
+| Fast-scan, 4√n | 148 probes, depth 40 | 0.983 | 1.44 / 0.14, 1.48 / 0.09, 1.61 / 0.10 | 39 µs per vector |
+| IVFFlat, √n lists | 134 probes | 0.982 | 42.3 / 0.15, 42.8 / 0.12, 43.3 / 0.09 | 12 s |
+| IVFFlat, 4√n | 292 probes | 0.982 | 22.1 / 0.11, 19.1 / 0.12, 22.3 / 0.12 | 104 s |
+| HNSW, M=16 | `ef_search` 1,000, the maximum | 0.962 | 18.4 / 0.16, 17.5 / 0.14, 17.6 / 0.10 | 94 s |
+
+IVFFlat was still improving with more lists, and HNSW with M=32 was not run, so pgvector's best may be lower.
