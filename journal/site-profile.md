@@ -26,6 +26,32 @@ collection and the frozen-clock rule, wrongly: the leases had simply lapsed, and
 behind. A turn of the loop applied entries for 2 ms, however long the searches between turns took. A backlog now
 gets as much time as other work took since its last turn, up to 50 ms.
 
+Run 6 is not valid, and misses the p99 target by a factor of four:
+
+| Measure | Value |
+|---|---|
+| Recall@10, 200 queries | 0.977; no promise was broken |
+| Acknowledgement to searchable | p50 99 ms, p99 489 ms |
+| Put | p50 442 ms, p99 960 ms |
+| CPU ms per query | 3.4: nodes 2.5, gateways 0.8 |
+| Index bytes per document and replica | 308 |
+
+## Searches on 8 nodes
+
+One run with a migration, at a load average of 33 to 65. It began 6 s after the bulk load, because an index reports
+ready for 2 s after a write whatever its tail; the driver now pauses first. The round committed after about 60 s, and
+the backfill took about 4 minutes. We stopped the run after 370 s, while the nodes were still building, so it has no
+report and its responses were not checked.
+
+From 100 s on, when the first segments existed, 92% of the queries were over 100 ms or refused, with nodes at 1.7
+cores each. Scan threads had 433 samples in document reads against 172 in scans. Every node reads the documents of
+its own top k before the merge, so spreading the shards multiplies those reads by about three. Reading them after
+the merge is the next thing to try.
+
+Spreading loaded faster and searched worse, but the runs differ in machine load and in the migration, so they do not
+isolate the trade-off. **No run completed a migration at 3,000 queries/s,** and we did not search for a lower rate
+that passes.
+
 ## Bulk load
 
 7.9M documents through the API, onto disk. The target of 100,000 documents/s was missed.
