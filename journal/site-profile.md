@@ -40,7 +40,7 @@ Run 6 is not valid, and misses the p99 target by a factor of four:
 
 One run with a migration, at a load average of 33 to 65. It began 6 s after the bulk load, because an index reports
 ready for 2 s after a write whatever its tail; the driver now pauses first. The round committed after about 60 s, and
-the backfill took about 4 minutes. We stopped the run after 370 s, while the nodes were still building, so it has no
+the backfill took about 4 minutes. We stopped the run after 390 s, while the nodes were still building, so it has no
 report and its responses were not checked.
 
 From 100 s on, when the first segments existed, 92% of the queries were over 100 ms or refused, with nodes at 1.7
@@ -68,10 +68,13 @@ decoding for the term index in C.
 
 ## Re-embedding and indexing
 
-500,000 documents on 3 nodes without queries, from the commit of a round until every node was ready: 14.8 core-seconds
-in the nodes and 45.5 in their workers, or 121 µs per document for all three replicas. The load average was 40 to
-60, so the backfill paced itself and took 83 s. **Extrapolated** to 30M documents on 4 cores, that is 15.1 minutes
-against a target of 15.
+500,000 documents on 3 nodes without queries or a rate limit, from the commit of a round until every node was ready.
+The cost covers all three replicas. The last column is an **extrapolation**, linear in core-seconds; the target is 15.
+
+| Load average | Seconds | Core-seconds: nodes, workers | µs per document | Minutes for 30M on 4 cores |
+|---|---|---|---|---|
+| 40 to 60, so the backfill paced itself | 83 | 14.8, 45.5 | 121 | 15.1 |
+| Falling from 39, after our other cluster stopped | 11 | 8.7, 39.8 | 97 | 12.1 |
 
 ## pgvector
 
