@@ -66,3 +66,9 @@ The price is most of the gain. Short queries at batch 4, three alternated runs o
 | 0.444, no narrowing (about the present floor) | 956,000 | 21,300 | 5.9, 5.7, 6.3 |
 
 On this model floors now save 17% of the reranks and no CPU time that we could measure.
+
+## Decision
+
+Gateways send no floors. The safe variant saved nothing that we could measure, repeated 0.5% of the queries, which
+is half of the p99 allowance, and disclosed a statistic of earlier results. The policy stays in
+`benchmarks/alternatives/score_floors.py`; it may pay with a model whose k-th scores vary less.

@@ -1,4 +1,4 @@
-"""Measures recall@10 under the gateway's score floors, for the queries that floors could harm.
+"""Measures recall@10 under score floors, for the queries that floors could harm.
 
 python -m benchmarks.index.floors DATASET_DIRECTORY INDEX_DIRECTORY
 
@@ -14,12 +14,12 @@ from pathlib import Path
 
 import numpy as np
 
+from benchmarks.alternatives.score_floors import HISTORY_LENGTH, UPDATE_INTERVAL, ScoreFloors
 from benchmarks.corpus import QueryGenerator, QueryKind, get_corpus
 from benchmarks.index.dataset import Dataset
 from benchmarks.index.sites import Site, compute_recalls, parse_vector_index
 from tenbridge.encoder.loading import load_encoder
 from tenbridge.index.hits import select_hits
-from tenbridge.search.floors import HISTORY_LENGTH, UPDATE_INTERVAL, ScoreFloors
 
 K = 10
 NEAR_MARGIN = 0.02

@@ -99,24 +99,6 @@ def run_scenario(indexed_shards):
     return lambda scenario: asyncio.run(run(scenario))
 
 
-@pytest.mark.parametrize("failing_sites", [["site-03"], ["site-02", "site-03"]])
-def test_list_below_its_floor_is_kept_when_the_repetition_loses_sites(run_scenario, failing_sites):
-    async def scenario(gateway):
-        gateway.engine._has_many_sites = True
-        gateway.engine._floors.get_floor = lambda k: 2.0
-        answer = gateway.answer
-        gateway.answer = lambda site, request: (
-            UnreachableError("down")
-            if site in failing_sites and request.batch.floors != (2.0,)
-            else answer(site, request)
-        )
-        result = await gateway.search()
-        assert (len(result.hits), result.outcome.missing_sites) == (10, [])
-        assert [request.batch.floors for request in gateway.list_requests("site-00")] == [(2.0,), (-np.inf,)]
-
-    run_scenario(scenario)
-
-
 def test_concurrent_queries_share_one_batch_and_ties_break_by_site(run_scenario):
     async def scenario(gateway):
         first, second = await asyncio.gather(gateway.search("a", k=6), gateway.search("bb", k=1))

@@ -53,7 +53,7 @@ class PreparedScan(NamedTuple):
     dimension: int
 
     def search(
-        self, queries: bytes | memoryview, limits: tuple[int, ...], floors: tuple[float, ...]
+        self, queries: bytes | memoryview, limits: tuple[int, ...], floors: tuple[float, ...] = ()
     ) -> bytes:
         """`queries` holds float32 rows. See `VersionIndex.search`."""
         try:

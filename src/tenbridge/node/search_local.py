@@ -289,7 +289,7 @@ def _scan_shards(batch: QueryBatch, plan: SearchPlan) -> ShardResult:
         return ShardResult(shards)
     try:
         if plan.terms is None:
-            block = plan.scan.search(batch.vectors, batch.limits, batch.floors)
+            block = plan.scan.search(batch.vectors, batch.limits)
         else:
             block = plan.terms.search(batch)
         documents = _collect_documents(block, plan) if plan.readers else []

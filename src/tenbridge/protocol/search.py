@@ -42,7 +42,6 @@ class SearchOptions(Struct, frozen=True, array_like=True, gc=False):
 class QueryBatch(Struct, frozen=True, array_like=True, gc=False):
     """`vectors` holds one float32 row per element of `limits`, which are the queries' k.
 
-    `floors` is empty, or holds for each row the score below which the caller expects to discard hits.
     The last `len(identifiers)` rows repeat the queries that hold identifiers. Their hits contain one of them.
 
     A batch without queries is a version probe. It succeeds at a site that has not retired `version`.
@@ -55,7 +54,6 @@ class QueryBatch(Struct, frozen=True, array_like=True, gc=False):
         tuple[Annotated[int, Meta(ge=1, le=MAX_K)], ...], Meta(max_length=2 * MAX_BATCH_QUERIES)
     ]
     options: SearchOptions
-    floors: tuple[float, ...] = ()
     identifiers: tuple[_Hashes, ...] = ()
 
     @property

@@ -1,7 +1,6 @@
 """A query's path through the gateway: admission, batching, encoding, fan-out and the version rules."""
 
 import asyncio
-import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -18,7 +17,6 @@ from tenbridge.errors import (
     InsufficientCoverageError,
     InvalidRequestError,
     OverloadedError,
-    UnavailableError,
     VersionNotReadyError,
 )
 from tenbridge.protocol.api import SearchRequest
@@ -28,7 +26,6 @@ from tenbridge.protocol.versions import RolloutRecord
 from tenbridge.rollout.quorums import compute_required
 from tenbridge.search.admission import AdmissionController
 from tenbridge.search.batching import Batcher, compute_window_limit
-from tenbridge.search.floors import MIN_SITE_COUNT, ScoreFloors
 from tenbridge.search.metrics import SearchMetrics
 from tenbridge.search.scatter import Outcome, RankedId, Scatter, ScatterContext, Waiter, create_probe
 from tenbridge.search.sites import SiteRoutes
@@ -70,7 +67,6 @@ class _Query:
     deadline: float
     identifiers: tuple[int, ...]
     future: "asyncio.Future[tuple[Outcome, int] | None]"
-    floor: float
     identifier_index: int | None = None
 
 
@@ -89,10 +85,6 @@ def count_required_sites(record: RolloutRecord, min_coverage: float | None) -> i
     if min_coverage is None:
         return record.required
     return max(record.required, compute_required(len(record.members), min_coverage))
-
-
-def _get_kth_score(hits: list[RankedId], k: int) -> float:
-    return hits[-1][2] if len(hits) == k else -math.inf
 
 
 def _create_scope(request: SearchRequest) -> _Scope:
@@ -122,8 +114,6 @@ class SearchEngine:
         self.create_routes(network, consortium)
         tasks.repeat(lambda: self.routes.ping_entry_nodes(), 0.1, "ping entry nodes")
         self._admission = AdmissionController()
-        self._floors = ScoreFloors()
-        self._has_many_sites = len(consortium.sites) >= MIN_SITE_COUNT
         self._exact_slots = asyncio.Semaphore(MAX_RUNNING_EXACT_QUERIES)
         self._exact_query_count = 0
         self._version_waiter_count = 0
@@ -185,49 +175,10 @@ class SearchEngine:
         self, request: SearchRequest, origin: QueryOrigin | None, deadline: float
     ) -> SearchResult:
         scope, identifiers = _create_scope(request), hash_identifiers(request.query)
-        # The scores of filtered and identifier queries follow other distributions.
-        uses_floors = self._has_many_sites and scope is _PLAIN_SCOPES[False] and not identifiers
-        floor = self._floors.get_floor(request.k) if uses_floors else -math.inf
-        result = await self._fetch_result(request, origin, deadline, scope, identifiers, floor)
-        if uses_floors:
-            kth_score = _get_kth_score(result.hits, request.k)
-            if not self._floors.accept_result(request.k, floor, kth_score) and read_clock() < deadline:
-                result = await self._repeat_without_floor(request, origin, result)
-        version = result.outcome.record.active.version
-        if not await self._wait_for_release(version, deadline):
-            raise VersionNotReadyError(
-                f"too few sites had retired the versions below model_version={version} at the deadline"
-            )
-        return result
-
-    async def _repeat_without_floor(
-        self, request: SearchRequest, origin: QueryOrigin | None, first: SearchResult
-    ) -> SearchResult:
-        """The repetition only improves recall, so `first` stands if it fails or covers fewer sites."""
-        self._metrics.reruns.inc()
-        try:
-            second = await self._fetch_result(
-                request, origin, first.deadline, _PLAIN_SCOPES[False], (), -math.inf
-            )
-        except UnavailableError:
-            return first
-        self._floors.accept_result(request.k, -math.inf, _get_kth_score(second.hits, request.k))
-        return max(second, first, key=lambda result: result.outcome.coverage.covered_site_count)
-
-    async def _fetch_result(
-        self,
-        request: SearchRequest,
-        origin: QueryOrigin | None,
-        deadline: float,
-        scope: _Scope,
-        identifiers: tuple[int, ...],
-        floor: float,
-    ) -> SearchResult:
-        """Fan out until enough sites have answered under a version that none reports as superseded."""
         while True:
             await self._wait_for_model(request.min_version or 0, deadline)
             future = asyncio.get_running_loop().create_future()
-            query = _Query(request, origin, deadline, identifiers, future, floor)
+            query = _Query(request, origin, deadline, identifiers, future)
             if (batcher := self._batchers.get(scope)) is None:
                 batcher = self._batchers[scope] = Batcher(partial(self._dispatch_transient_batch, scope))
             batcher.add_item(
@@ -238,6 +189,11 @@ class SearchEngine:
             self._metrics.reruns.inc()
         outcome, index = answer
         self._check_coverage(outcome, scope.sites, request.min_coverage)
+        version = outcome.record.active.version
+        if not await self._wait_for_release(version, deadline):
+            raise VersionNotReadyError(
+                f"too few sites had retired the versions below model_version={version} at the deadline"
+            )
         identifier_hits = None if query.identifier_index is None else outcome.hits[query.identifier_index]
         return SearchResult(outcome, outcome.hits[index], identifier_hits, deadline)
 
@@ -390,7 +346,4 @@ def _create_batch(
             limits.append(query.request.k)
             identifiers.append(query.identifiers)
     model = record.active
-    floors = [query.floor for query in queries] + [-math.inf] * len(identifiers)
-    return QueryBatch(
-        model.version, model.sha256, content, tuple(limits), options, tuple(floors), tuple(identifiers)
-    )
+    return QueryBatch(model.version, model.sha256, content, tuple(limits), options, tuple(identifiers))

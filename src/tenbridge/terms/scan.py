@@ -85,9 +85,7 @@ class TermScan:
         vectors = [batch.vectors[start : start + size] for start in range(0, len(batch.vectors), size)]
         if self.selection is None:
             snapshots = self.snapshots
-            blocks = [
-                self.ordinary_scan.search(batch.vectors[: count * size], limits[:count], batch.floors[:count])
-            ]
+            blocks = [self.ordinary_scan.search(batch.vectors[: count * size], limits[:count])]
         else:
             snapshots = self._apply_selection(self.selection)
             blocks = self._rank_rows(snapshots, vectors[:count], limits[:count])

@@ -1,7 +1,7 @@
 import math
 import random
 
-from tenbridge.search.floors import HISTORY_LENGTH, UPDATE_INTERVAL, ScoreFloors
+from benchmarks.alternatives.score_floors import HISTORY_LENGTH, UPDATE_INTERVAL, ScoreFloors
 
 
 def count_repeats(floors, scores):
