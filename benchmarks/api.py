@@ -18,6 +18,7 @@ from benchmarks.cluster import BenchmarkError, Cluster, Site
 _RETRY_TIMEOUT_S = 300
 _MAX_LINE_ATTEMPTS = 20
 _POLL_INTERVAL_S = 0.5
+_STATUS_POLL_TIMEOUT_S = 2
 
 
 def wait_until(find_blocker: Callable[[], str | None], timeout_s: float) -> None:
@@ -44,6 +45,18 @@ class ClusterApi:
 
     def get_status(self, site: Site) -> dict[str, Any]:
         return self._send_request(site.gateway_urls, site.tokens["admin"], "GET", "/v1/status").json()
+
+    def poll_status(self, site: Site) -> dict[str, Any] | None:
+        """Try once. None means that the site's first gateway gave no status."""
+        url, headers = (
+            site.gateway_urls[0] + "/v1/status",
+            {"Authorization": f"Bearer {site.tokens['admin']}"},
+        )
+        try:
+            response = self._client.get(url, headers=headers, timeout=_STATUS_POLL_TIMEOUT_S)
+        except httpx.TransportError:
+            return None
+        return response.json() if response.is_success else None
 
     def get_document_text(self, site: Site, document_id: str) -> str | None:
         path = f"/v1/documents/{document_id}"

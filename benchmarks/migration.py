@@ -58,7 +58,8 @@ class MigrationDriver:
             self._discard_round(f"round={number} failed: {outcome.get('failure_reason')}")
 
     def _poll_rollout(self, version: int) -> None:
-        self.violations += check_status(self._api.get_status(next(self._sites)))
+        if (status := self._api.poll_status(next(self._sites))) is not None:
+            self.violations += check_status(status)
         models = self._api.get_models()
         if (models["active_version"] or 0) >= version:
             self.migration.activation_s = self._read_offset()
