@@ -20,6 +20,7 @@ Every run is listed, and each was made once. Current figures are in
   a wide-area round trip to most queries.
 - All traffic passes through user-space tunnels on the machines' own vCPUs. A TCP connection from the driver,
   with no added delay, took 4 to 6 ms. That is part of every latency here.
+- Gateways sent score floors in every run. They have been turned off since, which may change recall and scan cost.
 - The physical hosts were shared. Single machines lost up to 0.46 vCPUs to steal time, and sites of nearly equal
   size loaded at 29,000 and 43,000 documents/s. A query waits for the slowest of 40 sites.
 
@@ -77,11 +78,11 @@ All servers were restarted once during the load, and the loaders' retries covere
 |---|---|
 | All sites | 381M documents in 729 s |
 | Site 0: 28.6M documents, six nodes | 43,200 documents/s |
-| Site 10: three nodes | 22,900 documents/s. The node process used 2.4 cores or more, most in the term index and the encoder. |
+| Site 10: three nodes | 22,900 documents/s. Most profile samples were in the term index and the encoder. |
 | Indexing site 0, 14.3M rows per node | About 190 s and 42 core-minutes in all: 29 µs per row |
 | Site 0, node 0 | 304 B of index, 473 B of documents and 127 B of term index per document |
 
-The workers were suspended by hand for the last 60% of the load, so that each node built one large segment and no
+The workers were suspended by hand after the first four minutes, so that each node built one large segment and no
 intermediate ones. An unattended load does more indexing.
 
 Builds had one thread. Assignment to lists now uses up to four: a worker ran at 3.6 cores for about 85 s, and then
@@ -94,3 +95,51 @@ was not timed.
 |---|---|---|
 | 5 | 1,000 for 25 s | Overload: p50 329 ms, 22% misses, most of them site 0. 188 ms of CPU per query. |
 | 6 | 600 for 30 s | p50 92 ms, p99 416 ms, no miss. 189 ms of CPU per query: 178 in nodes, 11 in gateways. |
+
+A scan of a node with 13.3M rows was estimated at 1.9 ms and took about 4 ms, by profile samples. There were no
+major page faults, and the index was mapped with huge pages. The same kind of scan takes about 1 ms on the
+development machine; a slower memory system in these virtual machines is a guess that was not tested. So at this
+size the scans are the bottleneck, not the messages, and larger batches would gain little.
+
+### Run 7: migration at 600 queries/s, records lost
+
+Runs 7 and 8 tried a site-level hedge budget of 20% instead of 10%. No like-for-like comparison was made, so the
+default is unchanged.
+
+| Time | Event |
+|---|---|
+| 36-54 s | The round commits. |
+| 303 s | The driver's last progress line: 74% of 182,923 queries were over 100 ms or refused. |
+| About 310 s | The machine with site 28's first node and only gateway is lost, which was not planned. The driver blocks on that gateway's status. |
+| 670 s | A new, empty machine starts in its place. It installs eight snapshots of 4.1M documents in 106 s, and the site is healthy within 260 s. |
+| About 750 s | Site 0 is ready: about 450 s of embedding and copying, and 250 s of indexing. Five of its six workers used 45 core-minutes; the sixth one's samples were lost. |
+| 860-925 s | One node in each of four sites is killed and restarted, and site 30 is cut off for 20 s. All are healthy at 930 s. |
+| 985 s | The `timeout` command around the driver ends it and its load processes, before they save their records. |
+| 1,078 s | The cutover, which had waited for the replaced node's index. The leading coordinator is killed at once, and another takes over. No queries were running. |
+
+So the run has no percentiles and no promise check. The timeout was a mistake in the procedure. The driver now
+polls a site's status once, for 2 s. It still saves its records only at the end.
+
+### Run 8: faults at 400 queries/s
+
+55 s without migration. At about 13 s, one node in each of four sites was killed without closing its connections,
+and stayed down. The data was on a disk that kept unsynced writes, so this was no test of fsync. Site 30 was then
+cut off from the other sites and the coordinators for 12 s.
+
+- After the first 2 s, for users of other sites, only site 30 was ever listed as missing, from 29.7 to 40.5 s. Its own users got 503. No write
+  failed.
+- In the first 2 s, which followed three idle minutes and a cutover, up to 620 responses lacked one of the four largest sites.
+  Cold caches are the likely cause.
+- In the 10 s intervals with neither, p50 was 73 to 74 ms and p99 205 to 214 ms. CPU per query was 173 ms.
+- **The driver voided the run**, for 41 hits that its history does not explain. 38 have ids from the range that
+  only run 7 wrote, and 3 are hot ids, which run 7 wrote too. One sampled score is off by 1.47, as expected for such
+  a hit, to which the check gives -1. The lost history can explain all of them, but the run proves nothing about P3.
+- Recall@10 was 0.9725 and recall@100 0.998 on 600 queries. The exact search took under 85 s on 150 machines.
+
+## Open
+
+- Hedges cost more than they should at this size: 10% to 18% more site requests. The allowance ignores what a batch
+  asks for, so a k=100 scan probably looks like a stall, and a hedge for one shard scores a whole codebook.
+- A cutover waits for a replaced node even when the other two replicas are ready.
+- Not measured: 4M documents on these machines, cost against site count, 3,000 queries/s at 400M, and latency at a
+  cutover at 400M.
