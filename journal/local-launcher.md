@@ -57,3 +57,5 @@ A stalled node's load moves to the nodes that share its shards. For 8 shards x 3
 With 6 or 12 nodes, round-robin splits the site into isolated groups of three. A cyclic pattern (s, s+1, s+3)
 fits only as many nodes as shards. Seeded swaps that never increase the overlap work for every node count, in at
 most 26 ms for the counts above. The placement is stored in the site's entry, and provisioning refuses to change it.
+Node counts that are a multiple of the replica count now get groups with equal shards instead
+([consortium-runs.md](consortium-runs.md)).
