@@ -47,3 +47,16 @@ distance to the previous batch. By arithmetic the second sends 28% fewer batches
 - One scan for the batches of several gateways. The index benchmark gains a factor of two from batch 1 to 16, but
   pacing suggests that the cluster would not.
 - Fixed against adaptive hedge delays. The delay is the larger of a fixed minimum and twice the typical service time.
+
+## Runs of the tuned system
+
+Seed 1, both stall models, one run each, beside about three cores of other work. The last column is server CPU.
+
+| Floors | Rate | Scenario | p50 / p99, ms | Notes | ms per query |
+|---|---|---|---|---|---|
+| Yes | 1,500 | 40 ms window | 48 / 121 | | 14.3 |
+| Yes | 1,300 | Doubled for 10 s, 2 load processes | 766 / - | 38% unanswered, no recovery. The load processes were probably saturated by TLS handshakes. | 12.7 |
+| Yes | 1,200 | Doubled for 10 s, 8 load processes | 152 / - | Goodput 1,607/s, no recovery in 15 s; led to the utilization fix | 13.7 |
+| No | 1,000 | Migration | 42 / 173 | Valid, but over the limit; worst 10 s 501 ms | 24.1 |
+
+The other runs are in `docs/performance.md`.
