@@ -60,3 +60,5 @@ Seed 1, both stall models, one run each, beside about three cores of other work.
 | No | 1,000 | Migration | 42 / 173 | Valid, but over the limit; worst 10 s 501 ms | 24.1 |
 
 The other runs are in `docs/performance.md`.
+
+The `baseline` tag is 9c5441c45c4b8ee1c563f74b165ed8a72d1c9f25.

@@ -34,6 +34,8 @@ The local machine had 32 cores and a load average of 30 to 80 from other work, e
 | 10 | `run --seed 4 --duration 400` at caa9464, with the two new faults in the schedule | No violation; 57 faults, 35 cutovers |
 | 11 | `pytest tests/faults` at caa9464 | Passed in 66 s |
 | 12 | 50 s of coordinator crashes during retirements only, at caa9464 | No violation; 6 crashes, 13 cutovers |
+| 13 | `run --seed 2 --duration 1800` at 81528dd | No violation; 175 cutovers, 126,551 searches answered of 129,754 |
+| 14 | `run --seed 3 --duration 330` at 87161bc | No violation; 29 cutovers |
 
 ## What went wrong
 
