@@ -16,27 +16,22 @@ from tenbridge.errors import (
     OverloadedError,
     TenbridgeError,
 )
-from tenbridge.index.hits import list_hit_rows
 from tenbridge.index.version_index import PreparedScan
+from tenbridge.node.hit_documents import DOCUMENT_READ_S, NO_FIELDS, collect_documents
 from tenbridge.node.loop_load import LoopLoad
 from tenbridge.node.scan_pool import ScanPool
 from tenbridge.node.shards import LocalShards
-from tenbridge.protocol.documents import Document
 from tenbridge.protocol.search import QueryBatch, SearchCounters, ShardRequest, ShardResult
 from tenbridge.replication.leases import ReadLease
 from tenbridge.search.hedging import classify_error
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.rows import RowSnapshot
-from tenbridge.terms.release import NO_ROWS, release_document, restrict_selection
+from tenbridge.terms.release import NO_ROWS, restrict_selection
 from tenbridge.terms.scan import TermScan
 
 logger = logging.getLogger(__name__)
 
 MAX_CACHED_PLANS = 256
-DOCUMENT_READ_S = 10e-6
-DOCUMENTS_PER_READ = 32
-# Keeps a reply far below the frame limit. The gateway fetches the documents that a reply omits.
-MAX_REPLY_DOCUMENT_BYTES = 8 * 1024 * 1024
 MAX_SCAN_THREADS = 16
 MAX_QUEUE_DELAY_S = 0.25
 MAX_EXACT_QUEUE_DELAY_S = 30.0
@@ -45,20 +40,6 @@ STALL_VARIABLE = "TENBRIDGE_STALL_FRACTION"
 STALL_S = 0.2
 
 Reporter = Callable[[ShardResult], None]
-
-_NO_FIELDS: frozenset[str] = frozenset()
-
-
-def limit_documents(documents: Iterable[Document]) -> list[Document]:
-    """Return the leading documents that fit in one reply."""
-    selected = []
-    total_bytes = 0
-    for document in documents:
-        total_bytes += len(document.text.encode()) + len(document.metadata)
-        if total_bytes > MAX_REPLY_DOCUMENT_BYTES:
-            break
-        selected.append(document)
-    return selected
 
 
 def read_stall_fraction() -> float:
@@ -203,7 +184,7 @@ class LocalSearcher:
         if selection is not None and plan.released_fields is not None:
             selection = restrict_selection(selection, plan.released_fields)
         needs_terms = selection is not None or bool(batch.identifiers)
-        needs_readers = plan.released_fields != _NO_FIELDS or (
+        needs_readers = plan.released_fields != NO_FIELDS or (
             selection is not None and selection.needs_documents
         )
         term_views = {}
@@ -292,7 +273,7 @@ def _scan_shards(batch: QueryBatch, plan: SearchPlan) -> ShardResult:
             block = plan.scan.search(batch.vectors, batch.limits)
         else:
             block = plan.terms.search(batch)
-        documents = _collect_documents(block, plan) if plan.readers else []
+        documents = collect_documents(block, plan.readers, plan.released_fields) if plan.readers else []
     except LimitExceededError:
         return ShardResult(shards, failure="incomplete")
     except InvalidRequestError:
@@ -303,21 +284,3 @@ def _scan_shards(batch: QueryBatch, plan: SearchPlan) -> ShardResult:
     return ShardResult(
         shards, block, documents, is_withheld=plan.terms is not None and plan.terms.selection is NO_ROWS
     )
-
-
-def _collect_documents(block: bytes, plan: SearchPlan) -> list[Document]:
-    if plan.released_fields == _NO_FIELDS:
-        return []
-    documents = _read_hit_documents(block, plan.readers)
-    if plan.released_fields is None:
-        return limit_documents(documents)
-    return [release_document(document, plan.released_fields) for document in documents]
-
-
-def _read_hit_documents(block: bytes, readers: dict[int, DocumentReader]) -> Iterable[Document]:
-    rows_by_shard: dict[int, list[int]] = {}
-    for shard, row in list_hit_rows(block):
-        rows_by_shard.setdefault(shard, []).append(row)
-    for shard, rows in rows_by_shard.items():
-        for start in range(0, len(rows), DOCUMENTS_PER_READ):
-            yield from readers[shard].read_documents(rows[start : start + DOCUMENTS_PER_READ])

@@ -13,7 +13,8 @@ from tenbridge.clock import read_clock
 from tenbridge.config import SiteEntry
 from tenbridge.errors import TenbridgeError
 from tenbridge.index.hits import merge_hit_blocks, select_hits
-from tenbridge.node.search_local import STALL_S, LocalSearcher, SearchPlan, limit_documents
+from tenbridge.node.hit_documents import limit_documents
+from tenbridge.node.search_local import STALL_S, LocalSearcher, SearchPlan
 from tenbridge.protocol.search import SEARCH_SHARDS, SearchCounters, ShardRequest, ShardResult
 from tenbridge.search.driver import FanoutTimer, create_peer_target
 from tenbridge.search.hedging import Attempt, AttemptKind, Fanout, classify_error, combine_reasons

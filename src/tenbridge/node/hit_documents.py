@@ -1,0 +1,47 @@
+"""The documents that a search reply carries beside its hits."""
+
+from collections.abc import Iterable
+
+from tenbridge.index.hits import list_hit_rows
+from tenbridge.protocol.documents import Document
+from tenbridge.storage.document_store import DocumentReader
+from tenbridge.terms.release import release_document
+
+DOCUMENT_READ_S = 10e-6
+DOCUMENTS_PER_READ = 32
+# Keeps a reply far below the frame limit. The gateway fetches the documents that a reply omits.
+MAX_REPLY_DOCUMENT_BYTES = 8 * 1024 * 1024
+NO_FIELDS: frozenset[str] = frozenset()
+
+
+def limit_documents(documents: Iterable[Document]) -> list[Document]:
+    """Return the leading documents that fit in one reply."""
+    selected = []
+    total_bytes = 0
+    for document in documents:
+        total_bytes += len(document.text.encode()) + len(document.metadata)
+        if total_bytes > MAX_REPLY_DOCUMENT_BYTES:
+            break
+        selected.append(document)
+    return selected
+
+
+def collect_documents(
+    block: bytes, readers: dict[int, DocumentReader], released_fields: frozenset[str] | None
+) -> list[Document]:
+    """`released_fields` is None for the own site."""
+    if released_fields == NO_FIELDS:
+        return []
+    documents = _read_hit_documents(block, readers)
+    if released_fields is None:
+        return limit_documents(documents)
+    return [release_document(document, released_fields) for document in documents]
+
+
+def _read_hit_documents(block: bytes, readers: dict[int, DocumentReader]) -> Iterable[Document]:
+    rows_by_shard: dict[int, list[int]] = {}
+    for shard, row in list_hit_rows(block):
+        rows_by_shard.setdefault(shard, []).append(row)
+    for shard, rows in rows_by_shard.items():
+        for start in range(0, len(rows), DOCUMENTS_PER_READ):
+            yield from readers[shard].read_documents(rows[start : start + DOCUMENTS_PER_READ])
