@@ -10,6 +10,7 @@ from tenbridge.clock import read_clock
 from tenbridge.config import Consortium, NodeEntry, SiteEntry
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.search import PING_SEARCH
+from tenbridge.transport.paced_reader import PacedReader
 
 
 class FakePeer:
@@ -45,6 +46,7 @@ class FakeNetwork:
     def __init__(self, identity, site_count, create_handler):
         self.identity = identity
         self.handlers = {}
+        self.paced_reader = PacedReader()
         names = [f"site-{index:02}" for index in range(site_count)]
         self.sites = {
             site: [FakePeer(f"{site}-node-{index}", create_handler(site)) for index in range(3)]
@@ -81,9 +83,20 @@ class FakeNetwork:
 
 
 class FakeCall:
-    is_abandoned = False
-
     def __init__(self, caller, deadline, future):
         self.caller, self.deadline, self.future = caller, deadline, future
-        self.reply = future.set_result
+        self.reply, self.fail = future.set_result, future.set_exception
         self.on_cancel = None
+
+    @property
+    def is_open(self):
+        return not self.future.done()
+
+    @property
+    def is_abandoned(self):
+        return self.future.done()
+
+    def cancel(self):
+        self.future.cancel()
+        if self.on_cancel is not None:
+            self.on_cancel()

@@ -1,6 +1,7 @@
 import asyncio
 import itertools
 import math
+import threading
 from types import SimpleNamespace
 
 import numpy as np
@@ -8,7 +9,7 @@ import pytest
 
 from tenbridge.errors import ConfigurationError, InvalidRequestError, OverloadedError, UnreachableError
 from tenbridge.index.hits import list_hit_rows, select_hits
-from tenbridge.node import lease_queue, loop_load, search_local, search_router, search_service
+from tenbridge.node import lease_queue, loop_load, scan_pool, search_local, search_router, search_service
 from tenbridge.node.scan_pool import ScanPool
 from tenbridge.node.search_local import STALL_VARIABLE, read_stall_fraction
 from tenbridge.node.search_service import SearchService
@@ -81,11 +82,12 @@ class Node:
 
     def answer(self, request):
         snapshots = self.shards.get_snapshots(request.shards)
-        block = self.shards.index.search(snapshots, QUERY, request.batch.limits, True)
+        vectors = np.frombuffer(request.batch.vectors, np.float32).reshape(-1, 16)
+        block = self.shards.index.search(snapshots, vectors, request.batch.limits, True)
         return self.peer_failure or [ShardResult(request.shards, block)]
 
-    def start_search(self, caller_site="site-01", version=1, vectors=QUERY, timeout_s=30):
-        batch = QueryBatch(version, f"digest-{version}", vectors.tobytes(), [10], SearchOptions())
+    def start_search(self, caller_site="site-01", version=1, vectors=QUERY, timeout_s=30, limits=(10,)):
+        batch = QueryBatch(version, f"digest-{version}", vectors.tobytes(), limits, SearchOptions())
         return self.network.start_incoming_call(SEARCH_SITE, SiteRequest(batch), caller_site, timeout_s)
 
     def check_reply(self, reply):
@@ -120,7 +122,7 @@ def test_search_admitted_under_an_outdated_policy_is_not_answered(run_scenario):
 
 def test_local_search_is_inline_and_only_the_own_site_gets_text(run_scenario):
     async def scenario(node):
-        foreign, own = node.start_search().future.result(), node.start_search("site-00").future.result()
+        foreign, own = await asyncio.gather(node.start_search().future, node.start_search("site-00").future)
         node.check_reply(foreign)
         assert foreign.documents == []
         assert (list_hit_rows(foreign.block), len(list_hit_rows(own.block))) == ([(0, 0)], 10)
@@ -131,7 +133,7 @@ def test_local_search_is_inline_and_only_the_own_site_gets_text(run_scenario):
 
 def test_cached_plan_is_not_used_after_a_lease_lapses(run_scenario):
     async def scenario(node):
-        node.check_reply(node.start_search().future.result())
+        node.check_reply(await node.start_search().future)
         assert node.search_cache and not node.list_peer_requests()
         node.replicas[1].is_leased = False
         node.check_reply(await node.start_search().future)
@@ -231,7 +233,7 @@ def test_malformed_vectors_are_refused(run_scenario, vectors):
         assert (await node.start_search(vectors=vectors).future).failure == "refused"
         node.replicas[1].is_leased = False
         with pytest.raises(InvalidRequestError, match="vectors"):
-            node.start_search(vectors=vectors)
+            await node.start_search(vectors=vectors).future
 
     run_scenario(scenario)
 
@@ -256,16 +258,89 @@ def test_stall_injection_is_off_by_default_and_validated(monkeypatch):
 
 
 def test_scan_pool_refuses_work_beyond_its_queue_delay():
-    async def run():
-        pool, loop, release = ScanPool(1, 0.25), asyncio.get_running_loop(), asyncio.Event()
-        blocked = asyncio.wrap_future(
-            pool.submit_scan(lambda: asyncio.run_coroutine_threadsafe(release.wait(), loop).result(), 1.0)
-        )
-        await asyncio.sleep(0)
-        with pytest.raises(OverloadedError):
-            pool.submit_scan(list, 0.01)
-        release.set()
-        await blocked
-        assert await asyncio.wrap_future(pool.submit_scan(list, 0.01)) == []
+    pool, release, result = ScanPool(1, 0.25), threading.Event(), ShardResult([0])
+    batch = QueryBatch(1, "digest-1", QUERY.tobytes(), (10,), SearchOptions())
+    blocked = pool.submit_scan(lambda _: release.wait() and result, batch, 1.0)
+    with pytest.raises(OverloadedError):
+        pool.submit_scan(lambda _: result, batch, 0.01)
+    release.set()
+    assert blocked.result() is result
+    assert pool.submit_scan(lambda _: result, batch, 0.01).result() is result
 
-    asyncio.run(run())
+
+@pytest.mark.parametrize("path", ["inline", "divided", "hedged"])
+@pytest.mark.parametrize("caller_sites", [["site-00"] * 3, ["site-01", "site-02", "site-03"]])
+def test_merged_batches_get_only_their_own_hits(run_scenario, monkeypatch, path, caller_sites):
+    draws = []
+    monkeypatch.setattr(
+        search_local.LocalSearcher,
+        "draw_stalls",
+        lambda _, shards: draws.append(shards) or [1] * (path == "hedged"),
+    )
+    if path == "divided":
+        monkeypatch.setattr(loop_load, "MAX_INLINE_S", -1)
+        monkeypatch.setattr(scan_pool, "PART_S", 1e-9)
+
+    async def scenario(node):
+        all_limits = [(3, 7), (1,), (5, 2, 9)]
+        queries = [create_vectors(len(limits), 16, seed=seed) for seed, limits in enumerate(all_limits)]
+        calls = [
+            node.start_search(site, vectors=vectors, limits=limits)
+            for site, vectors, limits in zip(caller_sites, queries, all_limits, strict=True)
+        ]
+        for call, vectors, limits in zip(calls, queries, all_limits, strict=True):
+            reply = await call.future
+            ids = [[hit[1] for hit in hits] for hits in select_hits([reply.block], limits)]
+            exact_hits = node.shards.search(vectors, 10, exact=True)
+            assert ids == [[hit[0] for hit in hits[:k]] for hits, k in zip(exact_hits, limits, strict=True)]
+            if call.caller.site != "site-00":
+                assert reply.documents == []
+            elif path != "hedged":
+                assert sorted(each.id for each in reply.documents) == sorted(set(itertools.chain(*ids)))
+        assert len(draws) == 1
+
+    run_scenario(scenario)
+
+
+@pytest.mark.parametrize("is_leased", [True, False])
+@pytest.mark.parametrize("vectors", [QUERY[:, :8], QUERY * np.float32("nan"), QUERY * np.float32(1e9)])
+def test_malformed_batch_does_not_fail_the_batches_merged_with_it(run_scenario, vectors, is_leased):
+    async def scenario(node):
+        node.replicas[1].is_leased = is_leased
+        if not is_leased:
+            answer = node.answer
+            for peer in node.network.sites["site-00"]:
+                peer.handler = lambda request: refuse_invalid_request(answer, request)
+        node.replicas[1].confirmation.set()
+        calls = [node.start_search(), node.start_search(vectors=vectors), node.start_search()]
+        first, malformed, last = await asyncio.gather(
+            *(call.future for call in calls), return_exceptions=True
+        )
+        node.check_reply(first)
+        node.check_reply(last)
+        assert isinstance(malformed, InvalidRequestError) or malformed.failure == "refused"
+
+    def refuse_invalid_request(answer, request):
+        try:
+            return answer(request)
+        except InvalidRequestError:
+            return [ShardResult(request.shards, failure="refused")]
+
+    run_scenario(scenario)
+
+
+def test_merged_search_runs_until_its_last_caller_cancels(run_scenario):
+    async def scenario(node):
+        node.replicas[1].is_leased = False
+        peers = node.network.sites["site-00"]
+        for peer in peers:
+            peer.handler = lambda _: None
+        calls = [node.start_search(), node.start_search("site-02")]
+        while not node.list_peer_requests():
+            await asyncio.sleep(0)
+        calls[0].cancel()
+        assert any(peer.open_calls for peer in peers)
+        calls[1].cancel()
+        assert not any(peer.open_calls for peer in peers)
+
+    run_scenario(scenario)

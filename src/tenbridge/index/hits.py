@@ -1,9 +1,10 @@
 """Hit blocks: per query, hits of (score, shard, row, id) ordered by score descending, then by id.
 
-The format is defined in `_native/hit_block.h`. Every function validates its input and raises
-CorruptionError for a malformed block or a non-finite score.
+The format is defined in `_native/hit_block.h`. Every function that parses a block raises
+CorruptionError if it is malformed or holds a non-finite score.
 """
 
+import struct
 from collections.abc import Callable, Sequence
 from typing import TypeVar, TypeVarTuple
 
@@ -12,6 +13,9 @@ from tenbridge.errors import CorruptionError
 
 Arguments = TypeVarTuple("Arguments")
 Result = TypeVar("Result")
+
+_COUNT = struct.Struct("<I")
+NO_HITS = _COUNT.pack(1) + _COUNT.pack(0)
 
 
 def merge_hit_blocks(blocks: Sequence[bytes], limits: Sequence[int]) -> bytes:
@@ -27,6 +31,26 @@ def select_hits(blocks: Sequence[bytes], limits: Sequence[int]) -> list[list[tup
 def list_hit_rows(block: bytes) -> list[tuple[int, int]]:
     """Return the distinct (shard, row) pairs in order of first appearance."""
     return list(dict.fromkeys(_call_parser(hits.list_rows, block)))
+
+
+def list_query_offsets(block: bytes) -> list[int]:
+    """Return the byte offset of each query's hits, and then the size of the block."""
+    return _call_parser(hits.list_offsets, block)
+
+
+def slice_hit_block(block: bytes, offsets: list[int], *ranges: tuple[int, int]) -> bytes:
+    """Return a block of the queries in `ranges`. `offsets` is the result of `list_query_offsets`."""
+    query_count, content = 0, b""
+    for start, stop in ranges:
+        query_count += stop - start
+        content += block[offsets[start] : offsets[stop]]
+    return _COUNT.pack(query_count) + content
+
+
+def join_hit_blocks(blocks: Sequence[bytes]) -> bytes:
+    """Return a block of the queries of all `blocks`, which this process has produced."""
+    query_count = sum([_COUNT.unpack_from(block)[0] for block in blocks])
+    return b"".join([_COUNT.pack(query_count), *[block[_COUNT.size :] for block in blocks]])
 
 
 def clear_hit_rows(block: bytes) -> bytes:

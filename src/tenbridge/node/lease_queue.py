@@ -10,6 +10,7 @@ from contextlib import suppress
 
 from tenbridge.clock import read_clock
 from tenbridge.errors import TenbridgeError
+from tenbridge.node.search_merging import MergedSearch
 from tenbridge.node.shards import LocalShards
 from tenbridge.service import TaskSet
 from tenbridge.transport.network import IncomingCall
@@ -22,10 +23,10 @@ class LeaseWaitQueue:
     def __init__(self, shards: LocalShards, tasks: TaskSet) -> None:
         self._logs = [replica.log for replica in shards.replicas.values()]
         self._tasks = tasks
-        self._calls: list[tuple[IncomingCall, Callable[[], None]]] = []
+        self._calls: list[tuple[IncomingCall | MergedSearch, Callable[[], None]]] = []
         self._is_resuming = False
 
-    def hold_call(self, call: IncomingCall, resume: Callable[[], None]) -> bool:
+    def hold_call(self, call: IncomingCall | MergedSearch, resume: Callable[[], None]) -> bool:
         """Return whether `resume` will be called later. A call is held at most once."""
         now = read_clock()
         if self._is_resuming or len(self._calls) >= MAX_WAITING_CALLS:

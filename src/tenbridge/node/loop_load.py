@@ -10,7 +10,7 @@ from tenbridge.clock import read_clock
 from tenbridge.errors import OverloadedError
 
 # Handing a scan to a thread costs CPU, so an idle loop runs scans of up to the larger estimate itself.
-MIN_INLINE_S, MAX_INLINE_S = 0.0001, 0.002
+MIN_INLINE_S, MAX_INLINE_S = 0.0001, 0.008
 TARGET_UTILIZATION = 0.6
 SAMPLE_INTERVAL_S = 0.1
 DECREASE_FACTOR, INCREASE_FACTOR = 0.5, 1.05

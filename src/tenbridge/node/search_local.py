@@ -7,6 +7,7 @@ import random
 from collections.abc import Callable, Collection, Iterable, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass, field
+from functools import partial
 
 from tenbridge.clock import read_clock
 from tenbridge.errors import (
@@ -78,6 +79,8 @@ class LocalSearcher:
         self._shards = shards
         self._counters = counters
         self.loop_load = LoopLoad()
+        # The estimate for the latest ordinary scan.
+        self.seconds_per_query = 0.0
         self._stall_fraction = read_stall_fraction()
         thread_count = min(len(os.sched_getaffinity(0)), MAX_SCAN_THREADS)
         self._pool = ScanPool(thread_count, MAX_QUEUE_DELAY_S)
@@ -113,6 +116,8 @@ class LocalSearcher:
             plan = self._plan_search(request, shards, is_confirmed=False)
             if len(plan.snapshots) < len(shards):
                 return None
+            if plan.scan is not None and not batch.options.exact:
+                self.seconds_per_query = plan.scan.seconds_per_query
             if len(cache) < MAX_CACHED_PLANS:
                 cache[key] = plan
         now = read_clock()
@@ -251,7 +256,7 @@ class LocalSearcher:
             return _scan_shards(request.batch, plan)
         pool = self._exact_pool if request.batch.options.exact else self._pool
         try:
-            return pool.submit_scan(lambda: _scan_shards(request.batch, plan), estimated_s)
+            return pool.submit_scan(partial(_scan_shards, plan=plan), request.batch, estimated_s)
         except OverloadedError:
             return ShardResult(list(plan.snapshots), failure="overloaded")
 

@@ -1,6 +1,7 @@
 """A node's search methods."""
 
 import time
+from collections import Counter
 from functools import partial
 
 import numpy as np
@@ -14,6 +15,8 @@ from tenbridge.node.control import SiteControl
 from tenbridge.node.lease_queue import LeaseWaitQueue
 from tenbridge.node.policy import PolicyService
 from tenbridge.node.search_local import LocalSearcher
+from tenbridge.node.search_merging import MergedSearch, SearchMerger
+from tenbridge.node.search_pacing import SearchPacer
 from tenbridge.node.search_router import MIN_SHARD_HEDGE_DELAY_S, RouterContext, ShardRoutes, SiteSearch
 from tenbridge.node.shards import LocalShards
 from tenbridge.node.utilization import UtilizationMeter
@@ -34,6 +37,7 @@ from tenbridge.protocol.search import (
 from tenbridge.search.routing import create_hedge_policy
 from tenbridge.service import TaskSet
 from tenbridge.transport.network import IncomingCall, Network
+from tenbridge.transport.server import translate_error
 
 # The limit is per calling site, so that one busy site cannot starve the others.
 MAX_ROUTED_BATCHES_PER_SITE = 512
@@ -63,7 +67,9 @@ class SearchService:
         tasks = TaskSet()
         self._meter = UtilizationMeter()
         self._lease_queue = LeaseWaitQueue(shards, tasks)
-        self._routed_calls: dict[str, set[IncomingCall]] = {}
+        self._routed_counts: Counter[str] = Counter()
+        self._merger = SearchMerger(self._start_search)
+        self._pacer = SearchPacer(network.paced_reader)
         self._contexts: dict[bool, RouterContext] = {}
         for exact in (False, True):
             policy = create_hedge_policy(consortium.settings.max_hedges, MIN_SHARD_HEDGE_DELAY_S, exact)
@@ -75,7 +81,6 @@ class SearchService:
         network.register_callback(GET_SEARCH_COUNTERS, lambda call, _: call.reply(self._counters))
 
     def _search_site(self, call: IncomingCall, site_request: SiteRequest) -> None:
-        self._searcher.loop_load.admit_search()
         batch = site_request.batch
         if site_request.record is not None:
             self._control.offer_record(site_request.record)
@@ -86,13 +91,37 @@ class SearchService:
         # A refused member's version probes are still answered, because its P5 depends on them.
         is_foreign = bool(batch.limits) and not with_documents
         if is_foreign and not self._admit_foreign_batch(call.caller, site_request):
-            self._send_reply(call, ShardResult(shards, failure="refused"))
+            call.reply(SiteReply(self._get_active_version(), failure="refused"))
             return
+        if (routed_count := self._routed_counts[call.caller.site]) >= MAX_ROUTED_BATCHES_PER_SITE:
+            raise OverloadedError(f"site={call.caller.site} has {routed_count} batches in progress")
         revision = self._shards.policy.revision if is_foreign else None
-        self._route_search(call, ShardRequest(batch, shards, with_documents, policy_revision=revision))
+        self._merger.add_request(call, ShardRequest(batch, shards, with_documents, policy_revision=revision))
 
-    def _route_search(self, call: IncomingCall, request: ShardRequest) -> None:
+    def _start_search(self, search: MergedSearch) -> None:
+        if search.request.policy_revision is not None:
+            callers = [call.caller.name for call, _ in search.members]
+            self._pacer.record_batches(callers, self._searcher.seconds_per_query)
+        self._try_search(search)
+
+    def _try_search(self, search: MergedSearch) -> None:
+        try:
+            self._searcher.loop_load.admit_search()
+            self._route_search(search)
+        except Exception as error:
+            if isinstance(error, InvalidRequestError) and len(search.members) > 1:
+                self._search_separately(search)
+            else:
+                search.fail(translate_error(SEARCH_SITE.name, error))
+
+    def _search_separately(self, search: MergedSearch) -> None:
+        """One member's batch must not fail the others."""
+        for member in search.members:
+            self._try_search(MergedSearch([member]))
+
+    def _route_search(self, search: MergedSearch) -> None:
         """Scan the local shards if they can serve now, and fan out over the rest."""
+        request = search.request
         batch, shards = request.batch, request.shards
         context = self._contexts[batch.options.exact]
         local_shards = self._local_shards
@@ -102,31 +131,29 @@ class SearchService:
         plan = self._searcher.find_ready_plan(request, local_shards)
         if plan is not None:
             context.routes.inline_query_count += len(batch.limits)
-        elif self._lease_queue.hold_call(call, partial(self._route_search, call, request)):
+        elif self._lease_queue.hold_call(search, partial(self._try_search, search)):
             return
         if plan is not None and len(local_shards) == len(shards):
-            call.on_cancel = self._searcher.start_scan(request, plan, partial(self._send_reply, call))
+            if cancel_scan := self._searcher.start_scan(request, plan, partial(self._send_replies, search)):
+                search.watch_cancellation(cancel_scan)
             return
         self._check_vectors(batch)
         if plan is not None:
             request = replace(request, shards=[shard for shard in shards if shard not in local_shards])
-
-        routed_calls = self._routed_calls.setdefault(call.caller.site, set())
-        if len(routed_calls) >= MAX_ROUTED_BATCHES_PER_SITE:
-            raise OverloadedError(f"site={call.caller.site} has {len(routed_calls)} batches in progress")
+        calling_sites = [call.caller.site for call, _ in search.members]
 
         def finish_search(result: ShardResult) -> None:
-            routed_calls.discard(call)
-            self._send_reply(call, result)
+            self._routed_counts.subtract(calling_sites)
+            self._send_replies(search, result)
 
         def cancel_search() -> None:
-            routed_calls.discard(call)
-            search.cancel()
+            self._routed_counts.subtract(calling_sites)
+            site_search.cancel()
 
-        search = SiteSearch(context, request, stalled_shards, plan, call.deadline, finish_search)
-        routed_calls.add(call)
-        call.on_cancel = cancel_search
-        search.start()
+        site_search = SiteSearch(context, request, stalled_shards, plan, search.deadline, finish_search)
+        self._routed_counts.update(calling_sites)
+        search.watch_cancellation(cancel_search)
+        site_search.start()
 
     def _admit_foreign_batch(self, caller: Identity, request: SiteRequest) -> bool:
         # A well-formed batch has at most one identifier row per query. Further rows must not be free.
@@ -166,18 +193,21 @@ class SearchService:
         if not np.isfinite(np.frombuffer(batch.vectors, np.float32, len(batch.vectors) // 4)).all():
             raise InvalidRequestError("vectors holds a value that is not finite")
 
-    def _send_reply(self, call: IncomingCall, result: ShardResult) -> None:
+    def _get_active_version(self) -> int:
         record = self._shards.record
-        active_version = 0 if record is None else record.active.version
-        is_foreign = call.caller.site != self._site_name
-        call.reply(
-            SiteReply(
-                active_version,
-                clear_hit_rows(result.block) if is_foreign and result.block else result.block,
-                result.documents,
-                result.failure,
-                result.record,
-                result.is_withheld,
-                self._meter.read_utilization(),
+        return 0 if record is None else record.active.version
+
+    def _send_replies(self, search: MergedSearch, result: ShardResult) -> None:
+        failure, request = result.failure, search.request
+        # Identifiers need the term index, which the other members may not.
+        is_partly_valid = failure == "refused" or (failure == "incomplete" and request.batch.identifiers)
+        if is_partly_valid and len(search.members) > 1:
+            self._search_separately(search)
+            return
+        block = clear_hit_rows(result.block) if result.block and not request.with_documents else result.block
+        version = self._get_active_version()
+        utilization = self._meter.read_utilization(self._pacer.is_merging)
+        for call, part, documents in search.split_result(block, result.documents):
+            call.reply(
+                SiteReply(version, part, documents, failure, result.record, result.is_withheld, utilization)
             )
-        )

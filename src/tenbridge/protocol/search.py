@@ -11,6 +11,8 @@ from tenbridge.protocol.method import Caller, Empty, Method
 from tenbridge.protocol.versions import Signed
 
 MAX_BATCH_QUERIES = 64
+# A query with identifiers takes two rows.
+MAX_BATCH_ROWS = 2 * MAX_BATCH_QUERIES
 # A purpose has at most 1,024 characters of up to four bytes.
 MAX_ORIGINS_BYTES = MAX_BATCH_QUERIES * (4 * 1024 + 64)
 
@@ -50,9 +52,7 @@ class QueryBatch(Struct, frozen=True, array_like=True, gc=False):
     version: int
     sha256: str
     vectors: bytes
-    limits: Annotated[
-        tuple[Annotated[int, Meta(ge=1, le=MAX_K)], ...], Meta(max_length=2 * MAX_BATCH_QUERIES)
-    ]
+    limits: Annotated[tuple[Annotated[int, Meta(ge=1, le=MAX_K)], ...], Meta(max_length=MAX_BATCH_ROWS)]
     options: SearchOptions
     identifiers: tuple[_Hashes, ...] = ()
 

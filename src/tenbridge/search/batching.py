@@ -17,6 +17,7 @@ IDLE_LATENCY_S = 0.002
 WINDOW_PER_LATENCY = 3.0
 # Queries wait only for this long after two of them overlapped, so a sequential client is never delayed.
 CONCURRENCY_MEMORY_S = 1.0
+READ_INTERVAL_PER_WINDOW = 0.1
 # Bounds the size of a reply and the time that one batch takes from an event loop.
 MAX_BATCH_HITS = 2_000
 _LATENCY_SMOOTHING = 0.1
@@ -55,6 +56,10 @@ class Batcher(Generic[ItemT]):
                 self._handle = loop.call_soon(self._flush_items)
             else:
                 self._handle = loop.call_later(self.window_s, self._flush_items)
+
+    def get_read_interval(self, now: float) -> float:
+        """Return how long replies may wait in their sockets. They wait only while queries do."""
+        return READ_INTERVAL_PER_WINDOW * self.window_s if now < self._concurrency_expiry else 0.0
 
     def record_latency(self, latency_s: float, window_limit_s: float) -> None:
         """`latency_s` runs from a dispatch to its replies, so it includes this process's own load."""

@@ -22,12 +22,18 @@ def _ignore_time(now: float) -> None:
 
 
 class FanoutTimer:
-    """The one timer of a batch. `callback` receives the current time."""
+    """The one timer of a batch. `callback` receives the current time.
 
-    __slots__ = ("_callback", "_handle")
+    `read_replies` runs first, so that a reply that waits in a paced socket does not count as late.
+    """
 
-    def __init__(self, callback: Callable[[float], None]) -> None:
+    __slots__ = ("_callback", "_handle", "_read_replies")
+
+    def __init__(
+        self, callback: Callable[[float], None], read_replies: Callable[[], object] | None = None
+    ) -> None:
         self._callback = callback
+        self._read_replies = read_replies
         self._handle: asyncio.TimerHandle | None = None
 
     def schedule(self, due_time: float, now: float) -> None:
@@ -42,14 +48,16 @@ class FanoutTimer:
             self._handle = None
 
     def _expire(self, due_time: float) -> None:
-        now = read_clock()
-        if now - due_time < _LATE_TIMER_S:
-            self._callback(now)
+        if read_clock() - due_time < _LATE_TIMER_S:
+            self._run_callback()
             return
         # This process was the slow one. Let it read the replies that are waiting before it judges its peers.
-        self._handle = asyncio.get_running_loop().call_later(
-            _TIMER_RESOLUTION_S, lambda: self._callback(read_clock())
-        )
+        self._handle = asyncio.get_running_loop().call_later(_TIMER_RESOLUTION_S, self._run_callback)
+
+    def _run_callback(self) -> None:
+        if self._read_replies is not None:
+            self._read_replies()
+        self._callback(read_clock())
 
 
 def create_peer_target(peer: Peer) -> Target:

@@ -105,6 +105,7 @@ class SearchEngine:
         self._versions = versions
         self._metrics = metrics
         self._tasks = tasks
+        self._paced_reader = network.paced_reader
         self._min_coverage = consortium.settings.min_coverage
         self._contexts: dict[bool, ScatterContext] = {}
         # Other scopes than the plain ones have a batcher only until it dispatches.
@@ -124,7 +125,9 @@ class SearchEngine:
         site, max_shard_count = network.identity.site, max(each.shard_count for each in consortium.sites)
         for scope in _PLAIN_SCOPES:
             routes = SiteRoutes(network, consortium, scope.options)
-            context = ScatterContext(site, routes, self._versions, self._metrics, max_shard_count)
+            context = ScatterContext(
+                site, routes, self._versions, self._metrics, max_shard_count, network.paced_reader
+            )
             self._contexts[scope.options.exact] = context
         self.routes = self._contexts[False].routes
 
@@ -287,6 +290,7 @@ class SearchEngine:
             if query.deadline <= dispatch_time and not query.future.done():
                 query.future.set_exception(DeadlineExceededError("timeout_ms elapsed before the fan-out"))
         queries = [query for query in queries if not query.future.done()]
+        self._paced_reader.interval_s = self._batchers[_PLAIN_SCOPES[False]].get_read_interval(dispatch_time)
         try:
             if queries:
                 await self._encode_and_scatter(scope, queries, dispatch_time)

@@ -20,6 +20,7 @@ from tenbridge.search.hedging import Attempt, AttemptKind, Fanout, classify_erro
 from tenbridge.search.metrics import SearchMetrics
 from tenbridge.search.sites import SiteRoutes
 from tenbridge.search.versions import VersionTracker
+from tenbridge.transport.paced_reader import PacedReader
 
 logger = logging.getLogger(__name__)
 
@@ -71,6 +72,7 @@ class ScatterContext:
     versions: VersionTracker
     metrics: SearchMetrics
     max_shard_count: int
+    paced_reader: PacedReader
 
 
 def create_probe(record: RolloutRecord) -> QueryBatch:
@@ -114,7 +116,7 @@ class Scatter:
         self._replies: dict[int, SiteReply] = {}
         self._start_time = read_clock()
         self._timeout_s = max(waiter.deadline for waiter in waiters) - self._start_time
-        self._timer = FanoutTimer(self._handle_timer)
+        self._timer = FanoutTimer(self._handle_timer, context.paced_reader.read_sockets)
         routes = context.routes
         self._fanout = Fanout(
             [routes.get_route(site) for site in self._sites],

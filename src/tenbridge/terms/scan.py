@@ -1,6 +1,5 @@
 """Scans of the rows that terms, filters and identifiers select. The vector index does all scoring."""
 
-import struct
 import time
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, replace
@@ -9,7 +8,7 @@ import numpy as np
 
 from tenbridge._native import terms as native
 from tenbridge.errors import InvalidRequestError, LimitExceededError
-from tenbridge.index.hits import list_hit_rows
+from tenbridge.index.hits import NO_HITS, join_hit_blocks, list_hit_rows
 from tenbridge.index.version_index import PreparedScan, VersionIndex
 from tenbridge.protocol.search import QueryBatch, Selection
 from tenbridge.storage.document_store import DocumentReader
@@ -35,10 +34,6 @@ _SECONDS_PER_SELECTION_ROW = 1e-9
 _SECONDS_PER_LOOKUP = 20e-6
 # A selection's cost is unknown until it is evaluated, so this keeps it out of the event loop.
 _MIN_SELECTION_S = 0.003
-
-# A hit block is its query count and then each query's hits (`_native/hit_block.h`).
-_COUNT = struct.Struct("<I")
-_NO_HITS = _COUNT.pack(1) + _COUNT.pack(0)
 
 
 @dataclass(slots=True)
@@ -92,7 +87,7 @@ class TermScan:
         for position, identifiers in enumerate(batch.identifiers, count):
             matches = self._narrow_rows(snapshots, encode_word_ranges(identifiers))
             blocks += self._rank_rows(matches, [vectors[position]], (limits[position],))
-        return b"".join([_COUNT.pack(len(limits)), *[block[_COUNT.size :] for block in blocks]])
+        return join_hit_blocks(blocks)
 
     def _apply_selection(self, selection: Selection) -> Snapshots:
         snapshots = self.snapshots
@@ -108,7 +103,7 @@ class TermScan:
     def _rank_rows(self, snapshots: Snapshots, vectors: list[bytes], limits: tuple[int, ...]) -> list[bytes]:
         selection = self.selection
         if not snapshots:
-            return [_NO_HITS] * len(limits)
+            return [NO_HITS] * len(limits)
         if selection is None or not selection.needs_documents:
             return [self._search_index(snapshots, b"".join(vectors), limits)]
         return [

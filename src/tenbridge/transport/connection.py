@@ -16,6 +16,7 @@ from tenbridge.errors import AuthenticationError, TenbridgeError
 from tenbridge.protocol.method import Identity
 from tenbridge.security.tls import TrustStore
 from tenbridge.transport.frames import WIRE_PROTOCOL, FrameParser
+from tenbridge.transport.paced_reader import PacedReader
 
 logger = logging.getLogger(__name__)
 
@@ -51,6 +52,7 @@ class Connection(asyncio.Protocol):
         self._parser = FrameParser(self.handle_frame)
         self._queue: list[bytes] = []
         self._is_flush_due = False
+        self._paced_reader: PacedReader | None = None
 
     def accept_identity(self, identity: Identity) -> None:
         """Raise AuthenticationError to refuse the other end."""
@@ -75,6 +77,7 @@ class Connection(asyncio.Protocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self.is_open = False
         self._handshake_timer.cancel()
+        self._leave_paced_reader()
 
     def pause_writing(self) -> None:
         self.is_congested = True
@@ -112,7 +115,22 @@ class Connection(asyncio.Protocol):
 
     def close(self) -> None:
         self.is_open = False
+        self._leave_paced_reader()
         self._transport.abort()
+
+    def pace_reading(self, reader: PacedReader) -> None:
+        """Let `reader` do all further reading. The transport still writes."""
+        self._transport.pause_reading()
+        self._descriptor = reader.add_socket(
+            self._transport.get_extra_info("socket").fileno(),
+            lambda data: self.data_received(data) if data else self.close(),
+        )
+        self._paced_reader = reader
+
+    def _leave_paced_reader(self) -> None:
+        if self._paced_reader is not None:
+            self._paced_reader.remove_socket(self._descriptor)
+            self._paced_reader = None
 
     def _continue_handshake(self) -> None:
         try:

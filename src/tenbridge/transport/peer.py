@@ -25,6 +25,7 @@ from tenbridge.protocol.method import Identity, Method, ReplyT, RequestT
 from tenbridge.security.tls import TrustStore
 from tenbridge.transport.connection import Connection
 from tenbridge.transport.frames import CANCEL, ERROR, HEADER, NOTIFICATION, REPLY, REQUEST, decode_error
+from tenbridge.transport.paced_reader import PacedReader
 
 MIN_RECONNECT_DELAY_S = 0.05
 MAX_RECONNECT_DELAY_S = 0.5
@@ -46,6 +47,8 @@ class ClientConnection(Connection):
     def accept_identity(self, identity: Identity) -> None:
         if identity != self._peer.identity:
             raise AuthenticationError(f"expected {self._peer.identity}, found {identity}")
+        if self._peer.paced_reader is not None:
+            self.pace_reading(self._peer.paced_reader)
         self.handshake_ended.set()
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -165,6 +168,7 @@ class Peer:
         self.is_closed = False
         self.last_receive_time = 0.0
         self.round_trip_s = 0.0
+        self.paced_reader: PacedReader | None = None
         self.on_disconnect: Callable[[str], None] | None = None
         # Indexed by `Method.bulk`, which is also the lowest bit of a call id.
         self._channels = (Channel(self, trust_store, context), Channel(self, trust_store, context))

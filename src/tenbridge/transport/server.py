@@ -19,10 +19,11 @@ from tenbridge.errors import (
     TenbridgeError,
     UnavailableError,
 )
-from tenbridge.protocol.method import Identity, Method, classify_caller
+from tenbridge.protocol.method import Caller, Identity, Method, classify_caller
 from tenbridge.security.tls import TrustStore
 from tenbridge.transport.connection import Connection
 from tenbridge.transport.frames import CANCEL, ERROR, HEADER, NOTIFICATION, REPLY, REQUEST, encode_error
+from tenbridge.transport.paced_reader import PacedReader
 
 logger = logging.getLogger(__name__)
 
@@ -50,8 +51,12 @@ class IncomingCall:
         self.on_cancel: Callable[[], object] | None = None
 
     @property
+    def is_open(self) -> bool:
+        return self._call_id in self._connection.calls
+
+    @property
     def is_abandoned(self) -> bool:
-        return self._call_id not in self._connection.calls or read_clock() > self.deadline
+        return not self.is_open or read_clock() > self.deadline
 
     def reply(self, message: object) -> None:
         self._finish_call(REPLY, _encode(message))
@@ -92,8 +97,9 @@ CallHandler = Callable[[IncomingCall, Any], None]
 class Dispatcher:
     """The methods that one process serves."""
 
-    def __init__(self, identity: Identity) -> None:
+    def __init__(self, identity: Identity, paced_reader: PacedReader) -> None:
         self.identity = identity
+        self.paced_reader = paced_reader
         self.handlers: dict[int, tuple[Method[Any, Any], CallHandler]] = {}
         self.connections: set[ServerConnection] = set()
         self.on_sender_clock: Callable[[str, float], None] | None = None
@@ -135,6 +141,8 @@ class ServerConnection(Connection):
         self.caller = identity
         self._sender = f"{identity.site}/{identity.name}"
         self._dispatcher.connections.add(self)
+        if classify_caller(identity, self._dispatcher.identity) is Caller.FOREIGN_GATEWAY:
+            self.pace_reading(self._dispatcher.paced_reader)
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)

@@ -216,6 +216,21 @@ static PyObject *list_rows(PyObject *Py_UNUSED(module), PyObject *block) {
     return rows;
 }
 
+static PyObject *list_offsets(PyObject *Py_UNUSED(module), PyObject *block) {
+    if (!validate_block(block, -1)) return NULL;
+    const char *start = PyBytes_AS_STRING(block), *position = start;
+    Py_ssize_t query_count = read_count(&position);
+    PyObject *offsets = PyList_New(query_count + 1);
+    for (Py_ssize_t query = 0; offsets && query <= query_count; query++) {
+        PyObject *offset = PyLong_FromSsize_t(position - start);
+        if (offset) PyList_SET_ITEM(offsets, query, offset);
+        else Py_CLEAR(offsets);
+        if (query < query_count)
+            for (uint32_t hit_count = read_count(&position); hit_count; hit_count--) read_hit(&position);
+    }
+    return offsets;
+}
+
 static PyObject *clear_rows(PyObject *Py_UNUSED(module), PyObject *block) {
     if (!validate_block(block, -1)) return NULL;
     PyObject *result = PyBytes_FromStringAndSize(NULL, PyBytes_GET_SIZE(block));
@@ -245,6 +260,7 @@ static PyMethodDef methods[] = {
     {"merge_blocks", merge_blocks, METH_VARARGS, NULL},
     {"select_hits", select_hits, METH_VARARGS, NULL},
     {"list_rows", list_rows, METH_O, NULL},
+    {"list_offsets", list_offsets, METH_O, NULL},
     {"clear_rows", clear_rows, METH_O, NULL},
     {"check_block", check_block, METH_VARARGS, NULL},
     {0},

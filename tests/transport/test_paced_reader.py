@@ -1,0 +1,55 @@
+import asyncio
+import os
+import socket
+
+import uvloop
+
+from tenbridge.transport.paced_reader import PacedReader
+
+
+async def wait_until(condition):
+    async with asyncio.timeout(20):
+        while not condition():
+            await asyncio.sleep(0.001)
+
+
+def test_data_waits_for_the_next_read():
+    async def run():
+        reader, received = PacedReader(), []
+        reader.interval_s = 1_000
+        local, remote = socket.socketpair()
+        with local, remote:
+            descriptor = reader.add_socket(local.fileno(), received.append)
+            remote.send(b"first")
+            await wait_until(lambda: received)
+            remote.send(b"second")
+            await asyncio.sleep(0.05)
+            assert received == [b"first"]
+            assert reader.read_sockets()
+            assert received == [b"first", b"second"]
+            reader.remove_socket(descriptor)
+
+    uvloop.run(run())
+
+
+def test_large_transfer_is_not_paced_and_the_end_is_reported():
+    async def run():
+        reader, received = PacedReader(), []
+        reader.interval_s = 1_000
+        open_count = len(os.listdir("/proc/self/fd"))
+        local, remote = socket.socketpair()
+
+        def receive(data):
+            received.append(data)
+            if not data:
+                reader.remove_socket(descriptor)
+
+        with local, remote:
+            descriptor = reader.add_socket(local.fileno(), receive)
+            remote.sendall(bytes(2 * 65536))
+            remote.close()
+            await wait_until(lambda: b"" in received)
+        assert sum(map(len, received)) == 2 * 65536
+        assert len(os.listdir("/proc/self/fd")) == open_count
+
+    uvloop.run(run())
