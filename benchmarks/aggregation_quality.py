@@ -12,7 +12,7 @@ import numpy as np
 from benchmarks.quality.dataset import read_dataset
 from benchmarks.quality.partition import split_dataset
 from benchmarks.quality.scoring import evaluate_encoder
-from benchmarks.quality.simulation import open_model
+from benchmarks.quality.simulation import aggregate_updates, open_model
 from tenbridge.config import Settings
 from tenbridge.encoder.base import Encoder
 from tenbridge.encoder.loading import create_initial_model
@@ -28,8 +28,8 @@ VARIANTS = ("plain", "quantized", "filtered", "held-out")
 def train_round(
     encoder: Encoder, samples: Sequence[SiteSample], site_count: int, variant: str, seeds: Sequence[int]
 ) -> Encoder:
-    parameters = encoder.get_parameters()
-    layout = PayloadLayout(site_count, encoder.statistics_size, len(parameters))
+    layout = PayloadLayout(site_count, encoder.statistics_size, len(encoder.get_parameters()))
+    updates = []
     statistics = np.zeros(encoder.statistics_size, np.uint32)
     for sample, seed in zip(samples, seeds, strict=True):
         update = encoder.train(split_pairs(sample.pairs)[0] if variant == "held-out" else sample.pairs, seed)
@@ -37,9 +37,9 @@ def train_round(
         if variant != "plain":
             payload = layout.encode_contribution(update, site_statistics, np.random.default_rng(seed))
             update, site_statistics = layout.decode_sum(payload, 1)
-        parameters += update / len(samples)
+        updates.append(update)
         statistics += site_statistics
-    return open_model(encoder.serialize(parameters, statistics))
+    return open_model(aggregate_updates(encoder, updates, statistics))
 
 
 def main() -> None:

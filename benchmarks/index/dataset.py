@@ -8,17 +8,19 @@ python -m benchmarks.index.dataset DIRECTORY --beir BEIR_DIRECTORY
 import argparse
 import json
 from concurrent.futures import ProcessPoolExecutor
-from functools import cache, partial
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 
-from benchmarks.corpus import Corpus, QueryGenerator, compute_site_sizes
+from benchmarks.corpus import QueryGenerator, compute_site_sizes, get_corpus
+from benchmarks.quality.simulation import aggregate_updates
 from tenbridge.config import Settings
 from tenbridge.encoder.loading import create_initial_model, load_encoder
 
 QUERY_COUNT = 1000
 CHUNK_DOCUMENTS = 20_000
+STATISTICS_DOCUMENTS = 500
 
 
 class Dataset:
@@ -37,36 +39,25 @@ class Dataset:
         return np.load(self.directory / f"samples-{site}.npy")
 
 
-@cache
-def get_corpus(seed: int) -> Corpus:
-    return Corpus(seed)
-
-
 def compute_update(model_path: Path, seed: int, pair_count: int, round_number: int, site: int) -> np.ndarray:
+    """A site trains on the same pairs in every round, as in a prepared cluster."""
     corpus = get_corpus(seed)
-    random = np.random.default_rng([round_number, site])
-    indices = random.integers(1 << 20, size=pair_count)
-    queries = corpus.generate_query_texts(site, indices, np.zeros(len(indices), np.int64), random)
-    pairs = list(zip(queries, corpus.generate_texts(site, indices), strict=True))
+    queries = [query for query, _ in corpus.generate_training_pairs(site, pair_count, pair_count)]
+    pairs = list(zip(queries, corpus.generate_texts(site, range(pair_count)), strict=True))
     return load_encoder(model_path).train(pairs, round_number)
 
 
 def train_model(pool: ProcessPoolExecutor, model_path: Path, options: argparse.Namespace) -> None:
-    """Average the participants' updates in each round, as the coordinator does."""
+    corpus = get_corpus(options.seed)
     for round_number in range(options.rounds):
         encoder = load_encoder(model_path)
         sites = (round_number * options.participants + np.arange(options.participants)) % options.sites
         updates = pool.map(
             partial(compute_update, model_path, options.seed, options.pairs, round_number), sites.tolist()
         )
-        parameters = encoder.get_parameters() + sum(updates) / len(sites)
-        statistics = None
-        if round_number == 0:
-            corpus = get_corpus(options.seed)
-            statistics = sum(
-                encoder.count_statistics(corpus.generate_texts(site, range(1000))) for site in sites
-            )
-        content = encoder.serialize(parameters, statistics)
+        indices = np.arange(STATISTICS_DOCUMENTS) + round_number * STATISTICS_DOCUMENTS
+        statistics = sum(encoder.count_statistics(corpus.generate_texts(site, indices)) for site in sites)
+        content = aggregate_updates(encoder, updates, statistics)
         model_path.unlink()  # The encoder still maps the old file.
         model_path.write_bytes(content)
 

@@ -1,7 +1,7 @@
 """Federated averaging in one process, without a cluster, masking or redaction."""
 
 import tempfile
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -20,6 +20,17 @@ def open_model(content: bytes) -> Encoder:
         return load_encoder(path)
 
 
+def aggregate_updates(base: Encoder, updates: Iterable[np.ndarray], statistics: np.ndarray) -> bytes:
+    """Return the model file that the coordinator computes from the sites' `updates`."""
+    parameters = base.get_parameters()
+    total, contributor_count = np.zeros_like(parameters), 0
+    for update in updates:
+        total += update
+        contributor_count += 1
+    step = base.compute_step(total / contributor_count, contributor_count)
+    return base.serialize(parameters + step, statistics)
+
+
 class Simulation:
     def __init__(self, model: bytes, sites: Sequence[SiteData], seed: int) -> None:
         self._encoder = open_model(model)
@@ -29,11 +40,10 @@ class Simulation:
         self._statistics = self._encoder.count_statistics(texts)
 
     def run_round(self) -> None:
-        parameters = self._encoder.get_parameters()
-        for pairs in self._site_pairs:
-            seed = int(self._generator.integers(1 << 32))
-            parameters += self._encoder.train(pairs, seed) / len(self._site_pairs)
-        self._encoder = open_model(self._encoder.serialize(parameters, self._statistics))
+        updates = (
+            self._encoder.train(pairs, int(self._generator.integers(1 << 32))) for pairs in self._site_pairs
+        )
+        self._encoder = open_model(aggregate_updates(self._encoder, updates, self._statistics))
 
     def evaluate_search(self, dataset: Dataset) -> float:
         """Return the nDCG@10 of exact search under the current model."""

@@ -2,8 +2,10 @@ import numpy as np
 import pytest
 from scipy.special import log_softmax
 
+from tenbridge._native import features as native
 from tenbridge.encoder import hashed_training
 from tenbridge.encoder.contrastive import BATCH_SIZE, iterate_batches
+from tenbridge.encoder.features import extract_features
 from tests.encoder import reference
 
 
@@ -34,7 +36,7 @@ def test_step_follows_the_numerical_gradient():
         return -log_softmax(scores / hashed_training.TEMPERATURE, axis=1).diagonal().sum() / BATCH_SIZE
 
     trained_table = table.astype(np.float32)
-    hashed_training.apply_step(trained_table, idf, batch)
+    hashed_training.apply_batch(trained_table, idf, batch)
     gradient = (table - trained_table) / hashed_training.LEARNING_RATE
     direction = generator.normal(size=table.shape)
     expected = (compute_loss(table + 1e-5 * direction) - compute_loss(table - 1e-5 * direction)) / 2e-5
@@ -57,7 +59,8 @@ def test_small_sites_learn_disjoint_synonyms_in_two_rounds(encoder, load_content
     all_pairs = [pair for pairs in sites for pair in pairs]
     assert compute_accuracy(encoder, all_pairs) < 0.2
     for seed in range(2):
-        update = np.mean([encoder.train(pairs, seed) for pairs in sites], axis=0)
+        mean_update = np.mean([encoder.train(pairs, seed) for pairs in sites], axis=0)
+        update = encoder.compute_step(mean_update, len(sites))
         encoder = load_content(encoder.serialize(encoder.get_parameters() + update))
     assert compute_accuracy(encoder, all_pairs) > 0.9
 
@@ -70,7 +73,8 @@ def test_single_pair_is_learned_without_negatives(encoder, load_content):
     )
 
 
-def test_update_is_clipped_reproducible_and_leaves_the_encoder_unchanged(encoder):
+def test_update_is_clipped_reproducible_and_leaves_the_encoder_unchanged(encoder, monkeypatch):
+    monkeypatch.setattr(hashed_training, "MAX_UPDATE_NORM", 20)
     content = encoder.serialize()
     pairs = create_synonym_pairs(2000, 0)
     update = encoder.train(pairs, 1)
@@ -84,3 +88,62 @@ def test_update_is_clipped_reproducible_and_leaves_the_encoder_unchanged(encoder
 @pytest.mark.parametrize("pairs", [[], [("", "")], [("?", "text")], [("query", "!")]])
 def test_pairs_without_features_give_a_zero_update(encoder, pairs):
     assert not encoder.train(pairs, 0).any()
+
+
+@pytest.mark.parametrize(
+    ("contributor_count", "expected_norms"),
+    [(1, [0, 0.01, 0.1, 0.5]), (4, [0, 0.02, 0.2, 0.5]), (100, [0, 0.1, 0.2, 0.5])],
+)
+def test_only_short_rows_of_the_mean_are_amplified(contributor_count, expected_norms):
+    mean_update = np.zeros((4, 16), np.float32)
+    mean_update[:, 0] = [0, 0.01, 0.1, 0.5]
+    table = np.zeros((4, 16), np.float16)
+    step = hashed_training.compute_table_step(table, mean_update.ravel(), contributor_count)
+    np.testing.assert_allclose(step.reshape(4, 16)[:, 0], expected_norms, rtol=1e-5)
+
+
+def test_step_limits_the_growth_of_rows_and_keeps_untrained_rows():
+    table = np.zeros((3, 16), np.float16)
+    table[:, 0] = [1, 3, 3]
+    mean_update = np.zeros((3, 16), np.float32)
+    mean_update[:2, 1] = 2
+    rows = table + hashed_training.compute_table_step(table, mean_update.ravel(), 1).reshape(3, 16)
+    np.testing.assert_allclose(np.linalg.norm(rows, axis=1), [hashed_training.MAX_ROW_NORM, 3, 3], rtol=1e-5)
+    assert (rows[:2, 1] > 1).all()
+    np.testing.assert_array_equal(rows[2], table[2])
+
+
+@pytest.mark.parametrize("dimension", [16, 48, 128])
+def test_sparse_products_equal_the_dense_products(dimension):
+    generator = np.random.default_rng(dimension)
+    features = extract_features(["stolen card", "", "wire transfer below the limit", "a"], 50)
+    matrix = np.zeros((4, 50))
+    matrix[np.repeat(np.arange(4), np.diff(features.offsets)), features.buckets] = features.weights
+    table, vectors = (generator.standard_normal((count, dimension), np.float32) for count in (50, 4))
+    expected_vectors = vectors + matrix @ table
+    expected_table = table + matrix.T @ expected_vectors
+    native.add_sparse_product(*features, table, vectors, dimension, False)
+    native.add_sparse_product(*features, table, vectors, dimension, True)
+    np.testing.assert_allclose(vectors, expected_vectors, atol=1e-4)
+    np.testing.assert_allclose(table, expected_table, atol=1e-4)
+
+
+@pytest.mark.parametrize(
+    ("offsets", "buckets", "weight_count", "dimension"),
+    [
+        ([0, 1, 2], [0, 4], 2, 16),
+        ([0, 1, 2], [0, -1], 2, 16),
+        ([0, 3, 2], [0, 1], 2, 16),
+        ([0, 1, 3], [0, 1], 2, 16),
+        ([-1, 1, 2], [0, 1], 2, 16),
+        ([0, 2], [0, 1], 2, 16),
+        ([0, 1, 2], [0, 1], 1, 16),
+        ([0, 1, 2], [0, 1], 2, 0),
+        ([0, 1, 2], [0, 1], 2, 8),
+    ],
+)
+def test_sparse_product_refuses_inconsistent_arrays(offsets, buckets, weight_count, dimension):
+    features = np.array(offsets, np.int64), np.array(buckets, np.int32), np.ones(weight_count, np.float32)
+    table, vectors = np.zeros((4, 16), np.float32), np.zeros((2, 16), np.float32)
+    with pytest.raises(ValueError, match=r"CSR matrix|dimension"):
+        native.add_sparse_product(*features, table, vectors, dimension, True)

@@ -125,7 +125,7 @@ class LocalConsortium:
     def list_round_files(self):
         return list(self._directory.glob("*/training/*"))
 
-    async def run_round(self, round_number=1, phase_hook=None):
+    async def run_round(self, round_number=1, phase_hook=None, rejected_count=0):
         async def record_phase(name, timeout_s):
             self.recorded_phases.append(name)
             if phase_hook is not None:
@@ -134,6 +134,7 @@ class LocalConsortium:
         return await execute_round(
             round_number=round_number,
             base=self._manifest,
+            rejected_count=rejected_count,
             members=[site.name for site in self.consortium.sites],
             network=self.network,
             models=self.models,

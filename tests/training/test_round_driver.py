@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tenbridge.encoder.hashed import HashedEncoder
+from tenbridge.encoder.hashed_training import MAX_STEP_NORM
 from tenbridge.encoder.loading import load_encoder
 from tenbridge.errors import DeadlineExceededError, NotFoundError
 from tenbridge.protocol.training import READ_MASKED_UPDATE, RUN_ROUND_STEP, StepRequest, TrainStep
@@ -44,6 +45,10 @@ async def restart_node(node, **config_changes):
     await node.start()
 
 
+def use_plain_averaging(monkeypatch):
+    monkeypatch.setattr(HashedEncoder, "compute_step", lambda self, mean_update, count: mean_update)
+
+
 def patch_training(monkeypatch, values_by_site):
     """Make the update of site i equal `values_by_site[i]` in every coordinate."""
     values = {
@@ -54,6 +59,7 @@ def patch_training(monkeypatch, values_by_site):
         "train",
         lambda self, pairs, seed: np.full_like(self.get_parameters(), values[pairs[0]]),
     )
+    use_plain_averaging(monkeypatch)
 
 
 def check_mean_update(consortium, outcome, expected_value):
@@ -148,8 +154,26 @@ async def test_round_without_pairs_fails_with_that_reason(tmp_path):
 @run_in_event_loop
 async def test_harmful_update_is_rejected(tmp_path, monkeypatch):
     monkeypatch.setattr(HashedEncoder, "train", lambda self, pairs, seed: 0.5 - self.get_parameters())
+    use_plain_averaging(monkeypatch)
     async with start_consortium(tmp_path, 3) as consortium:
         assert "identifier_mrr fell" in (await consortium.run_round()).rejection_reason
+
+
+@run_in_event_loop
+async def test_step_is_halved_after_each_rejection(tmp_path, monkeypatch):
+    patch_training(monkeypatch, [0.04] * 3)
+    async with start_consortium(tmp_path, 3) as consortium:
+        check_mean_update(consortium, await consortium.run_round(1, rejected_count=1), 0.02)
+        check_mean_update(consortium, await consortium.run_round(2, rejected_count=50), 0.005)
+
+
+@run_in_event_loop
+async def test_step_of_extreme_updates_is_bounded(tmp_path, monkeypatch):
+    monkeypatch.setattr(HashedEncoder, "train", lambda self, pairs, seed: np.ones_like(self.get_parameters()))
+    async with start_consortium(tmp_path, 3) as consortium:
+        candidate = load_encoder(consortium.models.get_path((await consortium.run_round()).sha256))
+        step_norm = np.linalg.norm(candidate.get_parameters() - consortium.base.get_parameters())
+        assert MAX_STEP_NORM / 2 < step_norm < MAX_STEP_NORM * 1.001
 
 
 @run_in_event_loop

@@ -19,3 +19,15 @@ def encode_texts(
     /,
 ) -> None:
     """Write one unit vector per text to `output`."""
+
+def add_sparse_product(
+    offsets: NDArray[np.int64],
+    buckets: NDArray[np.int32],
+    weights: NDArray[np.float32],
+    table: NDArray[np.float32],
+    vectors: NDArray[np.float32],
+    dimension: int,
+    is_transposed: bool,
+    /,
+) -> None:
+    """For the CSR matrix M, compute `vectors += M @ table` or, if transposed, `table += M.T @ vectors`."""

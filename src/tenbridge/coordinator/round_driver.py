@@ -29,7 +29,7 @@ from tenbridge.training.coordinator_round import CoordinatorRound, Phase
 from tenbridge.training.errors import RoundFailedError, RoundProtocolError
 from tenbridge.training.payload import PayloadLayout
 from tenbridge.training.quorum import QuorumPolicy
-from tenbridge.training.release_gate import decide_release
+from tenbridge.training.release_gate import compute_step_scale, decide_release
 from tenbridge.training.statements import StatementVerifier
 from tenbridge.transport.network import Network
 
@@ -57,6 +57,7 @@ async def execute_round(
     *,
     round_number: int,
     base: Manifest,
+    rejected_count: int,
     members: Sequence[str],
     network: Network,
     models: ModelStore,
@@ -65,8 +66,9 @@ async def execute_round(
 ) -> RoundOutcome:
     """Train a candidate from `base`, whose weights must be in `models`, and apply the release gate.
 
-    Awaits `record_phase(name, timeout_s)` before each phase. Returns or raises RoundFailedError within
-    `round_timeout_s`. Cancellation abandons the round.
+    `rejected_count` earlier candidates from `base` were rejected. Awaits `record_phase(name, timeout_s)`
+    before each phase. Returns or raises RoundFailedError within `round_timeout_s`. Cancellation abandons
+    the round.
     """
     start_time = read_clock()
     policy = QuorumPolicy(tuple(members), settings.min_round_participants)
@@ -81,7 +83,9 @@ async def execute_round(
             driver = _PhaseDriver(state, network, members)
             for phase in Phase:
                 if phase is Phase.EVALUATE:
-                    state.candidate_sha256 = await asyncio.to_thread(_store_candidate, state, encoder, models)
+                    state.candidate_sha256 = await asyncio.to_thread(
+                        _store_candidate, state, encoder, models, compute_step_scale(rejected_count)
+                    )
                 await record_phase(str(phase), max(state.get_deadline(phase) - read_clock(), 0.0))
                 await driver.run_phase(phase)
     except TimeoutError as error:
@@ -113,8 +117,10 @@ def _open_base(models: ModelStore, sha256: str, site_count: int) -> tuple[Encode
     return encoder, PayloadLayout(site_count, encoder.statistics_size, len(encoder.get_parameters()))
 
 
-def _store_candidate(state: CoordinatorRound, base: Encoder, models: ModelStore) -> str:
-    parameters, statistics = state.compute_aggregate()
+def _store_candidate(state: CoordinatorRound, base: Encoder, models: ModelStore, step_scale: float) -> str:
+    mean_update, statistics = state.compute_aggregate()
+    parameters = base.compute_step(mean_update, len(state.contributors))
+    parameters *= step_scale
     parameters += base.get_parameters()
     try:
         return models.add(base.serialize(parameters, statistics))

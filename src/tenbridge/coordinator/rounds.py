@@ -96,6 +96,11 @@ class Round:
         outcome = await execute_round(
             round_number=self._info.round,
             base=self._base,
+            rejected_count=sum(
+                manifest.rejection_reason is not None
+                for version, manifest in self._history.manifests.items()
+                if version > self._base.model.version
+            ),
             members=[site for site in self._witnesses.members if site in context.sites],
             network=context.network,
             models=context.models,

@@ -37,6 +37,9 @@ class Encoder(Protocol):
     def train(self, pairs: Sequence[tuple[str, str]], seed: int) -> NDArray[np.float32]:
         """Return the flat, clipped parameter update learned from (query, document text) pairs."""
 
+    def compute_step(self, mean_update: NDArray[np.float32], contributor_count: int) -> NDArray[np.float32]:
+        """Return what a round adds to the parameters. May overwrite `mean_update`."""
+
     def count_statistics(self, texts: Sequence[str]) -> NDArray[np.uint32]:
         """Return corpus statistics that can be summed over sites."""
 

@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from tenbridge.encoder.base import InvalidModelError
 from tenbridge.encoder.features import encode_texts, extract_features, get_character_classes
+from tenbridge.encoder.hashed_training import compute_table_step, train_table
 from tenbridge.encoder.model_file import ModelFile, check_vector_size
 
 ENCODER_TYPE = "hashed"
@@ -64,10 +65,10 @@ class HashedEncoder:
         return self._table.astype(np.float32).ravel()
 
     def train(self, pairs: Sequence[tuple[str, str]], seed: int) -> NDArray[np.float32]:
-        # Imported here so that only worker processes load SciPy.
-        from tenbridge.encoder.hashed_training import train_table
-
         return train_table(self._table, self._idf, pairs, seed)
+
+    def compute_step(self, mean_update: NDArray[np.float32], contributor_count: int) -> NDArray[np.float32]:
+        return compute_table_step(self._table, mean_update, contributor_count)
 
     def count_statistics(self, texts: Sequence[str]) -> NDArray[np.uint32]:
         """Return the document count, followed by the document frequency of each bucket."""

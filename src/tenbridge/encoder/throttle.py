@@ -42,6 +42,9 @@ class ThrottledEncoder:
     def train(self, pairs: Sequence[tuple[str, str]], seed: int) -> NDArray[np.float32]:
         return self._encoder.train(pairs, seed)
 
+    def compute_step(self, mean_update: NDArray[np.float32], contributor_count: int) -> NDArray[np.float32]:
+        return self._encoder.compute_step(mean_update, contributor_count)
+
     def count_statistics(self, texts: Sequence[str]) -> NDArray[np.uint32]:
         return self._encoder.count_statistics(texts)
 

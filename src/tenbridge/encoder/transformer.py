@@ -89,6 +89,9 @@ class TransformerEncoder:
             optimizer.step()
         return clip_update(_flatten_parameters(network) - self.get_parameters(), MAX_UPDATE_NORM)
 
+    def compute_step(self, mean_update: NDArray[np.float32], contributor_count: int) -> NDArray[np.float32]:
+        return mean_update
+
     def count_statistics(self, texts: Sequence[str]) -> NDArray[np.uint32]:
         return np.zeros(self.statistics_size, np.uint32)
 

@@ -12,6 +12,7 @@ _STANDARD_ERRORS = 3.0
 _MIN_TOLERATED_DECLINE = 0.02
 # Training makes frequent words outweigh unseen ones, so identifier search declines a little in good rounds.
 _PROBE_TOLERANCE_FACTOR = 2.0
+_MAX_STEP_HALVINGS = 3
 
 
 class GateDecision(Struct, frozen=True):
@@ -45,6 +46,11 @@ def decide_release(reports: Sequence[EvaluationReport], tolerance: float) -> Gat
                 f"beyond release_gate_tolerance={tolerance:g}"
             )
     return GateDecision(evaluation, "; ".join(reasons) or None)
+
+
+def compute_step_scale(rejected_count: int) -> float:
+    """Halve the step after each consecutive rejection: the same base and data would yield the same step."""
+    return 0.5 ** min(rejected_count, _MAX_STEP_HALVINGS)
 
 
 def _estimate_standard_error(

@@ -3,6 +3,7 @@
 #include <Python.h>
 
 #include "pooling.h"
+#include "sparse.h"
 
 #define MAX_BUCKET_COUNT (1 << 24)
 #define MAX_LENGTH_WITH_GIL 2048
@@ -170,10 +171,45 @@ static PyObject *encode_texts(PyObject *Py_UNUSED(module), PyObject *arguments) 
     return result;
 }
 
+static PyObject *multiply_buffers(Py_buffer *offsets, Py_buffer *buckets, Py_buffer *weights, Py_buffer *table,
+                                  Py_buffer *vectors, Py_ssize_t dimension, bool is_transposed) {
+    if (dimension < 1 || dimension > MAX_BUCKET_COUNT || dimension % DIMENSION_MULTIPLE) {
+        return PyErr_Format(PyExc_ValueError, "dimension=%zd is not a positive multiple of %d", dimension,
+                            DIMENSION_MULTIPLE);
+    }
+    size_t row_bytes = (size_t)dimension * sizeof(float);
+    SparseMatrix matrix = {offsets->buf, buckets->buf, weights->buf, (size_t)vectors->len / row_bytes,
+                           (size_t)buckets->len / sizeof(uint32_t)};
+    if ((size_t)offsets->len != (matrix.text_count + 1) * sizeof(int64_t) || weights->len != buckets->len ||
+        !is_valid_matrix(&matrix, (size_t)table->len / row_bytes)) {
+        return PyErr_Format(PyExc_ValueError, "features are not a CSR matrix of %zu rows and %zu columns",
+                            matrix.text_count, (size_t)table->len / row_bytes);
+    }
+    Py_BEGIN_ALLOW_THREADS
+    add_product(&matrix, table->buf, vectors->buf, (size_t)dimension, is_transposed);
+    Py_END_ALLOW_THREADS
+    Py_RETURN_NONE;
+}
+
+static PyObject *add_sparse_product(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    Py_buffer buffers[5];
+    Py_ssize_t dimension;
+    int is_transposed;
+    if (!PyArg_ParseTuple(arguments, "y*y*y*w*w*np", &buffers[0], &buffers[1], &buffers[2], &buffers[3], &buffers[4],
+                          &dimension, &is_transposed)) {
+        return NULL;
+    }
+    PyObject *result =
+        multiply_buffers(&buffers[0], &buffers[1], &buffers[2], &buffers[3], &buffers[4], dimension, is_transposed);
+    for (size_t index = 0; index < Py_ARRAY_LENGTH(buffers); index++) PyBuffer_Release(&buffers[index]);
+    return result;
+}
+
 static PyMethodDef methods[] = {
     {"list_kernels", list_kernels, METH_NOARGS, NULL},
     {"extract_features", extract_features, METH_VARARGS, NULL},
     {"encode_texts", encode_texts, METH_VARARGS, NULL},
+    {"add_sparse_product", add_sparse_product, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };
 
