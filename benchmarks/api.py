@@ -5,7 +5,7 @@ import ssl
 import time
 import uuid
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -63,7 +63,9 @@ class ClusterApi:
         response = self._send_request(site.gateway_urls, site.tokens["loader"], "GET", path, allowed=404)
         return None if response.status_code == 404 else response.json()["text"]
 
-    def post_lines(self, site: Site, path: str, lines: Sequence[dict[str, str]], gateway: int = 0) -> None:
+    def post_lines(
+        self, site: Site, path: str, lines: Sequence[Mapping[str, object]], gateway: int = 0
+    ) -> None:
         """Send NDJSON, starting at gateway number `gateway`, and resend the lines that were not saved."""
         first = gateway % len(site.gateway_urls)
         urls = site.gateway_urls[first:] + site.gateway_urls[:first]

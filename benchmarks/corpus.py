@@ -24,6 +24,8 @@ WORDS_PER_TOPIC = 32
 SYNONYMS_PER_TOPIC = 4
 NAME_COUNT = 5_000_000
 BOILERPLATE_WORD_COUNT = 12
+DOCUMENTS_PER_CASE = 8
+SHARE_COUNT = 10_000
 MIN_DOCUMENT_WORDS, MAX_DOCUMENT_WORDS = 30, 120
 SITE_SIZE_RATIO = 15
 DOCUMENT_ID_PREFIX = "case-"
@@ -159,6 +161,13 @@ class Corpus:
     def compute_topics(self, sites: ArrayLike, indices: ArrayLike) -> Integers:
         """The primary topic of each document."""
         return self._describe(sites, indices).primary_topic
+
+    def generate_metadata(self, site: int, indices: Sequence[int]) -> list[dict[str, int]]:
+        """Fields for filters: `share` is uniform and independent of the text, and `topic` determines it."""
+        return [
+            {"case_id": index // DOCUMENTS_PER_CASE, "share": index * 7919 % SHARE_COUNT, "topic": topic}
+            for index, topic in zip(indices, self.compute_topics(site, indices).tolist(), strict=True)
+        ]
 
     def find_accounts(self, sites: ArrayLike, indices: ArrayLike) -> NDArray[np.bool_]:
         """Whether each document holds an account number."""

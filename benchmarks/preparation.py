@@ -61,7 +61,9 @@ def get_bulk_range(dataset: Dataset, site: int) -> range:
     return range(dataset.count_training_documents(site), dataset.site_sizes[site])
 
 
-def load_documents(cluster: Cluster, seed: int, ranges: Mapping[int, range], process_count: int) -> float:
+def load_documents(
+    cluster: Cluster, seed: int, ranges: Mapping[int, range], process_count: int, with_metadata: bool = False
+) -> float:
     """Load the given document indices of each site, and return the documents acknowledged per second."""
     # Ordering by relative position keeps all sites busy until the end.
     tasks = sorted(
@@ -74,7 +76,8 @@ def load_documents(cluster: Cluster, seed: int, ranges: Mapping[int, range], pro
     with create_process_pool(process_count) as pool:
         sites = [site for _, site, _ in tasks]
         blocks = [ranges[site][offset : offset + _TASK_DOCUMENTS] for _, site, offset in tasks]
-        for completed, _ in enumerate(pool.map(functools.partial(_load_block, cluster, seed), sites, blocks)):
+        load_block = functools.partial(_load_block, cluster, seed, with_metadata)
+        for completed, _ in enumerate(pool.map(load_block, sites, blocks)):
             if completed % 50 == 49:
                 print(f"loading: {completed / len(tasks):.0%} after {time.monotonic() - start_time:.0f} s")
     rate = document_count / (time.monotonic() - start_time)
@@ -112,15 +115,18 @@ def _find_pending_model(api: ClusterApi) -> str | None:
     return None
 
 
-def _load_block(cluster: Cluster, seed: int, site: int, block: range) -> None:
+def _load_block(cluster: Cluster, seed: int, with_metadata: bool, site: int, block: range) -> None:
     corpus = get_corpus(seed)
     with ClusterApi(cluster) as api:
         for offset in range(0, len(block), _REQUEST_LINES):
             indices = block[offset : offset + _REQUEST_LINES]
-            lines = [
+            lines: list[dict[str, object]] = [
                 {"id": format_document_id(index), "text": text}
                 for index, text in zip(indices, corpus.generate_texts(site, indices), strict=True)
             ]
+            if with_metadata:
+                for line, metadata in zip(lines, corpus.generate_metadata(site, indices), strict=True):
+                    line["metadata"] = metadata
             api.post_lines(cluster.sites[site], "/v1/documents", lines, indices.start // _REQUEST_LINES)
 
 

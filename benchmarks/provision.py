@@ -45,14 +45,18 @@ def count_nodes(document_count: int, max_node_documents: int) -> int:
 
 
 def describe_organisations(
-    dataset: Dataset, hosts: Sequence[str], max_node_documents: int, max_gateway_share: float
+    dataset: Dataset,
+    hosts: Sequence[str],
+    max_node_documents: int,
+    max_gateway_share: float,
+    coordinator_count: int = _COORDINATOR_COUNT,
 ) -> dict[str, Description]:
-    """Give each node a host, largest site first, and the next three hosts to the operator.
+    """Give each node a host, largest site first, and the next hosts to the operator.
 
-    A site's gateways share the hosts of its first nodes.
+    A site's gateways share the hosts of its first nodes. A single coordinator has no etcd.
     """
     node_counts = [count_nodes(size, max_node_documents) for size in dataset.site_sizes]
-    if len(hosts) < (required_count := sum(node_counts) + _COORDINATOR_COUNT):
+    if len(hosts) < (required_count := sum(node_counts) + coordinator_count):
         raise BenchmarkError(f"the layout needs {required_count} hosts, got {len(hosts)}")
     free_hosts = iter(hosts)
     descriptions: dict[str, Description] = {}
@@ -65,12 +69,13 @@ def describe_organisations(
             "nodes": _describe_processes(f"{name}-node", site_hosts, address=_NODE_PORT),
             "gateways": _describe_processes(f"{name}-gateway", gateway_hosts, address=_HTTPS_PORT),
         }
-    operator_hosts = list(itertools.islice(free_hosts, _COORDINATOR_COUNT))
+    operator_hosts = list(itertools.islice(free_hosts, coordinator_count))
+    etcd_hosts = operator_hosts if coordinator_count > 1 else []
     descriptions[_OPERATOR] = {
         "coordinators": _describe_processes(
             "coordinator", operator_hosts, address=_COORDINATOR_PORT, https_address=_HTTPS_PORT
         ),
-        "etcd": _describe_processes("etcd", operator_hosts, address=_ETCD_PORT, peer_address=_ETCD_PEER_PORT),
+        "etcd": _describe_processes("etcd", etcd_hosts, address=_ETCD_PORT, peer_address=_ETCD_PEER_PORT),
     }
     return descriptions
 
@@ -139,6 +144,7 @@ def main() -> None:
     parser.add_argument("--directory", type=Path, required=True, help="gets kits, cluster.json and hosts.tsv")
     parser.add_argument("--max-node-documents", type=parse_count, default=15_000_000)
     parser.add_argument("--max-gateway-share", type=parse_positive, default=0.05, help="of all queries")
+    parser.add_argument("--coordinators", type=int, choices=(1, 3), default=_COORDINATOR_COUNT)
     parser.add_argument("--kit-directory", help="on the hosts")
     parser.add_argument("--data-directory", help="on the hosts")
     parser.add_argument("--set", type=parse_setting, action="append", default=[], metavar="KEY=VALUE")
@@ -147,7 +153,7 @@ def main() -> None:
     try:
         hosts = arguments.hosts.read_text().split()
         descriptions = describe_organisations(
-            dataset, hosts, arguments.max_node_documents, arguments.max_gateway_share
+            dataset, hosts, arguments.max_node_documents, arguments.max_gateway_share, arguments.coordinators
         )
         arguments.directory.mkdir(parents=True, exist_ok=True)
         _provision_organisations(descriptions, arguments)

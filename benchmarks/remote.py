@@ -37,7 +37,8 @@ def load_site(arguments: argparse.Namespace) -> None:
         loaded_sizes = compute_site_sizes(arguments.loaded_documents, dataset.site_count)
         indices = range(loaded_sizes[arguments.site], indices.stop)
     ranges = {arguments.site: arguments.part.select_indices(indices)}
-    load_documents(read_cluster(arguments.cluster_file), dataset.seed, ranges, arguments.jobs)
+    cluster = read_cluster(arguments.cluster_file)
+    load_documents(cluster, dataset.seed, ranges, arguments.jobs, arguments.metadata)
 
 
 def monitor_processes(arguments: argparse.Namespace) -> None:
@@ -84,6 +85,7 @@ def main() -> None:
     parsers["load"].add_argument(
         "--loaded-documents", type=parse_count, help="--documents of an earlier load"
     )
+    parsers["load"].add_argument("--metadata", action="store_true", help="add fields for filters")
     for name in ("load", "truth"):
         parsers[name].add_argument("--cluster-file", type=Path, required=True)
         parsers[name].add_argument("--site", type=int, required=True, help="position in cluster.json")

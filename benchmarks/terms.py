@@ -11,7 +11,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from benchmarks.corpus import Query, QueryGenerator, QueryKind, get_corpus
+from benchmarks.corpus import SHARE_COUNT, Query, QueryGenerator, QueryKind, get_corpus
 from tenbridge.config import Settings
 from tenbridge.encoder.loading import create_initial_model, load_encoder
 from tenbridge.index.hits import select_hits
@@ -30,7 +30,6 @@ from tenbridge.terms.text import hash_identifiers
 
 SEED = 1
 ROWS_PER_BUILD = 4_096
-ROWS_PER_CASE = 8
 QUERY_COUNT = 50
 SELECTIVITIES = (0.0001, 0.001, 0.01, 0.03, 0.1, 0.5)
 
@@ -53,19 +52,12 @@ class Shard:
         return self.store.open_reader()
 
     def add_rows(self, rows: np.ndarray) -> None:
-        """`share` is independent of the text; `topic` determines it."""
         corpus = get_corpus(SEED)
-        texts, topics = corpus.generate_texts(0, rows), corpus.compute_topics(0, rows).tolist()
+        texts, metadata = corpus.generate_texts(0, rows), corpus.generate_metadata(0, rows.tolist())
         self.index.write_vectors(0, rows, self.encoder.encode_documents(texts).astype(np.float16))
         documents = [
-            Document(
-                str(row),
-                text,
-                msgspec.json.encode(
-                    {"case_id": row // ROWS_PER_CASE, "share": row * 7919 % 10_000, "topic": topic}
-                ),
-            )
-            for row, text, topic in zip(rows.tolist(), texts, topics, strict=True)
+            Document(str(row), text, msgspec.json.encode(fields))
+            for row, text, fields in zip(rows.tolist(), texts, metadata, strict=True)
         ]
         for start in range(0, len(documents), MAX_ENTRY_ITEMS):
             entry = documents[start : start + MAX_ENTRY_ITEMS]
@@ -162,7 +154,7 @@ def main() -> None:
     sample = np.arange(min(row_count, 100_000))
     topics = get_corpus(SEED).compute_topics(0, sample)
     for share in SELECTIVITIES:
-        report_searches(shard, f"filter {share:.2%}", texts, filter={"share": {"lt": 10_000 * share}})
+        report_searches(shard, f"filter {share:.2%}", texts, filter={"share": {"lt": SHARE_COUNT * share}})
         bound = float(np.quantile(topics, share))
         report_searches(
             shard, f"topic filter {np.mean(topics <= bound):.2%}", texts, filter={"topic": {"lte": bound}}
