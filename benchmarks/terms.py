@@ -17,7 +17,7 @@ from tenbridge.encoder.loading import create_initial_model, load_encoder
 from tenbridge.index.hits import select_hits
 from tenbridge.index.jobs import run_index_job
 from tenbridge.index.version_index import VersionIndex
-from tenbridge.limits import MAX_ENTRY_ITEMS
+from tenbridge.limits import MAX_ENTRY_DOCUMENTS
 from tenbridge.protocol.api import SearchRequest
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.search import QueryBatch, SearchOptions
@@ -59,8 +59,8 @@ class Shard:
             Document(str(row), text, msgspec.json.encode(fields))
             for row, text, fields in zip(rows.tolist(), texts, metadata, strict=True)
         ]
-        for start in range(0, len(documents), MAX_ENTRY_ITEMS):
-            entry = documents[start : start + MAX_ENTRY_ITEMS]
+        for start in range(0, len(documents), MAX_ENTRY_DOCUMENTS):
+            entry = documents[start : start + MAX_ENTRY_DOCUMENTS]
             records = list(map(msgspec.msgpack.encode, entry))
             first_row = self.store.put_documents([document.id.encode() for document in entry], records)
             start_time = time.thread_time()

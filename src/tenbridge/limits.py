@@ -16,6 +16,7 @@ MAX_BODY_BYTES = 64 * 1024 * 1024
 
 # One log entry is applied in one event-loop turn, so these bound how long a bulk load delays a search.
 MAX_ENTRY_ITEMS = 256
+MAX_ENTRY_DOCUMENTS = 1_024
 MAX_ENTRY_BYTES = 1024 * 1024
 
 MAX_FRAME_BYTES = 64 * 1024 * 1024

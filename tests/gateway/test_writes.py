@@ -9,7 +9,7 @@ from tenbridge.errors import LimitExceededError, OverloadedError, UnavailableErr
 from tenbridge.gateway import bodies, writes
 from tenbridge.gateway.bodies import ByteBudget, WriteRequest
 from tenbridge.gateway.writes import DocumentWriter
-from tenbridge.limits import MAX_ENTRY_BYTES, MAX_ENTRY_ITEMS, MAX_TEXT_BYTES
+from tenbridge.limits import MAX_ENTRY_BYTES, MAX_ENTRY_DOCUMENTS, MAX_TEXT_BYTES
 from tenbridge.protocol.documents import Document, PutReply
 
 
@@ -44,7 +44,7 @@ def test_last_line_of_an_id_wins_and_keys_do_not_depend_on_timing():
         assert site.texts == dict(documents)
         entries.append({request.key: request.documents for request in site.requests})
         assert len(entries[-1]) == len(site.requests)
-        assert max(len(request.documents) for request in site.requests) == MAX_ENTRY_ITEMS
+        assert max(len(request.documents) for request in site.requests) == MAX_ENTRY_DOCUMENTS
     assert entries[0] == entries[1]
 
 

@@ -6,7 +6,8 @@ import shutil
 import pytest
 
 from tenbridge.errors import DatabaseCorruptionError
-from tenbridge.storage.commands import DeleteCommand
+from tenbridge.protocol.documents import TrainingPair
+from tenbridge.storage.commands import AddPairsCommand, DeleteCommand
 from tenbridge.storage.shard_state import ShardState
 from tests.storage.test_shard_state import apply_command, create_state, put_documents, read_all_documents
 
@@ -19,6 +20,11 @@ def database_directory(tmp_path):
     put_documents(state, b"1", DOCUMENTS)
     state.flush()
     return tmp_path / "original"
+
+
+def put_each_document(state):
+    for document in DOCUMENTS:
+        put_documents(state, document[1].encode(), [document])
 
 
 def copy_with_flipped_byte(database_directory, file_name, offset):
@@ -49,10 +55,22 @@ def test_flipped_byte_in_any_file_is_harmless_or_leads_to_an_empty_replica(datab
 
 @pytest.mark.parametrize("operation", ["snapshot", "put", "delete"])
 def test_operation_on_a_damaged_block_marks_the_database(database_directory, tmp_path, operation):
+    if operation != "snapshot":
+        # A put reads only its idempotency key and a delete its pairs, which must fill several blocks.
+        database_directory = tmp_path / operation
+        state = create_state(database_directory)
+        if operation == "put":
+            put_each_document(state)
+        else:
+            put_documents(state, b"1", DOCUMENTS)
+            apply_command(
+                state, AddPairsCommand(b"3", [TrainingPair(text, each) for each, text in DOCUMENTS])
+            )
+        state.flush()
     (path,) = database_directory.glob("0/*.sst")
     operations = {
         "snapshot": lambda state, offset: state.create_snapshot(tmp_path / f"snapshot-{offset}"),
-        "put": lambda state, offset: put_documents(state, b"2", DOCUMENTS),
+        "put": lambda state, offset: put_each_document(state),
         "delete": lambda state, offset: apply_command(
             state, DeleteCommand(b"2", [document_id.encode() for document_id, _ in DOCUMENTS])
         ),

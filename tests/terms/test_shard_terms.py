@@ -3,10 +3,12 @@
 import random
 import struct
 
+import msgspec
 import numpy as np
 import pytest
 
 from tenbridge._native import terms as native
+from tenbridge.encoder.features import get_character_classes
 from tenbridge.protocol.documents import Document
 from tenbridge.terms import segment, shard_terms
 from tenbridge.terms.conditions import encode_word_ranges, select_rows
@@ -138,3 +140,21 @@ def test_damaged_input_never_selects_a_row_outside_the_mask(shard):
         except ValueError:
             continue
         assert int.from_bytes(bitmap, "little") >> 150 == 0 and count <= 150
+
+
+@pytest.mark.parametrize("length", [0, 20, 200, 2_000, 70_000])
+def test_records_of_every_length_class_are_read(shard, length):
+    padding = "x " * (length // 2)
+    metadata = msgspec.json.encode({"note": padding})
+    shard.put_documents(
+        [Document("a" * 300, padding + "ALPHA", metadata), Document("b", padding + "Stra\u00dfe", metadata)]
+    )
+    assert shard.find_word("alpha") == {"a" * 300}
+    assert shard.find_word("strasse") == {"b"}
+
+
+def test_truncated_record_is_refused():
+    record = msgspec.msgpack.encode(Document("case-1", "alpha " * 50, b'{"year":2024}'))
+    for size in range(len(record) - 1):
+        with pytest.raises(ValueError, match="not an encoded document"):
+            native.build_segment(0, 1, (0,), (record[:size],), str.lower, get_character_classes(), False)

@@ -4,18 +4,22 @@
 Texts must be normalised, except for the case of ASCII letters.
 """
 
+from collections.abc import Callable
+
 import numpy as np
 from numpy.typing import NDArray
 
 def build_segment(
     start: int,
     stop: int,
-    documents: tuple[tuple[int, str, bytes], ...],
+    rows: tuple[int, ...],
+    records: tuple[bytes, ...],
+    normalize: Callable[[str], str],
     classes: bytes,
     in_background: bool,
     /,
 ) -> bytes:
-    """`documents` holds (row, text, metadata as compact JSON), in ascending order of rows.
+    """`records` are the encoded `Document`s of ascending `rows`. `normalize` gets each non-ASCII text.
 
     `in_background` does the work at a low CPU priority.
     """

@@ -32,11 +32,16 @@ class WritePipeline(Generic[ItemT]):
     """
 
     def __init__(
-        self, shard_count: int, send_chunk: Callable[[Chunk[ItemT]], Awaitable[None]], max_in_flight: int
+        self,
+        shard_count: int,
+        send_chunk: Callable[[Chunk[ItemT]], Awaitable[None]],
+        max_in_flight: int,
+        max_items: int = MAX_ENTRY_ITEMS,
     ) -> None:
         """`max_in_flight` counts the chunks of one shard."""
         self._send_chunk = send_chunk
         self._max_in_flight = max_in_flight
+        self._max_items = max_items
         self._open_chunks = [Chunk[ItemT](shard, 0) for shard in range(shard_count)]
         self._in_flight: list[dict[asyncio.Future[None], set[str]]] = [{} for _ in range(shard_count)]
         self._full_chunks: list[Chunk[ItemT]] = []
@@ -62,7 +67,7 @@ class WritePipeline(Generic[ItemT]):
         """The chunks depend on the items alone, never on timing."""
         shard = compute_shard(document_id, len(self._open_chunks))
         chunk = self._open_chunks[shard]
-        if len(chunk.items) >= MAX_ENTRY_ITEMS or (chunk.size + size > MAX_ENTRY_BYTES and chunk.items):
+        if len(chunk.items) >= self._max_items or (chunk.size + size > MAX_ENTRY_BYTES and chunk.items):
             self._full_chunks.append(chunk)
             chunk = self._open_chunks[shard] = Chunk(shard, chunk.number + 1)
         chunk.items.append(item)

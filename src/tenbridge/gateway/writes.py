@@ -16,7 +16,7 @@ from tenbridge.errors import (
 from tenbridge.gateway.bodies import WriteRequest
 from tenbridge.gateway.parsing import find_line_id, parse_document_line, parse_pair_line
 from tenbridge.gateway.pipeline import Chunk, ItemT, WritePipeline
-from tenbridge.limits import MAX_ID_BYTES
+from tenbridge.limits import MAX_ENTRY_DOCUMENTS, MAX_ENTRY_ITEMS, MAX_ID_BYTES
 from tenbridge.protocol.api import BulkResponse, LineError
 from tenbridge.protocol.documents import (
     ADD_TRAINING_PAIRS,
@@ -71,7 +71,7 @@ class DocumentWriter:
             await self._send_put(request, BULK_WRITE_TIMEOUT_S)
             return []
 
-        return await self._load_lines(write.body, parse_document_line, send_chunk)
+        return await self._load_lines(write.body, parse_document_line, send_chunk, MAX_ENTRY_DOCUMENTS)
 
     async def add_training_pairs(self, write: WriteRequest) -> BulkResponse:
         async def send_chunk(chunk: Chunk[TrainingPair]) -> list[LineError]:
@@ -83,7 +83,7 @@ class DocumentWriter:
                 for index in reply.unknown_indexes
             ]
 
-        return await self._load_lines(write.body, parse_pair_line, send_chunk)
+        return await self._load_lines(write.body, parse_pair_line, send_chunk, MAX_ENTRY_ITEMS)
 
     async def delete_documents(self, write: WriteRequest, ids: Sequence[str]) -> None:
         async def send_chunk(chunk: Chunk[str]) -> None:
@@ -117,6 +117,7 @@ class DocumentWriter:
         body: bytes,
         parse_line: Callable[[bytes], tuple[str, ItemT, int]],
         send_chunk: Callable[[Chunk[ItemT]], Awaitable[list[LineError]]],
+        max_chunk_items: int,
     ) -> BulkResponse:
         errors: list[LineError] = []
         acknowledged_count = 0
@@ -130,7 +131,9 @@ class DocumentWriter:
         lines = io.BytesIO(body)
         lines.seek(len(codecs.BOM_UTF8) if body.startswith(codecs.BOM_UTF8) else 0)
         slice_bytes = 0
-        async with WritePipeline(self._shard_count, save_chunk, MAX_CHUNKS_IN_FLIGHT) as pipeline:
+        async with WritePipeline(
+            self._shard_count, save_chunk, MAX_CHUNKS_IN_FLIGHT, max_chunk_items
+        ) as pipeline:
             for line_number, line in enumerate(lines, 1):
                 try:
                     if not line.isspace():

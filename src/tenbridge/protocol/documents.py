@@ -1,8 +1,8 @@
 """Reads and writes of one shard's documents.
 
 Writes go to the shard's leader. `key` is the idempotency key: a shard applies each key once and returns
-the first result to every repetition. A request holds at most `MAX_ENTRY_ITEMS` items and, unless it holds
-only one, `MAX_ENTRY_BYTES` bytes.
+the first result to every repetition. A request holds at most `MAX_ENTRY_DOCUMENTS` documents or
+`MAX_ENTRY_ITEMS` other items and, unless it holds only one, `MAX_ENTRY_BYTES` bytes.
 """
 
 import zlib

@@ -43,6 +43,11 @@ def _create_options() -> Options:
     options.set_write_buffer_size(WRITE_BUFFER_BYTES)
     options.set_max_write_buffer_number(4)
     options.set_max_background_jobs(4)
+    # Every flushed file spans all key prefixes, so its compaction rewrites the whole next level. A small
+    # level bounds that, and the ascending records then move down unchanged (journal/site-profile.md).
+    options.set_level_zero_file_num_compaction_trigger(8)
+    options.set_max_bytes_for_level_base(WRITE_BUFFER_BYTES)
+    options.set_target_file_size_base(WRITE_BUFFER_BYTES)
     options.set_max_file_opening_threads(1)
     options.set_keep_log_file_num(2)
     options.set_max_log_file_size(1024 * 1024)

@@ -30,7 +30,6 @@ T = TypeVar("T")
 FORMAT_VERSION = 1
 
 _IDS = b"c"  # first row of a put -> ids of its rows
-_ROW_BY_ID = b"d"  # id -> live row
 _RESULT = b"k"  # key epoch, idempotency key -> result
 _VALUE = b"m"  # name -> small value
 _PAIR = b"p"  # hash of id, hash of query -> TrainingPair
@@ -105,7 +104,7 @@ class DocumentStore:
         # `shared_rows` are those that other sites and training may see.
         self.rows, self.shared_rows = self._table.create_snapshots()
         self._private_rows: list[int] = []
-        self._new_ids: Sequence[bytes] = ()
+        self._new_ids: list[bytes] = []
         self._dead_rows: list[int] = []
 
     def commit(self, index: int, term: int) -> None:
@@ -120,22 +119,20 @@ class DocumentStore:
             self._table.mark_private(self._private_rows)
             self._table.remove_rows(self._dead_rows)
             self.rows, self.shared_rows = self._table.create_snapshots()
-            self._new_ids, self._private_rows, self._dead_rows = (), [], []
+            self._new_ids, self._private_rows, self._dead_rows = [], [], []
 
     def put_documents(
-        self, ids: Sequence[bytes], records: Sequence[bytes], private_indexes: Sequence[int] = ()
+        self, ids: list[bytes], records: Sequence[bytes], private_indexes: Sequence[int] = ()
     ) -> int:
         """Assign consecutive rows and return the first. Of equal ids, the last wins."""
         first_row = self._table.row_count
         put = self._batch.put
-        id_keys = [_ROW_BY_ID + document_id for document_id in ids]
-        live_rows = dict(zip(id_keys, _get_values(self._database, id_keys), strict=True))
-        for row, (id_key, record) in enumerate(zip(id_keys, records, strict=True), first_row):
-            if (old_row := live_rows[id_key]) is not None:
+        live_rows = dict(zip(ids, self._table.find_live_rows(ids), strict=True))
+        for row, (document_id, record) in enumerate(zip(ids, records, strict=True), first_row):
+            if (old_row := live_rows[document_id]) is not None:
                 self._remove_row(old_row)
-            live_rows[id_key] = packed_row = _pack_number(row)
-            put(id_key, packed_row)
-            put(_RECORD + packed_row, record)
+            live_rows[document_id] = row
+            put(_RECORD + _pack_number(row), record)
         put(_IDS + _pack_number(first_row), _encode(ids))
         self._new_ids = ids
         if private_indexes:
@@ -147,9 +144,8 @@ class DocumentStore:
         """Also deletes the documents' training pairs."""
         for document_id in dict.fromkeys(ids):
             self._batch.put(_TOMBSTONE + document_id, b"")
-            if (row := self._database.get(_ROW_BY_ID + document_id)) is not None:
+            if (row := self._find_row(document_id)) is not None:
                 self._remove_row(row)
-                self._batch.delete(_ROW_BY_ID + document_id)
                 prefix = _PAIR + _hash_key(document_id)
                 for key, _ in scan_prefix(self._database, prefix):
                     self._batch.delete(prefix + key)
@@ -167,9 +163,9 @@ class DocumentStore:
 
     def knows_id(self, document_id: bytes) -> bool:
         """Return whether the id is live or was ever deleted. Once true, it stays true."""
-        with translate_errors(self._directory):
-            values = _get_values(self._database, [_ROW_BY_ID + document_id, _TOMBSTONE + document_id])
-        return values != [None, None]
+        return (
+            self._find_row(document_id) is not None or self.read_entry(_TOMBSTONE + document_id) is not None
+        )
 
     def restore_references(self, pairs: Sequence[TrainingPair], deleted_ids: Sequence[str]) -> None:
         """A pair whose id was ever deleted is left out: the live document may be another one."""
@@ -179,9 +175,7 @@ class DocumentStore:
             self._batch.put(_TOMBSTONE + document_id.encode(), b"")
 
     def find_row(self, document_id: str) -> int | None:
-        with translate_errors(self._directory):
-            row = self._database.get(_ROW_BY_ID + document_id.encode())
-        return None if row is None else int.from_bytes(row)
+        return self._find_row(document_id.encode())
 
     def scan_pairs(self, start_key: bytes) -> Iterator[tuple[bytes, TrainingPair]]:
         """Keys are hashes, so any key range is a uniform sample of documents."""
@@ -251,6 +245,9 @@ class DocumentStore:
             verify_database(copy)
             return _read_position(copy)
 
-    def _remove_row(self, packed_row: bytes) -> None:
-        self._batch.delete(_RECORD + packed_row)
-        self._dead_rows.append(int.from_bytes(packed_row))
+    def _find_row(self, document_id: bytes) -> int | None:
+        return self._table.find_live_rows([document_id])[0]
+
+    def _remove_row(self, row: int) -> None:
+        self._batch.delete(_RECORD + _pack_number(row))
+        self._dead_rows.append(row)

@@ -8,9 +8,12 @@ from typing import TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
+from tenbridge._native import row_ids
 from tenbridge.storage.rows import RowSnapshot
 
 ScalarT = TypeVar("ScalarT", bound=np.generic)
+
+MAX_SLOT_LOAD = 0.75
 
 
 def _reserve_capacity(array: NDArray[ScalarT], size: int) -> NDArray[ScalarT]:
@@ -54,14 +57,26 @@ class RowTable:
         self._shared: NDArray[np.uint8] | None = None
         self._id_offsets = np.zeros(64, np.uint64)
         self._id_bytes = np.zeros(64, np.uint8)
+        # Maps each id to its newest row, live or not.
+        self._slots = np.zeros(64, np.uint64)
+        self._used_slot_count = 0
 
-    def append_rows(self, ids: Sequence[bytes]) -> None:
+    def find_live_rows(self, ids: list[bytes]) -> list[int | None]:
+        rows = row_ids.find_rows(self._slots, self._id_offsets, self._id_bytes, ids)
+        liveness = self._liveness.data
+        return [row if row is not None and liveness[row >> 3] >> (row & 7) & 1 else None for row in rows]
+
+    def append_rows(self, ids: list[bytes]) -> None:
         start, stop = self.row_count, self.row_count + len(ids)
         offsets = list(accumulate(map(len, ids), initial=int(self._id_offsets[start])))
         self._id_offsets = _reserve_capacity(self._id_offsets, stop + 1)
         self._id_offsets[start : stop + 1] = offsets
         self._id_bytes = _reserve_capacity(self._id_bytes, offsets[-1])
         self._id_bytes.data[offsets[0] : offsets[-1]] = b"".join(ids)
+        self._reserve_slots(self._used_slot_count + len(ids))
+        self._used_slot_count += row_ids.insert_rows(
+            self._slots, self._id_offsets, self._id_bytes, ids, start
+        )
 
         self._liveness = _set_bit_range(self._liveness, start, stop)
         self.row_count = stop
@@ -99,3 +114,9 @@ class RowTable:
         if self._shared is None:
             return rows, rows
         return rows, replace(rows, live_count=self._shared_count, liveness=self._shared)
+
+    def _reserve_slots(self, id_count: int) -> None:
+        if id_count > MAX_SLOT_LOAD * len(self._slots):
+            slots = np.zeros(1 << int(id_count / MAX_SLOT_LOAD).bit_length(), np.uint64)
+            row_ids.copy_slots(self._slots, slots)
+            self._slots = slots

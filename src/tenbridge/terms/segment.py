@@ -3,19 +3,15 @@
 import mmap
 import struct
 import threading
-import time
 import zlib
 from collections.abc import Callable, Sequence
 from pathlib import Path
-
-import msgspec
 
 from tenbridge._native import terms as native
 from tenbridge.encoder.features import get_character_classes, normalize_text
 from tenbridge.errors import CorruptionError
 from tenbridge.files import write_atomically
 from tenbridge.index.bitmaps import count_set_bits
-from tenbridge.protocol.documents import Document
 from tenbridge.storage.rows import RowSnapshot
 
 # The number is the format version. Files of another version are deleted and built again.
@@ -25,8 +21,6 @@ MAX_BUILD_BYTES = 2 * 1024 * 1024
 
 _HEADER = struct.Struct("=III")
 _CHECKSUM_BYTES = 4
-_ROWS_PER_YIELD = 1024
-_decode_document = msgspec.msgpack.Decoder(Document).decode
 
 
 class Segment:
@@ -81,20 +75,24 @@ class PendingRows:
 
 def build_segment(parts: Sequence[PendingRows], *, in_background: bool) -> Segment:
     """Index the first of consecutive `parts`, and as many more as MAX_BUILD_BYTES allows."""
-    documents: list[tuple[int, str, bytes]] = []
+    rows: list[int] = []
+    records: list[bytes] = []
     byte_count = 0
     for part in parts:
-        rows, records = part.read_records()
-        for row, document in zip(rows, map(_decode_document, records), strict=True):
-            text = document.text
-            documents.append((row, text if text.isascii() else normalize_text(text), document.metadata))
-            if len(documents) % _ROWS_PER_YIELD == 0:
-                time.sleep(0)  # Lets the event loop take the GIL.
-        byte_count += sum(map(len, records))
+        part_rows, part_records = part.read_records()
+        rows += part_rows
+        records += part_records
+        byte_count += sum(map(len, part_records))
         if byte_count >= MAX_BUILD_BYTES:
             break
     content = native.build_segment(
-        parts[0].start, part.stop, tuple(documents), get_character_classes(), in_background
+        parts[0].start,
+        part.stop,
+        tuple(rows),
+        tuple(records),
+        normalize_text,
+        get_character_classes(),
+        in_background,
     )
     return Segment(memoryview(content))
 

@@ -4,6 +4,7 @@
 
 #include "background.h"
 #include "postings.h"
+#include "records.h"
 
 #define REQUIRE(condition, ...) ((condition) || (PyErr_Format(PyExc_ValueError, __VA_ARGS__), false))
 
@@ -68,21 +69,36 @@ static PyObject *release_segment(Writer *writer, bool is_written) {
     return content;
 }
 
-static bool parse_sources(Source *sources, const Header *header, PyObject *documents, const char *classes,
-                          Py_ssize_t class_count) {
+/* ASCII text is read in place. Other text is normalised into a string, which `strings` keeps alive. */
+static bool parse_record_text(Text *text, Span content, PyObject *normalize, PyObject *strings) {
+    if (is_ascii(content)) {
+        text->data = content.data, text->length = content.size, text->width = 1;
+        return true;
+    }
+    PyObject *string = PyObject_CallFunction(normalize, "s#", content.data, (Py_ssize_t)content.size);
+    bool is_parsed = string && PyList_Append(strings, string) == 0 &&
+                     parse_text(text, string, (const char *)text->classes, text->class_count);
+    Py_XDECREF(string);
+    return is_parsed;
+}
+
+/* `empty_text` holds the character classes. */
+static bool parse_sources(Source *sources, const Header *header, PyObject *rows, PyObject *records, Text empty_text,
+                          PyObject *normalize, PyObject *strings) {
     long minimum_row = header->start;
-    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(documents); i++) {
-        PyObject *document = PyTuple_GET_ITEM(documents, i), *text;
-        Py_ssize_t metadata_length;
-        long row;
-        if (!REQUIRE(PyTuple_Check(document), "documents[%zd] is not a tuple", i) ||
-            !PyArg_ParseTuple(document, "lUy#", &row, &text, &sources[i].metadata, &metadata_length) ||
-            !REQUIRE(minimum_row <= row && row < header->stop, "row=%ld is outside [%ld, %u)", row, minimum_row,
+    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(records); i++) {
+        char *record;
+        Py_ssize_t size;
+        Span text, metadata;
+        long row = PyLong_AsLong(PyTuple_GET_ITEM(rows, i));
+        if (!REQUIRE(minimum_row <= row && row < header->stop, "row=%ld is outside [%ld, %u)", row, minimum_row,
                      header->stop) ||
-            !parse_text(&sources[i].text, text, classes, class_count))
+            PyBytes_AsStringAndSize(PyTuple_GET_ITEM(records, i), &record, &size) < 0 ||
+            !REQUIRE(read_record((Span){(const uint8_t *)record, size}, &text, &metadata),
+                     "records[%zd] is not an encoded document", i))
             return false;
-        sources[i].row = row;
-        sources[i].metadata_length = metadata_length;
+        sources[i] = (Source){row, empty_text, (const char *)metadata.data, metadata.size};
+        if (!parse_record_text(&sources[i].text, text, normalize, strings)) return false;
         minimum_row = row + 1;
     }
     return true;
@@ -91,23 +107,27 @@ static bool parse_sources(Source *sources, const Header *header, PyObject *docum
 static PyObject *bind_build_segment(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Writer writer = {0};
     Header *header = &writer.header;
-    PyObject *documents, *result = NULL;
+    PyObject *rows, *records, *normalize, *result = NULL;
     const char *classes;
     Py_ssize_t class_count;
     int in_background;
-    if (!PyArg_ParseTuple(arguments, "IIO!y#p", &header->start, &header->stop, &PyTuple_Type, &documents, &classes,
-                          &class_count, &in_background))
+    if (!PyArg_ParseTuple(arguments, "IIO!O!Oy#p", &header->start, &header->stop, &PyTuple_Type, &rows, &PyTuple_Type,
+                          &records, &normalize, &classes, &class_count, &in_background) ||
+        !REQUIRE(PyTuple_GET_SIZE(rows) == PyTuple_GET_SIZE(records), "rows and records differ in length"))
         return NULL;
-    header->stored_count = PyTuple_GET_SIZE(documents);
+    header->stored_count = PyTuple_GET_SIZE(records);
     Source *sources = PyMem_New(Source, header->stored_count);
     if (!sources) return PyErr_NoMemory();
-    if (parse_sources(sources, header, documents, classes, class_count)) {
+    PyObject *strings = PyList_New(0);
+    Text empty_text = {.classes = (const uint8_t *)classes, .class_count = class_count};
+    if (strings && parse_sources(sources, header, rows, records, empty_text, normalize, strings)) {
         PyThreadState *thread = PyEval_SaveThread();
         Build build = {&writer, sources};
         bool is_written = in_background ? run_in_background(run_build, &build) : run_build(&build);
         PyEval_RestoreThread(thread);
         result = release_segment(&writer, is_written);
     }
+    Py_XDECREF(strings);
     PyMem_Free(sources);
     return result;
 }
