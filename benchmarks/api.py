@@ -78,6 +78,10 @@ class ClusterApi:
             time.sleep(_POLL_INTERVAL_S)
         raise BenchmarkError(f"POST {path} at {site.name} keeps refusing {len(lines)} lines: {errors[0]}")
 
+    def post_search(self, site: Site, path: str, body: Mapping[str, object]) -> dict[str, Any]:
+        content = msgspec.json.encode(body)
+        return self._send_request(site.gateway_urls, site.tokens["analyst"], "POST", path, content).json()
+
     def start_round(self) -> int | None:
         """Return the round number, or None while another round is running."""
         response = self._call_coordinator("POST", "/v1/rounds", allowed=409)

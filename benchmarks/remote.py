@@ -26,6 +26,7 @@ from benchmarks.preparation import get_bulk_range, load_documents
 from benchmarks.profiles import PROFILES
 from benchmarks.resources import ResourceMonitor, UsageSample
 from benchmarks.run import configure_process, publish_report
+from benchmarks.search_features import FeatureBenchmark
 from benchmarks.summary import format_main_number
 
 
@@ -69,6 +70,13 @@ def finish_report(arguments: argparse.Namespace) -> None:
     print(format_main_number(report.window.options.rate if report.meets_target() else 0, report.deviations))
 
 
+def time_features(arguments: argparse.Namespace) -> None:
+    """Time identifier searches, filters, grouping and batches at a first site that has metadata."""
+    dataset = create_dataset(arguments, PROFILES[arguments.profile].dataset)
+    with ClusterApi(read_cluster(arguments.cluster_file)) as api:
+        FeatureBenchmark(api, dataset, arguments.queries).print_report()
+
+
 def main() -> None:
     parser = argparse.ArgumentParser("python -m benchmarks.remote", description=__doc__)
     commands = parser.add_subparsers(required=True)
@@ -77,17 +85,21 @@ def main() -> None:
         "monitor": monitor_processes,
         "truth": compute_truth,
         "report": finish_report,
+        "features": time_features,
     }
     parsers = {name: commands.add_parser(name, help=function.__doc__) for name, function in functions.items()}
     for name, function in functions.items():
         parsers[name].set_defaults(function=function)
-    add_dataset_arguments(parsers["load"])
+    for name in ("load", "features"):
+        add_dataset_arguments(parsers[name])
+    parsers["features"].add_argument("--queries", type=parse_count, default=40, help="for each filter")
     parsers["load"].add_argument(
         "--loaded-documents", type=parse_count, help="--documents of an earlier load"
     )
     parsers["load"].add_argument("--metadata", action="store_true", help="add fields for filters")
-    for name in ("load", "truth"):
+    for name in ("load", "truth", "features"):
         parsers[name].add_argument("--cluster-file", type=Path, required=True)
+    for name in ("load", "truth"):
         parsers[name].add_argument("--site", type=int, required=True, help="position in cluster.json")
         parsers[name].add_argument("--part", type=parse_part, default=WHOLE_SITE, metavar="NUMBER/TOTAL")
     for name in ("truth", "report"):

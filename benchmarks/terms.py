@@ -12,6 +12,7 @@ import msgspec
 import numpy as np
 
 from benchmarks.corpus import SHARE_COUNT, Query, QueryGenerator, QueryKind, get_corpus
+from benchmarks.search_features import SELECTIVITIES
 from tenbridge.config import Settings
 from tenbridge.encoder.loading import create_initial_model, load_encoder
 from tenbridge.index.hits import select_hits
@@ -31,7 +32,6 @@ from tenbridge.terms.text import hash_identifiers
 SEED = 1
 ROWS_PER_BUILD = 4_096
 QUERY_COUNT = 50
-SELECTIVITIES = (0.0001, 0.001, 0.01, 0.03, 0.1, 0.5)
 
 
 class Shard:
