@@ -66,6 +66,20 @@ def test_equal_document_counts_do_not_make_a_build_ready():
     assert (build.ready, build.fraction, build.estimated_remaining_s) == (False, 0.9, 3.0)
 
 
+def test_replaced_node_does_not_delay_the_building_version():
+    replaced = create_report("c", missing_vector_counts={1: 40, 2: 100})
+    active, building = summarize_site(
+        SITE, [create_report("a"), create_report("b"), replaced]
+    ).progress.builds
+    assert (active.ready, building.ready) == (False, True)
+
+
+def test_site_without_the_active_version_reports_the_progress_of_all_replicas():
+    reports = [create_report(name, missing_vector_counts={1: 40, 2: 50}) for name in "bc"]
+    build = assess_build(create_report("a"), *reports)
+    assert build.blockers == ["b lacks 50% of its vectors", "c lacks 50% of its vectors"]
+
+
 def test_empty_shard_without_the_slot_is_not_ready():
     reports = [create_report(name, document_count=0, missing_vector_counts={1: 0}) for name in "abc"]
     assert not assess_build(*reports).ready

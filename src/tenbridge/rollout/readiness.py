@@ -1,6 +1,9 @@
 """Derives a site's health and readiness from the reports of its nodes. No I/O."""
 
+from collections import Counter
 from collections.abc import Sequence
+
+from msgspec.structs import replace
 
 from tenbridge.config import SiteEntry
 from tenbridge.protocol.status import BuildProgress, NodeStatus, ReplicaStatus, SiteProgress, SiteStatus
@@ -18,7 +21,10 @@ def summarize_site(site: SiteEntry, nodes: Sequence[NodeStatus]) -> SiteStatus:
     shard_0_records = [node.record for node in nodes if any(item.shard == 0 for item in node.replicas)]
     if shard_0_records and not any(shard_0_records):
         signed_record = None
-    builds = [_assess_build(site, nodes, model) for model in (record.models if record else ())]
+    builds = [_assess_build(site, nodes, record.active)] if record else []
+    if record and record.building:
+        serving_nodes = _omit_refilling_replicas(site, nodes, record.active.version)
+        builds.append(_assess_build(site, serving_nodes, record.building))
     newest_replicas: dict[int, ReplicaStatus] = {}
     for replica in sorted((item for node in nodes for item in node.replicas), key=lambda r: r.applied_index):
         newest_replicas[replica.shard] = replica
@@ -59,6 +65,28 @@ def _list_problems(site: SiteEntry, nodes: Sequence[NodeStatus], record: Rollout
             shards_by_problem.setdefault(problem, []).append(replica.shard)
         problems += [f"{node.name} {text} shards {shards}" for text, shards in shards_by_problem.items()]
     return problems
+
+
+def _omit_refilling_replicas(site: SiteEntry, nodes: Sequence[NodeStatus], version: int) -> list[NodeStatus]:
+    """A replica that lacks vectors of the active `version` serves nothing, so a cutover need not wait for it.
+
+    It still counts where its shard has no serving majority, so that a late site reports its progress.
+    """
+
+    def is_serving(replica: ReplicaStatus) -> bool:
+        return replica.caught_up and replica.missing_vector_counts.get(version) == 0
+
+    counts = Counter(replica.shard for node in nodes for replica in node.replicas if is_serving(replica))
+    served_shards = {
+        shard for shard, count in counts.items() if count > len(site.get_replica_nodes(shard)) // 2
+    }
+    return [
+        replace(
+            node,
+            replicas=[each for each in node.replicas if is_serving(each) or each.shard not in served_shards],
+        )
+        for node in nodes
+    ]
 
 
 def _assess_build(site: SiteEntry, nodes: Sequence[NodeStatus], model: ModelReference) -> BuildProgress:
