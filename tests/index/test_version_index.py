@@ -6,7 +6,7 @@ import pytest
 from tenbridge.errors import InvalidRequestError
 from tenbridge.index.jobs import run_index_job
 from tenbridge.index.version_index import VersionIndex
-from tests.index.support import IndexedShards, create_vectors
+from tests.index.support import IndexedShards, create_snapshot, create_vectors
 
 
 @pytest.mark.parametrize("dimension", [1, 7, 48, 128, 1024])
@@ -93,6 +93,25 @@ def test_corrupt_and_truncated_rows_are_missing_until_rewritten(tmp_path):
     assert not node.index.is_complete(0, snapshot)
     node.index.write_vectors(0, missing, node.vectors[0][missing])
     assert node.index.is_complete(0, snapshot)
+
+
+def test_completeness_follows_later_and_earlier_snapshots(tmp_path):
+    index = VersionIndex(tmp_path, 4, [0], 0.95)
+    index.write_vectors(0, np.arange(1, 21), np.ones((20, 4), np.float16))
+
+    def count_missing_rows(row_count, dead_rows):
+        is_live = ~np.isin(np.arange(row_count), dead_rows)
+        snapshot = create_snapshot(["id"] * row_count, is_live)
+        count = index.count_missing_rows(0, snapshot)
+        assert index.is_complete(0, snapshot) == (count == 0)
+        return count
+
+    assert count_missing_rows(19, [0]) == 0
+    assert count_missing_rows(19, []) == count_missing_rows(10, []) == 1
+    assert count_missing_rows(24, [0, 22]) == 2
+    assert count_missing_rows(21, [0]) == 0
+    index.erase_vectors(0, np.array([3]))
+    assert count_missing_rows(21, [0]) == 1
 
 
 def test_damage_after_opening_is_found_in_present_rows_only(tmp_path):

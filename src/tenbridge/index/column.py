@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from tenbridge._native import scan
 from tenbridge.errors import InvalidRequestError
-from tenbridge.index.bitmaps import Bitmap, clear_bits, count_set_bits, find_set_bits, get_bits, set_bits
+from tenbridge.index.bitmaps import Bitmap, clear_bits, count_set_bits, get_bits, set_bits
 from tenbridge.index.mapping import HUGE_PAGE_BYTES, map_file
 from tenbridge.storage.rows import RowSnapshot
 
@@ -99,10 +99,20 @@ class VectorColumn:
         return self._select_present_rows(np.flatnonzero(differs) + start)
 
     def find_missing_rows(self, snapshot: RowSnapshot, start: int, stop: int) -> NDArray[np.int64]:
-        return find_set_bits(self._compute_missing_bitmap(snapshot), start, min(stop, snapshot.row_count))
+        rows = snapshot.find_live_rows(start, stop)
+        is_missing = rows >= 8 * len(self._presence)
+        is_missing[~is_missing] = ~get_bits(self._presence, rows[~is_missing])
+        return rows[is_missing]
 
     def count_missing_rows(self, snapshot: RowSnapshot) -> int:
-        return count_set_bits(self._compute_missing_bitmap(snapshot), 0, snapshot.row_count)
+        complete, start = self._complete_snapshot, 0
+        # Rows are only appended or removed, so a later snapshot can lack only the vectors of its new rows.
+        if (
+            complete
+            and 0 <= snapshot.row_count - complete.row_count >= snapshot.live_count - complete.live_count
+        ):
+            start = complete.row_count & ~7
+        return count_set_bits(self._compute_missing_bitmap(snapshot, start), 0, snapshot.row_count - start)
 
     def is_complete(self, snapshot: RowSnapshot) -> bool:
         if snapshot is not self._complete_snapshot and self.count_missing_rows(snapshot) == 0:
@@ -176,9 +186,9 @@ class VectorColumn:
             ):
                 _write_fully(descriptor, bytes((run.stop - run.start) * size), first_row * size)
 
-    def _compute_missing_bitmap(self, snapshot: RowSnapshot) -> Bitmap:
-        missing = snapshot.liveness[: (snapshot.row_count + 7) >> 3].copy()
-        presence = self._presence[: len(missing)]
+    def _compute_missing_bitmap(self, snapshot: RowSnapshot, start: int) -> Bitmap:
+        missing = snapshot.liveness[start >> 3 : (snapshot.row_count + 7) >> 3].copy()
+        presence = self._presence[start >> 3 :][: len(missing)]
         missing[: len(presence)] &= ~presence
         return missing
 

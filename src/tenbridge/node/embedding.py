@@ -14,19 +14,19 @@ from tenbridge.errors import UnavailableError, VersionNotReadyError
 from tenbridge.index.bitmaps import get_bits
 from tenbridge.index.version_index import VersionIndex
 from tenbridge.machine_load import machine_load
-from tenbridge.node.jobs import EmbedJob
+from tenbridge.node.jobs import EMBED_JOB_THREAD_COUNT, EmbedJob
 from tenbridge.node.models import NodeModels
 from tenbridge.node.shards import LocalShards, ShardReplica
 from tenbridge.node.worker_client import WorkerClient
 from tenbridge.transport.network import Network
 
-# The rows of one job are read in one event-loop turn.
 MAX_JOB_ROWS = 256
 MAX_THROTTLED_JOB_S = 0.15
 # On a busy machine a backfill is spread over this time, unless it would then be slower than this rate.
 BUSY_BACKFILL_S = 70.0
 MIN_BUSY_RATE = 300.0
-JOBS_IN_FLIGHT = 3
+# Further jobs are read and transferred while the worker's threads are busy.
+JOBS_IN_FLIGHT = EMBED_JOB_THREAD_COUNT + 2
 # A build never takes the last of the disk from the log and the document store.
 RESERVED_DISK_BYTES = 256 * 1024 * 1024
 
@@ -80,7 +80,8 @@ class RowEmbedder:
                 self.require_index(sha256)
                 if not len(job_rows):
                     continue
-                records = replica.open_reader().read_records(job_rows.tolist())
+                # In a thread, because the documents of a large site are mostly not in memory.
+                records = await asyncio.to_thread(replica.open_reader().read_records, job_rows.tolist())
                 job = EmbedJob(model_path, self._encoder_rate_limit, records)
                 vectors = np.frombuffer(await self._worker.run(job, bytes), np.float16)
             # A row that was deleted during the job may already have been erased.

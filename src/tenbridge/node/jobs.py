@@ -6,6 +6,7 @@ import msgspec
 
 # Body length, job id.
 JOB_HEADER = struct.Struct("<IQ")
+EMBED_JOB_THREAD_COUNT = 3
 
 
 class EmbedJob(msgspec.Struct, frozen=True, tag=True):

@@ -1,4 +1,4 @@
-"""The worker process: runs its node's heavy jobs at low priority, one job of each kind at a time."""
+"""The worker process: runs its node's heavy jobs at low priority, one build and one round at a time."""
 
 import logging
 import os
@@ -15,7 +15,7 @@ from tenbridge.encoder.base import Encoder
 from tenbridge.encoder.loading import load_encoder
 from tenbridge.errors import TenbridgeError, UnavailableError
 from tenbridge.index.jobs import IndexJob, run_index_job
-from tenbridge.node.jobs import JOB_HEADER, BuildJob, EmbedJob, JobReply
+from tenbridge.node.jobs import EMBED_JOB_THREAD_COUNT, JOB_HEADER, BuildJob, EmbedJob, JobReply
 from tenbridge.protocol.documents import Document
 from tenbridge.service import configure_logging
 from tenbridge.training.jobs import TrainingJob, run_training_job
@@ -27,11 +27,14 @@ Job = EmbedJob | BuildJob | TrainingJob
 
 _decode_job = msgspec.msgpack.Decoder(Job).decode
 _decode_document = msgspec.msgpack.Decoder(Document).decode
+_load_cached_encoder = lru_cache(maxsize=2)(load_encoder)
+_encoder_lock = threading.Lock()
 
 
-@lru_cache(maxsize=2)
 def _get_encoder(model_path: str, max_documents_per_s: float = 0) -> Encoder:
-    return load_encoder(model_path, max_documents_per_s)
+    """Concurrent jobs share one instance, and so its memory and its rate limit."""
+    with _encoder_lock:
+        return _load_cached_encoder(model_path, max_documents_per_s)
 
 
 def _run_job(job: Job) -> object:
@@ -68,7 +71,7 @@ def main() -> None:
     os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
     output_lock = threading.Lock()
     executors: dict[type, ThreadPoolExecutor] = {
-        EmbedJob: ThreadPoolExecutor(1),
+        EmbedJob: ThreadPoolExecutor(EMBED_JOB_THREAD_COUNT),
         BuildJob: ThreadPoolExecutor(1),
     }
     training_executor = ThreadPoolExecutor(1)
