@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import logging
+import random
 import resource
 import signal
 import sys
@@ -14,12 +15,15 @@ from typing import Any
 import msgspec
 import uvloop
 
+from tenbridge.clock import read_clock
 from tenbridge.errors import ConfigurationError, TenbridgeError
 from tenbridge.machine_load import machine_load
 
 logger = logging.getLogger(__name__)
 
 MAINTENANCE_INTERVAL_S = 3.0
+TIMER_GRID_S = 0.25
+_TIMER_PHASE_S = random.random()
 
 
 class JsonFormatter(logging.Formatter):
@@ -95,6 +99,14 @@ def run_service(name: str, serve: Callable[[asyncio.Event], Awaitable[None]]) ->
         sys.exit(2)
 
 
+def _align_delay(delay_s: float) -> float:
+    """Round the end of a delay to the process's timer grid, so that periodic tasks share their wake-ups."""
+    if delay_s < TIMER_GRID_S:
+        return delay_s
+    step_s = TIMER_GRID_S * min(delay_s // TIMER_GRID_S, 2)
+    return delay_s + step_s / 2 - (read_clock() + _TIMER_PHASE_S + delay_s + step_s / 2) % step_s
+
+
 class TaskSet:
     """Background tasks whose failures are logged."""
 
@@ -114,7 +126,7 @@ class TaskSet:
         name: str,
         wake_event: asyncio.Event | None = None,
     ) -> asyncio.Task[Any]:
-        """Call `function` again `interval_s` after it ends, or as soon as `wake_event` is set."""
+        """Call `function` again about `interval_s` after it ends, or as soon as `wake_event` is set."""
         event = wake_event or asyncio.Event()
 
         async def run_repeatedly() -> None:
@@ -128,7 +140,7 @@ class TaskSet:
                     if repr(error) != last_failure:
                         _log_failure(name, error)
                     last_failure = repr(error)
-                timer = asyncio.get_running_loop().call_later(interval_s, event.set)
+                timer = asyncio.get_running_loop().call_later(_align_delay(interval_s), event.set)
                 await event.wait()
                 timer.cancel()
 

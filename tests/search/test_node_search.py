@@ -164,7 +164,7 @@ def test_inline_searches_earn_the_tokens_of_later_hedges(run_scenario, monkeypat
     stalls = itertools.cycle([[0]] + [[]] * 19)
     monkeypatch.setattr(search_local.LocalSearcher, "draw_stalls", lambda self, shards: next(stalls))
     monkeypatch.setattr(search_router, "STALL_S", 1_000)
-    monkeypatch.setattr(search_service, "MIN_SHARD_HEDGE_DELAY_S", 0.001)
+    monkeypatch.setattr(search_service, "MIN_LOCAL_HEDGE_DELAY_S", 0.001)
     monkeypatch.setattr(search_router, "RANKING_INTERVAL_S", 0)
 
     async def scenario(node):

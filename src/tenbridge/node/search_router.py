@@ -23,6 +23,8 @@ from tenbridge.service import TaskSet
 from tenbridge.transport.network import Network
 
 MIN_SHARD_HEDGE_DELAY_S = 0.01
+# On a node that hosts every shard, no first attempt waits for a network or for another process.
+MIN_LOCAL_HEDGE_DELAY_S = 0.003
 RANKING_INTERVAL_S = 0.1
 # The router gives up before the gateway does, so that the site is listed as incomplete, not as timed out.
 DEADLINE_FRACTION = 0.9

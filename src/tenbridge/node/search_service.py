@@ -17,7 +17,13 @@ from tenbridge.node.policy import PolicyService
 from tenbridge.node.search_local import LocalSearcher
 from tenbridge.node.search_merging import MergedSearch, SearchMerger
 from tenbridge.node.search_pacing import SearchPacer
-from tenbridge.node.search_router import MIN_SHARD_HEDGE_DELAY_S, RouterContext, ShardRoutes, SiteSearch
+from tenbridge.node.search_router import (
+    MIN_LOCAL_HEDGE_DELAY_S,
+    MIN_SHARD_HEDGE_DELAY_S,
+    RouterContext,
+    ShardRoutes,
+    SiteSearch,
+)
 from tenbridge.node.shards import LocalShards
 from tenbridge.node.utilization import UtilizationMeter
 from tenbridge.protocol.audit import ServedBatch
@@ -71,8 +77,10 @@ class SearchService:
         self._merger = SearchMerger(self._start_search)
         self._pacer = SearchPacer(network.paced_reader)
         self._contexts: dict[bool, RouterContext] = {}
+        is_mirror = len(self._local_shards) == site.shard_count
+        min_delay_s = MIN_LOCAL_HEDGE_DELAY_S if is_mirror else MIN_SHARD_HEDGE_DELAY_S
         for exact in (False, True):
-            policy = create_hedge_policy(consortium.settings.max_hedges, MIN_SHARD_HEDGE_DELAY_S, exact)
+            policy = create_hedge_policy(consortium.settings.max_hedges, min_delay_s, exact)
             routes = ShardRoutes(network, site, policy)
             self._contexts[exact] = RouterContext(network, routes, self._searcher, self._counters, tasks)
         network.register_callback(SEARCH_SITE, self._search_site)

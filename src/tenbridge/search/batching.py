@@ -10,7 +10,7 @@ from tenbridge.protocol.search import MAX_BATCH_QUERIES
 ItemT = TypeVar("ItemT")
 
 MIN_WINDOW_LIMIT_S = 0.003
-MAX_WINDOW_LIMIT_S = 0.03
+MAX_WINDOW_LIMIT_S = 0.04
 WINDOW_LIMIT_PER_SITE_S = 0.001
 # The window follows the latency of the sites, as far as it exceeds that of an idle consortium.
 IDLE_LATENCY_S = 0.002
@@ -26,7 +26,7 @@ _MIN_TIMER_S = 0.001
 
 def compute_window_limit(site_count: int, round_trip_s: float) -> float:
     """Waiting saves more with more sites, and the round trip to the farthest takes from the same latency."""
-    limit_s = min(site_count * WINDOW_LIMIT_PER_SITE_S, MAX_WINDOW_LIMIT_S - 0.7 * round_trip_s)
+    limit_s = min(site_count * WINDOW_LIMIT_PER_SITE_S, MAX_WINDOW_LIMIT_S - round_trip_s)
     return max(limit_s, MIN_WINDOW_LIMIT_S)
 
 
@@ -56,6 +56,12 @@ class Batcher(Generic[ItemT]):
                 self._handle = loop.call_soon(self._flush_items)
             else:
                 self._handle = loop.call_later(self.window_s, self._flush_items)
+
+    def end_window(self) -> None:
+        """Send the waiting items at the end of this event-loop turn."""
+        if self._handle is not None:
+            self._handle.cancel()
+            self._handle = asyncio.get_running_loop().call_soon(self._flush_items)
 
     def get_read_interval(self, now: float) -> float:
         """Return how long replies may wait in their sockets. They wait only while queries do."""

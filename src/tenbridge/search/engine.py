@@ -178,6 +178,7 @@ class SearchEngine:
         self, request: SearchRequest, origin: QueryOrigin | None, deadline: float
     ) -> SearchResult:
         scope, identifiers = _create_scope(request), hash_identifiers(request.query)
+        is_rerun = False
         while True:
             await self._wait_for_model(request.min_version or 0, deadline)
             future = asyncio.get_running_loop().create_future()
@@ -187,9 +188,12 @@ class SearchEngine:
             batcher.add_item(
                 query, 2 * request.k if identifiers else request.k, self._admission.in_flight_count > 1
             )
+            if is_rerun:
+                batcher.end_window()
             if (answer := await query.future) is not None:
                 break
             self._metrics.reruns.inc()
+            is_rerun = True
         outcome, index = answer
         self._check_coverage(outcome, scope.sites, request.min_coverage)
         version = outcome.record.active.version
