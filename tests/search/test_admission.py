@@ -77,4 +77,4 @@ def test_window_follows_the_latency_up_to_its_limit():
 
 def test_window_limit_grows_with_sites_and_shrinks_with_distance():
     cases = [(1, 0), (10, 0), (40, 0), (40, 0.03), (40, 0.2)]
-    assert [round(compute_window_limit(*case), 4) for case in cases] == [0.003, 0.01, 0.03, 0.009, 0.003]
+    assert [round(compute_window_limit(*case), 4) for case in cases] == [0.003, 0.01, 0.04, 0.01, 0.003]

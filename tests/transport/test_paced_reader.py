@@ -1,6 +1,7 @@
 import asyncio
 import os
 import socket
+from types import SimpleNamespace
 
 import uvloop
 
@@ -19,7 +20,7 @@ def test_data_waits_for_the_next_read():
         reader.interval_s = 1_000
         local, remote = socket.socketpair()
         with local, remote:
-            descriptor = reader.add_socket(local.fileno(), received.append)
+            descriptor = reader.add_socket(local.fileno(), SimpleNamespace(data_received=received.append))
             remote.send(b"first")
             await wait_until(lambda: received)
             remote.send(b"second")
@@ -39,13 +40,14 @@ def test_large_transfer_is_not_paced_and_the_end_is_reported():
         open_count = len(os.listdir("/proc/self/fd"))
         local, remote = socket.socketpair()
 
-        def receive(data):
-            received.append(data)
-            if not data:
-                reader.remove_socket(descriptor)
+        def close():
+            received.append(b"")
+            reader.remove_socket(descriptor)
 
         with local, remote:
-            descriptor = reader.add_socket(local.fileno(), receive)
+            descriptor = reader.add_socket(
+                local.fileno(), SimpleNamespace(data_received=received.append, close=close)
+            )
             remote.sendall(bytes(2 * 65536))
             remote.close()
             await wait_until(lambda: b"" in received)

@@ -23,7 +23,7 @@ from tenbridge.transport.network import Network
 MAX_JOB_ROWS = 256
 MAX_THROTTLED_JOB_S = 0.15
 # On a busy machine a backfill is spread over this time, unless it would then be slower than this rate.
-BUSY_BACKFILL_S = 70.0
+BUSY_BACKFILL_S = 90.0
 MIN_BUSY_RATE = 300.0
 # Further jobs are read and transferred while the worker's threads are busy.
 JOBS_IN_FLIGHT = EMBED_JOB_THREAD_COUNT + 2
@@ -97,13 +97,14 @@ class RowEmbedder:
         rate = (self._site_rate_limit or math.inf) / (
             1 + sum(peer.is_connected for peer in self._other_peers)
         )
+        row_count = max(int(min(row_count, rate * MAX_THROTTLED_JOB_S)), 1)
+        # Jobs keep their size here: most of the cost of a small one is its wake-ups.
         if machine_load.is_busy():
             replicas = self._shards.replicas.values()
             owned_row_count = sum(replica.rows.live_count / len(replica.members) for replica in replicas)
             rate = min(rate, max(owned_row_count / BUSY_BACKFILL_S, MIN_BUSY_RATE))
         if rate == math.inf:
             return row_count
-        row_count = min(row_count, max(1, int(rate * MAX_THROTTLED_JOB_S)))
         self._next_start_time = max(self._next_start_time, read_clock()) + row_count / rate
         await asyncio.sleep(self._next_start_time - read_clock())
         return row_count

@@ -121,10 +121,7 @@ class Connection(asyncio.Protocol):
     def pace_reading(self, reader: PacedReader) -> None:
         """Let `reader` do all further reading. The transport still writes."""
         self._transport.pause_reading()
-        self._descriptor = reader.add_socket(
-            self._transport.get_extra_info("socket").fileno(),
-            lambda data: self.data_received(data) if data else self.close(),
-        )
+        self._descriptor = reader.add_socket(self._transport.get_extra_info("socket").fileno(), self)
         self._paced_reader = reader
 
     def _leave_paced_reader(self) -> None:

@@ -8,7 +8,7 @@ does not watch between two reads. Timers and all other sockets are served as usu
 import asyncio
 import os
 import select
-from collections.abc import Callable
+from typing import Protocol
 
 from tenbridge.clock import read_clock
 
@@ -17,18 +17,24 @@ _READ_BYTES = 64 * 1024
 _MIN_PAUSE_S = 0.001
 
 
+class Receiver(Protocol):
+    def data_received(self, data: bytes) -> None: ...
+
+    def close(self) -> None: ...
+
+
 class PacedReader:
     """With an `interval_s` of zero, data is read as it arrives."""
 
     def __init__(self) -> None:
         self.interval_s = 0.0
         self._epoll: select.epoll | None = None
-        self._receivers: dict[int, Callable[[bytes], None]] = {}
+        self._receivers: dict[int, Receiver] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._is_backlogged = False
 
-    def add_socket(self, descriptor: int, receive: Callable[[bytes], None]) -> int:
-        """Return a descriptor for `remove_socket`. `receive` gets no bytes once the connection has ended.
+    def add_socket(self, descriptor: int, receiver: Receiver) -> int:
+        """Return a descriptor for `remove_socket`, which `receiver.close` must call.
 
         It is a duplicate, because a transport closes its own descriptor before it reports an error.
         """
@@ -36,7 +42,7 @@ class PacedReader:
         if self._epoll is None:
             self._epoll = select.epoll()
             asyncio.get_running_loop().add_reader(self._epoll.fileno(), self._read_and_pause)
-        self._receivers[descriptor] = receive
+        self._receivers[descriptor] = receiver
         self._epoll.register(descriptor, select.EPOLLIN)
         return descriptor
 
@@ -57,15 +63,19 @@ class PacedReader:
         """Read now, and return whether there was any data."""
         events = [] if self._epoll is None else self._epoll.poll(0, len(self._receivers))
         for descriptor, _ in events:
-            if (receive := self._receivers.get(descriptor)) is not None:
+            if (receiver := self._receivers.get(descriptor)) is not None:
                 try:
                     data = os.read(descriptor, _READ_BYTES)
                 except BlockingIOError:
                     continue
                 except OSError:
                     data = b""
-                receive(data)
-                self._is_backlogged |= len(data) == _READ_BYTES
+                if not data:
+                    receiver.close()
+                    continue
+                receiver.data_received(data)
+                if len(data) == _READ_BYTES:
+                    self._is_backlogged = True
         return bool(events)
 
     def _read_and_pause(self) -> None:
