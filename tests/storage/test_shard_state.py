@@ -7,15 +7,17 @@ from hypothesis import strategies as st
 
 from tenbridge.errors import CorruptionError, VersionNotReadyError
 from tenbridge.protocol.documents import Document, TrainingPair
-from tenbridge.protocol.versions import ModelReference, RolloutRecord, Signed
+from tenbridge.protocol.versions import Manifest, ModelReference, RolloutRecord, Signed, StoreModelRequest
 from tenbridge.storage.commands import (
     AddPairsCommand,
     AdoptRecordCommand,
     AdvanceKeyEpochCommand,
     DeleteCommand,
     PutCommand,
+    StoreManifestCommand,
     encode_command,
 )
+from tenbridge.storage.document_store import CONTROL_KEY
 from tenbridge.storage.shard_state import ShardState
 
 
@@ -161,3 +163,30 @@ def test_corrupt_database_is_quarantined_only_when_peers_hold_a_copy(tmp_path):
         ShardState(tmp_path, is_replicated=False)
     assert ShardState(tmp_path, is_replicated=True).applied_index == 0
     assert list(tmp_path.glob("corrupt-0/*.sst"))
+
+
+def test_manifests_survive_a_snapshot_and_stay_out_of_the_control_value(tmp_path):
+    def copy_state(state, name):
+        state.create_snapshot(tmp_path / f"{name}-snapshot")
+        copy = ShardState(tmp_path / name, is_replicated=True)
+        copy.install_snapshot(tmp_path / f"{name}-snapshot")
+        return copy
+
+    manifests = {
+        version: Signed(
+            msgspec.msgpack.encode(Manifest(model=ModelReference(version, "digest", 4), encoder={})), b""
+        )
+        for version in range(1, 51)
+    }
+    # A restore writes manifests into the control value.
+    restored = create_state(tmp_path / "restored")
+    restored.control.witness.manifests[1] = manifests[1]
+    restored.store.write_value("control", restored.control)
+    restored.apply_entry(restored.applied_index + 1, 1, b"")
+
+    state, control_sizes = copy_state(restored, "first"), set()
+    for version in range(2, 51):
+        apply_command(state, StoreManifestCommand(StoreModelRequest(1, manifests[version])))
+        control_sizes.add(len(state.store.read_entry(CONTROL_KEY)))
+    assert len(control_sizes) == 1
+    assert copy_state(state, "second").control.witness.manifests == manifests

@@ -6,9 +6,10 @@ from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from tenbridge.errors import ConflictError, CorruptionError, TenbridgeError, VersionNotReadyError
-from tenbridge.protocol.versions import RolloutRecord, Signed
+from tenbridge.protocol.versions import Manifest, RolloutRecord, Signed
 from tenbridge.rollout.signing import decode_signed
 from tenbridge.rollout.witness import WitnessState
 from tenbridge.storage.access_requests import AccessRequestStore
@@ -37,6 +38,8 @@ from tenbridge.storage.database import DatabaseDirectory, translate_errors
 from tenbridge.storage.document_store import DocumentStore
 
 logger = logging.getLogger(__name__)
+
+_MANIFEST = b"M"  # version -> signed manifest
 
 KeyedCommand = PutCommand | DeleteCommand | DeleteRowsCommand | AddPairsCommand
 
@@ -91,7 +94,7 @@ class ShardState:
                 self.store.restore_references(command.pairs, command.deleted_ids)
             elif command is not None:
                 result = self._apply_control(command)
-                self.store.write_value("control", self.control)
+                self._write_control()
                 is_control_change = True
             self.store.commit(index, term)
         self.applied_index, self.applied_term = index, term
@@ -120,10 +123,29 @@ class ShardState:
         with translate_errors(self._database_path, is_opening=True):
             self.store = DocumentStore(self._database_path)
             self.control = self.store.read_value("control", ControlState, ControlState())
+            self._load_manifests()
             self.access_requests = AccessRequestStore(self.store)
         self.applied_index, self.applied_term = self.store.applied_index, self.store.applied_term
         self.record = decode_signed(self.control.record, RolloutRecord) if self.control.record else None
         threading.Thread(target=self.directory.remove_old_generations).start()
+
+    def _load_manifests(self) -> None:
+        """A restore leaves manifests in the control value. They move to entries with the next commit."""
+        manifests = self.control.witness.manifests
+        entries = (msgspec.msgpack.decode(entry, type=Signed) for entry in self.store.scan_entries(_MANIFEST))
+        stored = {decode_signed(signed, Manifest).model.version: signed for signed in entries}
+        for version in manifests.keys() - stored.keys():
+            self._write_manifest(version)
+        manifests.update(stored)
+
+    def _write_manifest(self, version: int) -> None:
+        signed = self.control.witness.manifests[version]
+        self.store.write_entry(_MANIFEST + version.to_bytes(8), msgspec.msgpack.encode(signed))
+
+    def _write_control(self) -> None:
+        """Leave out the manifests: they grow with every round, and a round has several control entries."""
+        witness = replace(self.control.witness, manifests={})
+        self.store.write_value("control", replace(self.control, witness=witness))
 
     def _apply_once(self, command: KeyedCommand) -> object:
         if (earlier := self.store.read_result(self.control.key_epoch, command.key)) is not None:
@@ -175,4 +197,5 @@ class ShardState:
                     control.witness.store_manifest(request)
                 except ConflictError as error:
                     return error
+                self._write_manifest(decode_signed(request.manifest, Manifest).model.version)
         return None
