@@ -1,9 +1,11 @@
 import numpy as np
 import pytest
+from hypothesis import given
+from hypothesis import strategies as st
 
 from tenbridge.encoder.features import extract_features
 from tenbridge.encoder.hashed import create_hashed_encoder
-from tenbridge.training import jobs
+from tenbridge.training import identifiers, jobs
 from tenbridge.training.identifiers import IdentifierFilter
 from tenbridge.training.payload import PayloadLayout
 from tenbridge.training.samples import SiteSample, split_pairs
@@ -113,3 +115,8 @@ def test_split_is_stable_and_keeps_nine_tenths_for_training(query_count):
     more_pairs = [(f"query {index}", "a") for index in reversed(range(3000))]
     assert dict(held_out_pairs).keys() <= dict(split_pairs(more_pairs)[1]).keys()
     assert held_out_pairs or query_count < 2000
+
+
+@given(st.text("abDE019٣ -.\n", max_size=40))
+def test_skipping_text_before_the_first_digit_changes_no_match(text):
+    assert IdentifierFilter().remove_identifiers(text) == identifiers._NUMBER.sub(" ", text).strip()

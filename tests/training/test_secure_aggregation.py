@@ -15,6 +15,7 @@ from tenbridge.protocol.training import (
 from tenbridge.training.coordinator_round import MAX_STEP_FAILURES, Phase
 from tenbridge.training.errors import RoundFailedError, RoundProtocolError, StepFailedError
 from tenbridge.training.payload import PayloadLayout
+from tenbridge.training.secret_sharing import SHARE_BYTES
 from tests.training.support import SITES, ModelRound, get_signer
 
 AGGREGATION_PHASES = list(Phase)[:-1]
@@ -169,7 +170,7 @@ def test_wrong_share_fails_the_round(owner):
     for site in SITES[:4]:
         shares = model.sites[site].run_step(model.coordinator.create_step(site)).by_owner
         model.deliver_result(
-            site, RevealedShares(shares | {owner: bytes(16)} if site == SITES[1] else shares)
+            site, RevealedShares(shares | {owner: bytes(SHARE_BYTES)} if site == SITES[1] else shares)
         )
     with pytest.raises(RoundFailedError, match=f"seed of site={owner}"):
         model.coordinator.compute_aggregate()

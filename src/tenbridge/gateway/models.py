@@ -53,8 +53,10 @@ class ModelSlots:
         if record is None:
             return
         digests = [model.sha256 for model in record.models]
-        if versions.encoders.keys() - digests:
+        if retired := [each for key, each in versions.encoders.items() if key not in digests]:
             versions.set_encoders({key: each for key, each in versions.encoders.items() if key in digests})
+            # Dropping the last reference unmaps the weights, which takes milliseconds.
+            await asyncio.to_thread(retired.clear)
         if await self._record_file.save_record(signed):
             await asyncio.to_thread(self._store.remove_except, digests, 0)
         for sha256 in digests:

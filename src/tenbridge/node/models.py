@@ -53,9 +53,7 @@ class NodeModels:
             for model in models
             if model.version >= active_version or self._is_archived_here(model.version)
         }
-        for sha256 in {model.sha256 for model in models} - digests:
-            self.store.get_path(sha256).unlink(missing_ok=True)
-        await asyncio.to_thread(self.store.remove_except, digests, self._min_age_s)
+        await asyncio.to_thread(self._remove_weights, {model.sha256 for model in models} - digests, digests)
         absent = [sha256 for sha256 in digests if not self.store.contains(sha256)]
         unverified = [sha256 for sha256 in digests.difference(absent) if not self.store.is_verified(sha256)]
         # The order is random, so that weights that no source delivers cannot block the others.
@@ -63,6 +61,12 @@ class NodeModels:
         random.shuffle(unverified)
         for sha256 in unverified[:VERIFIED_FILES_PER_PASS] + absent:
             await self.fetch(sha256)
+
+    def _remove_weights(self, retired_digests: set[str], kept_digests: set[str]) -> None:
+        """Blocks: unlinking a file frees its cached pages."""
+        for sha256 in retired_digests:
+            self.store.get_path(sha256).unlink(missing_ok=True)
+        self.store.remove_except(kept_digests, self._min_age_s)
 
     def _is_archived_here(self, version: int) -> bool:
         names = self._archive_names

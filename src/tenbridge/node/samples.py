@@ -14,7 +14,7 @@ from tenbridge.protocol.site import SAMPLE_PAIRS, SAMPLE_TEXTS, PairsReply, Pair
 from tenbridge.transport.network import Network
 
 # One page is read in one event-loop turn.
-PAGE_SIZE = 128
+PAGE_SIZE = 64
 MAX_TEXT_CHARACTERS = 8_192
 BUSY_ROWS_PER_S = 2_500
 PAGE_TIMEOUT_S = 10.0

@@ -114,8 +114,9 @@ class VersionSlots:
 
     async def _update_encoders(self) -> None:
         digests = self._get_dimensions()
-        for sha256 in self.encoders.keys() - digests.keys():
-            del self.encoders[sha256]
+        if retired := [self.encoders.pop(sha256) for sha256 in self.encoders.keys() - digests.keys()]:
+            # Dropping the last reference unmaps the weights, which takes milliseconds.
+            await asyncio.to_thread(retired.clear)
         for sha256 in digests:
             if sha256 not in self.encoders:
                 path = await self._models.fetch(sha256)

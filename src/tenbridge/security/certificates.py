@@ -5,6 +5,7 @@ import secrets
 from collections.abc import Iterable
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
+from functools import lru_cache
 from typing import Self
 
 from cryptography import x509
@@ -51,6 +52,8 @@ def format_serial(certificate: x509.Certificate) -> str:
     return f"{certificate.serial_number:x}"
 
 
+# Every status report looks up the issuer of its process's certificate.
+@lru_cache(maxsize=256)
 def is_issued_by(certificate: x509.Certificate, authority: x509.Certificate) -> bool:
     try:
         certificate.verify_directly_issued_by(authority)

@@ -5,7 +5,7 @@ import hashlib
 import logging
 import re
 import time
-from collections.abc import Collection, Sequence
+from collections.abc import AsyncIterator, Collection, Sequence
 from pathlib import Path
 
 from tenbridge.errors import (
@@ -15,7 +15,7 @@ from tenbridge.errors import (
     TenbridgeError,
     UnavailableError,
 )
-from tenbridge.files import write_atomically
+from tenbridge.files import sync_path, write_atomically
 from tenbridge.limits import TRANSFER_CHUNK_BYTES
 from tenbridge.machine_load import machine_load
 from tenbridge.protocol.method import Identity, Method
@@ -31,6 +31,8 @@ _TYPICAL_MODEL_BYTES = 16 * 1024**2
 CHUNK_TIMEOUT_S = 10.0
 FIRST_CHUNK_TIMEOUT_S = 3.0
 CHUNKS_IN_FLIGHT = 4
+# The chunks in flight pass through each end's event loop in one turn.
+BUSY_CHUNKS_IN_FLIGHT = 1
 # Every process fetches a new model at the same time. A busy machine spreads that over this time.
 BUSY_DOWNLOAD_S_PER_SITE = 0.1
 
@@ -60,8 +62,7 @@ class ModelStore:
     def add(self, content: bytes, expected_sha256: str | None = None) -> str:
         """Store `content` durably and return its digest. Blocks."""
         sha256 = hashlib.sha256(content).hexdigest()
-        if expected_sha256 not in (None, sha256):
-            raise CorruptionError(f"weights have sha256={sha256}, expected {expected_sha256}")
+        _check_digest(sha256, expected_sha256)
         self._directory.mkdir(parents=True, exist_ok=True)
         write_atomically(self.get_path(sha256), content)
         self._verified_digests.add(sha256)
@@ -110,25 +111,59 @@ class ModelStore:
         failures = []
         for source in sources:
             try:
-                chunks = await _download_chunks(sha256, source, self._busy_download_s)
-                await asyncio.to_thread(lambda chunks: self.add(b"".join(chunks), sha256), chunks)
+                await self._download_file(sha256, source)
                 return
             except TenbridgeError as error:
                 failures.append(f"{source[0].name}: {error.code}")
         raise UnavailableError(f"no source delivered the weights with sha256={sha256}: {sorted(failures)}")
 
+    async def _download_file(self, sha256: str, source: ModelSource) -> None:
+        """Hash and write the chunks as they arrive, so that their buffers are reused."""
+        self._directory.mkdir(parents=True, exist_ok=True)
+        temporary_path = self.get_path(sha256).with_suffix(".download.tmp")
+        digest = hashlib.sha256()
 
-async def _download_chunks(sha256: str, source: ModelSource, busy_download_s: float) -> list[bytes]:
+        def append_chunks(chunks: list[bytes]) -> None:
+            with temporary_path.open("ab") as file:
+                for chunk in chunks:
+                    digest.update(chunk)
+                    file.write(chunk)
+
+        def install_file() -> None:
+            sync_path(temporary_path)
+            temporary_path.replace(self.get_path(sha256))
+            sync_path(self._directory)
+
+        try:
+            temporary_path.touch(0o600, exist_ok=False)
+            async for chunks in _download_chunks(sha256, source, self._busy_download_s):
+                await asyncio.to_thread(append_chunks, chunks)
+            _check_digest(digest.hexdigest(), sha256)
+            await asyncio.to_thread(install_file)
+        finally:
+            temporary_path.unlink(missing_ok=True)
+        self._verified_digests.add(sha256)
+
+
+def _check_digest(sha256: str, expected_sha256: str | None) -> None:
+    if expected_sha256 not in (None, sha256):
+        raise CorruptionError(f"weights have sha256={sha256}, expected {expected_sha256}")
+
+
+async def _download_chunks(
+    sha256: str, source: ModelSource, busy_download_s: float
+) -> AsyncIterator[list[bytes]]:
     peer, method = source
     first = await peer.call(method, ReadModelRequest(sha256, 0), FIRST_CHUNK_TIMEOUT_S)
     if first.total_bytes > MAX_MODEL_BYTES:
         raise CorruptionError(f"total_bytes={first.total_bytes} exceeds the limit of {MAX_MODEL_BYTES}")
-    chunks = [first.content]
+    yield [first.content]
     offsets = range(TRANSFER_CHUNK_BYTES, first.total_bytes, TRANSFER_CHUNK_BYTES)
-    for start in range(0, len(offsets), CHUNKS_IN_FLIGHT):
-        requests = [ReadModelRequest(sha256, offset) for offset in offsets[start : start + CHUNKS_IN_FLIGHT]]
+    while offsets:
+        chunk_count = BUSY_CHUNKS_IN_FLIGHT if machine_load.is_busy() else CHUNKS_IN_FLIGHT
+        requests = [ReadModelRequest(sha256, offset) for offset in offsets[:chunk_count]]
+        offsets = offsets[chunk_count:]
         replies = await asyncio.gather(*(peer.call(method, request, CHUNK_TIMEOUT_S) for request in requests))
-        chunks += [reply.content for reply in replies]
+        yield [reply.content for reply in replies]
         share = len(replies) * TRANSFER_CHUNK_BYTES / max(first.total_bytes, _TYPICAL_MODEL_BYTES)
         await machine_load.pause_if_busy(share * busy_download_s)
-    return chunks

@@ -14,11 +14,11 @@ from tenbridge.training.masking import (
     KeyPair,
     Mask,
     apply_masks,
-    combine_shares,
     compute_digest,
     derive_self_mask,
 )
 from tenbridge.training.payload import Payload, PayloadLayout
+from tenbridge.training.secret_sharing import combine_shares
 from tenbridge.training.statements import StatementVerifier
 
 

@@ -33,9 +33,9 @@ from tenbridge.protocol.training import (
 )
 from tenbridge.training.aggregation import MaskedSum, recover_masks
 from tenbridge.training.errors import RoundFailedError, RoundProtocolError, StepFailedError
-from tenbridge.training.masking import SEED_BYTES
 from tenbridge.training.payload import PayloadLayout
 from tenbridge.training.quorum import QuorumPolicy
+from tenbridge.training.secret_sharing import SHARE_BYTES
 from tenbridge.training.statements import StatementVerifier
 
 ResultT = TypeVar("ResultT", bound=StepResult)
@@ -212,7 +212,7 @@ class CoordinatorRound:
                 is_valid = self._verifier.open_statement(signed, SurvivorConfirmation).site == site
             case Phase.UNMASK, RevealedShares(by_owner=shares):
                 share_sizes = {owner: len(share) for owner, share in shares.items()}
-                is_valid = share_sizes == dict.fromkeys(self._results[Phase.SHARE], SEED_BYTES)
+                is_valid = share_sizes == dict.fromkeys(self._results[Phase.SHARE], SHARE_BYTES)
             case (Phase.MASK, SignedStatement()) | (Phase.EVALUATE, EvaluationReport()):
                 is_valid = True
             case _:

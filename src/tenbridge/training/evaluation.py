@@ -27,8 +27,7 @@ class _RetrievalTask(Struct, frozen=True):
 
 
 def evaluate_candidate(base: Encoder, candidate: Encoder, sample: SiteSample) -> EvaluationReport:
-    if not np.isfinite(candidate.get_parameters()).all():
-        return EvaluationReport(is_finite=False)
+    """Loading a model checks its parameters; finite parameters can still yield non-finite vectors."""
     held_out = _compare_models(base, candidate, _create_held_out_task(sample))
     probes = _compare_models(base, candidate, _create_probe_task(sample))
     if not np.isfinite(held_out.candidate_sum + probes.candidate_sum):

@@ -22,10 +22,19 @@ _NUMBER = re.compile(
     """,
     re.IGNORECASE | re.VERBOSE,
 )
+_DIGIT = re.compile(r"\d")
 
 # Thai, Japanese and Chinese are written without spaces, so each of their characters is a token.
 _UNSPACED = "\u0e00-\u0e7f\u3040-\u30ff\u3400-\u9fff"
 _TOKEN = re.compile(rf"[{_UNSPACED}]|[^\W_{_UNSPACED}]+")
+
+
+def _remove_numbers(text: str) -> str:
+    """`_NUMBER` is slow, and no match starts before the last space in front of the first digit."""
+    if (digit := _DIGIT.search(text)) is None:
+        return text
+    start = text.rfind(" ", 0, digit.start()) + 1
+    return text[:start] + _NUMBER.sub(" ", text[start:])
 
 
 class IdentifierFilter:
@@ -44,7 +53,7 @@ class IdentifierFilter:
     def remove_identifiers(self, text: str) -> str:
         text = unicodedata.normalize("NFKC", text)
         # Addresses go first: removing a number or a term from one would hide the rest from its pattern.
-        text = _NUMBER.sub(" ", _EMAIL_ADDRESS.sub(" ", text))
+        text = _remove_numbers(_EMAIL_ADDRESS.sub(" ", text) if "@" in text else text)
         return (self._remove_terms(text) if self._terms else text).strip()
 
     def _remove_terms(self, text: str) -> str:

@@ -18,14 +18,14 @@ from tenbridge.training.payload import PayloadLayout
 from tenbridge.training.samples import SiteSample, split_pairs
 
 MASKED_UPDATE_FILE = "masked-update.bin"
-_SAMPLE_FILE = "sample.msgpack"
-_FILTERED_SAMPLE_FILE = "filtered-sample.msgpack"
+_SAMPLE_FILE = "sample.jsonl"
+_SAMPLE_PAGE_SIZE = 128
 _UPDATE_FILE = "update.bin"
 _LAYOUT_FILE = "layout.msgpack"
 
 
 class TrainJob(Struct, frozen=True, tag=True):
-    """Trains on the file of `write_sample`, and leaves the files that the other two jobs read."""
+    """Removes identifiers from the file of `write_sample`, trains, and leaves the other two jobs' files."""
 
     directory: str
     base_path: str
@@ -59,7 +59,11 @@ TrainingJob = TrainJob | MaskJob | EvaluateJob
 
 
 def write_sample(directory: Path, sample: SiteSample) -> None:
-    (directory / _SAMPLE_FILE).write_bytes(msgspec.msgpack.encode(sample))
+    """Writes one page per line, so that the calling node's thread releases the GIL between pages."""
+    with (directory / _SAMPLE_FILE).open("wb") as file:
+        for start in range(0, max(len(sample.pairs), len(sample.texts)), _SAMPLE_PAGE_SIZE):
+            page = slice(start, start + _SAMPLE_PAGE_SIZE)
+            file.write(msgspec.json.encode(SiteSample(sample.pairs[page], sample.texts[page])) + b"\n")
 
 
 def run_training_job(job: TrainingJob) -> Struct:
@@ -73,7 +77,7 @@ def run_training_job(job: TrainingJob) -> Struct:
 
 
 def _train_update(job: TrainJob, directory: Path) -> TrainResult:
-    sample = _read_sample(directory / _SAMPLE_FILE).remove_identifiers(job.excluded_terms)
+    sample = _read_sample(directory).remove_identifiers(job.excluded_terms)
     training_pairs, _ = split_pairs(sample.pairs)
     if not training_pairs:
         return TrainResult("no training pairs")
@@ -86,7 +90,7 @@ def _train_update(job: TrainJob, directory: Path) -> TrainResult:
     payload = layout.encode_contribution(update, statistics, np.random.default_rng(job.seed))
     (directory / _UPDATE_FILE).write_bytes(payload.data)
     (directory / _LAYOUT_FILE).write_bytes(msgspec.msgpack.encode(layout))
-    (directory / _FILTERED_SAMPLE_FILE).write_bytes(msgspec.msgpack.encode(sample))
+    write_sample(directory, sample)
     return TrainResult()
 
 
@@ -100,8 +104,11 @@ def _mask_update(job: MaskJob, directory: Path) -> MaskResult:
 
 def _evaluate_candidate(job: EvaluateJob, directory: Path) -> EvaluationReport:
     base, candidate = load_encoder(Path(job.base_path)), load_encoder(Path(job.candidate_path))
-    return evaluate_candidate(base, candidate, _read_sample(directory / _FILTERED_SAMPLE_FILE))
+    return evaluate_candidate(base, candidate, _read_sample(directory))
 
 
-def _read_sample(path: Path) -> SiteSample:
-    return msgspec.msgpack.decode(path.read_bytes(), type=SiteSample)
+def _read_sample(directory: Path) -> SiteSample:
+    pages = msgspec.json.Decoder(SiteSample).decode_lines((directory / _SAMPLE_FILE).read_bytes())
+    return SiteSample(
+        [pair for page in pages for pair in page.pairs], [text for page in pages for text in page.texts]
+    )

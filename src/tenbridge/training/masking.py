@@ -1,11 +1,10 @@
 """Cryptographic primitives of secure aggregation (Bonawitz et al., 2017)."""
 
 import hashlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 
 import msgspec
 import numpy as np
-from Crypto.Protocol.SecretSharing import Shamir
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
@@ -15,9 +14,8 @@ from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
 from tenbridge.training.errors import RoundProtocolError
 from tenbridge.training.payload import Payload, PayloadLayout
+from tenbridge.training.secret_sharing import SEED_BYTES
 
-# The size of one Shamir block, of an AES-128 key, and of the security level of X25519.
-SEED_BYTES = 16
 # All masks are applied to one block before the next, so that the block stays in the CPU cache.
 _BLOCK_BYTES = 128 * 1024
 # Each share encryption key protects exactly one message.
@@ -68,18 +66,6 @@ class KeyPair:
 
 def derive_self_mask(seed: bytes, *, subtract: bool) -> Mask:
     return Mask(_derive_key(seed, SEED_BYTES, "self mask"), subtract)
-
-
-def split_seed(seed: bytes, holders: Sequence[str], threshold: int) -> dict[str, bytes]:
-    shares = Shamir.split(threshold, len(holders), seed, ssss=False)
-    return {holder: share for holder, (_, share) in zip(holders, shares, strict=True)}
-
-
-def combine_shares(shares: Mapping[str, bytes], holders: Sequence[str]) -> bytes:
-    """Too few or wrong shares yield a wrong seed without an error, so the caller must verify the result."""
-    return Shamir.combine(
-        [(holders.index(holder) + 1, share) for holder, share in shares.items()], ssss=False
-    )
 
 
 def apply_masks(payload: Payload, layout: PayloadLayout, masks: Sequence[Mask]) -> None:

@@ -25,8 +25,9 @@ from tenbridge.protocol.training import (
     UpdateHeader,
 )
 from tenbridge.training.errors import RoundProtocolError
-from tenbridge.training.masking import SEED_BYTES, KeyPair, Mask, compute_digest, derive_self_mask, split_seed
+from tenbridge.training.masking import KeyPair, Mask, compute_digest, derive_self_mask
 from tenbridge.training.quorum import QuorumPolicy
+from tenbridge.training.secret_sharing import SEED_BYTES, SHARE_BYTES, split_seed
 from tenbridge.training.statements import StatementSigner, StatementVerifier
 
 
@@ -148,7 +149,7 @@ class SiteRound:
         _verify_transcripts(confirmations.values(), self._survivor_digest)
         return RevealedShares(
             {
-                site: shares[:SEED_BYTES] if site in self._survivors else shares[SEED_BYTES:]
+                site: shares[:SHARE_BYTES] if site in self._survivors else shares[SHARE_BYTES:]
                 for site, shares in self._held_shares.items()
             }
         )
