@@ -73,7 +73,7 @@ NODE_METHODS = {
     "own_node": """
         replicate announce_record fetch_model get_vectors sample_pairs sample_texts commit_reservation
         commit_manifest commit_record read_local_witness get_node_status search_shards ping_search
-        reserve_number store_model read_witness adopt_record read_model
+        reserve_number store_model read_witness adopt_record read_model read_segment
         announce_policy reinstate_policy report_quota_usage read_policy
         add_access_request read_access_request list_access_requests
     """,

@@ -59,6 +59,7 @@ class ErasureService:
         self._state = self._load_state(
             time.time() - self._interval_s / 2 * names.index(self._name) / len(names)
         )
+        eraser.refuse_older_segments(self._state.marks)
         network.register(ERASE_DEAD_ROWS, self._handle_request)
         tasks.repeat(self._run_due_pass, CHECK_INTERVAL_S, "erase dead rows", self._wake_event)
 

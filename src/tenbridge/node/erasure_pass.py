@@ -12,6 +12,7 @@ from msgspec import Struct
 from tenbridge.clock import read_clock
 from tenbridge.errors import UnavailableError
 from tenbridge.node.indexing import IndexMaintenance
+from tenbridge.node.segment_sharing import SegmentSharing
 from tenbridge.node.shards import LocalShards, ShardReplica
 from tenbridge.node.slots import VersionSlots
 from tenbridge.node.term_indexing import TermMaintenance
@@ -33,6 +34,7 @@ class ErasureMark(Struct, frozen=True):
 
     database: str
     log_index: int
+    dead_row_count: int = 0
 
 
 @dataclass(frozen=True)
@@ -44,7 +46,6 @@ class _Target:
     compaction: Compaction
     start_index: int
     mark: ErasureMark
-    dead_row_count: int
 
     def has_dead_rows(self) -> bool:
         return next(self.store.scan_dead_rows(self.start_index), None) is not None
@@ -59,6 +60,7 @@ class Eraser:
         slots: VersionSlots,
         indexes: IndexMaintenance,
         terms: TermMaintenance,
+        sharing: SegmentSharing,
         data_directory: Path,
     ) -> None:
         self.step = "starting"
@@ -67,7 +69,12 @@ class Eraser:
         self._slots = slots
         self._indexes = indexes
         self._terms = terms
+        self._sharing = sharing
         self._directory = data_directory
+
+    def refuse_older_segments(self, marks: Mapping[int, ErasureMark]) -> None:
+        """Keep a copy of a peer's segment from bringing back the rows that were dead at `marks`."""
+        self._sharing.erased_row_counts = {shard: mark.dead_row_count for shard, mark in marks.items()}
 
     async def run_pass(
         self, marks: Mapping[int, ErasureMark]
@@ -76,6 +83,8 @@ class Eraser:
         targets = [
             _create_target(replica, marks.get(shard)) for shard, replica in self._shards.replicas.items()
         ]
+        new_marks = {target.replica.shard: target.mark for target in targets}
+        self.refuse_older_segments(new_marks)
         round_directories = list(self._directory.glob("training/*"))
         # The logs go first, so that no replay writes a text or a vector again. They go even without dead
         # rows, because the entry of a refused or repeated put holds text too.
@@ -95,8 +104,8 @@ class Eraser:
             await asyncio.to_thread(target.replica.state.directory.remove_old_generations)
         if any(target.replica.state.store is not target.store for target in targets):
             raise UnavailableError("a snapshot replaced a database during the erasure")
-        return {target.replica.shard: target.mark for target in targets}, [
-            ErasedReplica(target.replica.shard, target.mark.log_index, target.dead_row_count)
+        return new_marks, [
+            ErasedReplica(target.replica.shard, target.mark.log_index, target.mark.dead_row_count)
             for target in targets
         ]
 
@@ -158,6 +167,5 @@ def _create_target(replica: ShardReplica, previous: ErasureMark | None) -> _Targ
         store,
         store.create_compaction(),
         previous.log_index + 1 if previous is not None and previous.database == database else 0,
-        ErasureMark(database, store.applied_index),
-        store.rows.row_count - store.rows.live_count,
+        ErasureMark(database, store.applied_index, store.rows.row_count - store.rows.live_count),
     )

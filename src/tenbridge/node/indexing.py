@@ -1,13 +1,16 @@
 """Has the worker seal, merge and retrain the search structures of a node's indexes."""
 
 import asyncio
+from collections import defaultdict
+from functools import partial
 from types import NoneType
 
 import msgspec
 
-from tenbridge.node.jobs import BuildJob
+from tenbridge.node.jobs import BUILD_JOB_THREAD_COUNT, BuildJob
 from tenbridge.node.models import NodeModels
 from tenbridge.node.samples import SiteSampler
+from tenbridge.node.segment_sharing import SegmentSharing
 from tenbridge.node.shards import LocalShards
 from tenbridge.node.worker_client import WorkerClient
 from tenbridge.service import TaskSet
@@ -23,26 +26,33 @@ class IndexMaintenance:
         models: NodeModels,
         sampler: SiteSampler,
         worker: WorkerClient,
+        sharing: SegmentSharing,
         tasks: TaskSet,
     ) -> None:
         self._shards = shards
         self._models = models
         self._sampler = sampler
         self._worker = worker
-        self._job_lock = asyncio.Lock()
-        self._wake_event = shards.create_change_event()
-        tasks.repeat(self._maintain_indexes, INTERVAL_S, "maintain indexes", self._wake_event)
+        self._sharing = sharing
+        self._job_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        # A new version's first build takes minutes, and the active version's tail must not grow meanwhile.
+        for _ in range(BUILD_JOB_THREAD_COUNT):
+            wake_event = shards.create_change_event()
+            tasks.repeat(
+                partial(self._maintain_indexes, wake_event), INTERVAL_S, "maintain indexes", wake_event
+            )
 
-    async def _maintain_indexes(self) -> None:
+    async def _maintain_indexes(self, wake_event: asyncio.Event) -> None:
         for sha256 in list(self._shards.indexes):
-            async with self._job_lock:
-                if await self._run_next_job(sha256):
-                    self._wake_event.set()
+            if not (lock := self._job_locks[sha256]).locked():
+                async with lock:
+                    if await self._run_next_job(sha256):
+                        wake_event.set()
 
     async def purge_segments(self, sha256: str) -> None:
         """Return once the index is closed, or its segments hold no row that was dead at the call."""
         while True:
-            async with self._job_lock:
+            async with self._job_locks[sha256]:
                 index = self._shards.get_index(sha256)
                 if index is None or not index.holds_dead_rows(self._get_snapshots()):
                     return
@@ -62,11 +72,13 @@ class IndexMaintenance:
         job = index.plan_job(snapshots, purge)
         if job is None:
             return False
-        model_path = await self._models.fetch(sha256)
-        sample_queries = await self._sampler.collect_calibration_queries()
-        await self._worker.run(
-            BuildJob(str(model_path), msgspec.msgpack.encode(job), sample_queries), NoneType
-        )
+        with self._sharing.announce_build(sha256):
+            if purge or not await self._sharing.copy_segment(sha256, job):
+                model_path = await self._models.fetch(sha256)
+                sample_queries = await self._sampler.collect_calibration_queries()
+                await self._worker.run(
+                    BuildJob(str(model_path), msgspec.msgpack.encode(job), sample_queries), NoneType
+                )
         if self._shards.get_index(sha256) is index:
             index.install_job(job)
             self._shards.search_cache.clear()

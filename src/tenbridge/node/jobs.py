@@ -7,6 +7,8 @@ import msgspec
 # Body length, job id.
 JOB_HEADER = struct.Struct("<IQ")
 EMBED_JOB_THREAD_COUNT = 3
+# One for each index slot.
+BUILD_JOB_THREAD_COUNT = 2
 
 
 class EmbedJob(msgspec.Struct, frozen=True, tag=True):

@@ -26,6 +26,7 @@ from tenbridge.node.repair import DatabaseRepair, restart_process
 from tenbridge.node.samples import SiteSampler
 from tenbridge.node.scrubbing import VectorScrubber
 from tenbridge.node.search_service import SearchService
+from tenbridge.node.segment_sharing import SegmentSharing
 from tenbridge.node.shards import LocalShards
 from tenbridge.node.slots import VersionSlots
 from tenbridge.node.status import StatusService
@@ -88,7 +89,9 @@ async def _run_services(
     control = SiteControl(network, shards, models, verifier, tasks)
     embedder = RowEmbedder(network, shards, models, worker, directory, settings)
     backfill = Backfill(network, shards, embedder, tasks)
-    eraser = Eraser(shards, slots, IndexMaintenance(shards, models, sampler, worker, tasks), terms, directory)
+    sharing = SegmentSharing(network, shards, slots.directory)
+    indexes = IndexMaintenance(shards, models, sampler, worker, sharing, tasks)
+    eraser = Eraser(shards, slots, indexes, terms, sharing, directory)
     ErasureService(network, shards, eraser, audit, directory, settings.erasure_deadline_s, tasks)
     BackupService(network, shards, DocumentService(network, shards, slots, control, tasks), tasks)
     CaseDeletionService(network, shards)

@@ -1,4 +1,4 @@
-"""The worker process: runs its node's heavy jobs at low priority, one build and one round at a time."""
+"""The worker process: runs its node's heavy jobs at low priority."""
 
 import logging
 import os
@@ -15,7 +15,14 @@ from tenbridge.encoder.base import Encoder
 from tenbridge.encoder.loading import load_encoder
 from tenbridge.errors import TenbridgeError, UnavailableError
 from tenbridge.index.jobs import IndexJob, run_index_job
-from tenbridge.node.jobs import EMBED_JOB_THREAD_COUNT, JOB_HEADER, BuildJob, EmbedJob, JobReply
+from tenbridge.node.jobs import (
+    BUILD_JOB_THREAD_COUNT,
+    EMBED_JOB_THREAD_COUNT,
+    JOB_HEADER,
+    BuildJob,
+    EmbedJob,
+    JobReply,
+)
 from tenbridge.protocol.documents import Document
 from tenbridge.service import configure_logging
 from tenbridge.training.jobs import TrainingJob, run_training_job
@@ -72,7 +79,7 @@ def main() -> None:
     output_lock = threading.Lock()
     executors: dict[type, ThreadPoolExecutor] = {
         EmbedJob: ThreadPoolExecutor(EMBED_JOB_THREAD_COUNT),
-        BuildJob: ThreadPoolExecutor(1),
+        BuildJob: ThreadPoolExecutor(BUILD_JOB_THREAD_COUNT),
     }
     training_executor = ThreadPoolExecutor(1)
     while len(header := sys.stdin.buffer.read(JOB_HEADER.size)) == JOB_HEADER.size:

@@ -1,6 +1,8 @@
 """Calls between the nodes of one site."""
 
-from msgspec import Struct
+from typing import Annotated
+
+from msgspec import Meta, Struct
 
 from tenbridge.protocol.method import Caller, Empty, Method
 from tenbridge.protocol.versions import (
@@ -28,6 +30,21 @@ class VectorReply(Struct, frozen=True):
     rows: bytes = b""
     vectors: bytes = b""
     is_pending: bool = False
+
+
+class SegmentRequest(Struct, frozen=True):
+    """Asks for a part of the file of an index's first segment."""
+
+    sha256: str
+    offset: Annotated[int, Meta(ge=0)]
+    generation: int
+
+
+class SegmentChunk(Struct, frozen=True):
+    """`content` is empty at the end of the file, and while there is no file."""
+
+    content: bytes
+    is_building: bool
 
 
 class PairsRequest(Struct, frozen=True):
@@ -59,6 +76,7 @@ REPLICATE = Method("replicate", tuple[int, bytes], Empty, _NODE)
 ANNOUNCE_RECORD = Method("announce_record", Signed, Empty, _NODE)
 FETCH_MODEL = Method("fetch_model", str, Empty, _NODE)
 GET_VECTORS = Method("get_vectors", VectorRequest, VectorReply, _NODE, bulk=True)
+READ_SEGMENT = Method("read_segment", SegmentRequest, SegmentChunk, _NODE, bulk=True)
 SAMPLE_PAIRS = Method("sample_pairs", PairsRequest, PairsReply, _NODE, bulk=True)
 SAMPLE_TEXTS = Method("sample_texts", TextsRequest, list[str], _NODE, bulk=True)
 
