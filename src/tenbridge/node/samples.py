@@ -7,13 +7,15 @@ from itertools import islice
 
 import numpy as np
 
+from tenbridge.index.bitmaps import get_bits
 from tenbridge.machine_load import machine_load
 from tenbridge.node.shards import LocalShards, ShardReplica
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.site import SAMPLE_PAIRS, SAMPLE_TEXTS, PairsReply, PairsRequest, TextsRequest
+from tenbridge.storage.rows import RowSnapshot
 from tenbridge.transport.network import Network
 
-# One page is read in one event-loop turn.
+# The pairs of one page are listed in one event-loop turn.
 PAGE_SIZE = 64
 MAX_TEXT_CHARACTERS = 8_192
 BUSY_ROWS_PER_S = 2_500
@@ -23,14 +25,20 @@ CALIBRATION_QUERY_COUNT = 512
 _END_KEY = b"\xff" * 33
 
 
-def _sample_live_rows(replica: ShardReplica, count: int, generator: np.random.Generator) -> list[int]:
-    live_rows = replica.shared_rows.find_live_rows()
+def _sample_live_rows(snapshot: RowSnapshot, count: int, generator: np.random.Generator) -> list[int]:
+    """Listing all rows of a large shard would hold the event loop, so random rows are tried first."""
+    drawn_rows = generator.choice(snapshot.row_count, min(4 * count, snapshot.row_count), replace=False)
+    live_rows = drawn_rows[get_bits(snapshot.liveness, drawn_rows)]
+    if len(live_rows) < count:
+        live_rows = snapshot.find_live_rows()
     rows: list[int] = generator.choice(live_rows, min(count, len(live_rows)), replace=False).tolist()
     return rows
 
 
-def _read_texts(replica: ShardReplica, rows: list[int]) -> list[str]:
-    return [document.text[:MAX_TEXT_CHARACTERS] for document in replica.open_reader().read_documents(rows)]
+async def _read_texts(replica: ShardReplica, rows: list[int]) -> list[str]:
+    """In a thread, because each row of a large shard may need a disk read."""
+    documents = await asyncio.to_thread(replica.open_reader().read_documents, rows)
+    return [document.text[:MAX_TEXT_CHARACTERS] for document in documents]
 
 
 class SiteSampler:
@@ -84,12 +92,11 @@ class SiteSampler:
         for replica in self._shards.replicas.values():
             pairs = list(islice(replica.state.store.scan_pairs(b""), share // 2))
             queries += [pair.query for _, pair in pairs]
-            rows = _sample_live_rows(replica, share - len(pairs), np.random.default_rng())
-            for words in map(str.split, _read_texts(replica, rows)):
+            rows = _sample_live_rows(replica.shared_rows, share - len(pairs), np.random.default_rng())
+            for words in map(str.split, await _read_texts(replica, rows)):
                 length = random.randint(4, 10)
                 start = random.randint(0, max(len(words) - length, 0))
                 queries.append(" ".join(words[start : start + length]))
-            await asyncio.sleep(0)
         return queries
 
     async def _read_pair_page(self, caller: Identity, request: PairsRequest) -> PairsReply:
@@ -108,14 +115,15 @@ class SiteSampler:
             if (row := store.find_row(pair.document_id)) is not None and store.shared_rows.is_live(row):
                 queries.append(pair.query)
                 rows.append(row)
-        return PairsReply(list(zip(queries, _read_texts(replica, rows), strict=True)), next_key)
+        return PairsReply(list(zip(queries, await _read_texts(replica, rows), strict=True)), next_key)
 
     async def _read_text_page(self, caller: Identity, request: TextsRequest) -> list[str]:
         replica = self._shards.get_replica(request.shard)
         await replica.log.confirm_read()
         sample_key, rows = self._text_samples.get(request.shard, (None, []))
         if sample_key != (request.seed, request.limit):
-            rows = _sample_live_rows(replica, request.limit, np.random.default_rng(request.seed))
+            generator = np.random.default_rng(request.seed)
+            rows = _sample_live_rows(replica.shared_rows, request.limit, generator)
             self._text_samples[request.shard] = ((request.seed, request.limit), rows)
         page_rows = rows[request.page * PAGE_SIZE :][:PAGE_SIZE]
-        return _read_texts(replica, [row for row in page_rows if replica.rows.is_live(row)])
+        return await _read_texts(replica, [row for row in page_rows if replica.rows.is_live(row)])

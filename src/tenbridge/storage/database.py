@@ -11,7 +11,6 @@ from pathlib import Path
 from rocksdict import (
     AccessType,
     BlockBasedOptions,
-    Cache,
     Checkpoint,
     DBCompressionType,
     Options,
@@ -24,7 +23,6 @@ from tenbridge.files import sync_path
 
 logger = logging.getLogger(__name__)
 
-BLOCK_CACHE_BYTES = 64 * 1024 * 1024
 WRITE_BUFFER_BYTES = 32 * 1024 * 1024
 KEYS_PER_GIL_RELEASE = 512
 
@@ -35,7 +33,8 @@ _CORRUPTION_MARKER = "CORRUPT"
 def _create_options() -> Options:
     table_options = BlockBasedOptions()
     table_options.set_bloom_filter(10, False)
-    table_options.set_block_cache(Cache(BLOCK_CACHE_BYTES))
+    # Hits are spread over all documents, so a block cache would only add a third to each read.
+    table_options.disable_cache()
     options = Options(raw_mode=True)
     options.create_if_missing(True)
     options.set_block_based_table_factory(table_options)
