@@ -70,5 +70,6 @@ On this model floors now save 17% of the reranks and no CPU time that we could m
 ## Decision
 
 Gateways send no floors. The safe variant saved nothing that we could measure, repeated 0.5% of the queries, which
-is half of the p99 allowance, and disclosed a statistic of earlier results. The policy stays in
-`benchmarks/alternatives/score_floors.py`; it may pay with a model whose k-th scores vary less.
+is half of the p99 allowance, and disclosed a statistic of earlier results. Floors were then removed from the scan. Commit
+0a2dbc9 has the scan with floors, the policy (`benchmarks/alternatives/score_floors.py`) and `benchmarks.index.floors`.
+They may pay with a model whose k-th scores vary less.

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.corpus import QueryGenerator, compute_site_sizes, get_corpus
+from benchmarks.corpus import Corpus, QueryGenerator, compute_site_sizes, get_corpus
 from benchmarks.quality.simulation import aggregate_updates
 from tenbridge.config import Settings
 from tenbridge.encoder.loading import create_initial_model, load_encoder
@@ -67,6 +67,18 @@ def encode_chunk(model_path: Path, seed: int, site: int, size: int, start: int) 
     return load_encoder(model_path).encode_documents(texts).astype(np.float16)
 
 
+def generate_sample_queries(corpus: Corpus, site: int, size: int) -> list[str]:
+    """Alternate training queries and short excerpts of documents, which a node calibrates with."""
+    random, count = np.random.default_rng(site), QUERY_COUNT // 2
+    pairs = corpus.generate_training_pairs(site, size, count)
+    texts = corpus.generate_texts(site, random.integers(size, size=count))
+    samples = []
+    for (query, _), words in zip(pairs, map(str.split, texts), strict=True):
+        length = random.integers(4, 11)
+        samples += [query, " ".join(words[random.integers(len(words) - length) :][:length])]
+    return samples
+
+
 def write_synthetic_dataset(model_path: Path, options: argparse.Namespace) -> None:
     directory, corpus = options.directory, get_corpus(options.seed)
     sizes = compute_site_sizes(options.documents, options.sites)
@@ -81,7 +93,7 @@ def write_synthetic_dataset(model_path: Path, options: argparse.Namespace) -> No
         ]
         for site, chunks in enumerate(site_chunks):
             np.save(directory / f"vectors-{site}.npy", np.concatenate(list(chunks)))
-            samples = [text for text, _ in corpus.generate_training_pairs(site, sizes[site], QUERY_COUNT)]
+            samples = generate_sample_queries(corpus, site, sizes[site])
             np.save(directory / f"samples-{site}.npy", encoder.encode_queries(samples))
     queries = QueryGenerator(corpus, sizes, options.seed + 1).generate_queries(QUERY_COUNT)
     np.save(directory / "queries.npy", encoder.encode_queries([query.text for query in queries]))

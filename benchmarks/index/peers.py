@@ -147,7 +147,7 @@ def main() -> None:
     dataset.queries = dataset.queries[: options.queries].astype(np.float16).astype(np.float32)
     dataset.limits = dataset.limits[: options.queries]
     exact_scores = compute_exact_scores(dataset, sites)
-    recall = compute_recalls(run_queries(dataset, sites, 1, [])[0], exact_scores, 10).mean()
+    recall = compute_recalls(run_queries(dataset, sites, 1)[0], exact_scores, 10).mean()
     print(f"native: recall@10 {recall:.3f}", flush=True)
 
     with ThreadPoolExecutor(options.threads) as pool:
@@ -162,7 +162,7 @@ def main() -> None:
                 print("  no setting reaches the native recall")
             for size in options.batch_sizes:
                 runs = [
-                    f"{run_queries(dataset, sites, size, [])[1]:.3f}/"
+                    f"{run_queries(dataset, sites, size)[1]:.3f}/"
                     f"{peer.measure_milliseconds(effort, size):.3f}"
                     for _ in range(REPEAT_COUNT)
                 ]

@@ -13,6 +13,8 @@ import numpy as np
 from benchmarks.index.dataset import Dataset
 from benchmarks.index.sites import Site, compute_recalls, select_scores
 
+SAMPLE_COUNT = 512
+
 
 def report_recall(name: str, site: Site, queries: np.ndarray, limit: int = 10) -> None:
     if len(queries) == 0:
@@ -38,7 +40,7 @@ def main() -> None:
 
     with tempfile.TemporaryDirectory() as directory:
 
-        def build_site(name: str, site_vectors: np.ndarray, sample_count: int = 256) -> Site:
+        def build_site(name: str, site_vectors: np.ndarray, sample_count: int = SAMPLE_COUNT) -> Site:
             site = Site(Path(directory) / name, vectors.shape[1])
             site.add_vectors(site_vectors, samples[:sample_count])
             return site
@@ -47,7 +49,7 @@ def main() -> None:
         print(f"{len(vectors)} vectors, build {site.build_seconds / len(vectors) * 1e6:.1f} us per vector")
         for limit in (1, 10, 100, 1000):
             report_recall("short queries", site, short, limit)
-        report_recall("the site's own queries", site, samples[256:])
+        report_recall("the site's own queries", site, samples[SAMPLE_COUNT:])
         for limit in (10, 100):
             report_recall("long queries", site, long, limit)
         report_recall("documents as queries", site, vectors[:300].astype(np.float32))
@@ -70,7 +72,7 @@ def main() -> None:
         first, *additions = np.split(ordered, boundaries)
         site = build_site("new topics", first)
         for added in additions:
-            site.add_vectors(added, samples[:256])
+            site.add_vectors(added, samples[:SAMPLE_COUNT])
         report_recall("new topics in later segments", site, short)
 
 

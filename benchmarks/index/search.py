@@ -14,6 +14,7 @@ import numpy as np
 
 from benchmarks.index.dataset import Dataset
 from benchmarks.index.sites import Site, compute_recalls, select_scores
+from tenbridge._native import scan
 
 
 def open_sites(dataset: Dataset, directory: Path) -> list[Site]:
@@ -44,48 +45,51 @@ def load_exact_scores(dataset: Dataset, sites: list[Site]) -> list[np.ndarray]:
     return list(np.load(path).values())
 
 
-def run_queries(
-    dataset: Dataset, sites: list[Site], batch_size: int, floors: list[float]
-) -> tuple[list[np.ndarray], float]:
+def run_queries(dataset: Dataset, sites: list[Site], batch_size: int) -> tuple[list[np.ndarray], float]:
     """Return the merged scores, and the CPU milliseconds per query without the merge."""
+    scans = [site.prepare_scan() for site in sites]
     scores, seconds = [], 0.0
     for start in range(0, len(dataset.queries), batch_size):
         batch = slice(start, start + batch_size)
-        queries, limits, batch_floors = dataset.queries[batch], dataset.limits[batch].tolist(), floors[batch]
+        queries, limits = dataset.queries[batch].tobytes(), tuple(dataset.limits[batch].tolist())
         start_time = time.thread_time()
-        blocks = [site.search(queries, limits, floors=batch_floors) for site in sites]
+        blocks = [prepared.search(queries, limits) for prepared in scans]
         seconds += time.thread_time() - start_time
         scores += select_scores(blocks, limits)
     return scores, seconds / len(scores) * 1e3
 
 
-def compute_floors(dataset: Dataset, exact_scores: list[np.ndarray], quantile: float) -> list[float]:
-    """Return, for each query, the `quantile` of the k-th scores of all queries with the same k."""
-    last_scores = np.array([scores[-1] for scores in exact_scores])
-    return [float(np.quantile(last_scores[dataset.limits == limit], quantile)) for limit in dataset.limits]
+def count_work(sites: list[Site], queries: np.ndarray, limit: int) -> np.ndarray:
+    """Return the mean numbers of postings scanned and rows reranked, per query and site."""
+    counts = [
+        scan.search(prepared.shards, prepared.segments, queries, prepared.dimension, (limit,) * len(queries))[
+            1:
+        ]
+        for prepared in map(Site.prepare_scan, sites)
+    ]
+    return np.mean(counts, axis=0) / len(queries)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("dataset", type=Path)
     parser.add_argument("index_directory", type=Path)
-    parser.add_argument("--batch-sizes", type=int, nargs="+", default=[1, 4, 16])
-    parser.add_argument("--floor-quantiles", type=float, nargs="*", default=[])
+    parser.add_argument("--batch-sizes", type=int, nargs="+", default=[1, 8, 30])
     options = parser.parse_args()
     dataset = Dataset(options.dataset)
     sites = open_sites(dataset, options.index_directory)
     exact_scores = load_exact_scores(dataset, sites)
     is_long = dataset.limits > 10
-    for quantile in (None, *options.floor_quantiles):
-        floors = [] if quantile is None else compute_floors(dataset, exact_scores, quantile)
-        results = {size: run_queries(dataset, sites, size, floors) for size in options.batch_sizes}
-        scores = results[options.batch_sizes[0]][0]
-        print(
-            f"floor quantile {quantile}: recall@10 {compute_recalls(scores, exact_scores, 10).mean():.3f},",
-            f"recall@100 {compute_recalls(scores, exact_scores, 100)[is_long].mean():.3f};",
-            ", ".join(f"batch {size}: {result[1]:.2f} ms" for size, result in results.items()),
-            flush=True,
-        )
+    for limit in np.unique(dataset.limits).tolist():
+        scanned_count, reranked_count = count_work(sites, dataset.queries[dataset.limits == limit], limit)
+        print(f"k={limit}: {scanned_count:.0f} postings and {reranked_count:.0f} reranks per query and site")
+    results = {size: run_queries(dataset, sites, size) for size in options.batch_sizes}
+    scores = results[options.batch_sizes[0]][0]
+    print(
+        f"recall@10 {compute_recalls(scores, exact_scores, 10).mean():.3f},",
+        f"recall@100 {compute_recalls(scores, exact_scores, 100)[is_long].mean():.3f};",
+        ", ".join(f"batch {size}: {result[1]:.2f} ms" for size, result in results.items()),
+    )
 
 
 if __name__ == "__main__":

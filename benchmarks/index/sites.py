@@ -8,7 +8,7 @@ import numpy as np
 
 from tenbridge.index.hits import select_hits
 from tenbridge.index.jobs import run_index_job
-from tenbridge.index.version_index import VersionIndex
+from tenbridge.index.version_index import PreparedScan, VersionIndex
 from tenbridge.storage.rows import RowSnapshot
 
 SHARD_COUNT = 8
@@ -61,10 +61,11 @@ class Site:
             shard: create_snapshot(shard, is_live[shard::SHARD_COUNT]) for shard in range(SHARD_COUNT)
         }
 
-    def search(
-        self, queries: np.ndarray, limits: Sequence[int], exact: bool = False, floors: Sequence[float] = ()
-    ) -> bytes:
-        return self.index.search(self.snapshots, queries, limits, exact, floors)
+    def search(self, queries: np.ndarray, limits: Sequence[int], exact: bool = False) -> bytes:
+        return self.index.search(self.snapshots, queries, limits, exact)
+
+    def prepare_scan(self) -> PreparedScan:
+        return self.index.prepare_scan(self.snapshots, exact=False)
 
     def measure_bytes_per_document(self) -> float:
         return sum(path.stat().st_blocks * 512 for path in self.directory.iterdir()) / self.row_count

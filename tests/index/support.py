@@ -75,9 +75,9 @@ class IndexedShards:
             assert len(jobs) < 20
         return jobs
 
-    def search(self, queries, limit, exact=False, shards=None, floors=()):
+    def search(self, queries, limit, exact=False, shards=None):
         limits = [limit] * len(queries)
-        block = self.index.search(self.get_snapshots(shards), queries, limits, exact, floors)
+        block = self.index.search(self.get_snapshots(shards), queries, limits, exact)
         return [[hit[1:] for hit in hits] for hits in select_hits([block], limits)]
 
     def uses_segments(self, shards=None):
@@ -92,15 +92,13 @@ class IndexedShards:
         vectors = np.concatenate([self.vectors[shard][self.is_live[shard]] for shard in shards])
         return ids, queries @ vectors.astype(np.float32).T
 
-    def measure_recall(self, queries, limit=10, exact=False, shards=None, floors=()):
+    def measure_recall(self, queries, limit=10, exact=False, shards=None):
         """Check that every list is full, distinct, live and exactly scored. Return recall, ties allowed."""
         ids, scores = self.compute_scores(queries, shards)
         indexes = {document_id: index for index, document_id in enumerate(ids)}
         expected_count = min(limit, len(ids))
         recalls = []
-        for hits, query_scores in zip(
-            self.search(queries, limit, exact, shards, floors), scores, strict=True
-        ):
+        for hits, query_scores in zip(self.search(queries, limit, exact, shards), scores, strict=True):
             assert len(hits) == len(dict(hits)) == expected_count
             expected_scores = query_scores[[indexes[document_id] for document_id, _ in hits]]
             np.testing.assert_allclose([score for _, score in hits], expected_scores, atol=1e-5)

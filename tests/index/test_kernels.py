@@ -6,10 +6,22 @@ import pytest
 from tenbridge._native import scan
 from tenbridge.index.codebook import Codebook, pad_dimension
 from tenbridge.index.hits import list_hit_rows
+from tenbridge.index.segment import Effort
 from tests.index.support import IndexedShards, create_snapshot, create_vectors
 
 pytestmark = pytest.mark.usefixtures("instruction_set")
 DIMENSIONS = [5, 64, 128, 200, 1024]
+
+
+def create_codebook(list_count, dimension):
+    return Codebook(0.3 * create_vectors(1, dimension, 4)[0], create_vectors(list_count, dimension, 1))
+
+
+def create_segment_view(codebook, row_count, probe_margin, error_margin, arrays):
+    effort = Effort(probe_margin, error_margin, score_ratio=1, mean_projection=0.5, spread=1)
+    return scan.SegmentView(
+        codebook.dimension, {0: row_count}, effort, codebook.mean, codebook.groups, *arrays
+    )
 
 
 def create_shard_view(vectors, ids):
@@ -25,9 +37,29 @@ def encode_postings(codebook, vectors, lists):
     rows, vector_rows = np.zeros(lists.size, np.uint32), np.arange(len(vectors), dtype=np.uint32)
     cursors = offsets[:-1].copy()
     scan.write_postings(
-        codebook.dimension, codebook.centroids, vectors, vector_rows, lists, cursors, blocks, rows
+        codebook.dimension,
+        codebook.mean,
+        codebook.centroids,
+        vectors,
+        vector_rows,
+        lists,
+        cursors,
+        blocks,
+        rows,
     )
     return offsets, blocks, rows
+
+
+def count_work_after_first_hit(segment, column, queries):
+    """Return the postings scanned and rows reranked in `segment`, after an earlier one has found row 0."""
+    dimension = column.shape[1]
+    codebook = create_codebook(16, dimension)
+    arrays = encode_postings(codebook, column[:1], codebook.assign_lists(column[:1], 2).lists)
+    first_segment = create_segment_view(codebook, len(column), 1e6, 1e6, arrays)
+    shards, limits = (create_shard_view(column, [""] * len(column)),), (1,) * len(queries)
+    first_counts = scan.search(shards, (first_segment,), queries, dimension, limits)[1:]
+    counts = scan.search(shards, (first_segment, segment), queries, dimension, limits)[1:]
+    return np.subtract(counts, first_counts)
 
 
 def decode_postings(codebook, offsets, blocks):
@@ -36,59 +68,88 @@ def decode_postings(codebook, offsets, blocks):
     fields = fields.reshape(-1, fields.shape[2])[: offsets[-1]]
     signs = 2.0 * np.unpackbits(fields[:, :-2], axis=1, bitorder="little")[:, : codebook.dimension] - 1
     centroids = np.repeat(codebook.centroids, np.diff(offsets), axis=0).astype(np.float64)
-    return centroids, signs, fields[:, -2] / 128 - 0.5, (fields[:, -1] / 255) ** 2
+    return centroids, signs, fields[:, -2] / 100 - 0.5, (fields[:, -1] / 255) ** 2
 
 
 @pytest.mark.parametrize("dimension", DIMENSIONS)
 @pytest.mark.parametrize("list_count", [16, 208])
 def test_first_list_is_the_nearest_centroid(dimension, list_count):
-    codebook = Codebook(create_vectors(list_count, dimension, 1))
+    codebook = create_codebook(list_count, dimension)
     vectors = create_vectors(203, dimension, 2).astype(np.float16)
-    lists = codebook.assign_lists(vectors, 2)
-    scores = vectors.astype(np.float32) @ codebook.centroids.astype(np.float32).T
+    lists = codebook.assign_lists(vectors, 2).lists
+    scores = (vectors - codebook.mean) @ codebook.centroids.astype(np.float32).T
     np.testing.assert_allclose(scores[np.arange(len(vectors)), lists[:, 0]], scores.max(axis=1), atol=0.01)
     assert (lists[:, 0] != lists[:, 1]).all()
-    assert (codebook.assign_lists(vectors, 1)[:, 0] == lists[:, 0]).all()
+    assert (codebook.assign_lists(vectors, 1).lists[:, 0] == lists[:, 0]).all()
+
+
+@pytest.mark.parametrize("dimension", DIMENSIONS[1:])
+@pytest.mark.parametrize("lists_per_vector", [1, 2])
+def test_weights_solve_the_least_squares_problem(dimension, lists_per_vector):
+    codebook = create_codebook(48, dimension)
+    vectors = create_vectors(70, dimension, 2).astype(np.float16)
+    for vector, lists, weights in zip(
+        vectors, *codebook.assign_lists(vectors, lists_per_vector), strict=True
+    ):
+        expected = np.linalg.lstsq(codebook.centroids[lists].T.astype(np.float32), vector - codebook.mean)[0]
+        np.testing.assert_allclose(weights, expected, atol=0.005)
+
+
+@pytest.mark.parametrize("dimension", DIMENSIONS)
+@pytest.mark.parametrize("query_count", [1, 7, 35])
+def test_scan_reads_the_lists_whose_reference_score_reaches_the_limit(dimension, query_count):
+    """A first segment fixes the threshold at zero, so the limit is `-probe_margin`."""
+    count, limit, tolerance = 1500, 0.5 / np.sqrt(dimension), 0.002 + 0.03 / np.sqrt(dimension)
+    codebook = Codebook(np.zeros(dimension, np.float32), create_vectors(304, dimension, 1))
+    vectors, queries = (
+        create_vectors(count, dimension, 2).astype(np.float16),
+        create_vectors(query_count, dimension, 3),
+    )
+    arrays = encode_postings(codebook, vectors, codebook.assign_lists(vectors, 2).lists)
+    effort = Effort(-limit, error_margin=0, score_ratio=0, mean_projection=0.5, spread=1)
+    segment = scan.SegmentView(dimension, {0: count}, effort, codebook.mean, codebook.groups, *arrays)
+    scanned_count, _ = count_work_after_first_hit(segment, np.zeros((count, dimension), np.float16), queries)
+    scores, sizes = queries @ codebook.centroids.T, np.diff(arrays[0])
+    assert np.sum((scores >= limit + tolerance) * sizes) <= scanned_count
+    assert scanned_count <= np.sum((scores >= limit - tolerance) * sizes)
 
 
 @pytest.mark.parametrize("dimension", DIMENSIONS)
 def test_postings_match_reference_encoding(dimension):
-    codebook = Codebook(create_vectors(32, dimension, 1))
+    codebook = create_codebook(32, dimension)
     vectors = create_vectors(301, dimension, 2).astype(np.float16)
-    offsets, blocks, rows = encode_postings(codebook, vectors, codebook.assign_lists(vectors, 2))
+    offsets, blocks, rows = encode_postings(codebook, vectors, codebook.assign_lists(vectors, 2).lists)
     centroids, signs, weights, scales = decode_postings(codebook, offsets, blocks)
-    projections = np.sum(vectors[rows] * centroids, axis=1)
-    residuals = vectors[rows] - projections[:, None] * centroids
+    centered = vectors[rows] - codebook.mean
+    projections = np.sum(centered * centroids, axis=1)
+    residuals = centered - projections[:, None] * centroids
     assert (signs * residuals > -2e-4).all()
     expected_scales = np.sum(residuals**2, axis=1) / np.abs(residuals).sum(axis=1)
     np.testing.assert_allclose(np.sqrt(scales), np.sqrt(expected_scales), atol=0.003)
     expected_weights = projections - scales * np.sum(centroids * signs, axis=1)
-    np.testing.assert_allclose(weights, expected_weights.clip(-0.5, 255 / 128 - 0.5), atol=0.005)
+    np.testing.assert_allclose(weights, expected_weights.clip(-0.5, 255 / 100 - 0.5), atol=0.006)
 
 
 @pytest.mark.parametrize("dimension", DIMENSIONS)
-def test_scan_reranks_the_postings_whose_reference_bound_reaches_the_floor(dimension):
-    """The column holds vectors that score below the floor, so the floor stays the threshold."""
+def test_scan_reranks_the_postings_whose_reference_bound_reaches_the_threshold(dimension):
+    """All vectors of the column have the same score, which therefore stays the threshold."""
     count, error_margin = 1500, 0.8
-    codebook = Codebook(create_vectors(80, dimension, 1))
+    codebook = create_codebook(80, dimension)
     vectors, query = create_vectors(count, dimension, 2).astype(np.float16), create_vectors(1, dimension, 3)
-    offsets, blocks, rows = encode_postings(codebook, vectors, codebook.assign_lists(vectors, 2))
+    offsets, blocks, rows = encode_postings(codebook, vectors, codebook.assign_lists(vectors, 2).lists)
     centroids, signs, weights, scales = decode_postings(codebook, offsets, blocks)
     centroid_scores = centroids @ query[0]
     margins = error_margin * np.sqrt(np.maximum(1 - centroid_scores**2, 0.01))
-    bounds = weights * centroid_scores + scales * (signs @ query[0] + margins)
-    floor, tolerance = np.quantile(bounds, 0.7), 0.02
+    bounds = codebook.mean @ query[0] + weights * centroid_scores + scales * (signs @ query[0] + margins)
+    threshold, tolerance = np.quantile(bounds, 0.7), 0.02
 
-    shard = create_shard_view(np.tile(-query, (count, 1)).astype(np.float16), [""] * count)
-    effort = (-1e6, 0, 0, error_margin)
-    segment = scan.SegmentView(
-        dimension, {0: count}, codebook.step, effort, codebook.groups, offsets, blocks, rows
-    )
-    block, scanned_count, reranked_count = scan.search((shard,), (segment,), query, dimension, (1,), (floor,))
+    segment = create_segment_view(codebook, count, 1e6, error_margin, (offsets, blocks, rows))
+    column = np.tile(threshold * query, (count, 1)).astype(np.float16)
+    scanned_count, reranked_count = count_work_after_first_hit(segment, column, query)
     assert scanned_count == 2 * count
-    assert len(list_hit_rows(block)) == 1
-    # The first batch is reranked whatever its bounds, to fill the list.
-    assert np.sum(bounds >= floor + tolerance) <= reranked_count <= np.sum(bounds >= floor - tolerance) + 32
+    assert (
+        np.sum(bounds >= threshold + tolerance) <= reranked_count <= np.sum(bounds >= threshold - tolerance)
+    )
 
 
 @pytest.mark.parametrize("dimension", [24, 128, 384])
@@ -102,27 +163,42 @@ def test_built_segment_reaches_recall_target(tmp_path, dimension):
 
 def test_ties_beyond_the_queue_capacity_are_all_reranked():
     count = 70_000
-    codebook = Codebook(create_vectors(16, 8, 1))
+    codebook = create_codebook(16, 8)
     query = create_vectors(1, 8, 2)
     vectors = np.repeat(query, count, axis=0).astype(np.float16)
-    arrays = encode_postings(codebook, vectors, codebook.assign_lists(vectors, 2))
-    segment = scan.SegmentView(8, {0: count}, codebook.step, (0.5, 0, 0, 2), codebook.groups, *arrays)
+    arrays = encode_postings(codebook, vectors, codebook.assign_lists(vectors, 2).lists)
+    segment = create_segment_view(codebook, count, 0.5, 2, arrays)
     shard = create_shard_view(vectors, [f"{count - row:05}" for row in range(count)])
-    block, _, _ = scan.search((shard,), (segment,), query, 8, (3,), ())
+    block, _, _ = scan.search((shard,), (segment,), query, 8, (3,))
     assert list_hit_rows(block) == [(0, count - 1), (0, count - 2), (0, count - 3)]
 
 
 def test_inconsistent_arrays_are_refused():
-    codebook = Codebook(create_vectors(16, 8, 1))
+    codebook = create_codebook(16, 8)
     vectors = create_vectors(4, 8, 2).astype(np.float16)
-    offsets, blocks, rows = encode_postings(codebook, vectors, codebook.assign_lists(vectors, 2))
+    offsets, blocks, rows = encode_postings(codebook, vectors, codebook.assign_lists(vectors, 2).lists)
+    arguments = 8, codebook.mean, codebook.groups, codebook.centroids, vectors, 1
     with pytest.raises(ValueError, match="lists has size=12"):
-        scan.assign_lists(8, codebook.groups, codebook.centroids, vectors, 1, np.zeros(3, np.uint32))
+        scan.assign_lists(*arguments, np.zeros(3, np.uint32), np.zeros(4, np.float32))
+    with pytest.raises(ValueError, match="weights has size=12"):
+        scan.assign_lists(*arguments, np.zeros(4, np.uint32), np.zeros(3, np.float32))
+    with pytest.raises(ValueError, match="mean has size=28"):
+        scan.SegmentView(
+            8, {0: 4}, (0, 0, 0, 0, 1), codebook.mean[:7], codebook.groups, offsets, blocks, rows
+        )
     with pytest.raises(ValueError, match="out of range"):
         scan.write_postings(
-            8, codebook.centroids, vectors, rows[:4].copy(), rows + 16, offsets[:-1], blocks, rows
+            8,
+            codebook.mean,
+            codebook.centroids,
+            vectors,
+            rows[:4].copy(),
+            rows + 16,
+            offsets[:-1],
+            blocks,
+            rows,
         )
     with pytest.raises(ValueError, match="offsets does not ascend"):
-        scan.SegmentView(8, {0: 4}, 1, (0, 0, 0, 0), codebook.groups, offsets + 1, blocks, rows)
+        create_segment_view(codebook, 4, 0, 0, (offsets + 1, blocks, rows))
     with pytest.raises(ValueError, match="row_count=5"):
         scan.ShardView(0, 8, 5, vectors, blocks, blocks, np.zeros(6, np.uint64), blocks)

@@ -3,8 +3,6 @@
 import numpy as np
 import pytest
 
-from tenbridge._native import scan
-from tenbridge.errors import InvalidRequestError
 from tests.index.support import IndexedShards, create_vectors, normalize_rows
 
 DIMENSION = 128
@@ -65,32 +63,8 @@ def test_query_norm_does_not_matter(node, norm):
         assert np.mean(overlaps) > 9.9
 
 
-def test_floor_keeps_the_hits_above_it_and_the_list_length(node):
-    floors = np.sort(node.compute_scores(QUERIES)[1], axis=1)[:, -3] - 1e-6
-    results = node.search(QUERIES, 10, floors=floors.tolist())
-    found_counts = [
-        sum(score >= floor for _, score in hits) for hits, floor in zip(results, floors, strict=True)
-    ]
-    assert np.mean(found_counts) / 3 >= 0.95
-    assert 0 < node.measure_recall(QUERIES, floors=[np.inf] * len(QUERIES)) < 0.9
-    assert node.measure_recall(QUERIES, exact=True, floors=[np.inf] * len(QUERIES)) == 1
-    with pytest.raises(InvalidRequestError, match="NaN"):
-        node.search(QUERIES[:1], 10, floors=[np.nan])
-    with pytest.raises(InvalidRequestError, match="floors has length=1"):
-        node.search(QUERIES, 10, floors=[0.5])
-
-
-def test_floor_saves_reranks_but_does_not_narrow_the_probe(node):
-    prepared = node.index.prepare_scan(node.get_snapshots(), exact=False)
-    arguments = prepared.shards, prepared.segments, QUERIES.tobytes(), DIMENSION, (10,) * len(QUERIES)
-    _, scanned_count, reranked_count = scan.search(*arguments, ())
-    _, floor_scanned_count, floor_reranked_count = scan.search(*arguments, (0.6,) * len(QUERIES))
-    assert floor_reranked_count < reranked_count
-    assert floor_scanned_count == pytest.approx(scanned_count, rel=0.05)
-
-
 def test_result_does_not_depend_on_the_batch(node):
-    assert [node.search(query[None], 10)[0] for query in QUERIES[:20]] == node.search(QUERIES[:20], 10)
+    assert [node.search(query[None], 10)[0] for query in QUERIES[:40]] == node.search(QUERIES[:40], 10)
 
 
 def create_unusual_vectors(kind, count, seed):

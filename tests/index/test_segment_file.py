@@ -52,7 +52,7 @@ def test_damaged_file_fails_its_checksum_and_is_safe_without_it(node, shard_view
         return
     if segment.header.dimension == DIMENSION:
         queries = create_vectors(2, DIMENSION, 2)
-        block, _, _ = scan.search(shard_views, (segment.view,), queries, DIMENSION, (10, 1000), ())
+        block, _, _ = scan.search(shard_views, (segment.view,), queries, DIMENSION, (10, 1000))
         assert all(node.is_live[shard][row] for shard, row in list_hit_rows(block))
 
 

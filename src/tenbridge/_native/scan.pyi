@@ -22,8 +22,8 @@ class SegmentView:
         self,
         dimension: int,
         stops: dict[int, int],
-        centroid_step: float,
-        effort: tuple[float, float, float, float],
+        effort: tuple[float, float, float, float, float],
+        mean: NDArray[np.float32],
         codebook: NDArray[np.uint8],
         offsets: NDArray[np.uint32],
         blocks: NDArray[np.uint8],
@@ -38,27 +38,32 @@ def search(
     queries: bytes | memoryview | NDArray[np.float32],
     dimension: int,
     limits: tuple[int, ...],
-    floors: tuple[float, ...],
     /,
 ) -> tuple[bytes, int, int]:
     """Return the hit block, and the numbers of postings scanned and rows reranked.
 
-    The rows after the last segment are scanned exactly. `floors` may be empty.
+    The rows after the last segment are scanned exactly.
     """
 
 def assign_lists(
     dimension: int,
+    mean: NDArray[np.float32],
     groups: NDArray[np.uint8],
     centroids: NDArray[np.float16],
     vectors: NDArray[np.float16],
     lists_per_vector: int,
     lists: NDArray[np.uint32],
+    weights: NDArray[np.float32],
     /,
 ) -> None:
-    """Fill `lists` with each vector's nearest centroid and, if `lists_per_vector` is 2, a second one."""
+    """Fill `lists` with each vector's nearest centroid and, if `lists_per_vector` is 2, a second one.
+
+    With `weights`, the centroids add up to the best approximation of the vector minus `mean`.
+    """
 
 def write_postings(
     dimension: int,
+    mean: NDArray[np.float32],
     centroids: NDArray[np.float16],
     vectors: NDArray[np.float16],
     vector_rows: NDArray[np.uint32],

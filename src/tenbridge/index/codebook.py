@@ -1,8 +1,9 @@
-"""Spherical k-means with 7-bit centroids. `_native/scan_source/kernels.h` defines the layout."""
+"""Clustering of centered vectors. `_native/scan_source/kernels.h` defines the layout of the centroids."""
 
 import math
 import os
 from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,12 +13,16 @@ from tenbridge._native import scan
 LANE_COUNT = 16
 TRAINING_ROWS_PER_LIST = 32
 _DIMENSION_MULTIPLE = 64
-_CENTROID_BIAS = 64
-# Reached at 9M rows. Beyond it, scoring the centroids would rival the scan and dominate the build.
+_CENTROID_BIAS = 8
+# Components beyond this many standard deviations are clipped, unless that loses more than coarser steps do.
+_CLIPPING_LIMIT = 2.6
+# Reached at 4M rows. Beyond it, scoring the centroids would rival the scan and dominate the build.
 _MAX_LIST_COUNT = 24_576
-_LISTS_PER_SQUARE_ROOT = 8
-_MIN_ROWS_PER_LIST = 32
-_ITERATION_COUNT = 4
+_LISTS_PER_SQUARE_ROOT = 12
+_MIN_ROWS_PER_LIST = 20
+# Lists per vector in each training iteration. All centroids move at once, and a full step would oscillate.
+_ITERATIONS = (1, 2, 2, 2, 2, 2)
+_STEP_SIZES = {1: 1.0, 2: 0.8}
 # Assignment is most of a large build. Its threads inherit the worker's low priority.
 _SCORES_PER_PART = 1 << 25
 _MAX_THREAD_COUNT = 4
@@ -32,58 +37,91 @@ def choose_list_count(row_count: int) -> int:
     return min(max(round(list_count / LANE_COUNT), 1) * LANE_COUNT, _MAX_LIST_COUNT)
 
 
-class Codebook:
-    """Unit centroids in the directions given, whose number must be a multiple of LANE_COUNT."""
+class Assignment(NamedTuple):
+    """One row per vector, beginning with its nearest centroid."""
 
-    def __init__(self, directions: NDArray[np.float32]) -> None:
+    lists: NDArray[np.uint32]
+    weights: NDArray[np.float32]
+
+
+class Codebook:
+    """Unit centroids for vectors minus `mean`. Their number must be a multiple of LANE_COUNT."""
+
+    def __init__(self, mean: NDArray[np.float32], directions: NDArray[np.float32]) -> None:
+        self.mean = mean
         self.list_count, self.dimension = directions.shape
-        centroids = directions / np.maximum(np.linalg.norm(directions, axis=1, keepdims=True), 1e-20)
-        self.step = max(float(np.abs(centroids).max()), 1e-3) / (_CENTROID_BIAS - 1)
-        integers = np.rint(centroids / self.step)
-        self.centroids: NDArray[np.float16] = (integers * self.step).astype(np.float16)
+        integers = _quantize_directions(directions)
+        steps = 1 / np.maximum(np.linalg.norm(integers, axis=1, keepdims=True), 1)
+        self.centroids: NDArray[np.float16] = (integers * steps).astype(np.float16)
         padding = pad_dimension(self.dimension) - self.dimension
         biased = (np.pad(integers, ((0, 0), (0, padding))) + _CENTROID_BIAS).astype(np.uint8)
-        self.groups = biased.reshape(self.list_count // LANE_COUNT, LANE_COUNT, -1, 4).swapaxes(1, 2).ravel()
+        group_count = self.list_count // LANE_COUNT
+        nibbles = biased.reshape(group_count, LANE_COUNT, -1, 2, 4).swapaxes(1, 2)
+        components = (nibbles[..., 0, :] | nibbles[..., 1, :] << 4).reshape(group_count, -1)
+        step_bytes = steps.astype(np.float32).reshape(group_count, LANE_COUNT).view(np.uint8)
+        self.groups: NDArray[np.uint8] = np.hstack([components, step_bytes]).ravel()
 
-    def assign_lists(self, vectors: NDArray[np.float16], lists_per_vector: int) -> NDArray[np.uint32]:
-        """Return one row of list numbers per vector, beginning with the nearest centroid's."""
-        lists = np.empty((len(vectors), lists_per_vector), np.uint32)
+    def assign_lists(self, vectors: NDArray[np.float16], lists_per_vector: int) -> Assignment:
+        shape = len(vectors), lists_per_vector
+        assignment = Assignment(np.empty(shape, np.uint32), np.empty(shape, np.float32))
 
-        def assign_part(part: NDArray[np.float16], part_lists: NDArray[np.uint32]) -> None:
-            scan.assign_lists(self.dimension, self.groups, self.centroids, part, lists_per_vector, part_lists)
+        def assign_part(
+            part: NDArray[np.float16], lists: NDArray[np.uint32], weights: NDArray[np.float32]
+        ) -> None:
+            scan.assign_lists(
+                self.dimension, self.mean, self.groups, self.centroids, part, lists_per_vector, lists, weights
+            )
 
         part_count = len(vectors) * self.list_count // _SCORES_PER_PART
         if part_count < 2:
-            assign_part(vectors, lists)
-            return lists
+            assign_part(vectors, *assignment)
+            return assignment
         with ThreadPoolExecutor(min(os.cpu_count() or 1, _MAX_THREAD_COUNT)) as pool:
             list(
-                pool.map(assign_part, np.array_split(vectors, part_count), np.array_split(lists, part_count))
+                pool.map(
+                    assign_part, *(np.array_split(array, part_count) for array in (vectors, *assignment))
+                )
             )
-        return lists
-
-    def compute_best_scores(self, vectors: NDArray[np.float16]) -> NDArray[np.float32]:
-        """Return each vector's inner product with its nearest centroid."""
-        nearest = self.centroids[self.assign_lists(vectors, 1)[:, 0]]
-        scores: NDArray[np.float32] = np.einsum("vd,vd->v", vectors, nearest, dtype=np.float32)
-        return scores
+        return assignment
 
 
 def train_codebook(vectors: NDArray[np.float16], list_count: int, random: np.random.Generator) -> Codebook:
-    """Cluster at least one vector. An empty cluster restarts at a random vector."""
+    """Fit centroids so that each of at least one vector is near the mean plus a weighted sum of its two.
+
+    A document on two topics then pulls each centroid toward one topic, where k-means would mix them. An empty
+    cluster restarts at a random vector.
+    """
     # Imported here so that only worker processes load SciPy.
     from scipy import sparse
 
     values = vectors.astype(np.float32)
-    codebook = Codebook(values[np.resize(random.permutation(len(values)), list_count)])
-    for _ in range(_ITERATION_COUNT):
-        lists = codebook.assign_lists(vectors, 1)[:, 0]
+    mean = values.mean(axis=0, dtype=np.float64).astype(np.float32)
+    values -= mean
+    codebook = Codebook(mean, values[np.resize(random.permutation(len(values)), list_count)])
+    for lists_per_vector in _ITERATIONS:
+        lists, weights = codebook.assign_lists(vectors, lists_per_vector)
         membership = sparse.csc_array(
-            (np.ones(len(lists), np.float32), lists, np.arange(len(lists) + 1)),
+            (weights.ravel(), lists.ravel(), np.arange(len(lists) + 1) * lists_per_vector),
             shape=(list_count, len(lists)),
         )
-        sums = membership @ values
-        is_empty = ~sums.any(axis=1)
-        sums[is_empty] = values[random.integers(len(values), size=is_empty.sum())]
-        codebook = Codebook(sums)
+        overlaps, centroids = membership @ membership.T, codebook.centroids.astype(np.float32)
+        residual_sums = membership @ values - overlaps @ centroids
+        directions = overlaps.diagonal()[:, None] * centroids + _STEP_SIZES[lists_per_vector] * residual_sums
+        is_empty = ~directions.any(axis=1)
+        directions[is_empty] = values[random.integers(len(values), size=is_empty.sum())]
+        codebook = Codebook(mean, directions)
     return codebook
+
+
+def _quantize_directions(directions: NDArray[np.float32]) -> NDArray[np.float32]:
+    """Return integers below _CENTROID_BIAS in magnitude, at the better of two scales for each direction."""
+    largest_integer = _CENTROID_BIAS - 1
+    scaled = directions / np.maximum(np.abs(directions).max(axis=1, keepdims=True), 1e-30) * largest_integer
+    deviations = np.maximum(np.sqrt(np.mean(scaled**2, axis=1, keepdims=True)), 1e-3)
+    clipped = np.clip(
+        scaled / deviations * (largest_integer / _CLIPPING_LIMIT), -largest_integer, largest_integer
+    )
+    options = np.rint([scaled, clipped])
+    similarities = np.sum(options * scaled, axis=2) / np.maximum(np.linalg.norm(options, axis=2), 1)
+    integers: NDArray[np.float32] = options[similarities.argmax(axis=0), np.arange(len(directions))]
+    return integers

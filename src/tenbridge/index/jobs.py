@@ -31,7 +31,7 @@ from tenbridge.index.segment import (
 _CHUNK_ROWS = 1 << 16
 _LISTS_PER_VECTOR = 2
 _FACTOR_BYTES = 2
-_UNCALIBRATED = Calibration(Effort(0, 0, 0, 0), 0)
+_UNCALIBRATED = Calibration(Effort(0, 0, 0, 0, 1), 0)
 
 
 class ShardRange(msgspec.Struct, frozen=True):
@@ -95,7 +95,6 @@ def run_index_job(job: IndexJob, sample_queries: NDArray[np.float32]) -> None:
             stored_counts={
                 item.shard: len(shard.rows) for item, shard in zip(job.ranges, shards, strict=True)
             },
-            centroid_step=codebook.step,
             effort=calibration.effort,
             search_seconds=calibration.search_seconds,
         )
@@ -130,7 +129,7 @@ def _build_lists(shards: Sequence[_ShardRows], codebook: Codebook) -> SegmentArr
     assignments = []
     for index, shard in enumerate(shards):
         for _, vectors in shard.iterate_chunks():
-            assignments.append(codebook.assign_lists(vectors, _LISTS_PER_VECTOR))
+            assignments.append(codebook.assign_lists(vectors, _LISTS_PER_VECTOR).lists)
             counts[:, index] += np.bincount(assignments[-1].ravel(), minlength=codebook.list_count)
     offsets = np.concatenate([[0], np.cumsum(counts)]).astype(np.uint32)
 
@@ -143,6 +142,7 @@ def _build_lists(shards: Sequence[_ShardRows], codebook: Codebook) -> SegmentArr
     for (rows, vectors), lists in zip(chunks, assignments, strict=True):
         scan.write_postings(
             codebook.dimension,
+            codebook.mean,
             codebook.centroids,
             vectors,
             rows.astype(np.uint32),
@@ -151,4 +151,4 @@ def _build_lists(shards: Sequence[_ShardRows], codebook: Codebook) -> SegmentArr
             blocks,
             posting_rows,
         )
-    return SegmentArrays(codebook.groups, offsets, blocks, posting_rows)
+    return SegmentArrays(codebook.mean, codebook.groups, offsets, blocks, posting_rows)

@@ -1,6 +1,6 @@
 """Immutable inverted lists over one row range of each of a node's shards, and their file format.
 
-A file holds a CRC-32 of the rest, the header's length, the msgpack header, and four aligned arrays.
+A file holds a CRC-32 of the rest, the header's length, the msgpack header, and five aligned arrays.
 """
 
 import struct
@@ -27,10 +27,11 @@ _ALIGNMENT = 64
 class Effort(NamedTuple):
     """How much of a segment a search reads. docs/index.md defines the rules that use these values."""
 
-    probe_ratio: float
+    probe_margin: float
+    error_margin: float
     score_ratio: float
     mean_projection: float
-    error_margin: float
+    spread: float
 
 
 class SegmentHeader(msgspec.Struct, frozen=True):
@@ -40,12 +41,12 @@ class SegmentHeader(msgspec.Struct, frozen=True):
     starts: dict[int, int]
     stops: dict[int, int]
     stored_counts: dict[int, int]
-    centroid_step: float
     effort: Effort
     search_seconds: float
 
 
 class SegmentArrays(NamedTuple):
+    mean: NDArray[np.float32]
     codebook: NDArray[np.uint8]
     offsets: NDArray[np.uint32]
     blocks: NDArray[np.uint8]
@@ -63,7 +64,7 @@ def get_segment_path(directory: Path, level: int) -> Path:
 
 
 def create_segment(header: SegmentHeader, arrays: SegmentArrays) -> Segment:
-    view = scan.SegmentView(header.dimension, header.stops, header.centroid_step, header.effort, *arrays)
+    view = scan.SegmentView(header.dimension, header.stops, header.effort, *arrays)
     return Segment(header, view)
 
 
@@ -95,9 +96,8 @@ def open_segment(path: Path, verify_checksum: bool) -> Segment:
             offset += -offset % _ALIGNMENT
             parts.append(content[offset : offset + size])
             offset += size
-        codebook, offsets, blocks, rows = parts
-        return create_segment(
-            header, SegmentArrays(codebook, offsets.view(np.uint32), blocks, rows.view(np.uint32))
-        )
+        mean, codebook, offsets, blocks, rows = parts
+        arrays = mean.view(np.float32), codebook, offsets.view(np.uint32), blocks, rows.view(np.uint32)
+        return create_segment(header, SegmentArrays(*arrays))
     except (ValueError, OverflowError, struct.error, msgspec.DecodeError) as error:
         raise CorruptionError(f"segment path={path} is invalid: {error}") from error

@@ -52,12 +52,10 @@ class PreparedScan(NamedTuple):
     seconds_per_query: float
     dimension: int
 
-    def search(
-        self, queries: bytes | memoryview, limits: tuple[int, ...], floors: tuple[float, ...] = ()
-    ) -> bytes:
+    def search(self, queries: bytes | memoryview, limits: tuple[int, ...]) -> bytes:
         """`queries` holds float32 rows. See `VersionIndex.search`."""
         try:
-            return scan.search(self.shards, self.segments, queries, self.dimension, limits, floors)[0]
+            return scan.search(self.shards, self.segments, queries, self.dimension, limits)[0]
         except ValueError as error:
             raise InvalidRequestError(str(error)) from error
 
@@ -173,15 +171,10 @@ class VersionIndex:
         queries: NDArray[np.float32],
         limits: Sequence[int],
         exact: bool,
-        floors: Sequence[float] = (),
     ) -> bytes:
-        """Return one hit block with the best `limits[i]` live rows of `snapshots` for `queries[i]`.
-
-        `floors[i]`, if given, is the score below which the caller expects to discard the hits of query i.
-        The recall target then applies only above it. Lists stay full and scores stay exact.
-        """
+        """Return one hit block with the best `limits[i]` live rows of `snapshots` for `queries[i]`."""
         queries = np.ascontiguousarray(queries, np.float32)
-        return self.prepare_scan(snapshots, exact).search(queries.data, tuple(limits), tuple(floors))
+        return self.prepare_scan(snapshots, exact).search(queries.data, tuple(limits))
 
     def prepare_scan(self, snapshots: Mapping[int, RowSnapshot], exact: bool) -> PreparedScan:
         views = tuple([self._columns[shard].get_view(snapshot) for shard, snapshot in snapshots.items()])

@@ -113,7 +113,7 @@ class TermScan:
 
     def _search_index(self, snapshots: Snapshots, vectors: bytes, limits: tuple[int, ...]) -> bytes:
         is_small = sum(rows.live_count for rows in snapshots.values()) <= MAX_EXACT_ROWS
-        return self.index.prepare_scan(snapshots, self.exact or is_small).search(vectors, limits, ())
+        return self.index.prepare_scan(snapshots, self.exact or is_small).search(vectors, limits)
 
     def _rank_verified_rows(
         self, selection: Selection, snapshots: Snapshots, vector: bytes, limit: int

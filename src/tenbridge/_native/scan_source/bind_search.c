@@ -54,13 +54,9 @@ static bool check_queries(const Py_buffer *queries, size_t component_count) {
     return REQUIRE(is_bounded, "queries has a component that is not finite or exceeds 1e6");
 }
 
-/* Returns the rankings, their heaps and their filters in one allocation. `floors` is empty or as long as
- * `limits`. */
-static Ranking *create_rankings(const float *queries, size_t dimension, PyObject *limits, PyObject *floors) {
-    Py_ssize_t query_count = PyTuple_GET_SIZE(limits), floor_count = PyTuple_GET_SIZE(floors), hit_count = 0;
-    if (!REQUIRE(floor_count == 0 || floor_count == query_count, "floors has length=%zd; expected length=%zd",
-                 floor_count, query_count))
-        return NULL;
+/* Returns the rankings, their heaps and their filters in one allocation. */
+static Ranking *create_rankings(const float *queries, size_t dimension, PyObject *limits) {
+    Py_ssize_t query_count = PyTuple_GET_SIZE(limits), hit_count = 0;
     for (Py_ssize_t i = 0; i < query_count; i++) {
         Py_ssize_t limit = PyLong_AsSsize_t(PyTuple_GET_ITEM(limits, i));
         if (PyErr_Occurred() ||
@@ -80,12 +76,7 @@ static Ranking *create_rankings(const float *queries, size_t dimension, PyObject
             .row_filter = filters + offset,
             .limit = PyLong_AsSize_t(PyTuple_GET_ITEM(limits, i)),
             .threshold = -INFINITY,
-            .floor = floor_count ? PyFloat_AsDouble(PyTuple_GET_ITEM(floors, i)) : -INFINITY,
         };
-        if (PyErr_Occurred() || !REQUIRE(!isnan(rankings[i].floor), "floors[%zd] is NaN", i)) {
-            PyMem_Free(rankings);
-            return NULL;
-        }
     }
     return rankings;
 }
@@ -99,11 +90,11 @@ static size_t find_tail_start(PyObject *segments, const Shard *shard) {
 }
 
 PyObject *bind_search(PyObject *Py_UNUSED(module), PyObject *arguments) {
-    PyObject *views, *segments, *limits, *floors, *result = NULL;
+    PyObject *views, *segments, *limits, *result = NULL;
     Py_buffer queries;
     Py_ssize_t dimension;
-    if (!PyArg_ParseTuple(arguments, "O!O!y*nO!O!", &PyTuple_Type, &views, &PyTuple_Type, &segments, &queries,
-                          &dimension, &PyTuple_Type, &limits, &PyTuple_Type, &floors))
+    if (!PyArg_ParseTuple(arguments, "O!O!y*nO!", &PyTuple_Type, &views, &PyTuple_Type, &segments, &queries,
+                          &dimension, &PyTuple_Type, &limits))
         return NULL;
     size_t shard_count = PyTuple_GET_SIZE(views), query_count = PyTuple_GET_SIZE(limits);
     const Shard *shards[MAX_SHARD_COUNT];
@@ -111,8 +102,7 @@ PyObject *bind_search(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Workspace *workspace;
     if (check_dimension(dimension) && parse_shards(views, dimension, shards) &&
         check_segments(segments, dimension) && check_queries(&queries, query_count * dimension) &&
-        (rankings = create_rankings(queries.buf, dimension, limits, floors)) &&
-        (workspace = acquire_workspace())) {
+        (rankings = create_rankings(queries.buf, dimension, limits)) && (workspace = acquire_workspace())) {
         Counters counters = {0};
         PyThreadState *thread = PyEval_SaveThread();
         for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(segments); i++)

@@ -51,18 +51,20 @@ static bool check_offsets(const Py_buffer *buffer, size_t count, size_t posting_
 
 static bool initialize_segment_view(SegmentView *view, PyObject *arguments) {
     Py_buffer *codebook = view->buffers, *offsets = codebook + 1, *blocks = codebook + 2,
-              *rows = codebook + 3;
+              *rows = codebook + 3, *mean = codebook + 4;
     Segment *segment = &view->segment;
     Effort *effort = &segment->effort;
     Py_ssize_t dimension;
     PyObject *stops;
-    if (!PyArg_ParseTuple(arguments, "nO!f(ffff)y*y*y*y*", &dimension, &PyDict_Type, &stops,
-                          &segment->centroid_step, &effort->probe_ratio, &effort->score_ratio,
-                          &effort->mean_projection, &effort->error_margin, codebook, offsets, blocks, rows) ||
-        !check_dimension(dimension) || !parse_shard_stops(stops, segment))
+    if (!PyArg_ParseTuple(arguments, "nO!(fffff)y*y*y*y*y*", &dimension, &PyDict_Type, &stops,
+                          &effort->probe_margin, &effort->error_margin, &effort->score_ratio,
+                          &effort->mean_projection, &effort->spread, mean, codebook, offsets, blocks, rows) ||
+        !check_dimension(dimension) || !parse_shard_stops(stops, segment) ||
+        !check_array("mean", mean, dimension, sizeof(float)))
         return false;
+    memcpy(segment->mean, mean->buf, mean->len);
     segment->dimension = dimension;
-    segment->list_count = codebook->len / pad_dimension(dimension);
+    segment->list_count = codebook->len / compute_group_size(pad_dimension(dimension)) * LANE_COUNT;
     segment->codebook = codebook->buf;
     segment->offsets = offsets->buf;
     segment->blocks = blocks->buf;

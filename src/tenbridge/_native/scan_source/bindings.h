@@ -19,7 +19,7 @@ typedef struct {
 typedef struct {
     PyObject_HEAD
     Segment segment;
-    Py_buffer buffers[4];
+    Py_buffer buffers[5];
 } SegmentView;
 
 extern PyTypeObject shard_view_type, segment_view_type;

@@ -34,24 +34,48 @@ TARGET static void score_vectors(const float *query, const Float16 *const *vecto
 
 TARGET static inline __m256i load_bytes(const void *bytes) { return _mm256_loadu_si256(bytes); }
 
-TARGET static void score_centroids(const uint8_t *groups, size_t group_count, const int8_t *queries,
-                                   size_t query_count, size_t padded_dimension, int32_t *scores,
-                                   size_t score_stride) {
-    for (size_t group = 0; group < group_count; group++, groups += padded_dimension * LANE_COUNT) {
-        for (size_t q = 0; q < query_count; q++) {
-            __m256i sums[2] = {0};
-            for (size_t d = 0; d < padded_dimension; d += 4) {
-                __m256i query = _mm256_broadcastd_epi32(_mm_loadu_si32(queries + q * padded_dimension + d));
-                for (size_t half = 0; half < 2; half++) {
-                    __m256i pairs =
-                        _mm256_maddubs_epi16(load_bytes(groups + d * LANE_COUNT + 32 * half), query);
-                    sums[half] = _mm256_add_epi32(sums[half], _mm256_madd_epi16(pairs, _mm256_set1_epi16(1)));
-                }
-            }
-            __m256i *output = (__m256i *)(scores + q * score_stride + group * LANE_COUNT);
-            for (size_t half = 0; half < 2; half++) _mm256_storeu_si256(output + half, sums[half]);
+/* The scores of eight centroids: one half of a group. */
+TARGET static inline __m128i score_half_group(const uint8_t *half, const QuantizedQuery *query,
+                                              size_t padded_dimension) {
+    __m256i sums = _mm256_set1_epi32(query->bias), nibble = _mm256_set1_epi8(15);
+    for (size_t base = 0; base < padded_dimension; base += 32) {
+        __m256i pairs = _mm256_setzero_si256(); /* 16 products fit in 16 bits. */
+        for (size_t d = base; d < base + 32; d += 8, half += 4 * LANE_COUNT) {
+            __m256i values = load_bytes(half);
+            __m256i low = _mm256_broadcastd_epi32(_mm_loadu_si32(query->components + d)),
+                    high = _mm256_broadcastd_epi32(_mm_loadu_si32(query->components + d + 4));
+            pairs = _mm256_add_epi16(pairs, _mm256_maddubs_epi16(values & nibble, low));
+            pairs =
+                _mm256_add_epi16(pairs, _mm256_maddubs_epi16(_mm256_srli_epi16(values, 4) & nibble, high));
         }
+        sums = _mm256_add_epi32(sums, _mm256_madd_epi16(pairs, _mm256_set1_epi16(1)));
     }
+    sums =
+        _mm256_cvttps_epi32(_mm256_cvtepi32_ps(sums) * _mm256_castsi256_ps(load_bytes(half)) * query->step);
+    return _mm_packs_epi32(_mm256_castsi256_si128(sums), _mm256_extracti128_si256(sums, 1));
+}
+
+TARGET static void score_centroids(const uint8_t *groups, size_t group_count, const QuantizedQuery *queries,
+                                   size_t query_count, size_t padded_dimension, int16_t *scores,
+                                   size_t score_stride) {
+    for (size_t group = 0; group < group_count; group++, groups += compute_group_size(padded_dimension))
+        for (size_t q = 0; q < query_count; q++)
+            for (size_t half = 0; half < 2; half++)
+                _mm_storeu_si128((__m128i *)(scores + q * score_stride + group * LANE_COUNT) + half,
+                                 score_half_group(groups + 32 * half, &queries[q], padded_dimension));
+}
+
+TARGET static size_t select_lists(const int16_t *scores, size_t list_count, int16_t low, int16_t high,
+                                  uint16_t *lists) {
+    size_t count = 0;
+    for (size_t first = 0; first < list_count; first += LANE_COUNT) {
+        __m256i values = load_bytes(scores + first);
+        __m256i is_selected = _mm256_andnot_si256(_mm256_cmpgt_epi16(_mm256_set1_epi16(low), values),
+                                                  _mm256_cmpgt_epi16(_mm256_set1_epi16(high), values));
+        for (uint32_t mask = _mm256_movemask_epi8(is_selected) & 0x55555555; mask; mask &= mask - 1)
+            lists[count++] = first + __builtin_ctz(mask) / 2;
+    }
+    return count;
 }
 
 /* The sums of both nibbles' entries, for code bytes j and j + 1 of 16 postings. */

@@ -1,15 +1,17 @@
-/* Kernels for x86-64 CPUs with AVX-512, VBMI and VNNI (Ice Lake, Zen 4 and later). */
+/* Kernels for x86-64 CPUs with AVX-512, VBMI2 and VNNI (Ice Lake, Zen 4 and later). */
 #include "kernels.h"
 
 #ifdef __x86_64__
 #include <immintrin.h>
 
-#define TARGET __attribute__((target("avx512f,avx512bw,avx512vl,avx512vbmi,avx512vnni,fma,popcnt")))
+#define TARGET \
+    __attribute__((target("avx512f,avx512bw,avx512vl,avx512vbmi,avx512vbmi2,avx512vnni,fma,popcnt")))
 #include "kernels_common.h"
 
 static bool is_supported(void) {
     return __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl") &&
-           __builtin_cpu_supports("avx512vbmi") && __builtin_cpu_supports("avx512vnni");
+           __builtin_cpu_supports("avx512vbmi") && __builtin_cpu_supports("avx512vbmi2") &&
+           __builtin_cpu_supports("avx512vnni");
 }
 
 TARGET static inline __m512 load_float16(const Float16 *values) {
@@ -42,42 +44,81 @@ TARGET static inline __m512i add_products(__m512i sums, __m512i unsigned_bytes, 
 }
 
 /* Inlined with constant counts of at most 4, so that all sums stay in registers. */
-TARGET __attribute__((always_inline)) static inline void score_tile(const uint8_t *groups, size_t group_count,
-                                                                    const int8_t *queries, size_t query_count,
-                                                                    size_t padded_dimension, int32_t *scores,
-                                                                    size_t score_stride) {
-    __m512i sums[16];
-#pragma GCC unroll 16
-    for (size_t i = 0; i < query_count * group_count; i++) sums[i] = _mm512_setzero_si512();
-    for (size_t d = 0; d < padded_dimension; d += 4) {
-#pragma GCC unroll 16
-        for (size_t i = 0; i < query_count * group_count; i++) {
-            __m512i centroids =
-                _mm512_loadu_si512(groups + (i % group_count * padded_dimension + d) * LANE_COUNT);
-            __m128i query = _mm_loadu_si32(queries + i / group_count * padded_dimension + d);
-            sums[i] = add_products(sums[i], centroids, _mm512_broadcastd_epi32(query));
-        }
-    }
+TARGET __attribute__((always_inline)) static inline void score_tile(
+    const uint8_t *groups, size_t group_count, const QuantizedQuery *queries, size_t query_count,
+    size_t padded_dimension, int16_t *scores, size_t score_stride, const uint8_t *ahead, size_t ahead_step) {
+    size_t group_size = compute_group_size(padded_dimension);
+    __m512i sums[16], nibble = _mm512_set1_epi8(15);
 #pragma GCC unroll 16
     for (size_t i = 0; i < query_count * group_count; i++)
-        _mm512_storeu_si512(scores + i / group_count * score_stride + i % group_count * LANE_COUNT, sums[i]);
-}
-
-TARGET static void score_centroids(const uint8_t *groups, size_t group_count, const int8_t *queries,
-                                   size_t query_count, size_t padded_dimension, int32_t *scores,
-                                   size_t score_stride) {
-    for (size_t group = 0, group_step; group < group_count; group += group_step) {
-        const uint8_t *tile = groups + group * padded_dimension * LANE_COUNT;
-        group_step = group_count - group >= 4 ? 4 : 1;
-        for (size_t q = 0, query_step; q < query_count; q += query_step) {
-            const int8_t *query = queries + q * padded_dimension;
-            int32_t *output = scores + q * score_stride + group * LANE_COUNT;
-            query_step = group_step == 4 && query_count - q >= 4 ? 4 : 1;
-            if (query_step == 4) score_tile(tile, 4, query, 4, padded_dimension, output, score_stride);
-            else if (group_step == 4) score_tile(tile, 4, query, 1, padded_dimension, output, score_stride);
-            else score_tile(tile, 1, query, 1, padded_dimension, output, score_stride);
+        sums[i] = _mm512_set1_epi32(queries[i / group_count].bias);
+    for (size_t d = 0; d < padded_dimension; d += 8, groups += 4 * LANE_COUNT) {
+#pragma GCC unroll 4
+        for (size_t g = 0; g < group_count; g++) {
+            __builtin_prefetch(ahead);
+            ahead += ahead_step;
+            __m512i values = _mm512_loadu_si512(groups + g * group_size);
+            __m512i low = values & nibble, high = _mm512_srli_epi16(values, 4) & nibble;
+#pragma GCC unroll 4
+            for (size_t q = 0; q < query_count; q++) {
+                __m512i *sum = &sums[q * group_count + g];
+                *sum = add_products(*sum, low,
+                                    _mm512_broadcastd_epi32(_mm_loadu_si32(queries[q].components + d)));
+                *sum = add_products(*sum, high,
+                                    _mm512_broadcastd_epi32(_mm_loadu_si32(queries[q].components + d + 4)));
+            }
         }
     }
+#pragma GCC unroll 16
+    for (size_t i = 0; i < query_count * group_count; i++) {
+        size_t q = i / group_count, g = i % group_count;
+        __m512 cosines =
+            _mm512_cvtepi32_ps(sums[i]) * _mm512_loadu_ps(groups + g * group_size) * queries[q].step;
+        _mm256_storeu_si256((__m256i *)(scores + q * score_stride + g * LANE_COUNT),
+                            _mm512_cvtsepi32_epi16(_mm512_cvttps_epi32(cosines)));
+    }
+}
+
+TARGET static void score_centroids(const uint8_t *groups, size_t group_count, const QuantizedQuery *queries,
+                                   size_t query_count, size_t padded_dimension, int16_t *scores,
+                                   size_t score_stride) {
+    size_t group_size = compute_group_size(padded_dimension);
+    /* The calls for one tile share the prefetch of a later tile, so that loads and arithmetic overlap. */
+    size_t call_count = query_count / 4 + query_count % 4, ahead_step = (68 + call_count - 1) / call_count;
+    for (size_t group = 0, group_step; group < group_count; group += group_step) {
+        group_step = group_count - group >= 4 ? 4 : 1;
+        const uint8_t *tile = groups + group * group_size;
+        const uint8_t *ahead = group_count - group >= 16 ? tile + 8 * group_size : groups;
+        for (size_t q = 0, query_step; q < query_count; q += query_step) {
+            int16_t *output = scores + q * score_stride + group * LANE_COUNT;
+            query_step = group_step == 4 && query_count - q >= 4 ? 4 : 1;
+            if (query_step == 4)
+                score_tile(tile, 4, queries + q, 4, padded_dimension, output, score_stride, ahead,
+                           ahead_step);
+            else if (group_step == 4)
+                score_tile(tile, 4, queries + q, 1, padded_dimension, output, score_stride, ahead,
+                           ahead_step);
+            else score_tile(tile, 1, queries + q, 1, padded_dimension, output, score_stride, groups, 0);
+            ahead += ahead_step * padded_dimension / 2;
+        }
+    }
+}
+
+TARGET static size_t select_lists(const int16_t *scores, size_t list_count, int16_t low, int16_t high,
+                                  uint16_t *lists) {
+    __m512i numbers = _mm512_set_epi16(31, 30, 29, 28, 27, 26, 25, 24, 23, 22, 21, 20, 19, 18, 17, 16, 15, 14,
+                                       13, 12, 11, 10, 9, 8, 7, 6, 5, 4, 3, 2, 1, 0);
+    size_t count = 0;
+    for (size_t first = 0; first < list_count; first += 2 * LANE_COUNT) {
+        __mmask32 mask = list_count - first > LANE_COUNT ? UINT32_MAX : UINT16_MAX;
+        __m512i values = _mm512_maskz_loadu_epi16(mask, scores + first);
+        mask = _mm512_mask_cmpge_epi16_mask(mask, values, _mm512_set1_epi16(low));
+        mask = _mm512_mask_cmplt_epi16_mask(mask, values, _mm512_set1_epi16(high));
+        _mm512_storeu_si512(lists + count, _mm512_mask_compress_epi16(numbers, mask, numbers));
+        count += __builtin_popcount(mask);
+        numbers = _mm512_add_epi16(numbers, _mm512_set1_epi16(2 * LANE_COUNT));
+    }
+    return count;
 }
 
 /* The sums of both nibbles' entries, for code bytes j to j + 3 of 16 postings. */

@@ -16,26 +16,53 @@ TARGET static inline float add_lanes(const Floats *sums) {
     return sum;
 }
 
-TARGET static void update_lane_maxima(const int32_t *scores, int32_t first_group, size_t group_count,
+TARGET static void update_lane_maxima(const int16_t *scores, int32_t first_group, size_t group_count,
                                       LaneMaxima *maxima) {
-    for (size_t lane = 0; lane < LANE_COUNT; lane += FLOAT_COUNT) {
-        Integers best = *(Integers *)(maxima->scores + lane), groups = *(Integers *)(maxima->groups + lane);
-        Integers group = (Integers){0} + first_group;
-        for (size_t i = 0; i < group_count; i++, group += 1) {
-            Integers candidates = *(const Integers *)(scores + i * LANE_COUNT + lane),
-                     is_better = candidates > best;
-            best = (candidates & is_better) | (best & ~is_better);
-            groups = (group & is_better) | (groups & ~is_better);
+    LaneMaxima best = *maxima;
+    for (int32_t group = first_group; group_count--; group++, scores += LANE_COUNT) {
+#pragma GCC unroll 1
+        for (size_t lane = 0; lane < LANE_COUNT; lane++) {
+            int32_t key = scores[lane] * 65536 + group;
+            best.keys[lane] = key > best.keys[lane] ? key : best.keys[lane];
         }
-        *(Integers *)(maxima->scores + lane) = best;
-        *(Integers *)(maxima->groups + lane) = groups;
     }
+    *maxima = best;
 }
 
-/* Sets `bit` in the marks of the lists whose score is in [low, high). */
-TARGET static void mark_lists(const int32_t *scores, size_t count, int32_t low, int32_t high, uint16_t bit,
-                              uint16_t *marks) {
-    for (size_t i = 0; i < count; i++) marks[i] |= (scores[i] >= low) & (scores[i] < high) ? bit : 0;
+TARGET static int16_t find_best_score(const int16_t *scores, size_t list_count) {
+    int16_t best = INT16_MIN;
+    for (size_t list = 0; list < list_count; list++) best = scores[list] > best ? scores[list] : best;
+    return best;
+}
+
+TARGET static float compute_inner_product(const float *left, const float *right, size_t padded_dimension) {
+    Floats sums = {0};
+    for (size_t d = 0; d < padded_dimension; d += FLOAT_COUNT)
+        sums += *(const Floats *)(left + d) * *(const Floats *)(right + d);
+    return add_lanes(&sums);
+}
+
+/* Returns the value of one integer step. */
+TARGET static float fill_lookup_tables(const float *query, size_t code_size, LookupTables *tables) {
+    static const float signs[4][16] = {
+        {-1, 1, -1, 1, -1, 1, -1, 1, -1, 1, -1, 1, -1, 1, -1, 1},
+        {-1, -1, 1, 1, -1, -1, 1, 1, -1, -1, 1, 1, -1, -1, 1, 1},
+        {-1, -1, -1, -1, 1, 1, 1, 1, -1, -1, -1, -1, 1, 1, 1, 1},
+        {-1, -1, -1, -1, -1, -1, -1, -1, 1, 1, 1, 1, 1, 1, 1, 1},
+    };
+    float largest_sum = 1e-20f;
+    for (const float *q = query; q < query + 8 * code_size; q += 4)
+        largest_sum = select_maximum(fabsf(q[0]) + fabsf(q[1]) + fabsf(q[2]) + fabsf(q[3]), largest_sum);
+    float factor = (TABLE_BIAS - 1) / largest_sum;
+    for (size_t nibble = 0; nibble < 2 * code_size; nibble++, query += 4) {
+        uint8_t *restrict table = (nibble % 2 ? tables->high : tables->low)[nibble / 2];
+        float q[4] = {query[0] * factor, query[1] * factor, query[2] * factor, query[3] * factor};
+#pragma GCC unroll 1
+        for (size_t i = 0; i < 16; i++)
+            table[i] = (int32_t)(TABLE_BIAS + 0.5f + q[0] * signs[0][i] + q[1] * signs[1][i] +
+                                 q[2] * signs[2][i] + q[3] * signs[3][i]);
+    }
+    return 1 / factor;
 }
 
 TARGET static void convert_vector(const Float16 *vector, size_t dimension, float *output) {
@@ -44,8 +71,13 @@ TARGET static void convert_vector(const Float16 *vector, size_t dimension, float
     memset(output + dimension, 0, (pad_dimension(dimension) - dimension) * sizeof *output);
 }
 
-/* Returns the value of one integer step. */
-TARGET static float quantize_vector(const float *vector, size_t padded_dimension, int8_t *output) {
+TARGET static void center_vector(const Float16 *vector, const float *mean, size_t dimension, float *output) {
+    convert_vector(vector, dimension, output);
+    for (size_t d = 0; d < dimension; d++) output[d] -= mean[d];
+}
+
+TARGET static void quantize_query(const float *restrict vector, size_t padded_dimension,
+                                  QuantizedQuery *output) {
     union {
         int32_t bits;
         float number;
@@ -57,11 +89,18 @@ TARGET static float quantize_vector(const float *vector, size_t padded_dimension
         largest.bits = bits > largest.bits ? bits : largest.bits;
     }
     float factor = 127 / largest.number;
-    for (size_t d = 0; d < padded_dimension; d++) output[d] = (int32_t)(vector[d] * factor + 128.5f) - 128;
-    return 1 / factor;
+    int32_t sum = 0, squared_norm = 0;
+    for (size_t d = 0; d < padded_dimension; d++) {
+        int32_t component = (int32_t)(vector[d] * factor + 128.5f) - 128;
+        output->components[d] = component;
+        sum += component;
+        squared_norm += component * component;
+    }
+    output->bias = -CENTROID_BIAS * sum;
+    output->step = squared_norm ? UNIT_SCORE / sqrtf(squared_norm) : 0;
 }
 
-/* Writes one posting. `lane` points to its first byte in a block.
+/* Writes the posting of a centered vector. `lane` points to its first byte in a block.
  *
  * The scale |r|^2 / |r|_1 makes the estimate unbiased, as in RaBitQ (Gao and Long, 2024). The weight makes
  * it exact along the centroid, so only the query's component orthogonal to the centroid causes an error. */
@@ -69,9 +108,8 @@ TARGET static void encode_posting(const float *vector, const float *centroid, si
                                   uint8_t *lane) {
     size_t code_size = pad_dimension(dimension) / 8;
     const Floats *values = (const Floats *)vector, *centroid_values = (const Floats *)centroid;
-    Floats products = {0}, squares = {0}, magnitudes = {0}, signed_centroid = {0};
-    for (size_t j = 0; j < code_size; j++) products += values[j] * centroid_values[j];
-    float projection = add_lanes(&products);
+    Floats squares = {0}, magnitudes = {0}, signed_centroid = {0};
+    float projection = compute_inner_product(vector, centroid, 8 * code_size);
     for (size_t j = 0; j < code_size; j++) {
         Floats residual = values[j] - projection * centroid_values[j];
         Integers is_positive = residual > 0, bits = is_positive & (Integers){1, 2, 4, 8, 16, 32, 64, 128};
@@ -88,7 +126,8 @@ TARGET static void encode_posting(const float *vector, const float *centroid, si
     lane[(code_size + 1) * LANE_COUNT] = scale_code;
 }
 
-#define DEFINE_KERNELS(name)                                                                             \
-    const Kernels name##_kernels = {#name,           is_supported,       score_vectors, score_centroids, \
-                                    scan_postings,   update_lane_maxima, mark_lists,    convert_vector,  \
-                                    quantize_vector, encode_posting}
+#define DEFINE_KERNELS(name)                                                                            \
+    const Kernels name##_kernels = {                                                                    \
+        #name,          is_supported,       score_vectors,   score_centroids,       select_lists,       \
+        scan_postings,  update_lane_maxima, find_best_score, compute_inner_product, fill_lookup_tables, \
+        convert_vector, center_vector,      quantize_query,  encode_posting}

@@ -17,22 +17,39 @@ static void score_vectors(const float *query, const Float16 *const *vectors, siz
     }
 }
 
-static void score_centroids(const uint8_t *groups, size_t group_count, const int8_t *queries,
-                            size_t query_count, size_t padded_dimension, int32_t *scores,
+static void score_centroids(const uint8_t *groups, size_t group_count, const QuantizedQuery *queries,
+                            size_t query_count, size_t padded_dimension, int16_t *scores,
                             size_t score_stride) {
-    for (size_t group = 0; group < group_count; group++, groups += padded_dimension * LANE_COUNT) {
+    for (size_t group = 0; group < group_count; group++, groups += compute_group_size(padded_dimension)) {
+        float steps[LANE_COUNT];
+        memcpy(steps, groups + padded_dimension / 2 * LANE_COUNT, sizeof steps);
         for (size_t q = 0; q < query_count; q++) {
             int32_t sums[LANE_COUNT] = {0};
-            for (size_t d = 0; d < padded_dimension; d += 4) {
-                const int8_t *query = queries + q * padded_dimension + d;
-                const uint8_t *values = groups + d * LANE_COUNT;
-                for (size_t lane = 0; lane < LANE_COUNT; lane++, values += 4)
-                    sums[lane] += (int16_t)(values[0] * query[0] + values[1] * query[1]) +
-                                  (int16_t)(values[2] * query[2] + values[3] * query[3]);
+            const uint8_t *values = groups;
+            for (size_t d = 0; d < padded_dimension; d += 8) {
+                const int8_t *query = queries[q].components + d;
+                for (size_t lane = 0; lane < LANE_COUNT; lane++, values += 4) {
+                    int16_t sum = 0;
+                    for (size_t b = 0; b < 4; b++)
+                        sum += (values[b] & 15) * query[b] + (values[b] >> 4) * query[4 + b];
+                    sums[lane] += sum;
+                }
             }
-            memcpy(scores + q * score_stride + group * LANE_COUNT, sums, sizeof sums);
+            for (size_t lane = 0; lane < LANE_COUNT; lane++)
+                scores[q * score_stride + group * LANE_COUNT + lane] = clamp_value(
+                    (sums[lane] + queries[q].bias) * steps[lane] * queries[q].step, INT16_MIN, INT16_MAX);
         }
     }
+}
+
+static size_t select_lists(const int16_t *scores, size_t list_count, int16_t low, int16_t high,
+                           uint16_t *lists) {
+    size_t count = 0;
+    for (size_t list = 0; list < list_count; list++) {
+        lists[count] = list;
+        count += (scores[list] >= low) & (scores[list] < high);
+    }
+    return count;
 }
 
 static size_t scan_postings(const ScanParameters *parameters, const uint8_t *blocks, uint32_t first,

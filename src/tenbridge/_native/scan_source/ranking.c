@@ -68,11 +68,19 @@ void rank_batch(RowBatch *batch, Ranking *rankings, size_t ranking_count) {
                                scores);
         /* Presence is read after the vector, so the score of a partly erased vector is never used. */
         atomic_thread_fence(memory_order_acquire);
+        /* No branch depends on the bitmaps, so their cache misses overlap. */
+        uint8_t indexes[ROW_BATCH_SIZE];
+        size_t count = 0, present_count = 0;
         for (size_t i = 0; i < batch->count; i++) {
-            Hit hit = {scores[i], batch->rows[i], batch->shards[i]};
-            if (hit.score >= ranking->threshold && hit.shard->presence[hit.row >> 3] >> (hit.row & 7) & 1)
-                offer_hit(ranking, hit);
+            indexes[count] = i;
+            count += scores[i] >= ranking->threshold;
         }
+        for (const uint8_t *index = indexes; index < indexes + count; index++) {
+            size_t i = indexes[present_count] = *index;
+            present_count += batch->shards[i]->presence[batch->rows[i] >> 3] >> (batch->rows[i] & 7) & 1;
+        }
+        for (const uint8_t *index = indexes; index < indexes + present_count; index++)
+            offer_hit(ranking, (Hit){scores[*index], batch->rows[*index], batch->shards[*index]});
     }
     batch->count = 0;
 }
@@ -98,7 +106,6 @@ void rank_rows(const Shard *shard, size_t start, Ranking *rankings, size_t ranki
 }
 
 size_t finish_rankings(Ranking *rankings, size_t ranking_count) {
-    size_t size = sizeof(uint32_t) * (1 + ranking_count);
     for (Ranking *ranking = rankings; ranking < rankings + ranking_count; ranking++) {
         Hit *hits = ranking->hits;
         for (size_t i = 0; i < ranking->count; i++)
@@ -108,8 +115,11 @@ size_t finish_rankings(Ranking *rankings, size_t ranking_count) {
             replace_root(hits, count - 1, hits[count - 1]);
             hits[count - 1] = worst;
         }
+    }
+    size_t size = sizeof(uint32_t) * (1 + ranking_count);
+    for (const Ranking *ranking = rankings; ranking < rankings + ranking_count; ranking++) {
         for (size_t i = 0; i < ranking->count; i++) {
-            Id id = get_id(&hits[i]);
+            Id id = get_id(&ranking->hits[i]);
             __builtin_prefetch(id.bytes);
             size += sizeof(HitHeader) + id.length;
         }

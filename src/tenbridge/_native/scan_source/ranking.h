@@ -26,7 +26,6 @@ typedef struct {
     Hit *hits;
     size_t count, limit;
     float threshold;      /* A lower score cannot enter. */
-    float floor;          /* Segments spend no effort on scores below this, once `limit` hits are known. */
     uint64_t *row_filter; /* A Bloom filter of the rows that entered: `limit` words, initially zero. */
 } Ranking;
 

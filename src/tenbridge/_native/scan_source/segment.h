@@ -7,7 +7,7 @@ enum { MAX_SHARD_COUNT = 64, MAX_LIST_COUNT = 1 << 16 };
 
 /* Calibrated for each segment; docs/index.md defines the rules that use these values. */
 typedef struct {
-    float probe_ratio, score_ratio, mean_projection, error_margin;
+    float probe_margin, error_margin, score_ratio, mean_projection, spread;
 } Effort;
 
 /* The postings of list l and the shard at index s are [offsets[l * shard_count + s], the next offset). */
@@ -16,8 +16,8 @@ typedef struct {
     uint32_t shard_numbers[MAX_SHARD_COUNT], stops[MAX_SHARD_COUNT];
     const uint8_t *codebook, *blocks;
     const uint32_t *offsets, *rows;
-    float centroid_step;
     Effort effort;
+    float mean[MAX_DIMENSION]; /* Zero-padded. */
 } Segment;
 
 typedef struct {
@@ -32,16 +32,18 @@ Workspace *create_workspace(void);
 void search_segment(const Segment *segment, const Shard *const *shards, size_t shard_count, Ranking *rankings,
                     size_t ranking_count, Workspace *workspace, Counters *counters);
 
-/* A codebook in the layout of kernels.h, and the same centroids as rows. */
+/* A codebook in the layout of kernels.h, and the same centroids as rows. It clusters vectors minus `mean`. */
 typedef struct {
     size_t dimension, list_count;
     const uint8_t *groups;
     const Float16 *centroids;
+    const float *mean;
 } Codebook;
 
-/* Writes `lists_per_vector` (1 or 2) list numbers per vector; the first is the nearest centroid's. */
+/* Writes `lists_per_vector` (1 or 2) list numbers per vector; the first is the nearest centroid's. With the
+ * `weights`, their centroids add up to the best approximation of the centered vector. */
 void assign_lists(const Codebook *codebook, const Float16 *vectors, size_t count, size_t lists_per_vector,
-                  uint32_t *lists);
+                  uint32_t *lists, float *weights);
 
 /* Writes each vector's two postings at the cursors of its lists, and advances the cursors. Returns false if a
  * list number or a cursor is out of range. */

@@ -1,9 +1,9 @@
 /* Search of one segment.
  *
- * A group of queries walks the lists together, so a list is read from memory once per pass. The scan turns
- * each code into an upper confidence bound of the score. Candidates wait in a bucket queue and are reranked,
- * best bound first, until no bound reaches the k-th exact score. So dead rows and filters never shorten a
- * result. All scores here are those of the query scaled to unit length.
+ * A group of queries walks the lists together in passes, best centroid scores first, so a list is read from
+ * memory once per pass. The scan turns each code into an upper confidence bound of the score. Candidates wait
+ * in a bucket queue and are reranked, best bound first, until no bound reaches the k-th exact score. So dead
+ * rows and filters never shorten a result. All scores here are those of the query scaled to unit length.
  */
 #include <math.h>
 #include <stdlib.h>
@@ -12,21 +12,22 @@
 #include "segment.h"
 
 enum {
-    GROUP_SIZE = 16, /* Queries per walk: one bit each in a list's marks. */
+    GROUP_SIZE = 32, /* Queries per walk: one bit each in a list's marks. */
     BUCKET_COUNT = 512,
     QUEUE_CAPACITY = 1 << 16,
     CHUNK_SIZE = 256, /* Postings per kernel call. */
     RERANK_BATCH_SIZE = 32,
+    MIN_RERANK_QUEUE_SIZE = 512,   /* A pass is interrupted to raise the threshold only for this many. */
     PREFETCH_DISTANCE = 256,       /* In postings. */
     OFFSET_PREFETCH_DISTANCE = 16, /* In lists. */
 };
 static const float LOWEST_BOUND = -0.5f, BUCKETS_PER_UNIT = 256;
-/* The first pass covers this share of the probed score range, to raise the threshold before the main pass. */
-static const float FIRST_PASS_SHARE = 0.25f;
-/* How far the lowest probed centroid score moves with the required score, in units of mean_projection. */
-static const float WIDENING_SLOPE = 1, NARROWING_SLOPE = 0.7f;
-/* During a pass, candidates within this many multiples of 1 / sqrt(dimension) of the threshold wait, because
- * the threshold may still overtake them. */
+/* Each pass lowers the probed centroid score by a step. The first is this share of the best score. */
+static const float FIRST_STEP_SHARE = 0.33f, MIN_STEP = 0.02f, STEP_GROWTH = 1.1f;
+/* How far the lowest probed centroid score moves with the required score: see compute_probe_limit. */
+static const float TYPICAL_SLOPE = 0.85f, WIDENING_CURVATURE = 0.5f, NARROWING_SLOPE = 0.7f;
+/* Until the last pass, candidates within this many multiples of 1 / sqrt(dimension) of the threshold wait,
+ * because the threshold may still overtake them. */
 static const float DEFERRAL_MARGIN = 0.6f;
 
 typedef struct {
@@ -37,12 +38,12 @@ typedef struct {
 typedef struct {
     LookupTables tables;
     Ranking *ranking;
-    const int32_t *centroid_scores;
-    float inverse_norm, table_step, table_base;
-    float score_step, score_base; /* Centroid score = score_base + score_step * integer score. */
-    float best_centroid_score, initial_threshold;
+    const int16_t *centroid_scores;
+    float inverse_norm, mean_score, table_step, table_base;
+    float best_centroid_score, step;
     int32_t probed_from; /* The lists with at least this integer score have been scanned. */
-    uint32_t queue_size, next_rerank_size, top_bucket;
+    uint32_t queue_size, next_rerank_size, top_bucket, selected_count;
+    Candidate selected[RERANK_BATCH_SIZE];
     uint16_t buckets[BUCKET_COUNT];
     Candidate queue[QUEUE_CAPACITY];
 } Probe;
@@ -58,13 +59,24 @@ struct Workspace {
     const Shard *shards[MAX_SHARD_COUNT];
     ShardRun runs[MAX_SHARD_COUNT];
     size_t run_count, code_size;
-    _Alignas(64) int8_t quantized_queries[GROUP_SIZE * MAX_DIMENSION];
-    uint16_t marks[MAX_LIST_COUNT], marked_lists[MAX_LIST_COUNT];
-    _Alignas(64) int32_t centroid_scores[GROUP_SIZE * MAX_LIST_COUNT];
+    QuantizedQuery quantized_queries[GROUP_SIZE];
+    /* For each list the queries that scan it in this pass, and one bit if there are any. Zero between passes.
+     */
+    uint32_t marks[MAX_LIST_COUNT];
+    uint64_t mark_bitmap[MAX_LIST_COUNT / 64];
+    uint16_t lists[MAX_LIST_COUNT + 2 * LANE_COUNT];
+    _Alignas(64) int16_t centroid_scores[GROUP_SIZE * MAX_LIST_COUNT];
     Probe probes[GROUP_SIZE];
 };
 
-Workspace *create_workspace(void) { return aligned_alloc(_Alignof(Workspace), sizeof(Workspace)); }
+Workspace *create_workspace(void) {
+    Workspace *workspace = aligned_alloc(_Alignof(Workspace), sizeof(Workspace));
+    if (workspace) {
+        memset(workspace->marks, 0, sizeof workspace->marks);
+        memset(workspace->mark_bitmap, 0, sizeof workspace->mark_bitmap);
+    }
+    return workspace;
+}
 
 static inline const uint32_t *get_offsets(const Segment *segment, size_t list) {
     return segment->offsets + list * segment->shard_count;
@@ -72,110 +84,107 @@ static inline const uint32_t *get_offsets(const Segment *segment, size_t list) {
 
 /* Query preparation */
 
-static void fill_lookup_tables(Probe *probe, const float *query, size_t code_size) {
-    static const float signs[4][16] = {
-        {-1, 1, -1, 1, -1, 1, -1, 1, -1, 1, -1, 1, -1, 1, -1, 1},
-        {-1, -1, 1, 1, -1, -1, 1, 1, -1, -1, 1, 1, -1, -1, 1, 1},
-        {-1, -1, -1, -1, 1, 1, 1, 1, -1, -1, -1, -1, 1, 1, 1, 1},
-        {-1, -1, -1, -1, -1, -1, -1, -1, 1, 1, 1, 1, 1, 1, 1, 1},
-    };
-    float largest_sum = 1e-20f;
-    for (const float *q = query; q < query + 8 * code_size; q += 4)
-        largest_sum = select_maximum(fabsf(q[0]) + fabsf(q[1]) + fabsf(q[2]) + fabsf(q[3]), largest_sum);
-    /* An entry is 32 + product * factor, rounded. */
-    float factor = (MAX_TABLE_ENTRY - 32) / largest_sum;
-    for (size_t nibble = 0; nibble < 2 * code_size; nibble++, query += 4) {
-        uint8_t *restrict table = (nibble % 2 ? probe->tables.high : probe->tables.low)[nibble / 2];
-        float q[4] = {query[0] * factor, query[1] * factor, query[2] * factor, query[3] * factor};
-#pragma GCC unroll 1
-        for (size_t i = 0; i < 16; i++)
-            table[i] = (int32_t)(32.5f + q[0] * signs[0][i] + q[1] * signs[1][i] + q[2] * signs[2][i] +
-                                 q[3] * signs[3][i]);
-    }
-    probe->table_step = 1 / factor;
-    probe->table_base = -32 * probe->table_step * 2 * code_size;
-}
-
 static void clear_queue(Probe *probe) {
     memset(probe->buckets, 0, sizeof probe->buckets);
     probe->queue_size = 1;
     probe->top_bucket = 0;
-    probe->next_rerank_size = 2 * RERANK_BATCH_SIZE;
+    probe->next_rerank_size = MIN_RERANK_QUEUE_SIZE;
 }
 
-static void start_probe(Probe *probe, Ranking *ranking, const Segment *segment, int8_t *quantized_query) {
+static void start_probe(Probe *probe, Ranking *ranking, const Segment *segment,
+                        QuantizedQuery *quantized_query) {
     size_t padded_dimension = pad_dimension(segment->dimension);
-    float query[MAX_DIMENSION], squared_norm = 0;
-    for (size_t d = 0; d < segment->dimension; d++) squared_norm += ranking->query[d] * ranking->query[d];
-    probe->inverse_norm = squared_norm > 1e-30f ? 1 / sqrtf(squared_norm) : 0;
-    for (size_t d = 0; d < segment->dimension; d++) query[d] = ranking->query[d] * probe->inverse_norm;
+    float query[MAX_DIMENSION];
+    memcpy(query, ranking->query, segment->dimension * sizeof *query);
     memset(query + segment->dimension, 0, (padded_dimension - segment->dimension) * sizeof *query);
-    fill_lookup_tables(probe, query, padded_dimension / 8);
-
-    probe->score_step =
-        kernels->quantize_vector(query, padded_dimension, quantized_query) * segment->centroid_step;
-    int32_t component_sum = 0;
-    for (size_t d = 0; d < padded_dimension; d++) component_sum += quantized_query[d];
-    probe->score_base = -CENTROID_BIAS * component_sum * probe->score_step;
+    float squared_norm = kernels->compute_inner_product(query, query, padded_dimension);
+    probe->inverse_norm = squared_norm > 1e-30f ? 1 / sqrtf(squared_norm) : 0;
+    for (size_t d = 0; d < padded_dimension; d++) query[d] *= probe->inverse_norm;
+    probe->mean_score = kernels->compute_inner_product(query, segment->mean, padded_dimension);
+    probe->table_step = kernels->fill_lookup_tables(query, padded_dimension / 8, &probe->tables);
+    probe->table_base = -TABLE_BIAS * probe->table_step * (padded_dimension / 4);
+    kernels->quantize_query(query, padded_dimension, quantized_query);
     probe->ranking = ranking;
-    /* A floor must not narrow the probe: hits just above it would be lost (journal/score-floors.md). */
-    probe->initial_threshold = ranking->threshold * probe->inverse_norm;
-    probe->probed_from = INT32_MAX;
+    probe->probed_from = INT16_MAX;
     clear_queue(probe);
 }
 
 /* Candidates and rerank */
 
-/* The score that a candidate's bound must reach. Under a zero query all rows tie, so any k of them suffice.
- */
+/* The score that a centered vector must reach. Under a zero query all rows tie, so any k of them suffice. */
 static float get_threshold(const Probe *probe) {
     const Ranking *ranking = probe->ranking;
     if (ranking->count < ranking->limit) return -INFINITY;
     if (probe->inverse_norm == 0) return INFINITY;
-    return select_maximum(ranking->threshold, ranking->floor) * probe->inverse_norm;
+    return ranking->threshold * probe->inverse_norm - probe->mean_score;
 }
 
 static inline uint32_t find_bucket(float bound) {
     return clamp_value((bound - LOWEST_BOUND) * BUCKETS_PER_UNIT, 0, BUCKET_COUNT - 1);
 }
 
-/* Reranks candidates, best first, while their bound exceeds the threshold by `margin`. */
-static void rerank_candidates(Workspace *workspace, Probe *probe, float margin) {
-    const Segment *segment = workspace->segment;
-    for (size_t count = RERANK_BATCH_SIZE; count;) {
-        Candidate candidates[RERANK_BATCH_SIZE];
-        uint32_t lowest_bucket = find_bucket(get_threshold(probe) + margin);
-        for (count = 0; count < RERANK_BATCH_SIZE && probe->top_bucket >= lowest_bucket;) {
-            uint16_t *head = &probe->buckets[probe->top_bucket];
-            if (*head) {
-                candidates[count] = probe->queue[*head];
-                *head = candidates[count].next;
-                __builtin_prefetch(segment->rows + candidates[count++].position);
-            } else if (probe->top_bucket) {
-                probe->top_bucket--;
-            } else {
-                break;
-            }
+/* Dequeues the best candidates whose bound exceeds the threshold by `margin`. Returns whether there were any.
+ */
+static bool select_candidates(const Segment *segment, Probe *probe, float margin) {
+    uint32_t lowest_bucket = find_bucket(get_threshold(probe) + margin), bucket = probe->top_bucket,
+             count = 0;
+    while (count < RERANK_BATCH_SIZE && bucket >= lowest_bucket) {
+        if (probe->buckets[bucket]) {
+            Candidate candidate = probe->selected[count++] = probe->queue[probe->buckets[bucket]];
+            probe->buckets[bucket] = candidate.next;
+            __builtin_prefetch(segment->rows + candidate.position);
+        } else if (bucket) {
+            bucket--;
+        } else {
+            break;
         }
-        RowBatch batch;
-        batch.count = 0;
-        for (const Candidate *candidate = candidates; candidate < candidates + count; candidate++) {
-            const uint32_t *offsets = get_offsets(segment, candidate->list);
-            size_t shard_index = 0;
-            for (size_t s = 1; s < segment->shard_count; s++)
-                shard_index += candidate->position >= offsets[s];
-            uint32_t row = segment->rows[candidate->position];
-            if (is_live(workspace->shards[shard_index], row))
-                append_row(&batch, workspace->shards[shard_index], row);
-        }
-        workspace->counters->reranked_count += batch.count;
-        rank_batch(&batch, probe->ranking, 1);
     }
+    probe->top_bucket = bucket;
+    probe->selected_count = count;
+    return count;
+}
+
+/* Appends the live rows of the selected candidates to the empty `batch`, which prefetches their vectors. */
+static void load_candidates(Workspace *workspace, const Probe *probe, RowBatch *batch) {
+    const Segment *segment = workspace->segment;
+    for (const Candidate *candidate = probe->selected; candidate < probe->selected + probe->selected_count;
+         candidate++) {
+        const uint32_t *offsets = get_offsets(segment, candidate->list);
+        uint32_t shard_index = 0;
+        for (size_t s = 1; s < segment->shard_count; s++) shard_index += candidate->position >= offsets[s];
+        uint32_t row = segment->rows[candidate->position];
+        if (is_live(workspace->shards[shard_index], row))
+            append_row(batch, workspace->shards[shard_index], row);
+    }
+    workspace->counters->reranked_count += batch->count;
+}
+
+/* Reranks candidates, best first, while their bound exceeds the threshold by `margin`. The queries take
+ * turns, so that one's vectors arrive from memory while another's are scored. */
+static void rerank_candidates(Workspace *workspace, Probe *probes, size_t probe_count, float margin) {
+    Probe *active[GROUP_SIZE];
+    for (size_t i = 0; i < probe_count; i++) active[i] = &probes[i];
+    RowBatch batches[2];
+    batches[0].count = batches[1].count = 0;
+    while (probe_count) {
+        size_t count = 0;
+        for (size_t i = 0; i < probe_count; i++)
+            if (select_candidates(workspace->segment, active[i], margin)) active[count++] = active[i];
+        for (size_t i = 0; i <= count; i++) {
+            if (i < count) load_candidates(workspace, active[i], &batches[i % 2]);
+            if (i > 0) rank_batch(&batches[(i - 1) % 2], active[i - 1]->ranking, 1);
+        }
+        probe_count = count;
+    }
+}
+
+static float compute_deferral_margin(const Segment *segment) {
+    return DEFERRAL_MARGIN / sqrtf(segment->dimension);
 }
 
 static void scan_chunk(Workspace *workspace, Probe *probe, uint16_t list, uint32_t first, uint32_t stop) {
     const Segment *segment = workspace->segment;
-    float centroid_score = probe->score_base + probe->score_step * probe->centroid_scores[list];
+    float centroid_score = probe->centroid_scores[list] * (1.0f / UNIT_SCORE);
     float orthogonal_norm = sqrtf(select_maximum(1 - centroid_score * centroid_score, 0.01f));
     ScanParameters parameters = {
         .tables = &probe->tables,
@@ -198,35 +207,47 @@ static void scan_chunk(Workspace *workspace, Probe *probe, uint16_t list, uint32
         probe->top_bucket = bucket > probe->top_bucket ? bucket : probe->top_bucket;
     }
     if (probe->queue_size > QUEUE_CAPACITY - CHUNK_SIZE) {
-        rerank_candidates(workspace, probe, 0);
+        rerank_candidates(workspace, probe, 1, 0);
         clear_queue(probe);
     } else if (probe->queue_size >= probe->next_rerank_size) {
-        rerank_candidates(workspace, probe, DEFERRAL_MARGIN / sqrtf(segment->dimension));
-        probe->next_rerank_size = probe->queue_size + probe->queue_size / 2;
+        rerank_candidates(workspace, probe, 1, compute_deferral_margin(segment));
+        probe->next_rerank_size = 2 * probe->queue_size;
     }
 }
 
 /* Choice of lists */
 
-/* The lowest centroid score to probe. Until `is_threshold_known`, the k-th score is assumed to be typical. */
-static float compute_probe_limit(const Probe *probe, const Effort *effort, bool is_threshold_known) {
-    float best = probe->best_centroid_score, typical_score = effort->score_ratio * best;
-    float limit = best > 0 ? effort->probe_ratio * best : -INFINITY;
-    float shortfall = is_threshold_known ? typical_score - get_threshold(probe) : 0;
-    if (shortfall > 0) return limit - WIDENING_SLOPE * effort->mean_projection * shortfall;
-    float excess = select_maximum(probe->initial_threshold - typical_score, 0);
-    return select_minimum(limit + NARROWING_SLOPE * effort->mean_projection * excess, best);
+/* The lowest centroid score to probe, which follows the k-th score so far. Above the typical k-th score it
+ * rises more slowly, because a row with a high score need not be near its centroids. Far below, where
+ * calibration saw no query, it falls faster. */
+static float compute_probe_limit(const Probe *probe, const Effort *effort) {
+    float typical_score = effort->score_ratio * probe->best_centroid_score;
+    float excess = get_threshold(probe) / effort->spread - typical_score;
+    float slope = excess < 0
+                      ? TYPICAL_SLOPE - WIDENING_CURVATURE * excess / select_maximum(typical_score, MIN_STEP)
+                      : NARROWING_SLOPE * effort->mean_projection;
+    return select_minimum(TYPICAL_SLOPE * typical_score + slope * excess - effort->probe_margin,
+                          probe->best_centroid_score);
 }
 
-/* Marks the unscanned lists whose centroid score reaches `limit`. */
-static void mark_lists(Workspace *workspace, size_t probe_index, float limit) {
+/* Marks the lists of the query's next pass. Returns false if it needs no further pass. */
+static bool mark_lists(Workspace *workspace, size_t probe_index) {
     Probe *probe = &workspace->probes[probe_index];
-    if (get_threshold(probe) == INFINITY) return;
-    int32_t low = clamp_value((limit - probe->score_base) / probe->score_step - 2, -1e9f, 1e9f);
-    if (low >= probe->probed_from) return;
-    kernels->mark_lists(probe->centroid_scores, workspace->segment->list_count, low, probe->probed_from,
-                        1 << probe_index, workspace->marks);
+    float scanned_score =
+        select_minimum(probe->probed_from * (1.0f / UNIT_SCORE), probe->best_centroid_score);
+    float limit =
+        select_maximum(compute_probe_limit(probe, &workspace->segment->effort), scanned_score - probe->step);
+    int32_t low = clamp_value(limit * UNIT_SCORE - 1, INT16_MIN, INT16_MAX);
+    if (low >= probe->probed_from || get_threshold(probe) == INFINITY) return false;
+    size_t count = kernels->select_lists(probe->centroid_scores, workspace->segment->list_count, low,
+                                         probe->probed_from, workspace->lists);
+    for (const uint16_t *list = workspace->lists; list < workspace->lists + count; list++) {
+        workspace->marks[*list] |= UINT32_C(1) << probe_index;
+        workspace->mark_bitmap[*list / 64] |= UINT64_C(1) << *list % 64;
+    }
     probe->probed_from = low;
+    probe->step *= STEP_GROWTH;
+    return true;
 }
 
 /* Walk over the marked lists */
@@ -243,7 +264,7 @@ static inline bool advance_chunk(const Workspace *workspace, size_t marked_count
     while (chunk->first == chunk->run_stop) {
         if (chunk->run_index == workspace->run_count) chunk->run_index = 0, chunk->list_index++;
         if (chunk->list_index >= marked_count) return false;
-        chunk->list = workspace->marked_lists[chunk->list_index];
+        chunk->list = workspace->lists[chunk->list_index];
         const uint32_t *offsets = get_offsets(workspace->segment, chunk->list);
         ShardRun run = workspace->runs[chunk->run_index++];
         chunk->first = chunk->stop = offsets[run.first];
@@ -264,13 +285,10 @@ static inline void prefetch_chunk(const Workspace *workspace, const Chunk *chunk
 static void scan_marked_lists(Workspace *workspace) {
     const Segment *segment = workspace->segment;
     size_t marked_count = 0;
-    for (size_t first = 0; first < segment->list_count; first += 4) {
-        uint64_t marks;
-        memcpy(&marks, workspace->marks + first, sizeof marks);
-        for (size_t list = first; marks && list < first + 4; list++) {
-            workspace->marked_lists[marked_count] = list;
-            marked_count += workspace->marks[list] != 0;
-        }
+    for (size_t word = 0; 64 * word < segment->list_count; word++) {
+        for (uint64_t bits = workspace->mark_bitmap[word]; bits; bits &= bits - 1)
+            workspace->lists[marked_count++] = 64 * word + __builtin_ctzll(bits);
+        workspace->mark_bitmap[word] = 0;
     }
 
     Chunk chunk = {0}, ahead = {0};
@@ -281,8 +299,8 @@ static void scan_marked_lists(Workspace *workspace) {
             for (;
                  offsets_index < marked_count && offsets_index < ahead.list_index + OFFSET_PREFETCH_DISTANCE;
                  offsets_index++) {
-                __builtin_prefetch(get_offsets(segment, workspace->marked_lists[offsets_index]));
-                __builtin_prefetch(get_offsets(segment, workspace->marked_lists[offsets_index] + 1));
+                __builtin_prefetch(get_offsets(segment, workspace->lists[offsets_index]));
+                __builtin_prefetch(get_offsets(segment, workspace->lists[offsets_index] + 1));
             }
             prefetch_chunk(workspace, &ahead);
             prefetched_count += ahead.stop - ahead.first;
@@ -291,39 +309,32 @@ static void scan_marked_lists(Workspace *workspace) {
             scan_chunk(workspace, &workspace->probes[__builtin_ctz(marks)], chunk.list, chunk.first,
                        chunk.stop);
     }
-    for (size_t i = 0; i < marked_count; i++) workspace->marks[workspace->marked_lists[i]] = 0;
+    for (size_t i = 0; i < marked_count; i++) workspace->marks[workspace->lists[i]] = 0;
 }
 
 static void search_group(Workspace *workspace, Ranking *rankings, size_t count) {
     const Segment *segment = workspace->segment;
-    size_t padded_dimension = 8 * workspace->code_size, group_count = segment->list_count / LANE_COUNT;
     Probe *probes = workspace->probes;
     for (size_t i = 0; i < count; i++)
-        start_probe(&probes[i], &rankings[i], segment, workspace->quantized_queries + i * padded_dimension);
-    kernels->score_centroids(segment->codebook, group_count, workspace->quantized_queries, count,
-                             padded_dimension, workspace->centroid_scores, segment->list_count);
-
+        start_probe(&probes[i], &rankings[i], segment, &workspace->quantized_queries[i]);
+    kernels->score_centroids(segment->codebook, segment->list_count / LANE_COUNT,
+                             workspace->quantized_queries, count, 8 * workspace->code_size,
+                             workspace->centroid_scores, segment->list_count);
     for (size_t i = 0; i < count; i++) {
         Probe *probe = &probes[i];
         probe->centroid_scores = workspace->centroid_scores + i * segment->list_count;
-        LaneMaxima maxima = {0};
-        memcpy(maxima.scores, probe->centroid_scores, sizeof maxima.scores);
-        kernels->update_lane_maxima(probe->centroid_scores, 0, group_count, &maxima);
-        float best = -INFINITY;
-        for (size_t lane = 0; lane < LANE_COUNT; lane++) best = select_maximum(maxima.scores[lane], best);
-        best = probe->best_centroid_score = probe->score_base + probe->score_step * best;
-        mark_lists(workspace, i,
-                   best - FIRST_PASS_SHARE * (best - compute_probe_limit(probe, &segment->effort, false)));
+        probe->best_centroid_score =
+            kernels->find_best_score(probe->centroid_scores, segment->list_count) * (1.0f / UNIT_SCORE);
+        probe->step = select_maximum(FIRST_STEP_SHARE * probe->best_centroid_score, MIN_STEP);
     }
-    scan_marked_lists(workspace);
-
-    /* The main pass, and a wider one for the queries whose k-th score turned out lower than typical. */
-    for (int pass = 0; pass < 2; pass++) {
-        for (size_t i = 0; i < count; i++)
-            mark_lists(workspace, i, compute_probe_limit(&probes[i], &segment->effort, pass));
+    while (true) {
+        bool is_marked = false;
+        for (size_t i = 0; i < count; i++) is_marked |= mark_lists(workspace, i);
+        if (!is_marked) break;
         scan_marked_lists(workspace);
-        for (size_t i = 0; i < count; i++) rerank_candidates(workspace, &probes[i], 0);
+        rerank_candidates(workspace, probes, count, compute_deferral_margin(segment));
     }
+    rerank_candidates(workspace, probes, count, 0);
 }
 
 void search_segment(const Segment *segment, const Shard *const *shards, size_t shard_count, Ranking *rankings,
@@ -341,7 +352,6 @@ void search_segment(const Segment *segment, const Shard *const *shards, size_t s
             workspace->runs[workspace->run_count++].first = index;
         workspace->runs[workspace->run_count - 1].stop = index + 1;
     }
-    memset(workspace->marks, 0, segment->list_count * sizeof *workspace->marks);
     for (size_t first = 0; workspace->run_count && first < ranking_count; first += GROUP_SIZE)
         search_group(workspace, rankings + first,
                      ranking_count - first < GROUP_SIZE ? ranking_count - first : GROUP_SIZE);
