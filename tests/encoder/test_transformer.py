@@ -1,6 +1,8 @@
 """Runs on a tiny random network built here, so no download is needed."""
 
 import string
+import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -115,3 +117,15 @@ def test_bad_file_is_refused(content, tmp_path, load_content, configuration, rem
     tensors = {name: tensor for name, tensor in model.tensors.items() if name != removed_tensor}
     with pytest.raises(InvalidModelError, match=message):
         load_content(ModelFile(model.configuration | configuration, tensors).serialize())
+
+
+def test_server_does_not_import_pytorch(content, load_content, tmp_path):
+    expected = load_content(content).encode_queries(["stolen card"])[0]
+    (tmp_path / "model").write_bytes(content)
+    program = (
+        "import sys; from tenbridge import load_encoder;"
+        "encoder = load_encoder(sys.argv[1], for_server=True);"
+        "print(*encoder.encode_queries(['stolen card'])[0]); sys.exit('torch' in sys.modules)"
+    )
+    output = subprocess.check_output([sys.executable, "-c", program, tmp_path / "model"], text=True)
+    np.testing.assert_allclose(np.array(output.split(), np.float32), expected, atol=1e-5)

@@ -9,18 +9,25 @@ from tenbridge.config import Settings
 from tenbridge.encoder import hashed
 from tenbridge.encoder.base import Encoder, InvalidModelError
 from tenbridge.encoder.model_file import ModelFile, map_model_file
+from tenbridge.encoder.process import ProcessEncoder
 from tenbridge.encoder.throttle import ThrottledEncoder
 
 
-def load_encoder(path: str | os.PathLike[str], max_documents_per_s: float = 0) -> Encoder:
+def load_encoder(
+    path: str | os.PathLike[str], max_documents_per_s: float = 0, *, for_server: bool = False
+) -> Encoder:
     """Open a model file. A positive `max_documents_per_s` throttles `encode_documents`.
 
+    With `for_server`, a transformer runs in a child process, so that it cannot stall the caller's event loop.
     Raises InvalidModelError for unusable content, and OSError if the file cannot be read.
     """
     try:
-        encoder = _open_encoder(map_model_file(Path(path)))
+        model = map_model_file(Path(path))
+        is_isolated = for_server and model.configuration.get("type") == "transformer"
+        encoder = None if is_isolated else _open_encoder(model)
     except InvalidModelError as error:
         raise InvalidModelError(f"model file {Path(path).name}: {error}") from error
+    encoder = encoder or ProcessEncoder(Path(path))
     return ThrottledEncoder(encoder, max_documents_per_s) if max_documents_per_s else encoder
 
 

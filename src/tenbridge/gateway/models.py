@@ -71,7 +71,7 @@ class ModelSlots:
         except UnavailableError as error:
             # The detail lists the nodes in a random order, which would be logged as a new failure each time.
             raise UnavailableError(f"no node delivered the weights with sha256={sha256}") from error
-        encoder = await asyncio.to_thread(load_encoder, path)
+        encoder = await asyncio.to_thread(load_encoder, path, for_server=True)
         self._versions.set_encoders({**self._versions.encoders, sha256: encoder})
         logger.info("loaded the model with sha256=%s", sha256)
         for event in self._heartbeat_events.values():

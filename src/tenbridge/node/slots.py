@@ -121,5 +121,7 @@ class VersionSlots:
             if sha256 not in self.encoders:
                 path = await self._models.fetch(sha256)
                 rate_limit = self._settings.encoder_max_documents_per_s
-                self.encoders[sha256] = await asyncio.to_thread(load_encoder, path, rate_limit)
+                self.encoders[sha256] = await asyncio.to_thread(
+                    load_encoder, path, rate_limit, for_server=True
+                )
                 self._shards.report_change()
