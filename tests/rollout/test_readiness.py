@@ -93,3 +93,10 @@ def test_live_gateway_without_the_model_blocks():
 def test_status_names_the_awaited_peer():
     reports = [create_report("a"), create_report("b", caught_up=False, awaited_peers=["c"])]
     assert "b waits for c before it recovers shards [0]" in summarize_site(SITE, reports).problems
+
+
+def test_term_index_rebuild_makes_the_site_unhealthy_but_does_not_delay_a_cutover():
+    reports = [create_report("a", has_term_index=False), create_report("b"), create_report("c")]
+    status = summarize_site(SITE, reports)
+    assert (status.healthy, status.problems) == (False, ["a is rebuilding the term index of shards [0]"])
+    assert status.progress.builds[1].ready

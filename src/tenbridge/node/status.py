@@ -130,6 +130,7 @@ class StatusService:
             awaited_peers=list(status.awaited_peers),
             applied_index=status.applied_index,
             has_history=replica.log.core.log.last_index > 0 and not is_damaged and not is_refilling,
+            has_term_index=replica.terms.get_view().is_searchable,
             document_count=replica.rows.live_count,
             missing_vector_counts={
                 model.version: 0

@@ -36,6 +36,8 @@ class ReplicaStatus(Struct, frozen=True, kw_only=True):
     missing_vector_counts: dict[int, int]
     # False for a replica that is empty, corrupt, or known to lack entries that it may have acknowledged.
     has_history: bool = True
+    # False while so much of the term index is missing that the replica leaves term searches to its peers.
+    has_term_index: bool = True
 
 
 class ProcessFigures(Struct, frozen=True, kw_only=True):

@@ -60,6 +60,8 @@ def _list_problems(site: SiteEntry, nodes: Sequence[NodeStatus], record: Rollout
                 problem = "is catching up on"
             elif replica.missing_vector_counts.get(version) != 0:
                 problem = f"lacks vectors of version {version} in"
+            elif not replica.has_term_index:
+                problem = "is rebuilding the term index of"
             else:
                 continue
             shards_by_problem.setdefault(problem, []).append(replica.shard)
