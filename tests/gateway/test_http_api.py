@@ -93,6 +93,12 @@ def test_path_ids_may_hold_plain_slashes_but_not_invalid_utf8(send_request):
     assert send_request("loader", "GET", "/v1/documents/%FF").status_code == 400
 
 
+def test_long_url_and_long_token_get_problem_details(send_request):
+    assert "512" in send_request("loader", "GET", f"/v1/documents/{'a' * 20_000}").json()["detail"]
+    response = send_request(None, "GET", "/v1/status", headers={"Authorization": f"Bearer {'a' * 20_000}"})
+    assert response.json()["status"] == 401
+
+
 @pytest.mark.parametrize("is_compressed", [False, True])
 def test_bulk_load_reports_each_bad_line_and_saves_the_others(send_request, is_compressed):
     lines = [

@@ -17,6 +17,9 @@ DRAIN_TIMEOUT_S = 7.0
 DRAIN_IDLE_PERIOD_S = 0.25
 SHUTDOWN_TIMEOUT_S = 2.0
 CONNECTION_BACKLOG = 2048
+# The parser refuses a longer URL or header in plain text. Its default of 8,190 bytes is below the size of an
+# OIDC token with many groups.
+MAX_LINE_BYTES = 64 * 1024
 
 
 class HttpsServer(web.AppRunner):
@@ -29,6 +32,8 @@ class HttpsServer(web.AppRunner):
             handler_cancellation=True,
             keepalive_timeout=KEEPALIVE_TIMEOUT_S,
             shutdown_timeout=SHUTDOWN_TIMEOUT_S,
+            max_line_size=MAX_LINE_BYTES,
+            max_field_size=MAX_LINE_BYTES,
         )
         self.context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
         self._request_count = 0
