@@ -88,6 +88,52 @@ def test_phrases_and_identifiers(open_console):
     expect(identifier_hits).to_contain_text(["secret-1"])
 
 
+def add_filter(page, field, comparison, value):
+    click_button(page, "Add filter")
+    page.get_by_label("Field").last.fill(field)
+    page.get_by_label("Comparison").last.select_option(label=comparison)
+    page.get_by_label("Value").last.fill(value)
+
+
+def test_filters_and_grouping(cluster, open_console):
+    rows = [("a", "81", 100), ("b", 81, 200), ("c", 81, 300), ("d", 82, 400)]
+    cluster.create_client("site-00", "loader").put_documents(
+        {"id": f"llama-{name}", "text": "llama", "metadata": {"case_id": case_id, "amount": amount}}
+        for name, case_id, amount in rows
+    )
+    page = open_console("site-00", "analyst")
+    hit_ids = page.locator("li bdi")
+    page.get_by_label("Banks").fill("site-00")
+    add_filter(page, "case_id", "is", "81")
+    submit_query(page, "llama")
+    expect(hit_ids).to_have_text(["llama-a", "llama-b", "llama-c"])
+    expect(page.get_by_role("status")).to_contain_text("Searched 1 of 1 selected bank")
+
+    add_filter(page, "case_id", "is", "82")
+    add_filter(page, "amount", "above", "100")
+    page.get_by_label("Best hit of each case").check()
+    submit_query(page, "llama")
+    expect(hit_ids).to_have_text(["llama-b", "llama-d"])
+
+    add_filter(page, "amount", "above", "200")
+    submit_query(page, "llama")
+    expect(page.get_by_role("status")).to_contain_text('amount has two "above" filters')
+    for _ in range(4):
+        click_button(page, "Remove")
+    add_filter(page, "account", "is", "12345678901234567891")
+    submit_query(page, "llama")
+    expect(hit_ids).to_have_text([MARKUP])
+
+
+def test_bank_that_withholds_a_filter_field_counts_as_not_searched(open_console):
+    page = open_console("site-00", "analyst")
+    add_filter(page, "branch", "is", "north")
+    submit_query(page, "okapi")
+    expect(page.get_by_role("status")).to_contain_text("Incomplete: searched 1 of 3 banks")
+    expect(page.get_by_role("status")).to_contain_text("site-01 does not release a field of the filter")
+    expect(page.get_by_text("Unknown for site-01, site-02: not searched.")).to_be_visible()
+
+
 def test_access_request_releases_only_the_selected_content(open_console):
     analyst = open_console("site-00", "analyst")
     submit_query(analyst, "okapi paid overnight")

@@ -44,6 +44,14 @@ def test_async_retrieval_works_with_either_client(cluster):
         TenbridgeRetriever().invoke("money mule")
 
 
+def test_site_that_withholds_a_filter_field_is_never_an_empty_result(cluster):
+    retriever = TenbridgeRetriever(client=cluster.create_client(), search_kwargs={"timeout_ms": 10_000})
+    (document,) = retriever.invoke("loan", filter={"coverage": "full"})
+    assert document.metadata["withheld_sites"] == ["site-01"]
+    with pytest.raises(InsufficientCoverageError, match="not searched: site-01"):
+        retriever.invoke("loan", filter={"coverage": "none"})
+
+
 def test_missing_site_is_never_an_empty_result(cluster):
     retriever = TenbridgeRetriever(client=cluster.create_client())
     assert retriever.invoke("loan", terms=["absent"], timeout_ms=10_000) == []

@@ -117,9 +117,10 @@ def print_search_response(response: "SearchResponse") -> None:
         print_text("\nSimilar documents:")
     _print_hits(response.hits)
     coverage = response.coverage
+    unsearched_sites = {missing.site for missing in response.missing_sites}.union(response.withheld_sites)
     print_text(
-        f"Model version {response.model_version}, {coverage.covered_site_count} of {coverage.site_count} "
-        f"sites searched, {response.took_ms:.0f} ms."
+        f"Model version {response.model_version}, {coverage.site_count - len(unsearched_sites)} of "
+        f"{coverage.site_count} sites searched, {response.took_ms:.0f} ms."
     )
     for missing in response.missing_sites:
         print_text(f"NOT SEARCHED: {missing.site} ({missing.reason})")
@@ -133,7 +134,7 @@ def _print_hits(hits: "list[Hit]") -> None:
         for rank, hit in enumerate(hits, start=1)
     ]
     if rows:
-        print_table(("rank", "score", "site", "id", "text (own site only)"), rows)
+        print_table(("rank", "score", "site", "id", "text or released fields"), rows)
     else:
         print_text("No hits at the sites that answered.")
 

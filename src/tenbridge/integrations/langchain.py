@@ -55,14 +55,16 @@ def _convert_response(response: SearchResponse) -> list[Document]:
         "model_version": response.model_version,
         "coverage": msgspec.to_builtins(response.coverage),
         "missing_sites": msgspec.to_builtins(response.missing_sites),
+        "withheld_sites": response.withheld_sites,
     }
     documents: dict[tuple[str, str], Document] = {}
     for match, hits in (("identifier", response.identifier_hits or []), ("similarity", response.hits)):
         for hit in hits:
             documents.setdefault((hit.site, hit.id), _convert_hit(hit, {"match": match, **summary}))
-    if not documents and response.missing_sites:
+    unsearched_sites = [missing.site for missing in response.missing_sites] + response.withheld_sites
+    if not documents and unsearched_sites:
         # An empty list has no metadata, so a chain would take it for "no match".
-        sites = ", ".join(missing.site for missing in response.missing_sites)
+        sites = ", ".join(unsearched_sites)
         raise InsufficientCoverageError(f"no hits, but these sites were not searched: {sites}", **summary)
     return list(documents.values())
 

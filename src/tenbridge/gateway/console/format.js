@@ -9,6 +9,7 @@ const MISSING_REASONS = {
   version_not_ready: "is still building the index of this model version",
   overloaded: "is overloaded",
   refused: "refused the request",
+  withheld: "does not release a field of the filter",
 };
 
 export const formatCount = (count, noun) => `${count.toLocaleString()} ${noun}${count === 1 ? "" : "s"}`;

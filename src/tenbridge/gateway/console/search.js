@@ -13,6 +13,7 @@ import {
   openDialog,
   setChildren,
 } from "./dom.js";
+import { createFilterControls } from "./filters.js";
 import { createMissingList, formatCount } from "./format.js";
 
 // A person prefers a complete answer to a fast one.
@@ -33,6 +34,7 @@ export function createSearchPage(identity) {
     "select",
     [10, 25, 50, 100].map((count) => createText("option", String(count))),
   );
+  const filters = createFilterControls();
   const summary = createElement("div", { role: "status" });
   const results = createElement("div.stack");
   let searchNumber = 0;
@@ -40,19 +42,21 @@ export function createSearchPage(identity) {
   async function onsubmit(event) {
     event.preventDefault();
     const ownNumber = ++searchNumber;
-    const body = {
-      ...parseQuery(query.value),
-      k: Number(hitCount.value),
-      purpose: purpose.value || undefined,
-      timeout_ms: SEARCH_TIMEOUT_MS,
-    };
     setChildren(summary, createText("p.muted", "Searching…"));
     setChildren(results);
     try {
+      const body = {
+        ...parseQuery(query.value),
+        ...filters.readOptions(),
+        k: Number(hitCount.value),
+        purpose: purpose.value || undefined,
+        timeout_ms: SEARCH_TIMEOUT_MS,
+      };
       const response = await callApi("v1/search", { body });
       if (ownNumber !== searchNumber) return;
-      setChildren(summary, createCoverage(response));
-      setChildren(results, createResults(response, body.terms, identity));
+      setChildren(summary, createCoverage(response, body));
+      setChildren(results, createResults(response, body, identity));
+      filters.suggestFields([...(response.identifier_hits ?? []), ...response.hits]);
     } catch (error) {
       if (ownNumber === searchNumber) setChildren(summary, createFailure(error));
     }
@@ -69,6 +73,7 @@ export function createSearchPage(identity) {
       "p.muted",
       'Put a "phrase in quotes" to require it. Identifiers also match with spaces or dashes.',
     ),
+    filters.element,
   );
   return createText("div.stack", form, summary, results);
 }
@@ -78,16 +83,22 @@ function parseQuery(text) {
   return { query: text.replace(QUOTED_PHRASE, "$1"), terms: terms.length ? terms : undefined };
 }
 
-function createCoverage({
-  coverage,
-  missing_sites: missingSites,
-  model_version: version,
-  took_ms: duration,
-}) {
+/** A bank that withholds a field counts as covered, but none of its documents was compared. */
+const listUnsearchedSites = (response) => [
+  ...response.missing_sites,
+  ...(response.withheld_sites ?? []).map((site) => ({ site, reason: "withheld" })),
+];
+
+const getBankNoun = (request) => (request.filter?.site ? "selected bank" : "bank");
+
+function createCoverage(response, request) {
+  const { coverage, model_version: version, took_ms: duration } = response;
+  const missingSites = listUnsearchedSites(response);
+  const searchedCount = coverage.site_count - new Set(missingSites.map(({ site }) => site)).size;
   const facts = createText("span.facts", `Model version ${version} · ${Math.round(duration)} ms`);
-  const banks = formatCount(coverage.site_count, "bank");
-  if (!missingSites.length) return createNotice("good", `Searched ${coverage.site_count} of ${banks}`, facts);
-  const title = `Incomplete: searched ${coverage.covered_site_count} of ${banks}`;
+  const banks = formatCount(coverage.site_count, getBankNoun(request));
+  if (!missingSites.length) return createNotice("good", `Searched ${searchedCount} of ${banks}`, facts);
+  const title = `Incomplete: searched ${searchedCount} of ${banks}`;
   return createNotice("warning", title, facts, createNotSearched(missingSites));
 }
 
@@ -108,11 +119,13 @@ function createFailure(error) {
   );
 }
 
-function createResults(response, terms, identity) {
-  const missingNames = response.missing_sites.map(({ site }) => site).join(", ");
+function createResults(response, request, identity) {
+  const missingNames = listUnsearchedSites(response)
+    .map(({ site }) => site)
+    .join(", ");
   const noMatch = missingNames
-    ? `No match at the banks that answered. Unknown for ${missingNames}: not searched.`
-    : "No match at any bank.";
+    ? `No match at the banks that were searched. Unknown for ${missingNames}: not searched.`
+    : `No match at any ${getBankNoun(request)}.`;
   const createSection = (title, hits) =>
     createElement(
       "section",
@@ -125,7 +138,7 @@ function createResults(response, terms, identity) {
           )
         : createText("p.card.empty", noMatch),
     );
-  const phrases = terms?.map((term) => `“${term}”`).join(" and ");
+  const phrases = request.terms?.map((term) => `“${term}”`).join(" and ");
   const getKey = (hit) => `${hit.site}/${hit.id}`;
   const shownKeys = new Set(response.identifier_hits?.map(getKey));
   const otherHits = response.hits.filter((hit) => !shownKeys.has(getKey(hit)));

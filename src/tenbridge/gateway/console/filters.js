@@ -1,0 +1,92 @@
+// The search form's controls for `filter` and `group_by`. Active conditions are always visible.
+
+import { createButton, createElement, createField, createText, setChildren } from "./dom.js";
+
+const OPERATOR_LABELS = { in: "is", gte: "at least", gt: "above", lte: "at most", lt: "below" };
+const JSON_SCALAR = /^(true|false|null|-?(0|[1-9]\d*)(\.\d+)?)$/;
+const FIELD_LIST_ID = "field-names";
+
+export function createFilterControls() {
+  const sites = createElement("input", { autocomplete: "off", spellcheck: "false", placeholder: "All" });
+  const groupByCase = createElement("input", { type: "checkbox" });
+  const fieldList = createElement("datalist", { id: FIELD_LIST_ID });
+  const rows = createElement("div.conditions");
+  const conditions = new Set();
+  const fieldNames = new Set();
+
+  function addCondition() {
+    const condition = createCondition(() => {
+      conditions.delete(condition);
+      condition.row.remove();
+      addButton.focus();
+    });
+    conditions.add(condition);
+    rows.append(condition.row);
+    condition.field.focus();
+  }
+  const addButton = createButton("Add filter", addCondition);
+
+  return {
+    element: createText(
+      "div.filters",
+      rows,
+      createText(
+        "div.toolbar",
+        createField("Banks", sites),
+        createText("label.choice", groupByCase, "Best hit of each case"),
+        addButton,
+      ),
+      fieldList,
+    ),
+    /** Return the members of a search request. Throws if two conditions set the same bound. */
+    readOptions: () => ({
+      filter: buildFilter(conditions, sites.value.split(/[\s,;]+/).filter(Boolean)),
+      group_by: groupByCase.checked ? "case_id" : undefined,
+    }),
+    suggestFields(hits) {
+      for (const hit of hits) Object.keys(hit.metadata).forEach((name) => fieldNames.add(name));
+      setChildren(
+        fieldList,
+        [...fieldNames].sort().map((value) => createElement("option", { value })),
+      );
+    },
+  };
+}
+
+function createCondition(onRemove) {
+  const attributes = { required: true, autocomplete: "off", spellcheck: "false" };
+  const field = createElement("input", { ...attributes, list: FIELD_LIST_ID, placeholder: "As on a hit" });
+  const value = createElement("input", { ...attributes, placeholder: "Text, 9000 or 2024-03-31" });
+  const operator = createText(
+    "select",
+    Object.entries(OPERATOR_LABELS).map(([name, label]) => createElement("option", { value: name }, label)),
+  );
+  const row = createText(
+    "div.toolbar.condition",
+    createField("Field", field),
+    createField("Comparison", operator),
+    createField("Value", value),
+    createButton("Remove", onRemove),
+  );
+  return { row, field, operator, value };
+}
+
+/** Several "is" conditions of one field are alternatives. */
+function buildFilter(conditions, siteNames) {
+  const filter = siteNames.length ? { site: siteNames.map((name) => name.toLowerCase()) } : {};
+  for (const { field, operator, value } of conditions) {
+    const [name, text] = [field.value.trim(), value.value.trim()];
+    const operands = (filter[`metadata.${name}`] ??= {});
+    // `rawJSON` keeps all digits of a long account number.
+    const scalar = JSON_SCALAR.test(text) ? (JSON.rawJSON ?? JSON.parse)(text) : text;
+    if (operator.value === "in") {
+      // A text input does not tell the number 81 from the string "81", so both match.
+      (operands.in ??= []).push(...new Set([scalar, text]));
+    } else if (operator.value in operands) {
+      throw new Error(`The field ${name} has two "${OPERATOR_LABELS[operator.value]}" filters. Remove one.`);
+    } else {
+      operands[operator.value] = scalar;
+    }
+  }
+  return Object.keys(filter).length ? filter : undefined;
+}
