@@ -5,7 +5,7 @@ groups:
     rules:
       - alert: SearchesFailing
         expr: >-
-          sum(rate(tenbridge_search_errors_total{code!~"overloaded|invalid_request"}[5m]))
+          sum(rate(tenbridge_search_errors_total{code!~"overloaded|invalid_request|limit_exceeded|request_too_large"}[5m]))
           > 0.01 * (sum(rate(tenbridge_search_latency_seconds_count[5m])) + sum(rate(tenbridge_search_errors_total[5m])))
         for: 5m
         labels: {severity: critical}

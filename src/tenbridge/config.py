@@ -104,6 +104,9 @@ class Principal(Section, kw_only=True, frozen=True):
     name: str
     role: TokenRole
 
+    def list_roles(self) -> list[TokenRole]:
+        return [self.role]
+
 
 class TokenEntry(Principal, kw_only=True, frozen=True):
     sha256: str

@@ -82,6 +82,7 @@ def test_reload_with_a_mismatched_key_changes_nothing(cluster):
     key_file.write_bytes(certificates.encode_private_key(certificates.generate_private_key()))
     reload_processes(cluster, ["site-00-gateway-0"], "reload failed")
     assert sum(sample.value for sample in read_gateway_metric(cluster, "tenbridge_reload_failed")) == 1
+    assert "site-00-gateway-0 could not reload" in cluster.create_client().get_status().problems[-1]
     assert cluster.create_client().search("invoice").coverage.fraction == 1
     key_file.write_bytes(key)
     reload_processes(cluster, ["site-00-gateway-0"])

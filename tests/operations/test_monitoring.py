@@ -105,6 +105,11 @@ def test_rules_and_dashboard_queries_are_valid(tmp_path):
             {"search_latency_seconds_count": "0x90", 'search_errors_total{code="x"}': "0+1x90"},
         ),
         (
+            "SearchesFailing",
+            {"search_latency_seconds_count": "0x90", 'search_errors_total{code="limit_exceeded"}': "0+1x90"},
+            {"search_latency_seconds_count": "0x90", 'search_errors_total{code="timeout"}': "0+1x90"},
+        ),
+        (
             "NodeDown",
             {'node_up{node="a",instance="0"}': "0x90", 'node_up{node="a",instance="1"}': "1x90"},
             {'node_up{node="a",instance="0"}': "0x90", 'node_up{node="a",instance="1"}': "0x90"},

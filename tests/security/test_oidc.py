@@ -167,5 +167,8 @@ def test_gateway_accepts_and_audits_an_oidc_user(issuer, start_cluster):
         request_id = wait_until(lambda: client.search("forged invoice")).request_id
         with pytest.raises(PermissionDeniedError):
             client.get_policy()
+    secret = issuer.issue_token(groups=["compliance", "fraud-team"])
+    with Client(state.sites[0].gateway_urls, secret, state.ca_file) as client:
+        assert client.get_identity().roles == ["analyst", "auditor"]
     (record,) = cluster.create_client(role="auditor").query_audit(request_id=request_id).records
     assert (record.user, record.role, record.fields["query"]) == ("oidc:ana", "analyst", "forged invoice")

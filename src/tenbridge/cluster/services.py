@@ -21,6 +21,7 @@ PROCESS_ENVIRONMENT = {
 }
 OPEN_FILE_LIMIT = 65_536
 
+# PrivateDevices and ProtectClock are not set, because they would hide a GPU from the transformer.
 _UNIT_TEMPLATE = """\
 [Unit]
 Description=Tenbridge {role} {name}
@@ -38,11 +39,21 @@ KillMode=mixed
 LimitNOFILE={open_file_limit}
 LimitNICE=+0
 UMask=0077
+CapabilityBoundingSet=
+LockPersonality=true
 NoNewPrivileges=true
 PrivateTmp=true
+ProtectControlGroups=true
 ProtectHome=read-only
+ProtectKernelLogs=true
+ProtectKernelModules=true
+ProtectKernelTunables=true
 ProtectSystem=strict
 ReadWritePaths={data_directory}
+RestrictAddressFamilies=AF_INET AF_INET6 AF_NETLINK AF_UNIX
+RestrictNamespaces=true
+RestrictSUIDSGID=true
+SystemCallArchitectures=native
 
 [Install]
 WantedBy=multi-user.target

@@ -75,7 +75,8 @@ class ConsoleRoutes:
 
     async def _get_identity(self, request: web.Request) -> web.Response:
         token = get_token(request)
-        return create_json_response(CallerIdentity(self._site_name, token.name, token.role))
+        identity = CallerIdentity(self._site_name, token.name, token.role, [*token.list_roles()])
+        return create_json_response(identity)
 
     async def _get_overview(self, request: web.Request) -> web.Response:
         """Ask all coordinators at once; only the leader answers. A cache could name an old version."""

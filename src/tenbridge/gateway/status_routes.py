@@ -74,6 +74,7 @@ class StatusRoutes:
         )
         builds = status.progress.builds if status else []
         nodes = {node.name: node for node in status.nodes} if status else {}
+        problems = status.problems if status else ["no node of the site answered"]
         return create_json_response(
             StatusResponse(
                 site=self._site.entry.name,
@@ -82,10 +83,19 @@ class StatusRoutes:
                 document_count=status.document_count if status else None,
                 healthy=status.healthy if status else False,
                 builds=builds,
-                problems=status.problems if status else ["no node of the site answered"],
+                problems=problems + self._list_reload_failures(nodes),
                 nodes=[_summarize_node(peer.name, nodes.get(peer.name)) for peer in self._site.peers],
             )
         )
+
+    def _list_reload_failures(self, nodes: dict[str, NodeStatus]) -> list[str]:
+        """`systemctl reload` only sends a signal, so it reports success also when the reload fails."""
+        figures_by_name = {name: node.figures for name, node in nodes.items()}
+        return [
+            f"{name} could not reload its files; its log has the cause"
+            for name, figures in (figures_by_name | self._monitor.read_named_figures()).items()
+            if figures is not None and figures.reload_failed
+        ]
 
     async def _fetch_site_status(self) -> SiteStatus | None:
         with contextlib.suppress(TenbridgeError):

@@ -24,9 +24,12 @@ class ConsortiumOverview(Struct, frozen=True, kw_only=True):
 
 
 class CallerIdentity(Struct, frozen=True):
+    """Only an OIDC user can have several `roles`. `role` is the first."""
+
     site: str
     name: str
     role: str
+    roles: list[str]
 
 
 # Served by the leading coordinator; the others answer NotLeaderError.

@@ -34,6 +34,13 @@ class _VerifiedToken(NamedTuple):
     expires_at: float
 
 
+class _OidcPrincipal(Principal, kw_only=True, frozen=True):
+    roles: list[TokenRole]
+
+    def list_roles(self) -> list[TokenRole]:
+        return list(dict.fromkeys(self.roles))
+
+
 class OidcVerifier:
     def __init__(self, config: OidcConfig) -> None:
         try:
@@ -63,7 +70,7 @@ class OidcVerifier:
         if not token.roles:
             raise PermissionDeniedError(f"no value of claim={self._config.role_claim!r} maps to a role")
         role = next((role for role in token.roles if role in allowed_roles), token.roles[0])
-        return Principal(name=token.name, role=role)
+        return _OidcPrincipal(name=token.name, role=role, roles=token.roles)
 
     async def _verify_token(self, secret: str) -> _VerifiedToken:
         config = self._config
@@ -77,6 +84,9 @@ class OidcVerifier:
                 leeway=CLOCK_LEEWAY_S,
                 options={"require": ["exp", config.name_claim]},
             )
+        except (jwt.InvalidAudienceError, jwt.InvalidIssuerError) as error:
+            expected = f"iss={config.issuer!r} and aud={config.audience!r}"
+            raise AuthenticationError(f"the OIDC token is not valid: {error}; expected {expected}") from error
         except (jwt.PyJWTError, ValueError, RecursionError) as error:
             raise AuthenticationError(f"the OIDC token is not valid: {error}") from error
         values = _read_claim(claims, config.role_claim)

@@ -38,7 +38,7 @@ function showContent(title, content) {
 
 function showPage() {
   if (!identity) return;
-  const pages = PAGES.filter((page) => !page.role || page.role === identity.role);
+  const pages = PAGES.filter((page) => !page.role || identity.roles.includes(page.role));
   const current = pages.find((page) => page.hash === location.hash) ?? pages[0];
   const createLink = (page) =>
     createElement("a", { href: page.hash, "aria-current": page === current && "page" }, page.title);
@@ -53,7 +53,7 @@ async function startSession() {
   const description = createText(
     "span",
     createText("b", identity.name),
-    ` · ${identity.role} at ${identity.site}`,
+    ` · ${identity.roles.join(", ")} at ${identity.site}`,
   );
   setChildren(
     account,
