@@ -4,6 +4,7 @@ import http.client
 import itertools
 import json
 import random
+import re
 import ssl
 import statistics
 import subprocess
@@ -84,6 +85,9 @@ class Requests:
         scale = self._scale
         return {
             "status": lambda: Request("analyst", "GET /v1/status", None, Client.get_status, ["status"]),
+            "consortium": lambda: Request(
+                "analyst", "GET /v1/consortium", None, Client.get_consortium, ["consortium"]
+            ),
             f"search, k={10 * scale}": lambda: self.create_search(create_text(5), [], k=10 * scale),
             "search, identifier": lambda: self.create_search(f"account {10**11 + self._choose_index()}", []),
             "search, term": lambda: self.create_search(create_text(5), ["--term", WORDS[0]], terms=WORDS[:1]),
@@ -281,7 +285,7 @@ def time_call(function: Callable[[], object]) -> float:
     return time.perf_counter() - start_time
 
 
-def print_request_times(state: ClusterState, directory: Path, document_count: int) -> None:
+def print_request_times(state: ClusterState, directory: Path, document_count: int, name_pattern: str) -> None:
     def print_row(name: str, *samples: list[float]) -> None:
         cells = (f"{statistics.median(each) * 1000:9.1f}" if each else " " * 9 for each in samples)
         print(f"{name:<34}{''.join(cells)}", flush=True)
@@ -289,6 +293,8 @@ def print_request_times(state: ClusterState, directory: Path, document_count: in
     print(f"{'median ms':<34}{'HTTP':>9}{'SDK':>9}{'CLI':>9}")
     print_row("--help", [], [], [time_call(lambda: run_command("--help")) for _ in range(CLI_REPETITIONS)])
     for name, create_request in Requests(state, document_count).list_factories().items():
+        if not re.search(name_pattern, name):
+            continue
         print_row(
             name,
             [time_https(state, create_request()) for _ in range(REPETITIONS)],

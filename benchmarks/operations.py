@@ -27,6 +27,7 @@ from tenbridge.cluster.launcher import Launcher
 from tenbridge.cluster.replacement import replace_local_node
 from tenbridge.cluster.restore import restore_local_site
 from tenbridge.cluster.state import ClusterState
+from tenbridge.encoder.loading import import_pretrained_model
 from tenbridge.errors import TenbridgeError
 
 SEARCH_INTERVAL_S = 0.02
@@ -60,6 +61,11 @@ def measure_operation(name: str, searcher: Client, operation: Callable[[], objec
         f"median={statistics.median(latencies_ms or [0]):.1f} ms max={max(latencies_ms, default=0):.1f} ms",
         flush=True,
     )
+
+
+def activate_pretrained_model(state: ClusterState, name: str) -> None:
+    with CoordinatorClient(state.coordinator.urls, state.coordinator.token, state.ca_file) as coordinator:
+        coordinator.wait_for_version(coordinator.publish_model(import_pretrained_model(name)), TIMEOUT_S)
 
 
 def measure_loading(state: ClusterState, document_count: int) -> None:
@@ -136,15 +142,21 @@ def measure_maintenance(launcher: Launcher, state: ClusterState, document_count:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--documents", type=int, default=100_000)
-    document_count = parser.parse_args().documents
+    parser.add_argument("--pretrained", metavar="NAME", help="publish this transformer before loading")
+    parser.add_argument("--requests", metavar="REGEX", help="time only the load and the matching requests")
+    arguments = parser.parse_args()
+    document_count = arguments.documents
     with tempfile.TemporaryDirectory() as directory:
         launcher = Launcher(Path(directory))
         try:
             state = launcher.start_cluster({"sites": 2}, {})
+            if arguments.pretrained:
+                activate_pretrained_model(state, arguments.pretrained)
             measure_loading(state, document_count)
-            print_request_times(state, launcher.directory, document_count)
-            measure_models(state, launcher.directory)
-            measure_maintenance(launcher, state, document_count)
+            print_request_times(state, launcher.directory, document_count, arguments.requests or "")
+            if arguments.requests is None:
+                measure_models(state, launcher.directory)
+                measure_maintenance(launcher, state, document_count)
         finally:
             launcher.stop_processes(grace_period_s=0)
 
