@@ -3,6 +3,7 @@
 import asyncio
 
 from tenbridge.errors import TenbridgeError, UnavailableError
+from tenbridge.machine_load import machine_load
 from tenbridge.node.models import NodeModels
 from tenbridge.node.shards import LocalShards, ShardReplica
 from tenbridge.protocol.method import Empty, Identity
@@ -26,6 +27,7 @@ from tenbridge.protocol.versions import (
     StoreModelRequest,
     WitnessReport,
 )
+from tenbridge.rollout.adoption import compute_adoption_delay
 from tenbridge.rollout.signing import Verifier, decode_signed
 from tenbridge.service import TaskSet
 from tenbridge.storage.commands import AdoptRecordCommand, FenceCommand, ReserveCommand, StoreManifestCommand
@@ -87,6 +89,8 @@ class SiteControl:
 
     async def _adopt_record(self, signed: Signed) -> Empty:
         record = self._verifier.open_record(signed)
+        if record.supersedes(self._shards.record) and machine_load.is_busy():
+            await asyncio.sleep(compute_adoption_delay(self._site.entry.name, self._shards.record, record))
         if record.supersedes(self._shards.record):
             await self._site.call_leader(0, COMMIT_RECORD, signed, FORWARD_TIMEOUT_S)
             self._shards.learn_record(signed, record)

@@ -96,13 +96,13 @@ class SearchMerger:
     def add_request(self, call: IncomingCall, request: ShardRequest) -> None:
         batch, options = request.batch, request.batch.options
         row_count = len(batch.limits)
-        if not row_count or options.exact or options.selection or 2 * len(batch.identifiers) > row_count:
+        if options.exact or options.selection is not None or 2 * len(batch.identifiers) > row_count:
             self._start_search(MergedSearch([Member(call, request)]))
             return
         if not self._members:
             asyncio.get_running_loop().call_soon(self._start_searches)
         # With the row size in the key, a malformed batch cannot shift the rows of the others.
-        row_size = len(batch.vectors) / row_count
+        row_size = len(batch.vectors) / row_count if row_count else None
         key = (batch.version, batch.sha256, row_size, request.with_documents, request.policy_revision)
         self._members.setdefault(key, []).append(Member(call, request))
 
@@ -126,6 +126,8 @@ class SearchMerger:
 
 def _merge_batches(batches: list[QueryBatch]) -> QueryBatch:
     first = batches[0]
+    if not first.limits:
+        return first
     row_size = len(first.vectors) // len(first.limits)
     vectors, limits, identifier_vectors, identifier_limits = [], [], [], []
     for batch in batches:
