@@ -175,3 +175,25 @@ def test_random_results_settle_every_unit_once_and_leave_no_attempt_open(seed):
         fanout.send_hedges(now)
     assert sorted([*accepted_units, *fanout.failures]) == list(range(5))
     assert not any(attempt.units for attempt in harness.sent)
+
+
+def test_units_that_are_late_together_are_hedged_only_once_few_remain():
+    harness = Harness(unit_count=5, max_late_count=2)
+    fanout = harness.start_fanout()
+    assert fanout.send_hedges(START + 0.02) > START + 0.02
+    assert harness.describe_attempts() == ["a:FIRST"]
+    fanout.record_success(harness.sent[0], [0, 1, 2], START + 0.03)
+    fanout.send_hedges(START + 0.03)
+    assert (harness.describe_attempts()[1:], harness.sent[1].units) == (["b:HEDGE"], [3, 4])
+
+
+def test_units_that_are_late_together_keep_their_node_until_it_has_been_silent_for_long():
+    harness = Harness(unit_count=5, max_late_count=2)
+    fanout = harness.start_fanout()
+    harness.start_fanout(START + 0.05)
+    assert harness.describe_attempts() == ["a:FIRST"]
+    harness.sent.clear()
+    fanout.send_hedges(START + 0.31)
+    assert harness.describe_attempts() == ["b:FAILOVER"]
+    harness.start_fanout(START + 0.31)
+    assert harness.describe_attempts() == ["b:FIRST"]

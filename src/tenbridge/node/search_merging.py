@@ -74,8 +74,9 @@ class MergedSearch:
         query_start, identifier_start = 0, self.request.batch.query_count
         for call, request in self.members:
             batch = request.batch
-            query_stop = query_start + batch.query_count
-            identifier_stop = identifier_start + len(batch.identifiers)
+            identifier_count = len(batch.identifiers)
+            query_stop = query_start + len(batch.limits) - identifier_count
+            identifier_stop = identifier_start + identifier_count
             part = slice_hit_block(
                 block, offsets, (query_start, query_stop), (identifier_start, identifier_stop)
             )

@@ -165,7 +165,8 @@ class SearchService:
 
     def _admit_foreign_batch(self, caller: Identity, request: SiteRequest) -> bool:
         # A well-formed batch has at most one identifier row per query. Further rows must not be free.
-        query_count = max(request.batch.query_count, (len(request.batch.limits) + 1) // 2)
+        row_count = len(request.batch.limits)
+        query_count = max(row_count - len(request.batch.identifiers), (row_count + 1) // 2)
         is_admitted = self._site_policy.admit_queries(caller.site, query_count)
         self._audit.add_record(
             ServedBatch(time.time(), caller.site, caller.name, is_admitted, query_count, request.origins)

@@ -16,6 +16,7 @@ from tenbridge.search.routing import HedgePolicy, Route, Target
 MAX_TARGETS_PER_UNIT = 5
 # How often a unit is examined while no hedge is scheduled for it.
 POLL_INTERVAL_S = 0.02
+LATE_POLL_INTERVAL_S = 0.008
 
 # When attempts fail differently, the reason latest in this order is reported.
 _REASON_ORDER: tuple[MissingReason, ...] = (
@@ -100,9 +101,18 @@ class Fanout:
     def start(self, now: float) -> None:
         """Send one attempt per chosen target, each with all the units that chose it."""
         outbox: _Outbox = {}
-        for unit, route in enumerate(self._routes):
-            route.query_count += self._query_count
-            target = route.select_target(now, self._rotation)
+        routes, rotation, policy = self._routes, self._rotation, self._policy
+        targets = [route.select_target(now, rotation) for route in routes]
+        rerouted_units = [
+            unit
+            for unit, route in enumerate(routes)
+            if route.targets and targets[unit] is not route.targets[rotation % route.spread]
+        ]
+        if sum(routes[unit].is_late(now, rotation) for unit in rerouted_units) > policy.max_late_count:
+            for unit in rerouted_units:
+                targets[unit] = routes[unit].select_target(now, rotation, (), policy.failover_silence_s)
+        for unit, target in enumerate(targets):
+            routes[unit].query_count += self._query_count
             if target is None:
                 self.failures[unit] = "unreachable"
             else:
@@ -122,8 +132,11 @@ class Fanout:
         for unit in units:
             attempt.units.remove(unit)
             self._routes[unit].record_success(now, service_time_s)
-            self.failures.pop(unit, None)
-            self._withdraw_unit(unit)
+            if len(self.pending[unit]) == 1:
+                del self.pending[unit]
+            else:
+                self.failures.pop(unit, None)
+                self._withdraw_unit(unit)
         return True
 
     def record_failure(
@@ -145,20 +158,22 @@ class Fanout:
         """Send the hedges that are due, and return the time at which to call again."""
         policy = self._policy
         outbox: _Outbox = {}
-        for unit in self.pending:
-            if not self._has_next_target(unit):
-                continue
-            is_due = self._compute_hedge_time(unit) <= now
-            if is_due and self._routes[unit].spend_hedge_tokens(self._query_count):
+        hedge_times = {
+            unit: self._compute_hedge_time(unit) for unit in self.pending if self._has_next_target(unit)
+        }
+        may_hedge = sum(time <= now for time in hedge_times.values()) <= policy.max_late_count
+        for unit, time in hedge_times.items():
+            if time <= now and may_hedge and self._routes[unit].spend_hedge_tokens(self._query_count):
                 self._add_next_attempts(outbox, unit, AttemptKind.HEDGE, now)
+                hedge_times[unit] = self._compute_hedge_time(unit)
             elif all(
                 attempt.target.is_silent(now, policy.failover_silence_s)
                 for attempt in self._list_open_attempts(unit)
             ):
                 self._add_next_attempts(outbox, unit, AttemptKind.FAILOVER, now)
         self._send_attempts(outbox, now)
-        hedge_times = map(self._compute_hedge_time, self.pending)
-        return min([now + POLL_INTERVAL_S, *(time for time in hedge_times if time > now)])
+        poll_time = now + (POLL_INTERVAL_S if may_hedge else LATE_POLL_INTERVAL_S)
+        return min([poll_time, *(time for time in hedge_times.values() if time > now)])
 
     def cancel(self) -> None:
         """Cancel every open attempt, and break the reference cycle with the dispatcher."""

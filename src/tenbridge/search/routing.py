@@ -1,5 +1,6 @@
 """Which node to ask, and when a hedge is due and affordable. No I/O: the caller passes the time."""
 
+import math
 from collections.abc import Callable, Container, Sequence
 from dataclasses import dataclass
 from typing import Protocol
@@ -14,6 +15,9 @@ class HedgePolicy:
 
     The budget counts queries, not batches: each earns `budget_ratio` tokens, a hedge costs one per query, and
     at most `budget_depth` are saved up. A node silent for `failover_silence_s` is replaced free of charge.
+
+    If more than `max_late_count` units are late together, the cause is common to them, such as a busy host,
+    and moving their requests would add load where there is too much. None is then hedged or rerouted.
     """
 
     max_hedges: int
@@ -23,13 +27,18 @@ class HedgePolicy:
     second_delay_factor: float = 0.75
     budget_ratio: float = 0.1
     budget_depth: float = 256.0
+    max_late_count: float = math.inf
 
 
-def create_hedge_policy(max_hedges: int, min_delay_s: float, exact: bool) -> HedgePolicy:
+def create_hedge_policy(
+    max_hedges: int, min_delay_s: float, exact: bool, max_late_count: float = math.inf
+) -> HedgePolicy:
     """An exact scan is too expensive to duplicate unless the first attempt is very late."""
     if exact:
         return HedgePolicy(max_hedges=max_hedges, min_delay_s=2.0, failover_silence_s=5.0, budget_depth=32)
-    return HedgePolicy(max_hedges=max_hedges, min_delay_s=min_delay_s, failover_silence_s=0.3)
+    return HedgePolicy(
+        max_hedges=max_hedges, min_delay_s=min_delay_s, failover_silence_s=0.3, max_late_count=max_late_count
+    )
 
 
 class Link(Protocol):
@@ -85,7 +94,18 @@ class Route:
         """How much longer than the round trip a healthy node may take."""
         return max(self._policy.min_delay_s, self._policy.latency_factor * self._service_time_s)
 
-    def select_target(self, now: float, rotation: int, excluded: Container[Target] = ()) -> Target | None:
+    def is_late(self, now: float, rotation: int) -> bool:
+        """Return whether the preferred target has been silent for the allowance, but not for long."""
+        if not self.targets:
+            return False
+        target = self.targets[rotation % self.spread]
+        return target.is_silent(now, self.allowance_s) and not target.is_silent(
+            now, self._policy.failover_silence_s
+        )
+
+    def select_target(
+        self, now: float, rotation: int, excluded: Container[Target] = (), min_silence_s: float = 0.0
+    ) -> Target | None:
         """Return the first responsive target, else a silent one, else a disconnected one."""
         targets = self.targets
         start = rotation % self.spread
@@ -96,7 +116,9 @@ class Route:
                 continue
             if not link.is_connected:
                 disconnected = disconnected or target
-            elif target.wait_start_time > link.last_receive_time and target.is_silent(now, self.allowance_s):
+            elif target.wait_start_time > link.last_receive_time and target.is_silent(
+                now, max(self.allowance_s, min_silence_s)
+            ):
                 target.send_ping()
                 silent = silent or target
             else:

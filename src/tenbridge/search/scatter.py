@@ -168,9 +168,11 @@ class Scatter:
             failure = classify_error(reply)
         else:
             failure = reply.failure
-            self._context.versions.report_site_version(self._sites[unit], reply.active_version)
+            context, site = self._context, self._sites[unit]
+            if reply.active_version != context.versions.site_versions.get(site):
+                context.versions.report_site_version(site, reply.active_version)
             if attempt.kind is AttemptKind.FIRST:
-                self._context.routes.record_utilization(self._sites[unit], reply.utilization)
+                context.routes.record_utilization(site, reply.utilization)
             if reply.record is not None and self._adopt_superseding_record(reply.record):
                 self._resolve_waiters(self._waiters, None)
                 self._stop()

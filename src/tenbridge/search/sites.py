@@ -11,6 +11,8 @@ from tenbridge.search.routing import Route, Target, create_hedge_policy
 from tenbridge.transport.network import Network, Peer
 
 MIN_SITE_HEDGE_DELAY_S = 0.02
+# With 1% of the nodes paused, one batch in 20,000 finds more of 40 sites late than this.
+MIN_LATE_SITE_COUNT, LATE_SITE_SHARE = 4, 0.1
 # A first attempt and two hedges. More connections to every foreign site would gain nothing.
 FOREIGN_ENTRY_NODE_COUNT = 3
 # A busy gateway moves to the next node with every batch. A quiet one stays, and so meets fewer pauses.
@@ -28,7 +30,10 @@ class SiteRoutes:
 
     def __init__(self, network: Network, consortium: Consortium, options: SearchOptions) -> None:
         self.policy = create_hedge_policy(
-            consortium.settings.max_hedges, MIN_SITE_HEDGE_DELAY_S, options.exact
+            consortium.settings.max_hedges,
+            MIN_SITE_HEDGE_DELAY_S,
+            options.exact,
+            max(MIN_LATE_SITE_COUNT, LATE_SITE_SHARE * len(consortium.sites)),
         )
         self.peers: dict[str, Peer] = {}
         # The latest time at which each site left a batch unanswered for long.

@@ -8,7 +8,7 @@ import asyncio
 import logging
 import socket
 import ssl
-from typing import cast
+from typing import Any, cast
 
 import msgspec
 
@@ -52,6 +52,7 @@ class Connection(asyncio.Protocol):
         self._parser = FrameParser(self.handle_frame)
         self._queue: list[bytes] = []
         self._is_flush_due = False
+        self.unhandled_frames: list[Any] = []
         self._paced_reader: PacedReader | None = None
 
     def accept_identity(self, identity: Identity) -> None:
@@ -64,7 +65,7 @@ class Connection(asyncio.Protocol):
         raise NotImplementedError
 
     def finish_reading(self) -> None:
-        """Called after all frames that arrived together."""
+        """Handle `unhandled_frames`, after all frames that arrived together were parsed."""
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -104,14 +105,25 @@ class Connection(asyncio.Protocol):
                 "closed the connection to %s: %s", self._transport.get_extra_info("peername"), error
             )
             self.close()
-        self.finish_reading()
-        self._flush_queue()
+        if self.unhandled_frames:
+            self.finish_reading()
+        if self._queue:
+            self._flush_queue()
+        self._is_flush_due = False
 
     def send_frame(self, header: bytes, body: bytes) -> None:
         self._queue += (header, body)
         if not self._is_flush_due:
             self._is_flush_due = True
             self._loop.call_soon(self._flush_queue)
+
+    def write_frame(self, frame: bytes) -> None:
+        """Send at once, for a caller that has nothing more for this connection in this turn of the loop."""
+        if self._queue or len(frame) > _WRITE_PIECE_BYTES or not self.is_open:
+            self.send_frame(frame, b"")
+        else:
+            self._tls.write(frame)
+            self._transport.write(self._outgoing.read())
 
     def close(self) -> None:
         self.is_open = False

@@ -216,7 +216,11 @@ class Peer:
         if len(body) > MAX_FRAME_BYTES:
             error = RequestTooLargeError(f"request of {len(body)} bytes exceeds {MAX_FRAME_BYTES} bytes")
         elif connection is not None and not connection.is_congested:
-            connection.send_frame(header, body)
+            if self.paced_reader is None:
+                connection.send_frame(header, body)
+            else:
+                # A search's request to one site need not wait for its requests to the others.
+                connection.write_frame(header + body)
             return call_id
         elif connection is not None or len(channel.unsent_frames) >= MAX_UNSENT_CALLS:
             error = OverloadedError(f"the send queue to {self.name} is full")

@@ -81,9 +81,13 @@ class IncomingCall:
 
     def _finish_call(self, kind: int, body: bytes) -> None:
         self.on_cancel = None
-        if self._connection.calls.pop(self._call_id, None) is not None:
-            clock = read_clock() + self._clock_offset
-            self._connection.send_frame(HEADER.pack(len(body), kind, 0, self._call_id, 0, clock), body)
+        connection = self._connection
+        if connection.calls.pop(self._call_id, None) is not None:
+            header = HEADER.pack(len(body), kind, 0, self._call_id, 0, read_clock() + self._clock_offset)
+            if connection.calls:
+                connection.send_frame(header, body)
+            else:
+                connection.write_frame(header + body)
 
     def report_cancellation(self) -> None:
         on_cancel, self.on_cancel = self.on_cancel, None
@@ -129,12 +133,12 @@ def translate_error(method_name: str, error: Exception) -> TenbridgeError:
 
 class ServerConnection(Connection):
     caller: Identity
+    unhandled_frames: list[tuple[IncomingCall, int | None, int, bytes]]
 
     def __init__(self, trust_store: TrustStore, context: ssl.SSLContext, dispatcher: Dispatcher) -> None:
         super().__init__(trust_store, context)
         self.calls: dict[int, IncomingCall] = {}
         self._dispatcher = dispatcher
-        self._received: list[tuple[IncomingCall, int | None, int, bytes]] = []
         self._permitted: dict[int, tuple[Method[Any, Any], CallHandler]] = {}
 
     def accept_identity(self, identity: Identity) -> None:
@@ -165,14 +169,14 @@ class ServerConnection(Connection):
         call = IncomingCall(self, call_id, now + timeout_s, clock - now)
         if kind == REQUEST:
             self.calls[call_id] = call
-        self._received.append((call, call_id if kind == REQUEST else None, method_code, body))
+        self.unhandled_frames.append((call, call_id if kind == REQUEST else None, method_code, body))
 
     def finish_reading(self) -> None:
         """Requests run only now, so that a backlogged process skips those that are cancelled already."""
-        for call, call_id, method_code, body in self._received:
+        for call, call_id, method_code, body in self.unhandled_frames:
             if self.is_open and (call_id is None or call_id in self.calls):
                 self._dispatch_call(call, method_code, body)
-        self._received.clear()
+        self.unhandled_frames.clear()
 
     def _dispatch_call(self, call: IncomingCall, method_code: int, body: bytes) -> None:
         try:
