@@ -92,24 +92,24 @@ def test_pairs_without_features_give_a_zero_update(encoder, pairs):
 
 @pytest.mark.parametrize(
     ("contributor_count", "expected_norms"),
-    [(1, [0, 0.01, 0.1, 0.5]), (4, [0, 0.02, 0.2, 0.5]), (100, [0, 0.1, 0.2, 0.5])],
+    [(1, [0, 0.01, 0.1, 0.3, 0.35]), (4, [0, 0.02, 0.2, 0.3, 0.35]), (100, [0, 0.1, 0.2, 0.3, 0.35])],
 )
-def test_only_short_rows_of_the_mean_are_amplified(contributor_count, expected_norms):
-    mean_update = np.zeros((4, 16), np.float32)
-    mean_update[:, 0] = [0, 0.01, 0.1, 0.5]
-    table = np.zeros((4, 16), np.float16)
+def test_short_rows_of_the_mean_are_amplified_and_long_rows_clipped(contributor_count, expected_norms):
+    mean_update = np.zeros((5, 16), np.float32)
+    mean_update[:, 0] = [0, 0.01, 0.1, 0.3, 2]
+    table = np.zeros((5, 16), np.float16)
     step = hashed_training.compute_table_step(table, mean_update.ravel(), contributor_count)
-    np.testing.assert_allclose(step.reshape(4, 16)[:, 0], expected_norms, rtol=1e-5)
+    np.testing.assert_allclose(step.reshape(5, 16)[:, 0], expected_norms, rtol=1e-5)
 
 
 def test_step_limits_the_growth_of_rows_and_keeps_untrained_rows():
     table = np.zeros((3, 16), np.float16)
-    table[:, 0] = [1, 3, 3]
+    table[:, 0] = [1.19, 3, 3]
     mean_update = np.zeros((3, 16), np.float32)
     mean_update[:2, 1] = 2
     rows = table + hashed_training.compute_table_step(table, mean_update.ravel(), 1).reshape(3, 16)
     np.testing.assert_allclose(np.linalg.norm(rows, axis=1), [hashed_training.MAX_ROW_NORM, 3, 3], rtol=1e-5)
-    assert (rows[:2, 1] > 1).all()
+    assert (rows[:2, 1] > 0.3).all()
     np.testing.assert_array_equal(rows[2], table[2])
 
 

@@ -1,10 +1,13 @@
 import numpy as np
 import pytest
 
+from benchmarks.quality.simulation import aggregate_updates, open_model
+from tenbridge.cli.demo_data import create_site_data
 from tenbridge.encoder.hashed import HashedEncoder, create_hashed_encoder
 from tenbridge.protocol.training import EvaluationReport, ScoreTotals
 from tenbridge.training.evaluation import evaluate_candidate
 from tenbridge.training.release_gate import decide_release
+from tenbridge.training.samples import SiteSample
 from tests.training.consortium import create_sample
 
 TOLERANCE = 0.1
@@ -60,3 +63,19 @@ def test_broken_model_is_rejected(table_value, expected_reasons):
     candidate = HashedEncoder(np.full((4096, 64), table_value, np.float16), np.ones(4096, np.float32), 0)
     reason = get_rejection_reason(evaluate_candidate(base, candidate, create_sample(0, 400)))
     assert all(expected in reason for expected in expected_reasons)
+
+
+@pytest.mark.parametrize("site_count", [1, 4])
+def test_first_round_on_a_small_vocabulary_keeps_identifier_search(site_count):
+    samples = []
+    for data in (create_site_data(index, 4) for index in range(site_count)):
+        texts = {document.id: document.text for document in data.documents}
+        pairs = [(pair.query, texts[pair.document_id]) for pair in data.training_pairs]
+        samples.append(SiteSample(pairs, list(texts.values())))
+    base = create_hashed_encoder(1 << 16)
+    statistics = sum(base.count_statistics(sample.texts) for sample in samples)
+    updates = [base.train(sample.pairs, 0) for sample in samples]
+    candidate = open_model(aggregate_updates(base, updates, statistics))
+    reports = [evaluate_candidate(base, candidate, sample) for sample in samples]
+    evaluation = decide_release(reports, TOLERANCE).evaluation
+    assert evaluation["identifier_candidate_mrr"] > 0.88 * evaluation["identifier_base_mrr"]

@@ -21,7 +21,9 @@ BASELINE_SCORE = 0.8
 MAX_UPDATE_NORM = 100.0
 # An untrained row has norm 1. A row that many sites move in the same direction diverges if it is amplified.
 MAX_AMPLIFIED_ROW_NORM = 0.2
-# Bounds the change of the model in one round, so that identifier search stays within the release gate.
+# These bound the change in one round, so that identifier search stays within the release gate. The first
+# takes effect with a small vocabulary, the second with a large one.
+MAX_ROW_STEP_NORM = 0.35
 MAX_STEP_NORM = 32.0
 # Keeps trained rows from outweighing those of names and numbers that no site trained on.
 MAX_ROW_NORM = 1.2
@@ -48,7 +50,9 @@ def compute_table_step(
     Sites mostly change different rows, so the mean of n updates is about sqrt(n) times shorter than each.
     """
     step = mean_update.reshape(table.shape)
-    step *= np.clip(MAX_AMPLIFIED_ROW_NORM / _compute_row_norms(step), 1, math.sqrt(contributor_count))
+    norms = _compute_row_norms(step)
+    factors = np.clip(MAX_AMPLIFIED_ROW_NORM / norms, 1, math.sqrt(contributor_count))
+    step *= np.minimum(factors, MAX_ROW_STEP_NORM / norms)
     clip_update(mean_update, MAX_STEP_NORM)
     rows = table.astype(np.float32)
     # A row that already exceeds the limit, as in an uploaded model, keeps its norm.
