@@ -7,7 +7,7 @@ usable copy builds its own, so a failure costs only time. Measurements are in jo
 import asyncio
 import logging
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -86,13 +86,20 @@ class SegmentSharing:
         return False
 
     async def _wait_for_segment(self, peer: Peer, request: SegmentRequest, timeout_s: float) -> bool:
-        start_time = read_clock()
-        while not (chunk := await peer.call(READ_SEGMENT, request, PEER_TIMEOUT_S)).content:
-            is_late = read_clock() - start_time > (timeout_s if chunk.is_building else MAX_LAG_S)
+        start_time = building_time = read_clock()
+        while True:
+            # A peer that is starting, or has not opened the index yet, gets the same time as one that lags.
+            chunk = SegmentChunk(b"", is_building=False)
+            with suppress(TenbridgeError):
+                chunk = await peer.call(READ_SEGMENT, request, PEER_TIMEOUT_S)
+            if chunk.content:
+                return True
+            now = read_clock()
+            building_time = now if chunk.is_building else building_time
+            is_late = now - start_time > timeout_s or now - building_time > MAX_LAG_S
             if is_late or peer not in self._preceding_peers or request.sha256 not in self._shards.indexes:
                 return False
             await asyncio.sleep(POLL_INTERVAL_S)
-        return True
 
     async def _download_segment(self, peer: Peer, request: SegmentRequest, path: Path) -> SegmentHeader:
         """A file that the peer replaces meanwhile fails its checksum, with CorruptionError."""
