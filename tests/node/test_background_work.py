@@ -2,11 +2,12 @@ import asyncio
 import os
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import pytest
 
 from tenbridge import machine_load
-from tenbridge.node import worker_priority
+from tenbridge.node import loop_rate, worker_priority
 
 
 @pytest.mark.parametrize(
@@ -68,3 +69,20 @@ def test_worker_leaves_the_idle_class_when_its_jobs_make_no_progress(monkeypatch
         [sys.executable, "-c", "import sys; sys.stdin.read()"], stdin=subprocess.PIPE
     ) as worker:
         asyncio.run(observe_policies(worker.pid))
+
+
+def test_backfill_rate_settles_at_the_share_of_the_loop_that_searches_leave(monkeypatch):
+    clock = SimpleNamespace(now=0.0, cpu_s=0.0)
+    monkeypatch.setattr(loop_rate, "read_clock", lambda: clock.now)
+    monkeypatch.setattr(loop_rate, "time", SimpleNamespace(thread_time=lambda: clock.cpu_s))
+    limit = loop_rate.LoopRateLimit()
+
+    def settle_rate(search_utilization):
+        for _ in range(40):
+            clock.cpu_s += search_utilization + limit.update_rate() * 10e-6
+            clock.now += 1
+        return limit.update_rate()
+
+    assert settle_rate(0.0) == pytest.approx(35_000, rel=0.01)
+    assert settle_rate(0.15) == pytest.approx(20_000, rel=0.01)
+    assert settle_rate(0.6) == loop_rate.MIN_RATE

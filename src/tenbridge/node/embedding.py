@@ -15,6 +15,7 @@ from tenbridge.index.bitmaps import get_bits
 from tenbridge.index.version_index import VersionIndex
 from tenbridge.machine_load import machine_load
 from tenbridge.node.jobs import EMBED_JOB_THREAD_COUNT, EmbedJob
+from tenbridge.node.loop_rate import LoopRateLimit
 from tenbridge.node.models import NodeModels
 from tenbridge.node.shards import LocalShards, ShardReplica
 from tenbridge.node.worker_client import WorkerClient
@@ -55,6 +56,7 @@ class RowEmbedder:
         self._encoder_rate_limit = settings.encoder_max_documents_per_s
         self._job_slots = asyncio.Semaphore(JOBS_IN_FLIGHT)
         self._next_start_time = 0.0
+        self._loop_rate_limit = LoopRateLimit()
 
     def check_disk_space(self, required_bytes: int = 0) -> None:
         free_bytes = shutil.disk_usage(self._directory).free
@@ -99,12 +101,11 @@ class RowEmbedder:
         )
         row_count = max(int(min(row_count, rate * MAX_THROTTLED_JOB_S)), 1)
         # Jobs keep their size here: most of the cost of a small one is its wake-ups.
+        rate = min(rate, self._loop_rate_limit.update_rate())
         if machine_load.is_busy():
             replicas = self._shards.replicas.values()
             owned_row_count = sum(replica.rows.live_count / len(replica.members) for replica in replicas)
             rate = min(rate, max(owned_row_count / BUSY_BACKFILL_S, MIN_BUSY_RATE))
-        if rate == math.inf:
-            return row_count
         self._next_start_time = max(self._next_start_time, read_clock()) + row_count / rate
         await asyncio.sleep(self._next_start_time - read_clock())
         return row_count
