@@ -73,6 +73,7 @@ class Node:
         self.record, self.signed_record = create_record(1), Signed(b"record", b"")
         self.policy, self.audit_records = SitePolicy(), []
         self.search_cache = {}
+        self.shard_count = self.network.consortium.get_site("site-00").shard_count
         self.add_record = self.audit_records.append
         self.get_index = {"digest-1": shards.index}.get
         SearchService(self.network, self.network.consortium, self, None, self, self)

@@ -1,17 +1,33 @@
 """The documents that a search reply carries beside its hits."""
 
-from collections.abc import Iterable
+import math
+from collections.abc import Iterable, Sequence
 
-from tenbridge.index.hits import list_hit_rows
+from tenbridge.index.hits import list_hit_rows, merge_hit_blocks
 from tenbridge.protocol.documents import Document
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.terms.release import release_document
 
-DOCUMENT_READ_S = 10e-6
-DOCUMENTS_PER_READ = 32
+DOCUMENT_READ_S = 20e-6
+DOCUMENTS_PER_READ = 128
 # Keeps a reply far below the frame limit. The gateway fetches the documents that a reply omits.
 MAX_REPLY_DOCUMENT_BYTES = 8 * 1024 * 1024
 NO_FIELDS: frozenset[str] = frozenset()
+# About one list in 4,000 has more of its hits in some shards than this many deviations above their share.
+DEPTH_DEVIATIONS = 3.5
+
+
+def select_probable_hits(block: bytes, limits: Sequence[int], shard_share: float) -> bytes:
+    """Return the hits that are likely to survive the merge with the other shards.
+
+    Ids are hashed to shards, so the number of survivors is binomial. The gateway fetches the rest.
+    """
+    deviation = math.sqrt(shard_share * (1 - shard_share))
+    depths = [
+        min(math.ceil(limit * shard_share + DEPTH_DEVIATIONS * deviation * math.sqrt(limit)), limit)
+        for limit in limits
+    ]
+    return block if depths == list(limits) else merge_hit_blocks([block], depths)
 
 
 def limit_documents(documents: Iterable[Document]) -> list[Document]:
@@ -19,7 +35,8 @@ def limit_documents(documents: Iterable[Document]) -> list[Document]:
     selected = []
     total_bytes = 0
     for document in documents:
-        total_bytes += len(document.text.encode()) + len(document.metadata)
+        text = document.text
+        total_bytes += len(text if text.isascii() else text.encode()) + len(document.metadata)
         if total_bytes > MAX_REPLY_DOCUMENT_BYTES:
             break
         selected.append(document)

@@ -18,7 +18,7 @@ from tenbridge.errors import (
     TenbridgeError,
 )
 from tenbridge.index.version_index import PreparedScan
-from tenbridge.node.hit_documents import DOCUMENT_READ_S, NO_FIELDS, collect_documents
+from tenbridge.node.hit_documents import DOCUMENT_READ_S, NO_FIELDS, collect_documents, select_probable_hits
 from tenbridge.node.loop_load import LoopLoad
 from tenbridge.node.scan_pool import ScanPool
 from tenbridge.node.shards import LocalShards
@@ -65,6 +65,7 @@ class SearchPlan:
     """
 
     released_fields: frozenset[str] | None
+    shard_count: int
     scan: PreparedScan | None = None
     terms: TermScan | None = None
     leases: list[ReadLease] = field(default_factory=list)
@@ -82,9 +83,10 @@ class LocalSearcher:
         # The estimate for the latest ordinary scan.
         self.seconds_per_query = 0.0
         self._stall_fraction = read_stall_fraction()
-        thread_count = min(len(os.sched_getaffinity(0)), MAX_SCAN_THREADS)
+        # Each further thread also competes with the event loop for the GIL (journal/site-profile.md).
+        thread_count = min((len(os.sched_getaffinity(0)) + 1) // 2, MAX_SCAN_THREADS)
         self._pool = ScanPool(thread_count, MAX_QUEUE_DELAY_S)
-        self._exact_pool = ScanPool(max(thread_count // 4, 1), MAX_EXACT_QUEUE_DELAY_S)
+        self._exact_pool = ScanPool(max(thread_count // 2, 1), MAX_EXACT_QUEUE_DELAY_S)
 
     def draw_stalls(self, shards: Iterable[int]) -> Collection[int]:
         """Return the shards on which one attempt is delayed. There are none outside benchmarks."""
@@ -184,7 +186,7 @@ class LocalSearcher:
         """The lease is checked after the request arrived and before the liveness bitmap is read (P3)."""
         batch, local = request.batch, self._shards
         version = batch.version
-        plan = SearchPlan(None if request.with_documents else local.policy.released_fields)
+        plan = SearchPlan(None if request.with_documents else local.policy.released_fields, local.shard_count)
         selection = batch.options.selection
         if selection is not None and plan.released_fields is not None:
             selection = restrict_selection(selection, plan.released_fields)
@@ -278,7 +280,10 @@ def _scan_shards(batch: QueryBatch, plan: SearchPlan) -> ShardResult:
             block = plan.scan.search(batch.vectors, batch.limits)
         else:
             block = plan.terms.search(batch)
-        documents = collect_documents(block, plan.readers, plan.released_fields) if plan.readers else []
+        read_block = block
+        if plan.released_fields is None and batch.options.selection is None:
+            read_block = select_probable_hits(block, batch.limits, len(shards) / plan.shard_count)
+        documents = collect_documents(read_block, plan.readers, plan.released_fields) if plan.readers else []
     except LimitExceededError:
         return ShardResult(shards, failure="incomplete")
     except InvalidRequestError:

@@ -74,6 +74,7 @@ class LocalShards:
     """`record` and `policy` are the newest that this node knows its site's shard 0 has committed."""
 
     def __init__(self, network: Network, site: SiteEntry, directory: Path, lease_duration_s: float) -> None:
+        self.shard_count = site.shard_count
         self.record: RolloutRecord | None = None
         self.signed_record: Signed | None = None
         self.policy = SitePolicy()

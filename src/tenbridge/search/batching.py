@@ -12,6 +12,8 @@ ItemT = TypeVar("ItemT")
 MIN_WINDOW_LIMIT_S = 0.003
 MAX_WINDOW_LIMIT_S = 0.04
 WINDOW_LIMIT_PER_SITE_S = 0.001
+# However few the sites are, a window may take half of their latency, up to this (journal/site-profile.md).
+SLOW_SITE_WINDOW_LIMIT_S = 0.012
 # The window follows the latency of the sites, as far as it exceeds that of an idle consortium.
 IDLE_LATENCY_S = 0.002
 WINDOW_PER_LATENCY = 3.0
@@ -69,6 +71,7 @@ class Batcher(Generic[ItemT]):
 
     def record_latency(self, latency_s: float, window_limit_s: float) -> None:
         """`latency_s` runs from a dispatch to its replies, so it includes this process's own load."""
+        window_limit_s = max(window_limit_s, min(latency_s / 2, SLOW_SITE_WINDOW_LIMIT_S))
         window_s = min(WINDOW_PER_LATENCY * max(latency_s - IDLE_LATENCY_S, 0), window_limit_s)
         self.window_s += _LATENCY_SMOOTHING * (window_s - self.window_s)
 

@@ -192,7 +192,8 @@ class DocumentStore:
     def read_result(self, key_epoch: int, key: bytes) -> list[Any] | None:
         """Return `[result]` if `key` was applied in this epoch or the previous one."""
         keys = [_RESULT + _pack_number(epoch) + key for epoch in (key_epoch, key_epoch - 1)]
-        value = next(filter(None, _get_values(self._database, keys)), None)
+        # Bloom filters answer nearly all of these, sooner than the GIL would return after a release.
+        value = next(filter(None, map(self._database.get, keys)), None)
         return None if value is None else [msgspec.msgpack.decode(value)]
 
     def write_result(self, key_epoch: int, key: bytes, result: object) -> None:
