@@ -11,9 +11,11 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.index.dataset import Dataset
-from benchmarks.index.sites import Site, compute_recalls, select_scores
+from benchmarks.index.sites import Site, compute_recalls, parse_vector_index, select_scores
+from tenbridge.index.hits import select_hits
 
 SAMPLE_COUNT = 512
+FRESH_SEGMENT_ROWS, TAIL_ROWS = 4000, 256
 
 
 def report_recall(name: str, site: Site, queries: np.ndarray, limit: int = 10) -> None:
@@ -25,7 +27,23 @@ def report_recall(name: str, site: Site, queries: np.ndarray, limit: int = 10) -
     block = site.search(queries, limits)
     microseconds = (time.process_time() - start_time) / len(queries) * 1e6
     recall = compute_recalls(select_scores([block], limits), exact_scores, limit).mean()
-    print(f"{name:32} recall@{limit:<4} {recall:.3f} {microseconds:8.0f} us")
+    estimate = site.prepare_scan().estimate_seconds([limit]) * 1e6
+    print(f"{name:32} recall@{limit:<4} {recall:.3f} {microseconds:8.0f} us, estimated {estimate:.0f}")
+
+
+def report_row_recall(name: str, site: Site, queries: np.ndarray, rows: range) -> None:
+    """Count only the exact top 10's members in `rows`, which a mean over all hits would hide."""
+    limits = [10] * len(queries)
+    results, exact_results = (
+        select_hits([site.search(queries, limits, exact)], limits) for exact in (False, True)
+    )
+    is_found = [
+        hit in hits
+        for hits, exact_hits in zip(results, exact_results, strict=True)
+        for hit in exact_hits
+        if parse_vector_index(hit[1]) in rows
+    ]
+    print(f"{name:32} recall@10   {np.mean(is_found):.3f} of {len(is_found)} hits")
 
 
 def main() -> None:
@@ -53,6 +71,8 @@ def main() -> None:
         for limit in (10, 100):
             report_recall("long queries", site, long, limit)
         report_recall("documents as queries", site, vectors[:300].astype(np.float32))
+        site.snapshots = {0: site.snapshots[0]}
+        report_recall("one shard of eight", site, short)
         for share in (0.6, 0.2, 0.05, 0.01):
             site.set_liveness(random.random(len(vectors)) < share)
             report_recall(f"{share:.0%} live, at random", site, short)
@@ -65,6 +85,18 @@ def main() -> None:
         for sample_count in (0, 20):
             site = build_site(f"samples-{sample_count}", vectors, sample_count)
             report_recall(f"{sample_count} sample queries", site, short)
+
+        fresh_count = min(FRESH_SEGMENT_ROWS, len(vectors) // 8)
+        site = build_site("fresh rows", vectors[: -fresh_count - TAIL_ROWS])
+        site.add_vectors(vectors[-fresh_count - TAIL_ROWS : -TAIL_ROWS], samples[:SAMPLE_COUNT])
+        site.add_vectors(vectors[-TAIL_ROWS:], samples[:SAMPLE_COUNT])
+        report_recall("a small segment and a tail", site, short)
+        report_row_recall(
+            "only the hits in that segment",
+            site,
+            short,
+            range(len(vectors) - TAIL_ROWS - fresh_count, len(vectors) - TAIL_ROWS),
+        )
 
         # The last sixth differs in content from the rest, and arrives in three later segments.
         ordered = vectors[np.argsort(projections)]

@@ -18,7 +18,7 @@ def create_codebook(list_count, dimension):
 
 
 def create_segment_view(codebook, row_count, probe_margin, error_margin, arrays):
-    effort = Effort(probe_margin, error_margin, score_ratio=1, mean_projection=0.5, spread=1)
+    effort = Effort(probe_margin, error_margin, score_ratio=1, spread=1)
     return scan.SegmentView(
         codebook.dimension, {0: row_count}, effort, codebook.mean, codebook.groups, *arrays
     )
@@ -106,7 +106,7 @@ def test_scan_reads_the_lists_whose_reference_score_reaches_the_limit(dimension,
         create_vectors(query_count, dimension, 3),
     )
     arrays = encode_postings(codebook, vectors, codebook.assign_lists(vectors, 2).lists)
-    effort = Effort(-limit, error_margin=0, score_ratio=0, mean_projection=0.5, spread=1)
+    effort = Effort(-limit, error_margin=0, score_ratio=0, spread=1)
     segment = scan.SegmentView(dimension, {0: count}, effort, codebook.mean, codebook.groups, *arrays)
     scanned_count, _ = count_work_after_first_hit(segment, np.zeros((count, dimension), np.float16), queries)
     scores, sizes = queries @ codebook.centroids.T, np.diff(arrays[0])
@@ -183,9 +183,7 @@ def test_inconsistent_arrays_are_refused():
     with pytest.raises(ValueError, match="weights has size=12"):
         scan.assign_lists(*arguments, np.zeros(4, np.uint32), np.zeros(3, np.float32))
     with pytest.raises(ValueError, match="mean has size=28"):
-        scan.SegmentView(
-            8, {0: 4}, (0, 0, 0, 0, 1), codebook.mean[:7], codebook.groups, offsets, blocks, rows
-        )
+        scan.SegmentView(8, {0: 4}, (0, 0, 0, 1), codebook.mean[:7], codebook.groups, offsets, blocks, rows)
     with pytest.raises(ValueError, match="out of range"):
         scan.write_postings(
             8,

@@ -63,8 +63,43 @@ def test_query_norm_does_not_matter(node, norm):
         assert np.mean(overlaps) > 9.9
 
 
+def test_estimate_grows_with_the_limit_unless_the_scan_is_exact(node):
+    approximate, exact = (node.index.prepare_scan(node.get_snapshots(), exact) for exact in (False, True))
+    assert approximate.estimate_seconds((1, 10)) == 2 * approximate.seconds_per_query
+    assert 3 < approximate.estimate_seconds((100,)) / approximate.seconds_per_query < 6
+    assert exact.estimate_seconds((10, 100)) == 2 * exact.seconds_per_query
+
+
 def test_result_does_not_depend_on_the_batch(node):
     assert [node.search(query[None], 10)[0] for query in QUERIES[:40]] == node.search(QUERIES[:40], 10)
+
+
+def test_hits_in_a_small_later_segment_are_found_as_often_as_others(tmp_path):
+    """The later segment has fewer lists than topics, and the first has already raised the k-th score."""
+    random = np.random.default_rng(0)
+    topics = random.standard_normal((1000, DIMENSION))
+
+    def create_topical_vectors(count):
+        return normalize_rows(
+            topics[random.integers(1000, size=count)] + 0.7 * random.standard_normal((count, DIMENSION))
+        )
+
+    node = IndexedShards(tmp_path, DIMENSION)
+    for level, count in enumerate((21_000, 2100)):
+        node.add_vectors(create_topical_vectors(count))
+        assert [job.level for job in node.run_jobs(create_topical_vectors(512))] == [level]
+    later_ids = {document_id for ids in node.ids.values() for document_id in ids[7000:]}
+    queries = create_topical_vectors(1000)
+    is_found = [
+        hit in hits
+        for hits, exact_hits in zip(
+            node.search(queries, 10), node.search(queries, 10, exact=True), strict=True
+        )
+        for hit in exact_hits
+        if hit[0] in later_ids
+    ]
+    assert len(is_found) > 500
+    assert np.mean(is_found) >= 0.95
 
 
 def create_unusual_vectors(kind, count, seed):

@@ -1,4 +1,7 @@
+import re
+import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -47,6 +50,20 @@ def test_segments_reach_recall_target_through_writes_deletes_and_restart(tmp_pat
     node.reopen_index()
     assert not node.run_jobs()
     assert node.search(queries, 10) == expected
+
+
+def test_pages_of_a_new_segment_and_its_rows_are_mapped_before_the_first_search(tmp_path):
+    node = IndexedShards(tmp_path, 128)
+    node.add_vectors(create_vectors(12_000, 128, 1))
+    node.run_jobs()
+    for thread in threading.enumerate():
+        if thread.name == "update mappings":
+            thread.join()
+    resident_bytes = sum(
+        1024 * int(re.search(r"Rss: +(\d+)", mapping)[1])
+        for mapping in Path("/proc/self/smaps").read_text().split(str(tmp_path))[1:]
+    )
+    assert resident_bytes >= 12_000 * 256 + (tmp_path / "level-0.segment").stat().st_size - 5 * 4096
 
 
 def test_purge_rebuilds_segments_with_dead_rows_until_none_is_left(tmp_path):

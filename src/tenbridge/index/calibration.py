@@ -12,7 +12,7 @@ from tenbridge.index.hits import select_hits
 from tenbridge.index.segment import Effort
 
 _MIN_QUERY_COUNT, _MAX_QUERY_COUNT = 256, 512
-_RANK = 10
+CALIBRATED_RANK = 10
 _TIE_TOLERANCE = 1e-6
 # The shares of the misses that the recall target allows, which calibration accepts on real and on
 # synthetic queries, after adding the sampling error. The rest covers queries of another style.
@@ -24,15 +24,15 @@ _SYNTHETIC_DOCUMENT_WEIGHTS = (1.0, 0.7, 0.5)
 _SYNTHETIC_NOISE_NORM = 1.0
 # The code's error has a standard deviation of about 0.6 in these units.
 _ERROR_MARGINS = (0.7, 0.85, 1.05, 1.5, 2.2, 4.0)
-# Well separated clusters need no margin at _RANK, but they do under filters and for large k.
+# Well separated clusters need no margin at CALIBRATED_RANK, but they do under filters and for large k.
 _MIN_PROBE_MARGIN, _FIRST_PROBE_MARGIN, _MAX_PROBE_MARGIN = 0.06, 0.18, 1.0
 _PROBE_MARGIN_STEP, _PROBE_MARGIN_TOLERANCE = 0.04, 0.006
-_EXHAUSTIVE = Effort(probe_margin=1e6, error_margin=1e6, score_ratio=0, mean_projection=0, spread=1)
+_EXHAUSTIVE = Effort(probe_margin=1e6, error_margin=1e6, score_ratio=0, spread=1)
 
-# Approximate costs with cold caches, in seconds per vector component.
-SECONDS_PER_EXACT_COMPONENT = 6e-11
-_SECONDS_PER_RERANKED_COMPONENT = 2e-10
-_SECONDS_PER_SCANNED_COMPONENT = 6e-12
+# Approximate costs with cold caches and in small batches, in seconds per vector component.
+SECONDS_PER_EXACT_COMPONENT = 1e-10
+_SECONDS_PER_RERANKED_COMPONENT = 5e-10
+_SECONDS_PER_SCANNED_COMPONENT = 1.2e-11
 _SECONDS_PER_CENTROID_COMPONENT = 1e-11
 
 
@@ -104,7 +104,7 @@ class Calibrator:
         return float(recalls.mean() - _STANDARD_ERROR_COUNT * recalls.std() / np.sqrt(len(recalls))), seconds
 
     def _search(self, segments: tuple[scan.SegmentView, ...]) -> tuple[NDArray[np.float64], float]:
-        limits, dimension = (_RANK,) * len(self._queries), self._codebook.dimension
+        limits, dimension = (CALIBRATED_RANK,) * len(self._queries), self._codebook.dimension
         block, scanned_count, reranked_count = scan.search(
             self._shards, segments, self._queries, dimension, limits
         )
@@ -121,13 +121,12 @@ def _describe_scores(
     queries: NDArray[np.float32],
     last_scores: NDArray[np.float64],
 ) -> Effort:
-    """Return an effort without margins. `last_scores` holds each query's exact score at _RANK."""
+    """Return an effort without margins. `last_scores` holds each query's exact score at CALIBRATED_RANK."""
     spread = max(float(np.sqrt(np.sum((documents - codebook.mean) ** 2, axis=1).mean())), 1e-3)
-    mean_projection = float(codebook.assign_lists(documents, 1).weights.mean()) / spread
     # Queries are not centered, but the assignment subtracts the mean.
     best_scores = codebook.assign_lists((queries + codebook.mean).astype(np.float16), 1).weights[:, 0]
     score_ratios = (last_scores - queries @ codebook.mean) / spread / np.maximum(best_scores, 1e-3)
-    return Effort(0, 0, float(np.median(score_ratios)), mean_projection, spread)
+    return Effort(0, 0, float(np.median(score_ratios)), spread)
 
 
 def _synthesize_queries(

@@ -137,6 +137,9 @@ class VectorColumn:
             cached = self._cached_view = (snapshot, vectors, view)
         return cached[2]
 
+    def get_mapped_rows(self, start: int, stop: int) -> NDArray[np.float16]:
+        return self._vectors[start:stop]
+
     def close(self) -> None:
         """Close the files. Running searches keep their mappings."""
         for descriptor in (self._vector_file, self._checksum_file):

@@ -31,7 +31,7 @@ from tenbridge.index.segment import (
 _CHUNK_ROWS = 1 << 16
 _LISTS_PER_VECTOR = 2
 _FACTOR_BYTES = 2
-_UNCALIBRATED = Calibration(Effort(0, 0, 0, 0, 1), 0)
+_UNCALIBRATED = Calibration(Effort(0, 0, 0, 1), 0)
 
 
 class ShardRange(msgspec.Struct, frozen=True):

@@ -3,6 +3,7 @@
 import contextlib
 import mmap
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,3 +21,9 @@ def map_file(path: Path) -> NDArray[np.uint8]:
         mapping.madvise(mmap.MADV_HUGEPAGE)
         mapping.madvise(mmap.MADV_RANDOM)
     return np.frombuffer(mapping, np.uint8)
+
+
+def touch_pages(array: NDArray[Any]) -> None:
+    """Take the page faults of a contiguous mapped array in this thread, without the GIL."""
+    content = array.reshape(-1).view(np.uint8)
+    content[:: mmap.PAGESIZE].max(initial=0)

@@ -30,7 +30,6 @@ class Effort(NamedTuple):
     probe_margin: float
     error_margin: float
     score_ratio: float
-    mean_projection: float
     spread: float
 
 
@@ -56,6 +55,7 @@ class SegmentArrays(NamedTuple):
 @dataclass(frozen=True, slots=True)
 class Segment:
     header: SegmentHeader
+    arrays: SegmentArrays
     view: scan.SegmentView
 
 
@@ -65,7 +65,7 @@ def get_segment_path(directory: Path, level: int) -> Path:
 
 def create_segment(header: SegmentHeader, arrays: SegmentArrays) -> Segment:
     view = scan.SegmentView(header.dimension, header.stops, header.effort, *arrays)
-    return Segment(header, view)
+    return Segment(header, arrays, view)
 
 
 def write_segment(path: Path, header: SegmentHeader, arrays: SegmentArrays) -> None:

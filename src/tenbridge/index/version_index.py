@@ -6,7 +6,7 @@ import threading
 from collections.abc import Mapping, Sequence
 from itertools import takewhile
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,9 +15,10 @@ from tenbridge._native import scan
 from tenbridge.clock import read_clock
 from tenbridge.errors import CorruptionError, InvalidRequestError
 from tenbridge.index.bitmaps import count_set_bits
-from tenbridge.index.calibration import SECONDS_PER_EXACT_COMPONENT
+from tenbridge.index.calibration import CALIBRATED_RANK, SECONDS_PER_EXACT_COMPONENT
 from tenbridge.index.column import VectorColumn
 from tenbridge.index.jobs import IndexJob, ShardRange
+from tenbridge.index.mapping import touch_pages
 from tenbridge.index.planning import SegmentUsage, choose_rebuild_level, compute_tail_limit
 from tenbridge.index.segment import Segment, get_segment_path, open_segment
 from tenbridge.storage.rows import RowSnapshot
@@ -27,6 +28,11 @@ logger = logging.getLogger(__name__)
 # After the first build and two that catch up, further builds do not shorten the tail while writes continue.
 _CATCH_UP_JOB_COUNT = 3
 _WRITE_IDLE_S = 2.0
+# A search of segments costs as much again for this many hits beyond CALIBRATED_RANK.
+_HITS_PER_QUERY_COST = 25
+# Fewer rows lower the k-th score, so more lists are probed. The measured cost follows this power of the share
+# of live rows, and is about the same for one shard as for all.
+_LIVE_SHARE_EXPONENT = -0.75
 
 
 class _SegmentChain:
@@ -40,7 +46,6 @@ class _SegmentChain:
         self.stored_counts = {
             shard: sum(header.stored_counts[shard] for header in headers) for shard in shards
         }
-        self.stored_count = sum(self.stored_counts.values())
         self.search_seconds = sum(header.search_seconds for header in headers)
 
 
@@ -58,6 +63,11 @@ class PreparedScan(NamedTuple):
             return scan.search(self.shards, self.segments, queries, self.dimension, limits)[0]
         except ValueError as error:
             raise InvalidRequestError(str(error)) from error
+
+    def estimate_seconds(self, limits: Sequence[int]) -> float:
+        """`seconds_per_query` applies to limits up to CALIBRATED_RANK, and to any limit of an exact scan."""
+        extra_hit_count = max(sum(limits) - CALIBRATED_RANK * len(limits), 0) if self.segments else 0
+        return self.seconds_per_query * (len(limits) + extra_hit_count / _HITS_PER_QUERY_COST)
 
 
 class VersionIndex:
@@ -160,10 +170,22 @@ class VersionIndex:
     def install_job(self, job: IndexJob) -> None:
         """Start searching the segment that `run_index_job` wrote."""
         replaced = list(self._chain.segments[job.level :])
-        self._installed_job_count += self._load_segment(job.level, verify_checksum=False)
+        arrays: list[NDArray[Any]] = []
+        if self._load_segment(job.level, verify_checksum=False):
+            self._installed_job_count += 1
+            arrays += self._chain.segments[-1].arrays
+            arrays += [
+                self._columns[item.shard].get_mapped_rows(item.start, item.stop) for item in job.ranges
+            ]
         self._remove_unused_segments()
-        # Unmapping a deleted file frees its pages and blocks, which is slow for a large one.
-        threading.Thread(target=replaced.clear, name="release segments", daemon=True).start()
+
+        def update_mappings() -> None:
+            """Spare searches the page faults of new rows, and the slow unmapping of a large deleted file."""
+            for array in arrays:
+                touch_pages(array)
+            replaced.clear()
+
+        threading.Thread(target=update_mappings, name="update mappings", daemon=True).start()
 
     def search(
         self,
@@ -197,9 +219,8 @@ class VersionIndex:
         exact_seconds = live_count * self._seconds_per_row
         if exact or self._recall_target == 1 or not stored_count or not live_count:
             return (), exact_seconds
-        # Dead or filtered rows lower the k-th score. The measured cost grows about as the square root.
         live_share = live_count / (stored_count + max(tail_count, 0))
-        seconds = chain.search_seconds * stored_count / chain.stored_count / math.sqrt(live_share)
+        seconds: float = chain.search_seconds * live_share**_LIVE_SHARE_EXPONENT
         seconds += tail_count * live_share * self._seconds_per_row
         return (chain.views, seconds) if seconds < exact_seconds else ((), exact_seconds)
 

@@ -264,7 +264,7 @@ class LocalSearcher:
 
 
 def _estimate_seconds(batch: QueryBatch, plan: SearchPlan) -> float:
-    scan_s = 0.0 if plan.scan is None else plan.scan.seconds_per_query * len(batch.limits)
+    scan_s = 0.0 if plan.scan is None else plan.scan.estimate_seconds(batch.limits)
     if plan.terms is not None:
         scan_s += plan.terms.estimate_seconds(batch)
     return scan_s + DOCUMENT_READ_S * sum(batch.limits) if plan.readers else scan_s

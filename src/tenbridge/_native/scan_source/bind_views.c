@@ -56,9 +56,9 @@ static bool initialize_segment_view(SegmentView *view, PyObject *arguments) {
     Effort *effort = &segment->effort;
     Py_ssize_t dimension;
     PyObject *stops;
-    if (!PyArg_ParseTuple(arguments, "nO!(fffff)y*y*y*y*y*", &dimension, &PyDict_Type, &stops,
-                          &effort->probe_margin, &effort->error_margin, &effort->score_ratio,
-                          &effort->mean_projection, &effort->spread, mean, codebook, offsets, blocks, rows) ||
+    if (!PyArg_ParseTuple(arguments, "nO!(ffff)y*y*y*y*y*", &dimension, &PyDict_Type, &stops,
+                          &effort->probe_margin, &effort->error_margin, &effort->score_ratio, &effort->spread,
+                          mean, codebook, offsets, blocks, rows) ||
         !check_dimension(dimension) || !parse_shard_stops(stops, segment) ||
         !check_array("mean", mean, dimension, sizeof(float)))
         return false;

@@ -7,7 +7,7 @@ enum { MAX_SHARD_COUNT = 64, MAX_LIST_COUNT = 1 << 16 };
 
 /* Calibrated for each segment; docs/index.md defines the rules that use these values. */
 typedef struct {
-    float probe_margin, error_margin, score_ratio, mean_projection, spread;
+    float probe_margin, error_margin, score_ratio, spread;
 } Effort;
 
 /* The postings of list l and the shard at index s are [offsets[l * shard_count + s], the next offset). */

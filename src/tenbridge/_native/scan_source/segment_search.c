@@ -13,6 +13,7 @@
 
 enum {
     GROUP_SIZE = 32, /* Queries per walk: one bit each in a list's marks. */
+    CALIBRATED_RANK = 10,
     BUCKET_COUNT = 512,
     QUEUE_CAPACITY = 1 << 16,
     CHUNK_SIZE = 256, /* Postings per kernel call. */
@@ -25,7 +26,7 @@ static const float LOWEST_BOUND = -0.5f, BUCKETS_PER_UNIT = 256;
 /* Each pass lowers the probed centroid score by a step. The first is this share of the best score. */
 static const float FIRST_STEP_SHARE = 0.33f, MIN_STEP = 0.02f, STEP_GROWTH = 1.1f;
 /* How far the lowest probed centroid score moves with the required score: see compute_probe_limit. */
-static const float TYPICAL_SLOPE = 0.85f, WIDENING_CURVATURE = 0.5f, NARROWING_SLOPE = 0.7f;
+static const float WIDENING_SLOPE = 0.85f, WIDENING_CURVATURE = 0.5f;
 /* Until the last pass, candidates within this many multiples of 1 / sqrt(dimension) of the threshold wait,
  * because the threshold may still overtake them. */
 static const float DEFERRAL_MARGIN = 0.6f;
@@ -217,17 +218,16 @@ static void scan_chunk(Workspace *workspace, Probe *probe, uint16_t list, uint32
 
 /* Choice of lists */
 
-/* The lowest centroid score to probe, which follows the k-th score so far. Above the typical k-th score it
- * rises more slowly, because a row with a high score need not be near its centroids. Far below, where
- * calibration saw no query, it falls faster. */
+/* The lowest centroid score to probe. It follows the k-th score so far, but only up to the typical one: a row
+ * with a high score need not be near its centroids, least of all in a small segment. Far below, where
+ * calibration saw no query, it falls faster, unless a large k is the cause. */
 static float compute_probe_limit(const Probe *probe, const Effort *effort) {
     float typical_score = effort->score_ratio * probe->best_centroid_score;
-    float excess = get_threshold(probe) / effort->spread - typical_score;
-    float slope = excess < 0
-                      ? TYPICAL_SLOPE - WIDENING_CURVATURE * excess / select_maximum(typical_score, MIN_STEP)
-                      : NARROWING_SLOPE * effort->mean_projection;
-    return select_minimum(TYPICAL_SLOPE * typical_score + slope * excess - effort->probe_margin,
-                          probe->best_centroid_score);
+    float shortfall = select_maximum(typical_score - get_threshold(probe) / effort->spread, 0);
+    float curvature = WIDENING_CURVATURE * select_minimum((float)CALIBRATED_RANK / probe->ranking->limit, 1) /
+                      select_maximum(typical_score, MIN_STEP);
+    float limit = WIDENING_SLOPE * (typical_score - shortfall) - curvature * shortfall * shortfall;
+    return select_minimum(limit - effort->probe_margin, probe->best_centroid_score);
 }
 
 /* Marks the lists of the query's next pass. Returns false if it needs no further pass. */
