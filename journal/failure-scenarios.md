@@ -75,6 +75,5 @@ tracebacks kept closed indexes alive, and with them the mappings of their delete
 | The backfill keeps no index in a variable | 43-49 to 53-60 | 6 throughout |
 | A failed remote call also raises a new exception object, which forms no cycle | 43-45 to 48-50 | Within the test's limit |
 
-Other changes to the search path landed between the first two rows. About 0.12 MiB per round remains. The likely
-cause, not confirmed, is RocksDB's write buffer: each control entry rewrites the list of manifests, and the run
-ends before the first flush.
+Other changes to the search path landed between the first two rows. About 0.12 MiB per round remained, in
+RocksDB's write buffer, because each control entry rewrote the list of manifests ([round-cost.md](round-cost.md)).

@@ -61,7 +61,8 @@ Applying 40 masks to 8.4 million parameters:
 | Whole payload per mask | 218 ms | 492 ms |
 
 Both shared secrets are 16-byte seeds, one Shamir block each; the X25519 key is derived from its seed. Splitting
-one seed among 40 sites takes 11 ms, and reconstructing it from 21 shares 24 ms.
+one seed among 40 sites took 11 ms with PyCryptodome, and reconstructing it from 21 shares 24 ms; a prime field
+has since replaced it ([round-cost.md](round-cost.md)).
 
 Wrong guess: I first quantized only the non-zero coordinates, expecting sparse updates. With 5,000 pairs of
 30 to 120 words, 99.9% of the coordinates change, and that version took 163 ms with several full-size temporaries.

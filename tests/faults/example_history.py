@@ -56,6 +56,10 @@ class ExampleHistory:
         for start, name in enumerate(("faults", "recovery", "audit"), 1000):
             self.add("stage", start, {"name": name}, {"is_complete": True}, url="").end = start
 
+    def shift_weights(self, version, base_version, change):
+        table = safetensors.numpy.load_file(self._get_weights_path(base_version))["table"] + change
+        safetensors.numpy.save_file({"table": table.astype(np.float32)}, self._get_weights_path(version))
+
     def write_weights(self, version, seed, scale=0.01):
         table = scale * np.random.default_rng(seed).normal(size=(4096, 16))
         safetensors.numpy.save_file({"table": table.astype(np.float32)}, self._get_weights_path(version))

@@ -1,5 +1,6 @@
 """Every checker accepts what its guarantee allows, and reports each kind of violation."""
 
+import numpy as np
 import pytest
 
 from tests.faults.checkers import CHECKERS
@@ -100,6 +101,8 @@ VIOLATIONS = [
     ("P7", "contributors=", lambda history: history.add_round(11.5, contributors=["a", "b", "c", "c"])),
     ("P7", "contributors=", lambda history: history.add_round(11.5, contributors=["a", "b"])),
     ("P7", "norm=", lambda history: history.write_weights(2, seed=2, scale=1)),
+    ("P7", "changed a row", lambda history: history.shift_weights(2, 1, np.eye(4096, 16))),
+    ("P7", "all rows equally", lambda history: history.shift_weights(2, 1, 0.05)),
     ("P8", "exact search omits", lambda history: history.add_search(50, "other", texts=LIVE_TEXTS[:3])),
     ("P8", "recall=", omit_from_approximate_search),
     ("P8", "status=200 with 1", lambda history: history.add_search(50, "first", missing_sites=["b", "c"])),

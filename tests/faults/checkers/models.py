@@ -3,8 +3,9 @@
 import numpy as np
 import safetensors.numpy
 
-# A site clips its update to an L2 norm of 20, so a mean cannot be longer. The rest allows for rounding.
-MAX_UPDATE_NORM = 20 * 1.05
+# A round changes the table by an L2 norm of at most 32, and a row by at most 0.35. The rest is for rounding.
+MAX_UPDATE_NORM = 32 * 1.05
+MAX_ROW_UPDATE_NORM = 0.35 * 1.05
 # The harness and the coordinator are scheduled independently on a loaded machine.
 ROUND_TIMEOUT_MARGIN_S = 2
 
@@ -105,3 +106,9 @@ def check_committed_round(analysis, record):
         analysis.figures["max_update_norm"] = max(analysis.figures.get("max_update_norm", 0), round(norm, 2))
         if not norm <= MAX_UPDATE_NORM:
             yield f"round={number} changed the weights by norm={norm:.1f}", [record]
+        row_norms = np.concatenate([np.linalg.norm(change, axis=1) for change in changes])
+        if row_norms.max() > MAX_ROW_UPDATE_NORM:
+            yield f"round={number} changed a row by norm={row_norms.max():.2f}", [record]
+        # A mask would push every row to the limit, so that the norms above stay within bounds.
+        if np.quantile(row_norms, 0.01) > 0.95 * row_norms.max():
+            yield f"round={number} changed all rows equally, as a remaining mask would", [record]
