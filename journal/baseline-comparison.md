@@ -1,0 +1,66 @@
+# The main number of the baseline
+
+The baseline is commit 9c5441c45c4b8ee1c563f74b165ed8a72d1c9f25, which is the `baseline` tag. It has the faiss index
+and an unpaced migration.
+
+**Its main number on the `machine` profile is 0.** No rate tried, from 10 to 200 queries/s, gave a valid run with a p99
+of at most 100 ms. The highest rate with a valid run was 25 queries/s, where p99 was 201 to 284 ms in four runs.
+
+## Hardware and commands
+
+Two fresh 32-core AMD EPYC virtual machines with 128 GiB that ran nothing else, one for each series. Both had CPU
+family 25; the second was model 1, without AVX-512 VNNI. The Zen 5 machine of the other journal entries is family 26,
+and its figures are not comparable with these.
+
+The driver of 0a2dbc9 ran with the interpreter of the measured installation, so that the exact search uses that
+commit's encoder. Seed 2, default settings, both stall models.
+
+```sh
+git worktree add ../baseline baseline
+python3 -m venv ../baseline/.venv && ../baseline/.venv/bin/pip install -e ../baseline
+run="../baseline/.venv/bin/python -m benchmarks.run --profile machine --directory data/baseline --seed 2"
+$run --prepare-only                                             # 4 to 5 min
+$run --rate 25 --no-migration --min-duration 10 --samples 50    # warm-up, second series only
+$run --rate 25 --migration-timeout 300 --stop
+```
+
+## First series: the search for a rate
+
+In the order of the runs. Every migration, and the run at 200, began with a restart of the cluster. A dash is an
+infinite latency. CPU is that of all servers, so with a migration it is mostly re-embedding divided by few queries.
+
+| Queries/s | Migration | Window, s | p50 / p99, ms | Misses | CPU ms per query (workers) | Valid |
+|---|---|---|---|---|---|---|
+| 100 | No | 20 | 43 / - | 245 of 2,074 | 182 | No |
+| 50 | Yes | 91 | 82 / - | 82 of 4,572 | 559 (338) | No |
+| 200 | No | 20 | - / - | 4,011 of 4,129 | 151 | No |
+| 30 | No | 40 | 28 / 140 | 0 of 1,299 | 148 | No |
+| 25 | Yes | 90 | 73 / 284 | 0 of 2,180 | 1,115 (790) | Yes |
+| 12 | Yes | 78 | 58 / 211 | 0 of 984 | 2,034 (1,606) | Yes |
+| 10 | Yes | 80 | 61 / 198 | 0 of 780 | 2,686 (2,165) | Yes |
+
+The run at 100 directly followed the bulk load, and the run at 30 the overload at 200, so both may be pessimistic.
+
+A search costs about 150 ms of CPU, which limits 32 cores to about 210 queries/s by arithmetic. The p99 is lost to the
+migration: it occupies about 27 cores for the whole window even at 10 queries/s, so a lower rate helps little. Rates
+under 10 were not tried. There the driver extends the window to collect its samples, so a run could pass merely because
+the migration is a small part of it.
+
+## Second series: alternated with 0a2dbc9
+
+In the order of the runs, each with a migration, after a restart and a warm-up of 10 s at the same rate without one.
+
+| Commit | Queries/s | Window, s | p50 / p99, ms | p99 around the cutover | Warm-up p99 | Misses | CPU ms per query (workers) | Re-embedded documents/s | Valid |
+|---|---|---|---|---|---|---|---|---|---|
+| Baseline | 25 | 93 | 73 / 283 | 147 | 76 | 0 of 2,291 | 1,095 (770) | 4,009 | Yes |
+| 0a2dbc9 | 600 | 257 | 64 / 1,004 | 354 | 299 | 980 of 153,648 | 46 (6) | 1,754 | No |
+| Baseline | 25 | 82 | 65 / 201 | 63 | 51 | 0 of 2,019 | 1,082 (783) | 4,485 | Yes |
+| 0a2dbc9 | 400 | 199 | 39 / 166 | 145 | 66 | 23 of 79,629 | 53 (10) | 2,039 | Yes |
+| Baseline | 25 | 80 | 61 / 223 | 59 | 44 | 0 of 2,046 | 1,042 (753) | 4,616 | Yes |
+| 0a2dbc9 | 500 | 218 | 45 / 226 | 200 | 151 | 86 of 109,397 | 49 (7) | 1,967 | Yes |
+
+Recall@10 was at least 0.995 in every run of these tables, and no run broke a promise. The baseline loaded 39,400 and
+32,500 documents/s, and 0a2dbc9 130,300.
+
+We expected 0a2dbc9 to pass at 600 queries/s, as it had on Zen 5 with 33 ms of CPU per query. Here it needed 46 ms, and
+missed the limit at 400 too. A main number therefore holds only for the processor it was measured on.
