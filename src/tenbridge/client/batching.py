@@ -6,6 +6,7 @@ from typing import Any
 
 import msgspec
 
+from tenbridge.client.pacing import BatchPacer, estimate_cost
 from tenbridge.errors import InvalidRequestError, LimitExceededError
 from tenbridge.limits import MAX_BODY_BYTES
 from tenbridge.protocol.api import BulkResponse, LineError
@@ -20,6 +21,7 @@ class Batch:
     """An item that cannot be sent becomes a blank line and an error, so later lines keep their numbers."""
 
     offset: int
+    cost: int = 0
     lines: list[bytes] = field(default_factory=list)
     errors: list[LineError] = field(default_factory=list)
 
@@ -50,7 +52,9 @@ def check_bulk_arguments(items: Iterable[object], batch_size: int) -> None:
         raise InvalidRequestError(f"batch_size={batch_size} must be at least 1")
 
 
-def split_batches(items: Iterable[object], batch_size: int) -> Iterator[Batch]:
+def split_batches(
+    items: Iterable[object], batch_size: int, pacer: BatchPacer | None = None
+) -> Iterator[Batch]:
     check_bulk_arguments(items, batch_size)
     batch, body_size = Batch(offset=0), 0
     for item in items:
@@ -59,10 +63,15 @@ def split_batches(items: Iterable[object], batch_size: int) -> Iterator[Batch]:
             line = _encode_line(item)
         except InvalidRequestError as error:
             refusal = error
-        if batch.lines and (len(batch.lines) == batch_size or body_size + len(line) > _TARGET_BODY_BYTES):
+        if batch.lines and (
+            len(batch.lines) == batch_size
+            or body_size + len(line) > _TARGET_BODY_BYTES
+            or (pacer is not None and batch.cost >= pacer.cost_limit)
+        ):
             yield batch
             batch, body_size = Batch(offset=batch.offset + len(batch.lines)), 0
         batch.lines.append(line)
+        batch.cost += estimate_cost(line)
         body_size += len(line) + 1
         if refusal is not None:
             batch.errors.append(LineError(len(batch.lines), None, refusal.code, refusal.detail))

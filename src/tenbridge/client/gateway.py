@@ -1,5 +1,6 @@
 """Clients of a site's gateways."""
 
+import time
 from collections.abc import Callable, Iterable, Mapping
 from itertools import islice
 from typing import Any, Literal
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 from tenbridge.client import access_requests, administration, backup, erasure
 from tenbridge.client.batching import DEFAULT_BATCH_SIZE, check_bulk_arguments, encode_json, split_batches
 from tenbridge.client.drivers import AsyncDriver, SyncDriver, create_async_method, create_sync_method
+from tenbridge.client.pacing import BatchPacer
 from tenbridge.client.session import Call, Operation, Session, create_write
 from tenbridge.errors import InvalidRequestError, TenbridgeError
 from tenbridge.limits import MAX_BATCH_K, MAX_BATCH_SEARCHES, MAX_CASE_IDS
@@ -117,7 +119,7 @@ def put_documents(
     Rejected items are listed in `errors`, where `line` is the position in `documents`, from 1. All others
     are saved. If a batch fails, the error's `fields["completed_count"]` counts the items before it.
     """
-    return _send_lines(session, "/v1/documents", documents, batch_size, on_batch)
+    return _send_lines(session, "/v1/documents", documents, batch_size, on_batch, session.document_pacer)
 
 
 def put_training_pairs(
@@ -205,17 +207,27 @@ def get_identity(session: Session, /) -> Operation[CallerIdentity]:
 
 
 def _send_lines(
-    session: Session, path: str, items: Iterable[object], batch_size: int, on_batch: BatchCallback | None
+    session: Session,
+    path: str,
+    items: Iterable[object],
+    batch_size: int,
+    on_batch: BatchCallback | None,
+    pacer: BatchPacer | None = None,
 ) -> Operation[BulkResponse]:
     acknowledged = 0
     errors: list[LineError] = []
-    for batch in split_batches(items, batch_size):
+    for batch in split_batches(items, batch_size, pacer):
         response = BulkResponse(0, [])
         try:
             if any(batch.lines):
                 call = create_write("POST", path, batch.encode_body(), _NDJSON)
+                start_time = time.monotonic()
                 response = yield from session.fetch_json(call, BulkResponse)
+                if pacer is not None and response.acknowledged:
+                    pacer.record_success(batch.cost, time.monotonic() - start_time)
         except TenbridgeError as error:
+            if pacer is not None:
+                pacer.record_failure()
             error.fields["completed_count"] = batch.offset
             raise
         response = batch.merge_response(response)

@@ -15,6 +15,7 @@ from typing import Any, NamedTuple, TypeVar
 import httpx
 import msgspec
 
+from tenbridge.client.pacing import BatchPacer
 from tenbridge.errors import (
     ConfigurationError,
     CorruptionError,
@@ -88,6 +89,7 @@ class Session:
             )
         self.timeout_s = timeout_s
         self.min_version: int | None = None
+        self.document_pacer = BatchPacer()
         self._urls = [_check_url(url) for url in urls]
         self._preferred_index = 0
         self._has_reached_server = False
