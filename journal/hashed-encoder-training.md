@@ -153,7 +153,7 @@ for 40. Three synthetic sites were stable over 60 rounds of D.
 
 ### The limit on a row's step
 
-D was released, and the gate then rejected the first round of `tenbridge demo` in most runs. Its vocabulary is
+D was committed, and the gate then rejected the first round of `tenbridge demo` in most runs. Its vocabulary is
 small, so a step of norm 21 fell on few rows. Amplification was not the cause: without it the figures were equal.
 
 | Limit | Probes in round 1, one site (from 0.92) | Four sites (from 0.89) |
@@ -184,3 +184,7 @@ Seed 2, 40 sites x 5,000 pairs, 8 rounds, with `benchmarks.index.dataset`; then 
 | Recall@10 | 0.985 | 0.994 |
 | Index CPU per query at batch 1 / 16, best of three | 0.35 / 0.41 ms | 0.11 / 0.10 ms |
 | nDCG@10: short / long / identifier queries | 0.460 / 0.803 / 0.075 | 0.665 / 0.896 / 0.163 |
+
+Through the 10-site cluster, Banking77's test queries score 0.772 / 0.879 / 0.888 / 0.895 after rounds 1 / 5 / 10 / 30,
+against 0.729 / 0.847 / 0.870 / 0.880 before; no round was rejected. With 40 sites and 8 absent from each round, the
+three seeds of `benchmarks.aggregation_quality` rose from 0.857-0.860 to 0.878-0.880, and the gate accepted all 90 rounds.
