@@ -55,9 +55,41 @@ Through a cluster, the chosen rate passed the gate and raised nDCG@10 on the tes
 0.367 to 0.335 on 384 probes. No second round was run. A site with many more pairs takes more steps, and may meet the
 gate again.
 
-Three searches timed out during the cutover from the hashed encoder, and none during the next. The likely cause is the
-import of PyTorch. In a separate process it took 5 s in a thread, and stalled the main thread five times for 0.14 to
-0.32 s, mostly in garbage collections. It is not fixed.
+## Searches during the first cutover
+
+In that run 3 of 248 searches failed during the cutover from the hashed encoder, and none during the next. Every node
+and gateway imported PyTorch in a thread. In a separate process that import took 5 s, and stalled the main thread five
+times for 0.14 to 0.32 s, mostly in garbage collections. All replicas of a site import at the same moment, so a hedge
+does not help.
+
+Nodes and gateways now run a transformer in a child process. The table compares both on two shared cores, with 300
+Banking77 documents per site and searches without retries at every gateway. Latencies are those under the old version.
+
+| Cluster | Encoder | Runs | Failed searches | p99, ms | Maximum, ms | Memory (PSS) |
+|---|---|---|---|---|---|---|
+| 3 sites of 1 node | In a thread | 4 | 0 of 3,305 | 628 to 1,019 | 982 to 1,854 | 4.4 GiB |
+| | In a child | 3 | 0 of 3,308 | 39 to 57 | 56 to 141 | 4.6 GiB |
+| 2 sites of 3 nodes | In a thread | 2 | 3 of 3,256 | 615 and 891 | 1,333 and 2,498 | 5.7 GiB |
+| | In a child | 2 | 0 of 4,245 | 51 and 53 | 162 and 235 | 5.9 GiB |
+
+Under the new version the median was 20 to 30 ms with the thread and 21 to 34 ms with the child, except for one run with
+66 ms. Each model has its own child, so every later version imports PyTorch again and a migration holds two copies.
+
+Not built: importing at start-up, which costs every hashed cluster that has the extra several seconds per restart; and
+pausing the garbage collector during the import, which leaves the stalls in PyTorch's native initialisation. The
+coordinator still imports in a thread, since no search waits for it.
+
+## Loading
+
+`tenbridge load` of 2,500 documents of about 1,200 characters saved nothing and stopped after 124 s. A node embeds a
+whole log entry of up to 1,024 documents before it answers, at 13 per second, and the gateway waits 30 s.
+
+Smaller entries at the gateway were rejected without a run: an entry's idempotency key derives from its number, so its
+boundaries must not depend on the model that is active during a retry. Instead the SDK starts with 32 KiB and sizes each
+later batch for 5 s at the measured speed. The same load then took 192 s. With the hashed encoder a new client pays one
+more request: 59 ms instead of 29 ms (one HTTP request) for 200 documents, and 163 instead of 158 ms for 2,000.
+
+A load that is running when the first transformer arrives can still fail with its large batches; `--resume` continues it.
 
 ## Not measured
 
