@@ -8,8 +8,8 @@ of at most 100 ms. The highest rate with a valid run was 25 queries/s, where p99
 
 ## Hardware and commands
 
-Two fresh 32-core AMD EPYC virtual machines with 128 GiB that ran nothing else, one for each series. Both had CPU
-family 25; the second was model 1, without AVX-512 VNNI. The Zen 5 machine of the other journal entries is family 26,
+Each series had a fresh 32-core AMD EPYC virtual machine with 128 GiB that ran nothing else. All had CPU
+family 25; the second and third were model 1, without AVX-512 VNNI. The Zen 5 machine of the other journal entries is family 26,
 and its figures are not comparable with these.
 
 The driver of 0a2dbc9 ran with the interpreter of the measured installation, so that the exact search uses that
@@ -20,7 +20,7 @@ git worktree add ../baseline baseline
 python3 -m venv ../baseline/.venv && ../baseline/.venv/bin/pip install -e ../baseline
 run="../baseline/.venv/bin/python -m benchmarks.run --profile machine --directory data/baseline --seed 2"
 $run --prepare-only                                             # 4 to 5 min
-$run --rate 25 --no-migration --min-duration 10 --samples 50    # warm-up, second series only
+$run --rate 25 --no-migration --min-duration 10 --samples 50    # warm-up, not in the first series
 $run --rate 25 --migration-timeout 300 --stop
 ```
 
@@ -42,7 +42,7 @@ infinite latency. CPU is that of all servers, so with a migration it is mostly r
 The run at 100 directly followed the bulk load, and the run at 30 the overload at 200, so both may be pessimistic.
 
 A search costs about 150 ms of CPU, which limits 32 cores to about 210 queries/s by arithmetic. The p99 is lost to the
-migration: it occupies about 27 cores for the whole window even at 10 queries/s, so a lower rate helps little. Rates
+migration: the servers average 26 busy cores even at 10 queries/s, so a lower rate helps little. Rates
 under 10 were not tried. There the driver extends the window to collect its samples, so a run could pass merely because
 the migration is a small part of it.
 
@@ -64,3 +64,14 @@ Recall@10 was at least 0.995 in every run of these tables, and no run broke a pr
 
 We expected 0a2dbc9 to pass at 600 queries/s, as it had on Zen 5 with 33 ms of CPU per query. Here it needed 46 ms, and
 missed the limit at 400 too. A main number therefore holds only for the processor it was measured on.
+
+## Third series: 3d67b72 alone
+
+The same procedure with that commit's driver, without baseline runs in between. One run per rate; all are valid, have
+no misses and meet the limit. Higher rates were not tried, so 875 is a lower bound of its main number.
+
+| Queries/s | Window, s | p50 / p99, ms | p99 around the cutover | CPU ms per query (workers) | Re-embedded documents/s | Recall@10 |
+|---|---|---|---|---|---|---|
+| 500 | 104 | 48 / 71 | 83 | 32 (13) | 3,290 | 0.998 |
+| 750 | 152 | 50 / 69 | 124 | 20 (6) | 2,225 | 0.997 |
+| 875 | 152 | 50 / 69 | 72 | 19 (5) | 2,261 | 0.996 |
