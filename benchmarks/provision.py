@@ -50,12 +50,13 @@ def describe_organisations(
     max_node_documents: int,
     max_gateway_share: float,
     coordinator_count: int = _COORDINATOR_COUNT,
+    nodes_per_site: int | None = None,
 ) -> dict[str, Description]:
     """Give each node a host, largest site first, and the next hosts to the operator.
 
     A site's gateways share the hosts of its first nodes. A single coordinator has no etcd.
     """
-    node_counts = [count_nodes(size, max_node_documents) for size in dataset.site_sizes]
+    node_counts = [nodes_per_site or count_nodes(size, max_node_documents) for size in dataset.site_sizes]
     if len(hosts) < (required_count := sum(node_counts) + coordinator_count):
         raise BenchmarkError(f"the layout needs {required_count} hosts, got {len(hosts)}")
     free_hosts = iter(hosts)
@@ -143,6 +144,7 @@ def main() -> None:
     parser.add_argument("--hosts", type=Path, required=True, help="file with one host name per line")
     parser.add_argument("--directory", type=Path, required=True, help="gets kits, cluster.json and hosts.tsv")
     parser.add_argument("--max-node-documents", type=parse_count, default=15_000_000)
+    parser.add_argument("--nodes-per-site", type=parse_count, help="instead of --max-node-documents")
     parser.add_argument("--max-gateway-share", type=parse_positive, default=0.05, help="of all queries")
     parser.add_argument("--coordinators", type=int, choices=(1, 3), default=_COORDINATOR_COUNT)
     parser.add_argument("--kit-directory", help="on the hosts")
@@ -153,7 +155,12 @@ def main() -> None:
     try:
         hosts = arguments.hosts.read_text().split()
         descriptions = describe_organisations(
-            dataset, hosts, arguments.max_node_documents, arguments.max_gateway_share, arguments.coordinators
+            dataset,
+            hosts,
+            arguments.max_node_documents,
+            arguments.max_gateway_share,
+            arguments.coordinators,
+            arguments.nodes_per_site,
         )
         arguments.directory.mkdir(parents=True, exist_ok=True)
         _provision_organisations(descriptions, arguments)
