@@ -1,5 +1,5 @@
 #!/bin/sh
-# Runs the index tests against C modules built with AddressSanitizer and UndefinedBehaviorSanitizer.
+# Runs the tests of the indexes against C modules built with AddressSanitizer and UndefinedBehaviorSanitizer.
 # `make test-sanitizers` runs it from the repository root. Arguments are passed to pytest.
 set -eu
 python=${PYTHON:-python3}
@@ -13,4 +13,5 @@ CFLAGS="$sanitizers -g" LDFLAGS="$sanitizers" "$python" setup.py --quiet build_e
 
 # PYTHONMALLOC makes every Python allocation visible to the sanitizer. The interpreter itself leaks.
 LD_PRELOAD=$(cc -print-file-name=libasan.so) ASAN_OPTIONS=detect_leaks=0 PYTHONMALLOC=malloc \
-    PYTHONPATH=$build_directory "$python" -m pytest --capture=sys tests/index "$@"
+    PYTHONPATH=$build_directory "$python" -m pytest --capture=sys tests/index \
+    tests/storage/test_row_table.py tests/terms/test_shard_terms.py "$@"
