@@ -1,13 +1,131 @@
 # One large site
 
-## Setup
+Current figures are in [performance-site.md](../docs/performance-site.md). Every run was made once.
+
+## 30M documents on separate machines
+
+Two sets, A and B, of six 5-vCPU machines and a coordinator ran side by side, and possibly shared hosts. A's model came
+from an earlier training recipe than B's. All runs used seed 2, tuning included. The last measurements predate the
+change that stopped narrowing the probe.
+
+| Operation | Development machine | These machines |
+|---|---|---|
+| First touch of a page | 2.5 µs | 14 to 20 µs |
+| Waking a thread and back | 18 µs | 68 to 85 µs |
+| A Python loop, or a system call without I/O | | The same |
+
+### Bulk load
+
+| Change | Documents | Documents/s |
+|---|---|---|
+| None | 2.4M | 43,200 |
+| None, under a native profiler | 1.2M | 35,800 |
+| Memory touched in advance, to avoid first touches. No gain. | 1.5M | 40,800 |
+| The four changes below | 2M | 61,800 |
+| Also 32 MiB and 128 MiB malloc thresholds. Within the noise; not kept. | 2M | 65,500 |
+| The four changes, on A and B | 29.9M | 66,100 and 62,700 |
+| The same on 8 x 4 vCPUs, without metadata | 29.9M | 95,000; 120,000 between the first and second million |
+
+The four went in together, so only their profile shares tell them apart:
+
+| Change | Before | After |
+|---|---|---|
+| Ids map to rows in a hash table in memory, not in RocksDB | Lookups were 20% to 24% of the loop's samples | 3% |
+| The term index reads records in C | Its threads held the GIL in 11% of the samples | 4% to 6% |
+| A 32 MiB base level, compacted after eight flushes | 10.2 µs of CPU per record in a test of RocksDB alone | 6.4 µs |
+| Entries of 1,024 documents instead of 256 | | Not isolated |
+
+The table costs 11 to 21 bytes per id, and a node with 15M rows restarts in about 15 s. A column family for the records was
+rejected on paper: without RocksDB's log, both families would have to be flushed atomically. Huge pages for the encoder's
+table changed nothing (20 to 32 µs per document either way).
+
+What remains is flat: socket calls, TLS and copies in the loop, and embedding at the leader. Four shards on three nodes
+give one node two leaders. Not tried: records encoded by the gateway, and embedding at followers.
+
+### Searches
+
+All runs have writes and delayed requests. Runs 3, 5, 7 and 11 had no pauses. "-" is a percentile among the refusals.
+
+| Run | Set | Change | Queries/s | p50 / p99, ms |
+|---|---|---|---|---|
+| 1 | A | None; the earlier index | 1,500 | 168 / -; 18% refused |
+| 2 | A | No block cache; merged batches; completeness checked only for new rows | 1,200 | 88 / 325 |
+| 3 | A | The same | 1,200 | 69 / 231 |
+| 4 | A | Batch window of 20 ms, parts of 8 ms | 1,800 | 123 / -; 1.6% refused |
+| 5 | A | Window of 12 ms | 1,200 | 61 / 206 |
+| 6 | A | The same | 600 | 37 / 100 |
+| 7 | A | Window of 3 ms; mapped reads on two nodes, a native profiler on one | 600 | 41 / 179 |
+| 8 | B | The centered index; right after its build, while documents were read into memory | 1,200 | 85 / -; 2.8% refused |
+| 9 | B | Peers chosen by latency; only probable hits are read; documents in memory | 1,200 | 41 / 166 |
+| 10 | B | Two scan threads, window of 12 ms, parts of 8 ms, keys checked under the GIL | 1,200 | 42 / 149 |
+| 11 | B | The same | 1,200 | 41 / 105 |
+| 12 | B | Three threads, window of half the latency; **migration**, stopped after 214 s | 1,000 | 51 / 171 |
+| 13 | A | The backfill's share of the loop lowered from 45% to 35%; **migration** | 400 | 32 / 81; valid |
+| 14 | B | The same; **migration** | 650 | 40 / 190 |
+| 15-17 | B | The same, without migration | 3,000, 1,000, 1,500 | 387 / -, 52 / 226, 109 / - |
+
+Runs 8 and 9 differ in the state of the page cache too, so they overstate the gain of those changes. In run 14, p99 was near
+90 ms for minutes at a time, and above 200 ms for others. One machine showed 16% steal time then, and a bulk load on
+further machines ran during a part of it. We did not find the cause. Run 16 is worse than run 12 for no known reason.
+
+**Documents cost more than scans.** A read took 11 to 14 µs in a loop by itself, 22 µs on a full shard, and 40 to 80 µs of
+CPU under load, a third of it for reads from disk. With the centered index, scan threads spend about 60% of their time there.
+
+| Option | µs per read, 1M records | Kept |
+|---|---|---|
+| 4 KiB blocks with a block cache | 14 to 15 | |
+| No block cache | 10 to 11 | Yes |
+| Mapped reads | 9 to 10; no gain under load (run 7) | No: a bad sector would become SIGBUS |
+| 1 KiB blocks, no cache | 6 to 8 | No: 9% more disk, and a larger block index. Worth a test under load. |
+| Blob files, no cache | 7 to 8 | No: 25% more disk, and erasure would need another mechanism |
+| Mapped and uncompressed | 5 to 6 | No: 17% more disk on this corpus, which hardly compresses |
+
+**Reading after the merge was not built.** It would halve the reads, but needs a second call to the peer. In run 5 such a
+call took 21 to 36 ms at the median, of which its work was 6 to 22 ms. Instead a node reads the likely survivors,
+which by arithmetic saves 17% of the reads at no latency, and more for a hedge on one shard.
+
+**The GIL.** It was held in 55% of the samples at 1,200 queries/s, and the loop releases it for every TLS record. With five
+scan threads the loop's timers were 3 to 5 ms late on the slower machines, and with two 1 to 1.5 ms, but scans then queued
+for 3 to 7 ms. Half the cores, three here, is a compromise that was not measured by itself.
+
+**Unequal machines.** In run 9 the fastest node of a group took 475 scans a second and the slowest 137. Gateways still
+rotate evenly over the nodes, and do not prefer the one on their own machine.
+
+**Work that grew with the shard.** Each write and backfill block compared whole bitmaps of 470 kB, and each small index build
+listed all 15M rows in the loop to sample a few hundred. A long build of the new version also kept the active version from
+sealing its tail. All three were found by reading or in profiles, and fixed without separate measurements.
+
+### Backfill and builds
+
+The loop transfers every text and vector, at 30 to 45 µs per row that the node embeds. The backfill is therefore limited to
+35% of the loop together with searches, and at least 8,000 rows/s. No run had a large site without this limit. It also binds
+without searches: the idle site embedded 11,700 rows/s per node.
+
+A first segment of 15M rows took 382 to 496 core-seconds and 170 to 210 s. Nodes with equal shards now copy it, in about
+30 s. Six builds instead of two would add about 28 core-minutes to the measured 52. The cost is those 30 s, and 5 s when
+the building node is down. At first, nodes that started together each built their own, because an unreachable peer was
+skipped at once.
+
+A copy could bring back the code of an erased row, or omit a row whose replacement has not been applied yet. The receiver
+compares the segment's row counts with its own and with those of its last erasure.
+
+### Open
+
+- 3,000 queries/s needs a cheaper path for documents and fewer hops: gateways that ask one node of each group directly,
+  and a store that is read in C without the GIL. Neither was tried.
+- The p99 around the cutover was 144 ms at 400 queries/s, and the worst 10 s had 161 ms. Neither was examined.
+- An identifier adds about 3 ms to a query, perhaps for pages of the term index that were on disk.
+
+## 8M documents on one machine, earlier
+
+### Setup
 
 The `site` profile with 8M documents instead of 30M: they take 24 GB, and the machine had about 43 GB free. Other
 work ran on the same 32 cores throughout, at a load average of 10 to 36 with ours. Every cluster figure is from a
 single run, with 4 gateways, both stall models and 3,000 queries/s. A node of a 3-node site searches all 8 shards
 itself; a node of an 8-node site has 3 and asks its peers for the rest.
 
-## Searches on 3 nodes
+### Searches on 3 nodes
 
 | Run | Change | Result |
 |---|---|---|
@@ -36,7 +154,7 @@ Run 6 is not valid, and misses the p99 target by a factor of four:
 | CPU ms per query | 3.4: nodes 2.5, gateways 0.8 |
 | Index bytes per document and replica | 308 |
 
-## Searches on 8 nodes
+### Searches on 8 nodes
 
 One run with a migration, at a load average of 33 to 65. It began 6 s after the bulk load, because an index reports
 ready for 2 s after a write whatever its tail; the driver now pauses first. The round committed after about 60 s, and
@@ -52,7 +170,7 @@ Spreading loaded faster and searched worse, but the runs differ in machine load 
 isolate the trade-off. **No run completed a migration at 3,000 queries/s,** and we did not search for a lower rate
 that passes.
 
-## Bulk load
+### Bulk load
 
 7.9M documents through the API, onto disk. The target of 100,000 documents/s was missed.
 
@@ -66,7 +184,7 @@ threads. The profile is flat. Its largest entries are decoding documents for the
 write (9%) and filling its batch (5%). We changed nothing. Not tried: entries of more than 256 documents, and
 decoding for the term index in C.
 
-## Re-embedding and indexing
+### Re-embedding and indexing
 
 500,000 documents on 3 nodes without queries or a rate limit, from the commit of a round until every node was ready.
 The cost covers all three replicas. The last column is an **extrapolation**, linear in core-seconds; the target is 15.
@@ -76,7 +194,7 @@ The cost covers all three replicas. The last column is an **extrapolation**, lin
 | 40 to 60, so the backfill paced itself | 83 | 14.8, 45.5 | 121 | 15.1 |
 | Falling from 39, after our other cluster stopped | 11 | 8.7, 39.8 | 97 | 12.1 |
 
-## pgvector
+### pgvector
 
 `benchmarks.index.peers` on 500,000 vectors and 320 queries, in one run. The native index had a recall@10 of 0.981,
 306 bytes per vector and a build of 14.5 µs per vector. Builds of pgvector used 4 processes.
