@@ -1,5 +1,7 @@
 # Which lists to probe, and when to stop
 
+These are the first rules, for uncentered vectors. [scan-cost.md](scan-cost.md) replaced most of them.
+
 ## Problem
 
 One calibrated setting must hold recall for any k, deleted rows, filters, query styles and models, and must not

@@ -1,5 +1,7 @@
 # A native index instead of faiss
 
+This page describes the first design. [scan-cost.md](scan-cost.md) has the later changes to the codebook and the probe.
+
 ## Problem
 
 The first index had one faiss IVF-PQ fast-scan segment per shard, with a float16 rerank. A query over 40 sites

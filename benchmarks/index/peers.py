@@ -135,6 +135,7 @@ def main() -> None:
     parser.add_argument("--postgres", type=Path, help="the directory of initdb and pg_ctl, with pgvector")
     parser.add_argument("--batch-sizes", type=int, nargs="+", default=[1, 16])
     parser.add_argument("--queries", type=int, default=320)
+    parser.add_argument("--recall", type=float, help="the peers' recall@10, if not the index's")
     parser.add_argument("--threads", type=int, default=8, help="for the peers' builds and tuning")
     options = parser.parse_args()
     faiss_names = [name for name in options.peers if name in FAISS_PEERS]
@@ -149,6 +150,7 @@ def main() -> None:
     exact_scores = compute_exact_scores(dataset, sites)
     recall = compute_recalls(run_queries(dataset, sites, 1)[0], exact_scores, 10).mean()
     print(f"native: recall@10 {recall:.3f}", flush=True)
+    recall = options.recall or recall
 
     with ThreadPoolExecutor(options.threads) as pool:
         for peer in chain(
@@ -159,7 +161,7 @@ def main() -> None:
             peer_recall = peer.measure_recall(exact_scores, effort)
             print(f"  recall@10 {peer_recall:.3f} at {peer.describe_effort(effort)}")
             if peer_recall < recall:
-                print("  no setting reaches the native recall")
+                print(f"  no setting reaches recall={recall:.3f}")
             for size in options.batch_sizes:
                 runs = [
                     f"{run_queries(dataset, sites, size)[1]:.3f}/"

@@ -43,7 +43,8 @@ TARGET static inline __m512i add_products(__m512i sums, __m512i unsigned_bytes, 
     return sums;
 }
 
-/* Inlined with constant counts of at most 4, so that all sums stay in registers. */
+/* Inlined with constant counts of at most 4, so that all sums stay in registers. For every 64 bytes of
+ * components that it reads, it prefetches `ahead` and advances that by `ahead_step`. */
 TARGET __attribute__((always_inline)) static inline void score_tile(
     const uint8_t *groups, size_t group_count, const QuantizedQuery *queries, size_t query_count,
     size_t padded_dimension, int16_t *scores, size_t score_stride, const uint8_t *ahead, size_t ahead_step) {
@@ -83,7 +84,8 @@ TARGET static void score_centroids(const uint8_t *groups, size_t group_count, co
                                    size_t query_count, size_t padded_dimension, int16_t *scores,
                                    size_t score_stride) {
     size_t group_size = compute_group_size(padded_dimension);
-    /* The calls for one tile share the prefetch of a later tile, so that loads and arithmetic overlap. */
+    /* The calls for one tile share the prefetch of a later tile, so that loads and arithmetic overlap. At
+     * 128 dimensions, a group has 68 bytes for every 64 bytes of components. */
     size_t call_count = query_count / 4 + query_count % 4, ahead_step = (68 + call_count - 1) / call_count;
     for (size_t group = 0, group_step; group < group_count; group += group_step) {
         group_step = group_count - group >= 4 ? 4 : 1;
