@@ -144,3 +144,9 @@ segment and its rows anyway, for the file systems without them; that case was no
 All 4M rows in one segment of 24,000 lists took 0.11 to 0.19 ms per query, with 20,900 postings and 490 reranks.
 Centroids were 10% of the profile at batch 8, so a two-level codebook was not built. Nodes of 13M or 30M rows were
 not measured again.
+
+## Peers
+
+Fast-scan with √n lists needed 151 probes for the native index's recall of 0.999, most of a shard's lists, so equal
+recall favours the native index. [index.md](../docs/index.md#peers) therefore also has that peer at 0.972. Tuning HNSW
+to 0.999 was stopped after six minutes.
