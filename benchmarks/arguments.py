@@ -81,7 +81,7 @@ def create_parser() -> argparse.ArgumentParser:
     group.add_argument("--directory", type=Path, help="keeps the cluster, running, and the reports")
     group.add_argument("--stop", action="store_true", help="stop the cluster in --directory at the end")
     group.add_argument("--nodes-per-site", type=parse_count, default=3)
-    group.add_argument("--gateways-per-site", type=parse_count)
+    group.add_argument("--gateways-per-site", metavar="N[,N...]")
     group.add_argument("--set", type=parse_setting, action="append", default=[], metavar="KEY=VALUE")
     group.add_argument("--cluster-file", type=Path, help="attach to the cluster of this cluster.json")
     group.add_argument(

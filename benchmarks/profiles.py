@@ -32,7 +32,7 @@ class Dataset(Struct, frozen=True, kw_only=True):
 class Profile(Struct, frozen=True):
     dataset: Dataset
     rate: float
-    gateways_per_site: int = 1
+    gateways_per_site: str = "1"
 
 
 PROFILES = {
@@ -42,11 +42,13 @@ PROFILES = {
     "machine": Profile(
         Dataset(site_count=40, document_count=4_000_000, training_pairs_per_site=5_000, round_count=8),
         rate=3_000,
+        # No gateway then gets more than 8% of the queries.
+        gateways_per_site="3,2,1",
     ),
     "site": Profile(
         Dataset(site_count=1, document_count=30_000_000, training_pairs_per_site=100_000, round_count=8),
         rate=3_000,
-        gateways_per_site=4,
+        gateways_per_site="4",
     ),
     "consortium": Profile(
         Dataset(site_count=40, document_count=400_000_000, training_pairs_per_site=5_000, round_count=8),

@@ -29,6 +29,16 @@ def parse_settings(assignments: list[str] | None) -> dict[str, str]:
     return settings
 
 
+def _parse_gateway_counts(text: str) -> int | tuple[int, ...]:
+    try:
+        counts = tuple(map(int, text.split(",")))
+    except ValueError as error:
+        raise ConfigurationError(
+            f"--gateways-per-site {text!r}: expected a count, or counts like 3,2,1"
+        ) from error
+    return counts[0] if len(counts) == 1 else counts
+
+
 @app.command("up")
 def start_cluster(
     directory: ClusterDirectory,
@@ -37,7 +47,8 @@ def start_cluster(
     replicas: Annotated[int | None, typer.Option(help="Replicas per shard.", show_default="3")] = None,
     nodes_per_site: Annotated[int | None, typer.Option(help="Nodes per site.", show_default="3")] = None,
     gateways_per_site: Annotated[
-        int | None, typer.Option(help="Gateways per site.", show_default="1")
+        str | None,
+        typer.Option(metavar="N[,N...]", help="Gateways per site; the last count repeats.", show_default="1"),
     ] = None,
     coordinators: Annotated[
         int | None, typer.Option(help="Number of coordinators.", show_default="1")
@@ -56,7 +67,7 @@ def start_cluster(
         "shards": shards,
         "replicas": replicas,
         "nodes_per_site": nodes_per_site,
-        "gateways_per_site": gateways_per_site,
+        "gateways_per_site": None if gateways_per_site is None else _parse_gateway_counts(gateways_per_site),
         "coordinators": coordinators,
         "registry": registry,
     }

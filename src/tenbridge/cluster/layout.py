@@ -30,6 +30,8 @@ from tenbridge.config import OPERATOR, Section, Settings, encode_config, split_a
 from tenbridge.errors import ConfigurationError
 from tenbridge.files import write_atomically
 
+_GatewayCount = Annotated[int, Meta(ge=1, le=32)]
+
 
 class Topology(Section, frozen=True, kw_only=True):
     """The options of `tenbridge cluster up`. Without `registry`, several coordinators imply etcd."""
@@ -38,7 +40,7 @@ class Topology(Section, frozen=True, kw_only=True):
     shards: Annotated[int, Meta(ge=1, le=64)] = 8
     replicas: Annotated[int, Meta(ge=1, le=3)] = 3
     nodes_per_site: Annotated[int, Meta(ge=1, le=24)] = 3
-    gateways_per_site: Annotated[int, Meta(ge=1, le=32)] = 1
+    gateways_per_site: _GatewayCount | Annotated[tuple[_GatewayCount, ...], Meta(min_length=1)] = 1
     coordinators: Annotated[int, Meta(ge=1, le=5)] = 1
     registry: Literal["sqlite", "etcd"] | None = None
 
@@ -52,6 +54,11 @@ class Topology(Section, frozen=True, kw_only=True):
                 f"nodes_per_site={self.nodes_per_site} must be between replicas={self.replicas} "
                 f"and shards * replicas={self.shards * self.replicas}"
             )
+
+    def get_gateway_count(self, site_index: int) -> int:
+        """The last of several counts applies to all further sites."""
+        counts = self.gateways_per_site
+        return counts if isinstance(counts, int) else counts[min(site_index, len(counts) - 1)]
 
     @property
     def etcd_member_count(self) -> int:
@@ -150,7 +157,9 @@ class Layout(Section, frozen=True, kw_only=True):
 
 
 def create_layout(directory: Path, topology: Topology, reservation: PortReservation) -> Layout:
-    port_count = topology.sites * (topology.nodes_per_site + topology.gateways_per_site)
+    port_count = sum(
+        topology.nodes_per_site + topology.get_gateway_count(index) for index in range(topology.sites)
+    )
     port_count += 2 * (topology.coordinators + topology.etcd_member_count)
     addresses = (f"{LOOPBACK_HOST}:{port}" for port in reservation.allocate_ports(port_count))
     operator = OperatorDescription(
@@ -167,15 +176,14 @@ def create_layout(directory: Path, topology: Topology, reservation: PortReservat
             for index in range(topology.etcd_member_count)
         ),
     )
-    sites = (
-        _describe_site(directory, f"site-{index:02}", topology, addresses) for index in range(topology.sites)
-    )
+    sites = (_describe_site(directory, index, topology, addresses) for index in range(topology.sites))
     return Layout(directory=directory, topology=topology, operator=operator, sites=tuple(sites))
 
 
 def _describe_site(
-    directory: Path, name: str, topology: Topology, addresses: Iterator[str]
+    directory: Path, site_index: int, topology: Topology, addresses: Iterator[str]
 ) -> SiteDescription:
+    name = f"site-{site_index:02}"
     return SiteDescription(
         name=name,
         kit_directory=_get_organisation_directory(directory, name).kits_directory,
@@ -188,7 +196,7 @@ def _describe_site(
         ),
         gateways=tuple(
             GatewayDescription(name=f"{name}-gateway-{index}", address=next(addresses))
-            for index in range(topology.gateways_per_site)
+            for index in range(topology.get_gateway_count(site_index))
         ),
     )
 
