@@ -22,8 +22,6 @@ from tenbridge.machine_load import machine_load
 logger = logging.getLogger(__name__)
 
 MAINTENANCE_INTERVAL_S = 3.0
-# Requests in progress hold more objects than the default of 700, and would be visited again and again.
-GC_THRESHOLD = 10_000
 TIMER_GRID_S = 0.25
 _TIMER_PHASE_S = random.random()
 
@@ -94,7 +92,6 @@ def run_service(name: str, serve: Callable[[asyncio.Event], Awaitable[None]]) ->
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_open_files, max_open_files))
     # A full collection over the imported modules would pause the event loop for tens of milliseconds.
     gc.freeze()
-    gc.set_threshold(GC_THRESHOLD)
     try:
         uvloop.run(run_until_stopped())
     except ConfigurationError as error:

@@ -9,7 +9,7 @@ import pytest
 
 from tenbridge.cluster import launcher
 from tenbridge.cluster.etcd import EtcdMembership
-from tenbridge.cluster.layout import Layout
+from tenbridge.cluster.layout import Layout, Topology
 from tenbridge.config import load_config, split_address
 from tenbridge.errors import ConfigurationError
 from tests.support import wait_until
@@ -28,6 +28,8 @@ SINGLE_NODE = {"sites": 1, "shards": 1, "replicas": 1, "nodes_per_site": 1}
         (["--set", "min_coverage"], "'min_coverage': expected KEY=VALUE"),
         (["--sites", "0"], "sites=0"),
         (["--nodes-per-site", "2"], "nodes_per_site=2"),
+        (["--gateways-per-site", "3,0"], "gateways_per_site"),
+        (["--gateways-per-site", "3;1"], "'3;1': expected a count"),
         (["--registry", "redis"], "registry='redis'"),
         (["--coordinators", "3", "--registry", "sqlite"], "coordinators=3"),
     ],
@@ -36,6 +38,11 @@ def test_bad_option_is_named_and_creates_nothing(tmp_path, arguments, expected_m
     result = run_command("cluster", "up", "--directory", tmp_path, *arguments, expected_exit_code=1)
     assert expected_message in result.stderr
     assert not any(tmp_path.iterdir())
+
+
+def test_last_gateway_count_applies_to_all_further_sites():
+    topology = Topology(sites=5, gateways_per_site=(3, 2, 1))
+    assert list(map(topology.get_gateway_count, range(5))) == [3, 2, 1, 1, 1]
 
 
 def test_cluster_lifecycle(start_cluster):
