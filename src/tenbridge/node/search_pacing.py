@@ -3,7 +3,7 @@
 from tenbridge.clock import read_clock
 from tenbridge.transport.paced_reader import PacedReader
 
-READ_INTERVAL_S = 0.01
+READ_INTERVAL_S = 0.015
 SAMPLE_INTERVAL_S = 0.25
 # Below either of these, waiting would merge too little. A few sequential clients are never delayed.
 MIN_BATCHES_PER_READ = 2
