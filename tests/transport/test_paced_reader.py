@@ -55,3 +55,35 @@ def test_large_transfer_is_not_paced_and_the_end_is_reported():
         assert len(os.listdir("/proc/self/fd")) == open_count
 
     uvloop.run(run())
+
+
+def test_failing_receiver_is_closed_and_the_others_are_still_read():
+    async def run():
+        reader, received, closed = PacedReader(), [], []
+        reader.interval_s = 0.05
+        local, remote = socket.socketpair()
+        failing_local, failing_remote = socket.socketpair()
+
+        def raise_error(data):
+            raise RuntimeError("a reply callback failed")
+
+        def close():
+            closed.append(failing_descriptor)
+            reader.remove_socket(failing_descriptor)
+
+        with local, remote, failing_local, failing_remote:
+            descriptor = reader.add_socket(local.fileno(), SimpleNamespace(data_received=received.append))
+            failing_descriptor = reader.add_socket(
+                failing_local.fileno(), SimpleNamespace(data_received=raise_error, close=close)
+            )
+            remote.send(b"first")
+            # The failure occurs during a pause, when only the reader's timer leads to a further read.
+            await wait_until(lambda: received)
+            failing_remote.send(b"reply")
+            await asyncio.sleep(0.2)
+            remote.send(b"second")
+            await wait_until(lambda: len(received) == 2)
+            assert closed == [failing_descriptor]
+            reader.remove_socket(descriptor)
+
+    uvloop.run(run())

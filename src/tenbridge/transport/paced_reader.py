@@ -6,11 +6,14 @@ does not watch between two reads. Timers and all other sockets are served as usu
 """
 
 import asyncio
+import logging
 import os
 import select
 from typing import Protocol
 
 from tenbridge.clock import read_clock
+
+logger = logging.getLogger(__name__)
 
 _READ_BYTES = 64 * 1024
 # The event loop's timers count whole milliseconds.
@@ -73,7 +76,12 @@ class PacedReader:
                 if not data:
                     receiver.close()
                     continue
-                receiver.data_received(data)
+                try:
+                    receiver.data_received(data)
+                except Exception:
+                    # As an asyncio transport does. Raising here would end the reading of all sockets.
+                    logger.exception("closing the connection with descriptor=%d", descriptor)
+                    receiver.close()
                 if len(data) == _READ_BYTES:
                     self._is_backlogged = True
         return bool(events)
