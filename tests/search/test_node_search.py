@@ -9,14 +9,29 @@ import pytest
 
 from tenbridge.errors import ConfigurationError, InvalidRequestError, OverloadedError, UnreachableError
 from tenbridge.index.hits import list_hit_rows, select_hits
-from tenbridge.node import lease_queue, loop_load, scan_pool, search_local, search_router, search_service
+from tenbridge.node import (
+    hit_documents,
+    lease_queue,
+    loop_load,
+    scan_pool,
+    search_local,
+    search_router,
+    search_service,
+)
 from tenbridge.node.scan_pool import ScanPool
 from tenbridge.node.search_local import STALL_VARIABLE, read_stall_fraction
 from tenbridge.node.search_service import SearchService
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.policy import SitePolicy
-from tenbridge.protocol.search import SEARCH_SITE, QueryBatch, SearchOptions, ShardResult, SiteRequest
+from tenbridge.protocol.search import (
+    SEARCH_SITE,
+    QueryBatch,
+    SearchOptions,
+    ShardRequest,
+    ShardResult,
+    SiteRequest,
+)
 from tenbridge.protocol.versions import ModelReference, RolloutRecord, Signed
 from tests.index.support import create_vectors
 from tests.search.support import FakeNetwork
@@ -260,13 +275,13 @@ def test_stall_injection_is_off_by_default_and_validated(monkeypatch):
 
 def test_scan_pool_refuses_work_beyond_its_queue_delay():
     pool, release, result = ScanPool(1, 0.25), threading.Event(), ShardResult([0])
-    batch = QueryBatch(1, "digest-1", QUERY.tobytes(), (10,), SearchOptions())
-    blocked = pool.submit_scan(lambda _: release.wait() and result, batch, 1.0)
+    request = ShardRequest(QueryBatch(1, "digest-1", QUERY.tobytes(), (10,), SearchOptions()), [0], False)
+    blocked = pool.submit_scan(lambda _: release.wait() and result, request, 1.0)
     with pytest.raises(OverloadedError):
-        pool.submit_scan(lambda _: result, batch, 0.01)
+        pool.submit_scan(lambda _: result, request, 0.01)
     release.set()
     assert blocked.result() is result
-    assert pool.submit_scan(lambda _: result, batch, 0.01).result() is result
+    assert pool.submit_scan(lambda _: result, request, 0.01).result() is result
 
 
 @pytest.mark.parametrize("path", ["inline", "divided", "hedged"])
@@ -299,6 +314,28 @@ def test_merged_batches_get_only_their_own_hits(run_scenario, monkeypatch, path,
             elif path != "hedged":
                 assert sorted(each.id for each in reply.documents) == sorted(set(itertools.chain(*ids)))
         assert len(draws) == 1
+
+    run_scenario(scenario)
+
+
+@pytest.mark.parametrize("caller_site", ["site-00", "site-01"])
+def test_divided_scan_omits_only_documents_that_the_gateway_can_fetch(run_scenario, monkeypatch, caller_site):
+    monkeypatch.setattr(loop_load, "MAX_INLINE_S", -1)
+    monkeypatch.setattr(scan_pool, "PART_S", 1e-9)
+    monkeypatch.setattr(search_local.os, "sched_getaffinity", lambda _: range(8))
+    monkeypatch.setattr(hit_documents, "MAX_REPLY_DOCUMENT_BYTES", 50)
+
+    async def scenario(node):
+        node.policy = SitePolicy(released_fields=frozenset({"kind"}))
+        limits = (10,) * 4
+        reply = await node.start_search(
+            caller_site, vectors=create_vectors(4, 16, seed=1), limits=limits
+        ).future
+        hit_ids = {hit[1] for hits in select_hits([reply.block], limits) for hit in hits}
+        if caller_site == "site-00":
+            assert sum(len(each.text) + len(each.metadata) for each in reply.documents) <= 50
+        else:
+            assert {document.id for document in reply.documents} == hit_ids
 
     run_scenario(scenario)
 

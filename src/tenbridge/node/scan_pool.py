@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from tenbridge.errors import OverloadedError
 from tenbridge.index.hits import join_hit_blocks
 from tenbridge.node.hit_documents import limit_documents
-from tenbridge.protocol.search import QueryBatch, ShardResult
+from tenbridge.protocol.search import QueryBatch, ShardRequest, ShardResult
 
 # A longer scan is divided among the threads, so that a large batch takes no longer than a small one.
 PART_S = 0.004
@@ -29,12 +29,12 @@ class ScanPool:
         self._lock = threading.Lock()
 
     def submit_scan(
-        self, scan: Callable[[QueryBatch], ShardResult], batch: QueryBatch, estimated_s: float
+        self, scan: Callable[[QueryBatch], ShardResult], request: ShardRequest, estimated_s: float
     ) -> Future[ShardResult]:
         """`scan` must not raise. Cancellation skips the parts that have not started."""
         if self._queued_s > self._max_queued_s:
             raise OverloadedError(f"queued_s={self._queued_s:.3g} exceeds {self._max_queued_s:.3g}")
-        parts = _divide_batch(batch, min(math.ceil(estimated_s / PART_S), self._thread_count))
+        parts = _divide_batch(request.batch, min(math.ceil(estimated_s / PART_S), self._thread_count))
         future: Future[ShardResult] = Future()
         results: dict[int, ShardResult | None] = {}
 
@@ -45,8 +45,9 @@ class ScanPool:
                 results[index] = result
                 is_last = len(results) == len(parts)
             if is_last and not future.cancelled():
+                ordered_results = [each for _, each in sorted(results.items()) if each]
                 with contextlib.suppress(InvalidStateError):
-                    future.set_result(_join_results([each for _, each in sorted(results.items()) if each]))
+                    future.set_result(_join_results(ordered_results, request.with_documents))
 
         with self._lock:
             self._queued_s += estimated_s
@@ -74,11 +75,14 @@ def _divide_batch(batch: QueryBatch, part_count: int) -> list[QueryBatch]:
     ]
 
 
-def _join_results(results: list[ShardResult]) -> ShardResult:
+def _join_results(results: list[ShardResult], with_documents: bool) -> ShardResult:
+    """Only the own site's gateways can fetch a document that the reply omits."""
     if len(results) == 1:
         return results[0]
     if failed_result := next((result for result in results if result.failure is not None), None):
         return failed_result
-    documents = {document.id: document for result in results for document in result.documents}
+    documents = list({document.id: document for result in results for document in result.documents}.values())
     block = join_hit_blocks([result.block for result in results])
-    return replace(results[0], block=block, documents=limit_documents(documents.values()))
+    return replace(
+        results[0], block=block, documents=limit_documents(documents) if with_documents else documents
+    )

@@ -258,7 +258,7 @@ class LocalSearcher:
             return _scan_shards(request.batch, plan)
         pool = self._exact_pool if request.batch.options.exact else self._pool
         try:
-            return pool.submit_scan(partial(_scan_shards, plan=plan), request.batch, estimated_s)
+            return pool.submit_scan(partial(_scan_shards, plan=plan), request, estimated_s)
         except OverloadedError:
             return ShardResult(list(plan.snapshots), failure="overloaded")
 
