@@ -15,6 +15,12 @@ _PRIME = 2**130 - 5
 
 def split_seed(seed: bytes, holders: Sequence[str], threshold: int) -> dict[str, bytes]:
     """Holder i gets the value at i + 1 of a random polynomial whose value at 0 is `seed`."""
+    if len(seed) != SEED_BYTES:
+        raise ValueError(f"seed has {len(seed)} bytes; expected {SEED_BYTES}")
+    if len(set(holders)) < len(holders):
+        raise ValueError(f"holders={holders} are not distinct")
+    if not 1 <= threshold <= len(holders):
+        raise ValueError(f"threshold={threshold} is not between 1 and holder_count={len(holders)}")
     coefficients = [*(secrets.randbelow(_PRIME) for _ in range(threshold - 1)), int.from_bytes(seed)]
     shares = {}
     for point, holder in enumerate(holders, 1):
