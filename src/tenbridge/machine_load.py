@@ -17,7 +17,7 @@ BUSY_SHARE = 0.3
 # Any work fills that share of a small machine, where pacing would only stretch every round and build.
 MIN_BUSY_CORES = 3
 SAMPLE_INTERVAL_S = 1.0
-CORES_PER_JOB_SLOT = 6
+CORES_PER_JOB_SLOT = 8
 MIN_JOB_SLOTS = 2
 SLOT_NAME = "tenbridge-job-slot"
 # A paused process keeps its slot, so the wait for one is bounded.

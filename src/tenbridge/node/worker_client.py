@@ -27,13 +27,22 @@ class WorkerClient:
         self._tasks = tasks
         self._job_input: asyncio.StreamWriter | None = None
         self._start_lock = asyncio.Lock()
+        self._first_embedding_lock = asyncio.Lock()
         self._job_ids = itertools.count()
         self._replies: dict[int, asyncio.Future[JobReply | None]] = {}
 
     async def run(self, job: msgspec.Struct, result_type: type[ResultT]) -> ResultT:
         """A cancelled job still runs to its end in the worker."""
-        # Embedding jobs are short, and the backfill paces them.
-        async with contextlib.nullcontext() if isinstance(job, EmbedJob) else machine_load.hold_job_slot():
+        if not isinstance(job, EmbedJob):
+            return await self._run_job_in_slot(job, result_type)
+        # Embedding jobs are short and paced. The worker's start is not, and all nodes need theirs at once.
+        async with self._first_embedding_lock:
+            if self._job_input is None:
+                return await self._run_job_in_slot(job, result_type)
+        return await self._run_job(job, result_type)
+
+    async def _run_job_in_slot(self, job: msgspec.Struct, result_type: type[ResultT]) -> ResultT:
+        async with machine_load.hold_job_slot():
             return await self._run_job(job, result_type)
 
     async def _run_job(self, job: msgspec.Struct, result_type: type[ResultT]) -> ResultT:

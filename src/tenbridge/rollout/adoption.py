@@ -4,6 +4,8 @@ from tenbridge.protocol.versions import RolloutRecord
 
 STEP_S = 0.1
 MAX_DELAY_S = 4.0
+# A new build also starts a download and a backfill at each of the site's nodes.
+BUILD_DELAY_FACTOR = 3
 
 
 def compute_adoption_delay(site: str, current: RolloutRecord | None, record: RolloutRecord) -> float:
@@ -16,4 +18,5 @@ def compute_adoption_delay(site: str, current: RolloutRecord | None, record: Rol
     if current is None or record.active not in current.models or site not in members:
         return 0.0
     immediate_count = 1 if record.retirement_complete else 2 * record.retirement_quorum - 1
-    return max(members.index(site) + 1 - immediate_count, 0) * min(STEP_S, MAX_DELAY_S / len(members))
+    delay_s = max(members.index(site) + 1 - immediate_count, 0) * min(STEP_S, MAX_DELAY_S / len(members))
+    return delay_s * BUILD_DELAY_FACTOR if record.active == current.active and record.building else delay_s

@@ -19,7 +19,7 @@ IDLE_LATENCY_S = 0.002
 WINDOW_PER_LATENCY = 3.0
 # Queries wait only for this long after two of them overlapped, so a sequential client is never delayed.
 CONCURRENCY_MEMORY_S = 1.0
-READ_INTERVAL_PER_WINDOW = 0.1
+READ_INTERVAL_PER_WINDOW = 0.125
 # Bounds the size of a reply and the time that one batch takes from an event loop.
 MAX_BATCH_HITS = 2_000
 _LATENCY_SMOOTHING = 0.1
