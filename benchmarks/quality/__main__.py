@@ -7,6 +7,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from subprocess import CalledProcessError
 
+from benchmarks.arguments import parse_count
 from benchmarks.quality.cluster import QualityCluster, start_cluster
 from benchmarks.quality.dataset import Dataset, read_dataset
 from benchmarks.quality.partition import SiteData, split_dataset
@@ -15,12 +16,6 @@ from benchmarks.quality.simulation import Simulation
 from tenbridge.config import Settings
 from tenbridge.encoder.loading import create_initial_model, import_pretrained_model
 from tenbridge.errors import TenbridgeError
-
-
-def parse_count(text: str) -> int:
-    if not text.isdecimal() or int(text) < 1:
-        raise argparse.ArgumentTypeError(f"{text!r} is not a positive integer")
-    return int(text)
 
 
 def create_parser() -> argparse.ArgumentParser:

@@ -12,9 +12,9 @@ from tenbridge.storage.commands import (
     AddAccessRequestCommand,
     DecideAccessRequestCommand,
     DeleteCommand,
-    encode_command,
 )
 from tenbridge.storage.shard_state import ShardState
+from tests.storage.support import apply_command
 
 
 @pytest.fixture
@@ -25,10 +25,6 @@ def state(tmp_path, monkeypatch):
     state.store.put_documents([b"a"], [msgspec.msgpack.encode(Document("a", "text"))])
     state.store.commit(0, 0)
     return state
-
-
-def apply_command(state, command):
-    return state.apply_entry(state.applied_index + 1, 1, encode_command(command))
 
 
 def add_request(state, number, site="south", document_id="a"):

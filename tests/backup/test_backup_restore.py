@@ -6,11 +6,12 @@ from pathlib import Path
 
 import pytest
 
-from tenbridge.errors import CorruptionError, InvalidRequestError, NotFoundError, PermissionDeniedError
+from tenbridge.errors import CorruptionError, InvalidRequestError, PermissionDeniedError
 from tenbridge.storage.shard_state import ShardState
 from tests.process.support import get_data_directory
 from tests.support import LocalCluster
 from tests.support.commands import run_command, run_json_command
+from tests.support.documents import read_texts
 
 SETTINGS = {"encoder_buckets": 4096, "min_coverage": 0.6}
 
@@ -25,16 +26,6 @@ def load_documents(loader, prefix, count):
     loader.put_documents(
         {"id": f"{prefix}-{index}", "text": f"{prefix} file w{index}"} for index in range(count)
     )
-
-
-def read_texts(loader, *document_ids):
-    def read_text(document_id):
-        try:
-            return loader.get_document(document_id).text
-        except NotFoundError:
-            return None
-
-    return list(map(read_text, document_ids))
 
 
 def test_restore_into_a_live_site_revives_and_overwrites_nothing(cluster, tmp_path):

@@ -3,12 +3,13 @@ import json
 
 import pytest
 
-from tenbridge.errors import NotFoundError, UnavailableError
+from tenbridge.errors import UnavailableError
 from tenbridge.loading.loader import Loader
 from tenbridge.loading.options import LoadOptions
 from tenbridge.loading.rows import Row
 from tests.support import LocalCluster
 from tests.support.commands import run_json_command
+from tests.support.documents import read_texts
 
 
 @pytest.fixture(scope="module")
@@ -33,16 +34,6 @@ def load_csv(cluster, tmp_path):
         )
 
     return load_content
-
-
-def read_texts(client, *document_ids):
-    texts = []
-    for document_id in document_ids:
-        try:
-            texts.append(client.get_document(document_id).text)
-        except NotFoundError:
-            texts.append(None)
-    return texts
 
 
 def test_shorter_case_loses_its_old_rows_wherever_they_are(client, load_csv):

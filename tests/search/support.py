@@ -10,7 +10,19 @@ from tenbridge.clock import read_clock
 from tenbridge.config import Consortium, NodeEntry, SiteEntry
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.search import PING_SEARCH
+from tenbridge.protocol.versions import ModelReference, RolloutRecord
 from tenbridge.transport.paced_reader import PacedReader
+
+
+def create_record(version, site_count=4, required=3):
+    return RolloutRecord(
+        sequence=version,
+        active=ModelReference(version, f"digest-{version}", 16),
+        building=None,
+        members=tuple(f"site-{index:02}" for index in range(site_count)),
+        required=required,
+        retirement_complete=version == 1,
+    )
 
 
 class FakePeer:

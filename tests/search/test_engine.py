@@ -17,29 +17,18 @@ from tenbridge.errors import (
 from tenbridge.protocol.api import MissingSite, SearchRequest
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.search import SiteReply
-from tenbridge.protocol.versions import ModelReference, RolloutRecord, Signed
+from tenbridge.protocol.versions import Signed
 from tenbridge.rollout.signing import Verifier, sign_message
 from tenbridge.search.engine import SearchEngine, count_required_sites
 from tenbridge.search.metrics import SearchMetrics
 from tenbridge.search.versions import VersionTracker
 from tenbridge.service import TaskSet
 from tests.index.support import create_vectors
-from tests.search.support import FakeNetwork
+from tests.search.support import FakeNetwork, create_record
 
 KEY = Ed25519PrivateKey.generate()
 PUBLIC_KEY = KEY.public_key().public_bytes(Encoding.PEM, PublicFormat.SubjectPublicKeyInfo).decode()
 LONG_TIMEOUT_MS = 60_000
-
-
-def create_record(version, site_count=4, required=3):
-    return RolloutRecord(
-        sequence=version,
-        active=ModelReference(version, f"digest-{version}", 16),
-        building=None,
-        members=tuple(f"site-{index:02}" for index in range(site_count)),
-        required=required,
-        retirement_complete=version == 1,
-    )
 
 
 class FakeEncoder:

@@ -32,22 +32,11 @@ from tenbridge.protocol.search import (
     ShardResult,
     SiteRequest,
 )
-from tenbridge.protocol.versions import ModelReference, RolloutRecord, Signed
+from tenbridge.protocol.versions import Signed
 from tests.index.support import create_vectors
-from tests.search.support import FakeNetwork
+from tests.search.support import FakeNetwork, create_record
 
 QUERY = create_vectors(1, 16, seed=7)
-
-
-def create_record(version):
-    return RolloutRecord(
-        sequence=version,
-        active=ModelReference(version, f"digest-{version}", 16),
-        building=None,
-        members=("site-00",),
-        required=1,
-        retirement_complete=True,
-    )
 
 
 class FakeReplica:

@@ -15,14 +15,10 @@ from tenbridge.storage.commands import (
     DeleteCommand,
     PutCommand,
     StoreManifestCommand,
-    encode_command,
 )
 from tenbridge.storage.document_store import CONTROL_KEY
 from tenbridge.storage.shard_state import ShardState
-
-
-def apply_command(state, command):
-    return state.apply_entry(state.applied_index + 1, 1, encode_command(command))
+from tests.storage.support import apply_command
 
 
 def adopt_version(state, version, sequence):

@@ -6,12 +6,7 @@ from types import SimpleNamespace
 import uvloop
 
 from tenbridge.transport.paced_reader import PacedReader
-
-
-async def wait_until(condition):
-    async with asyncio.timeout(20):
-        while not condition():
-            await asyncio.sleep(0.001)
+from tests.support.async_waiting import wait_until
 
 
 def test_data_waits_for_the_next_read():
