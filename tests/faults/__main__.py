@@ -10,6 +10,7 @@ import msgspec
 
 from tests.faults import disks
 from tests.faults.cluster_file import load_cluster_file
+from tests.faults.document_workload import WorkloadSize
 from tests.faults.failover import FailoverInjector
 from tests.faults.history import Parameters, Recorder
 from tests.faults.injector import ExternalInjector
@@ -29,6 +30,10 @@ def parse_arguments():
     workload.add_argument("--seed", type=int, default=0)
     workload.add_argument("--duration", type=float, default=120, help="seconds of faults")
     workload.add_argument("--documents", type=int, default=4000, help="initial documents per site")
+    workload.add_argument("--writers", type=int, default=4, help="per site; each sends up to 4 writes/s")
+    workload.add_argument(
+        "--searchers", type=int, default=2, help="per gateway; each sends up to 3 searches/s"
+    )
     workload.add_argument("--min-cutovers", type=int, default=1)
     workload.add_argument("--min-coverage", type=float, default=0.6, help="the consortium's setting")
     workload.add_argument("--round-timeout", type=float, default=30, help="the consortium's round_timeout_s")
@@ -70,8 +75,9 @@ async def record_history(arguments, cluster, injector):
     parameters = Parameters(
         site_names, arguments.min_coverage, arguments.round_timeout, arguments.min_cutovers
     )
+    size = WorkloadSize(arguments.documents, arguments.writers, arguments.searchers)
     with Recorder(arguments.output_directory, parameters) as recorder:
-        await record_run(cluster, injector, recorder, arguments.seed, arguments.duration, arguments.documents)
+        await record_run(cluster, injector, recorder, arguments.seed, arguments.duration, size)
 
 
 def list_cluster_options(arguments):

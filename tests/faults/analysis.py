@@ -1,8 +1,10 @@
 """A history together with what several checkers derive from it."""
 
+from collections import Counter
 from functools import cached_property
 
 from tenbridge import load_encoder
+from tests.faults.corpus import get_owner
 from tests.faults.registers import build_registers
 from tests.faults.scoring import VersionScorer, group_searches_by_version
 
@@ -19,6 +21,10 @@ class Analysis:
     @cached_property
     def registers(self):
         return build_registers(self.history)
+
+    @cached_property
+    def written_id_counts(self):
+        return Counter(map(get_owner, self.registers))
 
     @cached_property
     def weight_files(self):

@@ -9,6 +9,7 @@ from urllib.parse import quote
 
 import aiohttp
 
+from tests.faults.corpus import is_restricted
 from tests.faults.history import Record
 
 MODEL_FIELDS = ("version", "sha256", "state", "round", "contributors")
@@ -44,12 +45,12 @@ class RecordingClient:
         first_id = next(iter(texts))
         if kind == "put":
             method, path = "PUT", format_document_path(first_id)
-            body = json.dumps(format_content(texts[first_id]))
+            body = json.dumps(format_document(first_id, texts[first_id]))
         elif kind == "delete":
             method, path, body = "DELETE", format_document_path(first_id), None
         elif kind == "bulk_put":
             method, path = "POST", "/v1/documents"
-            body = format_lines({"id": name} | format_content(text) for name, text in texts.items())
+            body = format_lines({"id": name} | format_document(name, text) for name, text in texts.items())
         else:
             method, path, body = "POST", "/v1/deletions", json.dumps({"ids": list(texts)})
         record = self._create_gateway_record(kind, site, write)
@@ -118,6 +119,10 @@ def format_document_path(document_id):
 
 def format_content(text):
     return {"text": text, "metadata": {"copy": text}}
+
+
+def format_document(document_id, text):
+    return format_content(text) | ({"private": True} if is_restricted(document_id) else {})
 
 
 def format_lines(objects):

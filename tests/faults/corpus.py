@@ -25,6 +25,11 @@ def get_owner(document_id):
     return document_id.partition("/")[0]
 
 
+def is_restricted(document_id):
+    """Whether every put of `document_id` sets `"private": true`."""
+    return "/restricted-" in document_id
+
+
 def create_query(text, site_name):
     """Return a query of `site_name` that has the same features as `text`."""
     return f"{text.rpartition(' ')[0]} {get_site_marker(site_name)}"

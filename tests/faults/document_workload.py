@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import time
 from collections import deque
+from dataclasses import dataclass
 
 from tests.faults.corpus import (
     TOPIC_COUNT,
@@ -15,21 +16,38 @@ from tests.faults.corpus import (
 from tests.faults.registers import SEARCHABLE_WITHIN_S
 
 HOT_DOCUMENT_COUNT = 100
+RESTRICTED_DOCUMENT_COUNT = 200
 TRAINING_DOCUMENT_COUNT = 200
 BULK_SIZE = 40
-WRITERS_PER_SITE = 4
 WRITE_WEIGHTS = {"put": 10, "delete": 4, "bulk_put": 2, "bulk_delete": 1}
+SINGLE_WRITE_GROUP_WEIGHTS = {"hot": 16, "cold": 3, "restricted": 1}
+K_WEIGHTS = {1: 4, 10: 12, 30: 3, 100: 1}
+
+
+@dataclass(frozen=True)
+class WorkloadSize:
+    cold_document_count: int
+    writers_per_site: int
+    searchers_per_gateway: int
 
 
 class DocumentWorkload:
-    """Ids of the group `hot` change every few seconds, `cold` ones rarely and `training` ones never."""
+    """Ids of the group `hot` change every few seconds, `cold` ones rarely and `training` ones never.
 
-    def __init__(self, client, generator, cold_document_count):
+    Ids of the group `restricted` change rarely, and are hits for their own site only.
+    """
+
+    def __init__(self, client, generator, size: WorkloadSize):
+        self._size = size
         self._client = client
         self._generator = generator
         self._corpus = Corpus(generator)
         self._sites = client.cluster.sites
-        self._group_sizes = {"hot": HOT_DOCUMENT_COUNT, "cold": cold_document_count}
+        self._group_sizes = {
+            "hot": HOT_DOCUMENT_COUNT,
+            "cold": size.cold_document_count,
+            "restricted": RESTRICTED_DOCUMENT_COUNT,
+        }
         self._key_numbers = itertools.count()
         self._acknowledged_writes = {site.name: deque(maxlen=500) for site in self._sites}
         self._last_texts = {}
@@ -45,8 +63,9 @@ class DocumentWorkload:
         }
         texts = {name: self._corpus.create_text(site.name, topic) for name, topic in topics.items()}
         texts[format_document_id(site.name, "private", 0)] = create_private_text(site.name)
-        for index in range(self._group_sizes["cold"]):
-            texts[format_document_id(site.name, "cold", index)] = self._corpus.create_text(site.name)
+        for group in ("cold", "restricted"):
+            for index in range(self._group_sizes[group]):
+                texts[format_document_id(site.name, group, index)] = self._corpus.create_text(site.name)
         await self._write_until_acknowledged(site, "bulk_put", texts)
         pairs = [
             {"query": self._corpus.create_training_query(topic), "document_id": name}
@@ -59,17 +78,17 @@ class DocumentWorkload:
         """Return (mean interval in seconds, coroutine function, arguments) for each concurrent client."""
         steps = [(0.1, self.probe_acknowledged_text, ())] * 2
         for site in self._sites:
-            steps += [(0.25, self.write_documents, (site,))] * WRITERS_PER_SITE
+            steps += [(0.25, self.write_documents, (site,))] * self._size.writers_per_site
             steps += [(0.4, self.send_late_duplicate, (site,)), (0.1, self.get_document, (site,))]
             for url in site.gateway_urls:
-                steps += [(0.3, self.search_documents, (site, url))] * 2
+                steps += [(0.3, self.search_documents, (site, url))] * self._size.searchers_per_gateway
                 steps += [(0.7, self._client.get_site_status, (site, url))]
         return steps
 
     async def write_documents(self, site):
-        (kind,) = self._generator.choices(list(WRITE_WEIGHTS), WRITE_WEIGHTS.values())
+        kind = self._choose_weighted(WRITE_WEIGHTS)
         id_count = {"bulk_put": BULK_SIZE, "bulk_delete": BULK_SIZE // 4}.get(kind, 1)
-        group = "hot" if id_count == 1 and self._generator.random() < 0.8 else "cold"
+        group = self._choose_weighted(SINGLE_WRITE_GROUP_WEIGHTS) if id_count == 1 else "cold"
         ids = [self._choose_id(site, group) for _ in range(id_count)]
         is_put = kind.endswith("put")
         texts = {name: self._corpus.create_text(site.name) if is_put else None for name in ids}
@@ -100,9 +119,8 @@ class DocumentWorkload:
         if self._deleted_texts and self._generator.random() < 0.5:
             text = self._generator.choice(self._deleted_texts)
         else:
-            text = self._last_texts.get(self._choose_id(owner, "cold")) or self._corpus.create_text(
-                owner.name
-            )
+            document_id = self._choose_id(owner, "restricted" if self._generator.random() < 0.2 else "cold")
+            text = self._last_texts.get(document_id) or self._corpus.create_text(owner.name)
         await self.search_text(site, text, url)
 
     async def probe_acknowledged_text(self):
@@ -112,7 +130,7 @@ class DocumentWorkload:
             await self.search_text(self._generator.choice(self._sites), text)
 
     async def search_text(self, site, text, url=None):
-        request = {"query": create_query(text, site.name), "k": self._generator.choice([1, 10, 10, 10, 30])}
+        request = {"query": create_query(text, site.name), "k": self._choose_weighted(K_WEIGHTS)}
         if self._generator.random() < 0.25:
             request |= {"exact": True, "timeout_ms": 3000}
         if self._generator.random() < 0.05:
@@ -121,6 +139,9 @@ class DocumentWorkload:
             request["min_version"] = self._highest_version
         record = await self._client.search(site, request, url)
         self._highest_version = max(self._highest_version, record.response.get("model_version") or 1)
+
+    def _choose_weighted(self, weights):
+        return self._generator.choices(list(weights), weights.values())[0]
 
     def _choose_id(self, site, group):
         return format_document_id(site.name, group, self._generator.randrange(self._group_sizes[group]))

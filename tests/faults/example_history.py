@@ -12,6 +12,8 @@ from tests.faults.history import History, Parameters, Record
 
 SITE_NAMES = ["a", "b", "c"]
 REQUEST_DURATION_S = 0.1
+# By version. Round 1 keeps 0.9 of the earlier count and samples all five documents.
+DOCUMENT_COUNTS = {1: 10, 2: 14}
 
 
 class TableEncoder:
@@ -58,11 +60,11 @@ class ExampleHistory:
 
     def shift_weights(self, version, base_version, change):
         table = safetensors.numpy.load_file(self._get_weights_path(base_version))["table"] + change
-        safetensors.numpy.save_file({"table": table.astype(np.float32)}, self._get_weights_path(version))
+        self._save_weights(version, table, DOCUMENT_COUNTS[version])
 
-    def write_weights(self, version, seed, scale=0.01):
+    def write_weights(self, version, seed, scale=0.01, document_count=None):
         table = scale * np.random.default_rng(seed).normal(size=(4096, 16))
-        safetensors.numpy.save_file({"table": table.astype(np.float32)}, self._get_weights_path(version))
+        self._save_weights(version, table, document_count or DOCUMENT_COUNTS[version])
 
     def add(self, kind, start, request, response, status=200, site="a", url="https://gateway"):
         self.records.append(
@@ -86,9 +88,8 @@ class ExampleHistory:
             encoder = TableEncoder(self._get_weights_path((scoring_versions or {}).get(document_id, version)))
             score = float(np.dot(*encoder.encode_documents([query, text])))
             if get_owner(document_id) not in missing_sites:
-                hits.append(
-                    {"site": get_owner(document_id), "id": document_id, "score": score, "metadata": {}}
-                )
+                content = format_content(text) if get_owner(document_id) == "a" else {"metadata": {}}
+                hits.append({"site": get_owner(document_id), "id": document_id, "score": score} | content)
         covered_count = len(SITE_NAMES) - len(missing_sites)
         response = {
             "model_version": version,
@@ -125,6 +126,10 @@ class ExampleHistory:
     def list_messages(self, checker):
         analysis = Analysis(History(self.records, self.parameters, self.weights_directory), TableEncoder)
         return [message for message, _ in checker(analysis)]
+
+    def _save_weights(self, version, table, document_count):
+        tensors = {"table": table.astype(np.float32), "document_count": np.array(document_count, np.float32)}
+        safetensors.numpy.save_file(tensors, self._get_weights_path(version))
 
     def _get_weights_path(self, version):
         return self.weights_directory / f"digest-{version}"

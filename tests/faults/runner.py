@@ -15,10 +15,10 @@ from tests.faults.model_workload import ModelWorkload
 STAGE_TIMEOUT_S = 180
 
 
-async def record_run(cluster, injector: FaultInjector, recorder, seed, duration_s, document_count):
+async def record_run(cluster, injector: FaultInjector, recorder, seed, duration_s, workload_size):
     generator = random.Random(f"{seed}/workload")
     async with aclosing(RecordingClient(cluster, recorder, generator)) as client:
-        documents = DocumentWorkload(client, generator, document_count)
+        documents = DocumentWorkload(client, generator, workload_size)
         models = ModelWorkload(client, generator)
         async with asyncio.timeout(STAGE_TIMEOUT_S):
             await poll_until(models.list_models)

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from tests.faults.corpus import get_owner
+from tests.faults.corpus import get_owner, is_restricted
 from tests.faults.history import Record
 from tests.faults.registers import SEARCHABLE_WITHIN_S
 
@@ -87,7 +87,8 @@ class VersionScorer:
         threshold = hits[-1]["score"] + SCORE_TOLERANCE if len(hits) >= record.request["k"] else -math.inf
         for index in np.flatnonzero(scores > min(threshold, IDENTICAL_SCORE)):
             document_id = self._puts[index].document_id
-            if get_owner(document_id) in missing_sites:
+            owner = get_owner(document_id)
+            if owner in missing_sites or (is_restricted(document_id) and owner != record.site):
                 continue
             lowest_score = min(
                 float(scores[self._row_indexes[write]]) if write.text else -math.inf

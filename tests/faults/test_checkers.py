@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from tests.faults.checkers import CHECKERS
+from tests.faults.client import format_content
 from tests.faults.example_history import ExampleHistory
 from tests.faults.failover import check_failover
 from tests.faults.history import NO_RESPONSE
@@ -59,6 +60,31 @@ def refuse_covered_search(history):
     record.status, record.response["code"] = 503, "insufficient_coverage"
 
 
+def get_own_hit(history):
+    return history.add_search(50, "first").response["hits"][0]
+
+
+def answer_with_hits_of_another_query(history):
+    history.add_search(50, "first").request["query"] = "second"
+
+
+def add_private_document(history, document_id, is_returned):
+    history.add_put(3, document_id, "private", revision=3)
+    texts = [*LIVE_TEXTS, (document_id, "private")] if is_returned else LIVE_TEXTS
+    history.add_search(50, "private", texts=texts)
+
+
+def mask_part_of_the_table(history):
+    change = np.zeros((4096, 16))
+    change[1000:1064] = 0.35 / 4
+    history.shift_weights(2, 1, change)
+
+
+def grow_long_row(history):
+    history.shift_weights(1, 1, np.eye(4096, 16))
+    history.shift_weights(2, 1, 0.3 * np.eye(4096, 16))
+
+
 VIOLATIONS = [
     ("P1", "latest acknowledged", lambda history: history.add_get(50, "b/1", None)),
     ("P1", "latest acknowledged", lambda history: history.add_get(3, "a/1", "overwritten", revision=1)),
@@ -81,6 +107,8 @@ VIOLATIONS = [
         lambda history: history.add_search(50, "x", scoring_versions=ALL_UNDER_VERSION_1),
     ),
     ("P4", "matches no write", lambda history: history.add_search(50, "x", texts=[("a/unknown", "text")])),
+    ("P4", "matches no write", answer_with_hits_of_another_query),
+    ("P4", "matches no write", lambda history: get_own_hit(history).update(format_content("second"))),
     ("P4", "no downloadable", lambda history: history.add_search(50, "x").response.update(model_version=3)),
     ("P4", "would show in the scores", make_versions_indistinguishable),
     ("P5", "version=1 was reported after", lambda history: history.add_search(50, "first", version=1)),
@@ -103,6 +131,16 @@ VIOLATIONS = [
     ("P7", "norm=", lambda history: history.write_weights(2, seed=2, scale=1)),
     ("P7", "changed a row", lambda history: history.shift_weights(2, 1, np.eye(4096, 16))),
     ("P7", "all rows equally", lambda history: history.shift_weights(2, 1, 0.05)),
+    ("P7", "consecutive rows", mask_part_of_the_table),
+    ("P7", "grow beyond", grow_long_row),
+    ("P7", "counted 6 sampled", lambda history: history.write_weights(2, seed=2, document_count=15)),
+    ("P8", "lacks its text", lambda history: get_own_hit(history).pop("text")),
+    ("P8", "lacks its text", lambda history: get_own_hit(history).update(metadata={"copy": "second"})),
+    (
+        "P8",
+        "omits ids=['a/restricted-0']",
+        lambda history: add_private_document(history, "a/restricted-0", False),
+    ),
     ("P8", "exact search omits", lambda history: history.add_search(50, "other", texts=LIVE_TEXTS[:3])),
     ("P8", "recall=", omit_from_approximate_search),
     ("P8", "status=200 with 1", lambda history: history.add_search(50, "first", missing_sites=["b", "c"])),
@@ -115,6 +153,7 @@ VIOLATIONS = [
     ("P8", "out of order", lambda history: history.add_search(50, "first").response["hits"].reverse()),
     ("P9", "discloses", lambda history: disclose(history, text="second")),
     ("P9", "discloses", lambda history: disclose(history, metadata={"copy": "second"})),
+    ("P9", "the private id", lambda history: add_private_document(history, "b/restricted-0", True)),
     ("P9", "was read at", lambda history: history.add_get(50, "b/1", "second", revision=2, site="a")),
     ("P9", "holds text", lambda history: add_leak(history, "text")),
     ("P9", "holds vector", lambda history: add_leak(history, "vector")),
@@ -146,6 +185,7 @@ ALLOWED_CHANGES = {
     ),
     "absent within 30 s": lambda history: history.add_search(31, "first", texts=()),
     "listed site without hits": lambda history: history.add_search(50, "second", missing_sites=["b"]),
+    "another site's private document": lambda history: add_private_document(history, "b/restricted-0", False),
     "concurrent older version": lambda history: history.add_search(46.05, "first", version=1),
     "unconfirmed version": lambda history: history.add_site_status(50, active_version=None),
     "unacknowledged put takes effect": lambda history: (

@@ -3,7 +3,8 @@
 import math
 from fractions import Fraction
 
-from tests.faults.corpus import get_owner
+from tests.faults.client import format_content
+from tests.faults.corpus import get_owner, is_restricted
 
 MISSING_REASONS = {"unreachable", "timeout", "incomplete", "version_not_ready", "overloaded", "refused"}
 FOREIGN_HIT_FIELDS = {"site", "id", "score", "metadata"}
@@ -50,6 +51,9 @@ def list_coverage_errors(parameters, record):
         yield f"status={record.status} with {len(covered_sites)} covered sites, required={required_count}"
     if any(record.status != 200 or hit["site"] not in covered_sites for hit in hits):
         yield "a refused search or a missing site has hits"
+    for hit in hits:
+        if hit["site"] == record.site and not has_complete_content(hit):
+            yield f"the own site's hit id={hit['id']} lacks its text or that text's metadata"
     order = [(-hit["score"], hit["site"], hit["id"]) for hit in hits]
     if (
         order != sorted(order)
@@ -59,11 +63,21 @@ def list_coverage_errors(parameters, record):
         yield "the hits are out of order, repeated or more than k"
 
 
+def has_complete_content(hit):
+    return bool(hit.get("text")) and hit["metadata"] == format_content(hit["text"])["metadata"]
+
+
 def check_site_boundaries(analysis):
     """No response and no file outside a site holds its text, its metadata or its documents' vectors."""
     history = analysis.history
+    analysis.figures["own_private_hits"] = 0
     for record in history.select_successes("search"):
         for hit in record.response["hits"]:
+            if is_restricted(hit["id"]):
+                if hit["site"] == record.site:
+                    analysis.figures["own_private_hits"] += 1
+                else:
+                    yield f"the private id={hit['id']} is a hit at site={record.site}", [record]
             if hit["site"] != record.site and (hit.keys() - FOREIGN_HIT_FIELDS or hit["metadata"]):
                 yield f"the hit id={hit['id']} discloses content to site={record.site}", [record]
     for record in history.select_successes("get"):

@@ -2,10 +2,17 @@
 
 import numpy as np
 import safetensors.numpy
+from numpy.lib.stride_tricks import sliding_window_view
 
 # A round changes the table by an L2 norm of at most 32, and a row by at most 0.35. The rest is for rounding.
 MAX_UPDATE_NORM = 32 * 1.05
 MAX_ROW_UPDATE_NORM = 0.35 * 1.05
+MAX_ROW_NORM = 1.2
+# Training clips up to half of the rows. Features are hashed, so those rows are not consecutive.
+CLIPPED_ROW_NORM = 0.3
+MASKED_ROW_COUNT = 48
+MAX_SITE_SAMPLE_COUNT = 2048
+STATISTICS_DECAY = 0.9
 # The harness and the coordinator are scheduled independently on a loaded machine.
 ROUND_TIMEOUT_MARGIN_S = 2
 
@@ -95,20 +102,45 @@ def check_committed_round(analysis, record):
     min_count = min(len(members), max(3, len(members) // 2 + 1))
     if len(set(contributors) & set(members)) != len(contributors) or len(contributors) < min_count:
         yield f"round={number} has contributors={contributors}", [record]
-    # An update that is added twice, or without its mask removed, leaves a mask in the sum.
     paths = [
         analysis.weight_files.get(record.response.get(name)) for name in ("base_version", "model_version")
     ]
     if all(paths):
         base, model = map(safetensors.numpy.load_file, paths)
-        changes = [model[name].astype(np.float32) - base[name] for name in model if model[name].ndim == 2]
-        norm = float(np.linalg.norm([np.linalg.norm(change) for change in changes]))
-        analysis.figures["max_update_norm"] = max(analysis.figures.get("max_update_norm", 0), round(norm, 2))
-        if not norm <= MAX_UPDATE_NORM:
-            yield f"round={number} changed the weights by norm={norm:.1f}", [record]
-        row_norms = np.concatenate([np.linalg.norm(change, axis=1) for change in changes])
-        if row_norms.max() > MAX_ROW_UPDATE_NORM:
-            yield f"round={number} changed a row by norm={row_norms.max():.2f}", [record]
-        # A mask would push every row to the limit, so that the norms above stay within bounds.
-        if np.quantile(row_norms, 0.01) > 0.95 * row_norms.max():
-            yield f"round={number} changed all rows equally, as a remaining mask would", [record]
+        for message in (
+            *list_step_errors(analysis, base["table"], model["table"]),
+            *list_sample_count_errors(analysis, base, model, contributors),
+        ):
+            yield f"round={number} {message}", [record]
+
+
+def list_step_errors(analysis, base_table, table):
+    """An update that is added twice, or without its mask removed, leaves a mask in the sum."""
+    base_table, table = base_table.astype(np.float32), table.astype(np.float32)
+    row_norms = np.linalg.norm(table - base_table, axis=1)
+    norm = float(np.linalg.norm(row_norms))
+    analysis.figures["max_update_norm"] = max(analysis.figures.get("max_update_norm", 0), round(norm, 2))
+    if not norm <= MAX_UPDATE_NORM:
+        yield f"changed the weights by norm={norm:.1f}"
+    if row_norms.max() > MAX_ROW_UPDATE_NORM:
+        yield f"changed a row by norm={row_norms.max():.2f}"
+    growth_limits = np.maximum(np.linalg.norm(base_table, axis=1), MAX_ROW_NORM) * 1.005
+    if (np.linalg.norm(table, axis=1) > growth_limits).any():
+        yield f"let a row grow beyond norm={MAX_ROW_NORM}"
+    # Clipping keeps a mask within the norms above, but leaves each masked row near the limit.
+    if np.quantile(row_norms, 0.01) > 0.95 * row_norms.max():
+        yield "changed all rows equally, as a remaining mask would"
+    if sliding_window_view(row_norms > CLIPPED_ROW_NORM, MASKED_ROW_COUNT).all(axis=1).any():
+        yield f"clipped {MASKED_ROW_COUNT} consecutive rows, as a remaining mask would"
+
+
+def list_sample_count_errors(analysis, base, model, contributors):
+    """The number of sampled documents is summed with the updates, and is neither scaled nor clipped."""
+    sample_count = round(float(model["document_count"]) - STATISTICS_DECAY * float(base["document_count"]))
+    limits = [min(MAX_SITE_SAMPLE_COUNT, analysis.written_id_counts[site]) for site in set(contributors)]
+    if not 0 < sample_count <= sum(limits):
+        yield f"counted {sample_count} sampled documents, but its contributors can sample {sum(limits)}"
+    # In such a round, one more update would have exceeded the limit.
+    is_detectable = sample_count + sample_count / len(limits) > sum(limits)
+    figure_name = "rounds_with_detectable_double_count"
+    analysis.figures[figure_name] = analysis.figures.get(figure_name, 0) + is_detectable
