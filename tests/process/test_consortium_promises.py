@@ -130,11 +130,24 @@ def test_p5_version_does_not_go_backward_at_a_site_that_missed_a_cutover(cluster
         cluster.kill("coordinator-0")
         cluster.restart(*late_names)
         for _ in range(10):
-            assert gateways[2].search("wirea", timeout_ms=300).get("model_version", version) == version
+            response = gateways[2].send(
+                "POST", "/v1/search", "analyst", {"query": "wirea", "timeout_ms": 300}
+            )
+            assert response.status_code == 503 or response.json()["model_version"] == version
+        assert gateways[2].send("GET", "/v1/status", "admin").json()["active_version"] in (None, version)
+        for gateway in gateways[:2]:
+            body = gateway.search("wirea")
+            assert body["model_version"] == version
+            assert [entry["site"] for entry in body["missing_sites"]] == ["site-02"]
+        # Gets and deletes need no weights.
+        path = "/v1/documents/site-02-299"
+        wait_until(lambda: gateways[2].send("GET", path, "analyst").status_code == 200)
+        assert gateways[2].send("DELETE", path, "loader").status_code == 200
         # Weights come from a site's own nodes or from a coordinator, never from another site.
         cluster.restart("coordinator-0")
         with run_searches(gateways[2:]) as late_observations:
             wait_until(lambda: any(each.body.get("missing_sites") == [] for each in late_observations))
+    assert gateways[2].send("GET", path, "analyst").status_code == 404
     assert find_version_regressions(observations + late_observations) == []
     assert {each.body.get("model_version", version) for each in late_observations} == {version}
 

@@ -53,6 +53,10 @@ def test_flipped_byte_in_any_file_is_harmless_or_leads_to_an_empty_replica(datab
     assert late_error_count > 0
 
 
+def delete_all_documents(state):
+    apply_command(state, DeleteCommand(b"2", [document_id.encode() for document_id, _ in DOCUMENTS]))
+
+
 @pytest.mark.parametrize("operation", ["snapshot", "put", "delete"])
 def test_operation_on_a_damaged_block_marks_the_database(database_directory, tmp_path, operation):
     if operation != "snapshot":
@@ -71,9 +75,7 @@ def test_operation_on_a_damaged_block_marks_the_database(database_directory, tmp
     operations = {
         "snapshot": lambda state, offset: state.create_snapshot(tmp_path / f"snapshot-{offset}"),
         "put": lambda state, offset: put_each_document(state),
-        "delete": lambda state, offset: apply_command(
-            state, DeleteCommand(b"2", [document_id.encode() for document_id, _ in DOCUMENTS])
-        ),
+        "delete": lambda state, offset: delete_all_documents(state),
     }
     marked_count = 0
     for offset in range(0, 16_000, 1_000):
@@ -83,7 +85,33 @@ def test_operation_on_a_damaged_block_marks_the_database(database_directory, tmp
         try:
             operations[operation](state, offset)
         except DatabaseCorruptionError:
-            marked_count += state.directory.is_marked_corrupt()
+            assert state.directory.is_marked_corrupt()
+            marked_count += 1
         else:
             assert operation != "snapshot", f"a snapshot copied the flipped byte at offset={offset}"
+            # The puts repeat their idempotency keys, so they must add no row.
+            expected_live_count = len(DOCUMENTS) if operation == "put" else 0
+            rows = state.store.rows
+            assert (rows.row_count, rows.live_count) == (len(DOCUMENTS), expected_live_count)
     assert marked_count > 0
+
+
+@pytest.mark.parametrize("operation", ["overwrite", "delete"])
+def test_write_to_a_damaged_database_replaces_every_old_row(database_directory, operation):
+    (path,) = database_directory.glob("0/*.sst")
+    expected_documents = [(document_id, "new") for document_id, _ in DOCUMENTS if operation == "overwrite"]
+    checked_count = 0
+    for offset in range(0, path.stat().st_size, path.stat().st_size // 8):
+        state = ShardState(copy_with_flipped_byte(database_directory, path.name, offset), is_replicated=True)
+        if state.directory.has_quarantined_database:
+            continue
+        try:
+            if operation == "overwrite":
+                put_documents(state, b"2", expected_documents)
+            else:
+                delete_all_documents(state)
+            assert read_all_documents(state) == expected_documents
+            checked_count += 1
+        except DatabaseCorruptionError:
+            assert state.directory.is_marked_corrupt()
+    assert checked_count > 0
