@@ -4,7 +4,7 @@ from collections import Counter
 from functools import cached_property
 
 from tenbridge import load_encoder
-from tests.faults.corpus import get_owner
+from tests.faults.corpus import get_owner, is_restricted
 from tests.faults.registers import build_registers
 from tests.faults.scoring import VersionScorer, group_searches_by_version
 
@@ -23,8 +23,9 @@ class Analysis:
         return build_registers(self.history)
 
     @cached_property
-    def written_id_counts(self):
-        return Counter(map(get_owner, self.registers))
+    def shared_id_counts(self):
+        """The number of ids that each site has written, without the private ones."""
+        return Counter(get_owner(name) for name in self.registers if not is_restricted(name))
 
     @cached_property
     def weight_files(self):

@@ -137,7 +137,7 @@ def list_step_errors(analysis, base_table, table):
 def list_sample_count_errors(analysis, base, model, contributors):
     """The number of sampled documents is summed with the updates, and is neither scaled nor clipped."""
     sample_count = round(float(model["document_count"]) - STATISTICS_DECAY * float(base["document_count"]))
-    limits = [min(MAX_SITE_SAMPLE_COUNT, analysis.written_id_counts[site]) for site in set(contributors)]
+    limits = [min(MAX_SITE_SAMPLE_COUNT, analysis.shared_id_counts[site]) for site in set(contributors)]
     if not 0 < sample_count <= sum(limits):
         yield f"counted {sample_count} sampled documents, but its contributors can sample {sum(limits)}"
     # In such a round, one more update would have exceeded the limit.
