@@ -26,6 +26,8 @@ _STEP_SIZES = {1: 1.0, 2: 0.8}
 # Assignment is most of a large build. Its threads inherit the worker's low priority.
 _SCORES_PER_PART = 1 << 25
 _MAX_THREAD_COUNT = 4
+# About a million rows. A smaller build is quick anyway, and even idle-class threads slow the searches.
+_MIN_PARALLEL_LIST_COUNT = 12_000
 
 
 def pad_dimension(dimension: int) -> int:
@@ -73,7 +75,7 @@ class Codebook:
             )
 
         part_count = len(vectors) * self.list_count // _SCORES_PER_PART
-        if part_count < 2:
+        if part_count < 2 or self.list_count < _MIN_PARALLEL_LIST_COUNT:
             assign_part(vectors, *assignment)
             return assignment
         with ThreadPoolExecutor(min(os.cpu_count() or 1, _MAX_THREAD_COUNT)) as pool:

@@ -18,6 +18,7 @@ from tenbridge.files import sync_path
 from tenbridge.index.jobs import IndexJob
 from tenbridge.index.segment import SegmentHeader, get_segment_path, open_segment
 from tenbridge.limits import TRANSFER_CHUNK_BYTES
+from tenbridge.machine_load import machine_load
 from tenbridge.node.shards import LocalShards
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.site import READ_SEGMENT, SegmentChunk, SegmentRequest
@@ -34,6 +35,7 @@ MAX_LAG_S = 5.0
 # A peer's build may take this many times the usual cost, which allows for a worker that yields to searches.
 MAX_WAIT_S_PER_ROW = 20 * 30e-6
 MIN_WAIT_S = 120.0
+BUSY_BYTES_PER_S = 20e6
 
 
 class SegmentSharing:
@@ -109,6 +111,7 @@ class SegmentSharing:
                 await peer.call(READ_SEGMENT, replace(request, offset=file.tell()), PEER_TIMEOUT_S)
             ).content:
                 await asyncio.to_thread(file.write, content)
+                await machine_load.pause_if_busy(len(content) / BUSY_BYTES_PER_S)
         await asyncio.to_thread(sync_path, path)
         return await asyncio.to_thread(lambda: open_segment(path, verify_checksum=True).header)
 
