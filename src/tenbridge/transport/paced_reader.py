@@ -1,7 +1,7 @@
 """Reads the sockets between gateways and other sites' nodes together, at most once per interval.
 
 A process that wakes for each message runs with cold caches, which costs several times the work itself
-(journal/cold-wake-ups.md). These sockets are therefore in an epoll set of their own, which the event loop
+(journal/merged-batches.md). These sockets are therefore in an epoll set of their own, which the event loop
 does not watch between two reads. Timers and all other sockets are served as usual.
 """
 
