@@ -46,3 +46,18 @@ earlier. The node then arranged its two index slots for an old record and delete
 record now has its own file, which is read before the log is replayed.
 
 All times were measured on a shared 32-core machine.
+
+## Verifying a snapshot without stalling searches
+
+In a consortium run at 40M documents, a site was missing for 2.1 s just after an empty node joined it. Each of its two
+peers was then verifying four snapshots, which on those databases took 2.0 s with the GIL held nearly throughout. Yielding
+every 512 keys only passed the GIL to another verification.
+
+Verifications now run one at a time, for 0.3 ms between pauses of 0.3 ms. Four databases of 400,000 keys, two runs each:
+
+| | Verification, s | 20 socket exchanges in another thread: median, ms | Maximum, ms |
+|---|---|---|---|
+| Before | 2.1, 2.3 | 7.0, 5.8 | 27, 41 |
+| After | 4.4, 4.6 | 0.9, 0.9 | 4.9, 2.8 |
+
+The consortium run was not repeated with this change.

@@ -2,6 +2,7 @@
 
 import logging
 import shutil
+import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -24,7 +25,9 @@ from tenbridge.files import sync_path
 logger = logging.getLogger(__name__)
 
 WRITE_BUFFER_BYTES = 32 * 1024 * 1024
-KEYS_PER_GIL_RELEASE = 512
+VERIFICATION_SLICE_S = 0.0003
+
+_verification_lock = threading.Lock()
 
 _CORRUPTION_MARKER = "CORRUPT"
 
@@ -100,16 +103,21 @@ def copy_database(database: Rdict, directory: Path) -> None:
 
 
 def verify_database(database: Rdict) -> None:
-    """Read every block, which checks its checksum. Blocks."""
-    iterator = database.iter()
-    iterator.seek_to_first()
-    key_count = 0
-    while iterator.valid():
-        iterator.next()
-        key_count += 1
-        if key_count % KEYS_PER_GIL_RELEASE == 0:
-            time.sleep(0)
-    iterator.status()
+    """Read every block, which checks its checksum. Blocks.
+
+    The iterator holds the GIL. So one database is verified at a time, and in short slices between pauses, or
+    the event loop would wait for the GIL after each of its system calls (journal/corruption-repair.md).
+    """
+    with _verification_lock:
+        iterator = database.iter()
+        iterator.seek_to_first()
+        pause_time = time.monotonic() + VERIFICATION_SLICE_S
+        while iterator.valid():
+            iterator.next()
+            if time.monotonic() >= pause_time:
+                time.sleep(VERIFICATION_SLICE_S)
+                pause_time = time.monotonic() + VERIFICATION_SLICE_S
+        iterator.status()
 
 
 def scan_prefix(database: Rdict, prefix: bytes, start: bytes = b"") -> Iterator[tuple[bytes, bytes]]:
