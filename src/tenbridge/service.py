@@ -3,7 +3,6 @@
 import asyncio
 import gc
 import logging
-import random
 import resource
 import signal
 import sys
@@ -15,7 +14,6 @@ from typing import Any
 import msgspec
 import uvloop
 
-from tenbridge.clock import read_clock
 from tenbridge.errors import ConfigurationError, TenbridgeError
 from tenbridge.machine_load import machine_load
 
@@ -23,7 +21,6 @@ logger = logging.getLogger(__name__)
 
 MAINTENANCE_INTERVAL_S = 3.0
 TIMER_GRID_S = 0.25
-_TIMER_PHASE_S = random.random()
 
 
 class JsonFormatter(logging.Formatter):
@@ -99,19 +96,12 @@ def run_service(name: str, serve: Callable[[asyncio.Event], Awaitable[None]]) ->
         sys.exit(2)
 
 
-def _align_delay(delay_s: float) -> float:
-    """Round the end of a delay to the process's timer grid, so that periodic tasks share their wake-ups."""
-    if delay_s < TIMER_GRID_S:
-        return delay_s
-    step_s = TIMER_GRID_S * min(delay_s // TIMER_GRID_S, 2)
-    return delay_s + step_s / 2 - (read_clock() + _TIMER_PHASE_S + delay_s + step_s / 2) % step_s
-
-
 class TaskSet:
     """Background tasks whose failures are logged."""
 
     def __init__(self) -> None:
         self._tasks: set[asyncio.Task[Any]] = set()
+        self._grid_origin: float | None = None
 
     def spawn(self, coroutine: Coroutine[Any, Any, Any], name: str) -> asyncio.Task[Any]:
         task = asyncio.create_task(coroutine, name=name)
@@ -140,7 +130,7 @@ class TaskSet:
                     if repr(error) != last_failure:
                         _log_failure(name, error)
                     last_failure = repr(error)
-                timer = asyncio.get_running_loop().call_later(_align_delay(interval_s), event.set)
+                timer = asyncio.get_running_loop().call_later(self._align_delay(interval_s), event.set)
                 await event.wait()
                 timer.cancel()
 
@@ -150,6 +140,17 @@ class TaskSet:
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    def _align_delay(self, delay_s: float) -> float:
+        """Round the end of a delay to this set's timer grid, so that periodic tasks share their wake-ups."""
+        if delay_s < TIMER_GRID_S:
+            return delay_s
+        now = asyncio.get_running_loop().time()
+        if self._grid_origin is None:
+            self._grid_origin = now
+        step_s = TIMER_GRID_S * min(delay_s // TIMER_GRID_S, 2)
+        latest_s = delay_s + step_s / 2
+        return latest_s - (now - self._grid_origin + latest_s) % step_s
 
     def _finish_task(self, task: asyncio.Task[Any]) -> None:
         self._tasks.discard(task)
