@@ -1,6 +1,7 @@
-"""Plots of run reports. Needs the `benchmark` extra."""
+"""Plots of run reports and cost tables. Needs the `benchmark` extra."""
 
 import argparse
+import csv
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -42,21 +43,39 @@ def draw_timeline(axes: Axes, report: Report) -> None:
     axes.set_xlabel(f"seconds at {report.window.options.rate:g} queries/s")
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser("python -m benchmarks.plot", description=__doc__)
-    parser.add_argument("kind", choices=["rates", "timeline"], help="a timeline shows the last report")
-    parser.add_argument("reports", type=Path, nargs="+", help="report.json files")
-    parser.add_argument("--output", type=Path, required=True, help="a .png or .svg file")
-    arguments = parser.parse_args()
-    reports = [msgspec.json.decode(path.read_bytes(), type=Report) for path in arguments.reports]
-    figure = Figure(figsize=(8, 4), layout="constrained")
-    axes = figure.subplots()
-    if arguments.kind == "rates":
+def draw_latencies(axes: Axes, kind: str, paths: Sequence[Path]) -> None:
+    reports = [msgspec.json.decode(path.read_bytes(), type=Report) for path in paths]
+    if kind == "rates":
         draw_rates(axes, reports)
     else:
         draw_timeline(axes, reports[-1])
     axes.axhline(P99_LIMIT_S * 1000, color="grey", linestyle="--", label="p99 limit")
     axes.set(yscale="log", ylabel="latency (ms)")
+
+
+def draw_costs(axes: Axes, path: Path) -> None:
+    """The first column of the CSV file is the x axis. Each other column is a line, without its empty cells."""
+    header, *rows = csv.reader(path.read_text().splitlines())
+    for column, label in enumerate(header[1:], 1):
+        points = [(float(row[0]), float(row[column])) for row in rows if row[column]]
+        axes.plot(*zip(*points, strict=True), "o-", label=label)
+    axes.set(xscale="log", xlabel=header[0], ylabel="CPU per query (ms)", ylim=(0, None))
+    axes.set_xticks([float(row[0]) for row in rows], [row[0] for row in rows])
+    axes.minorticks_off()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser("python -m benchmarks.plot", description=__doc__)
+    parser.add_argument("kind", choices=["rates", "timeline", "costs"], help="only rates uses several inputs")
+    parser.add_argument("inputs", type=Path, nargs="+", help="report.json files, or a CSV file for costs")
+    parser.add_argument("--output", type=Path, required=True, help="a .png or .svg file")
+    arguments = parser.parse_args()
+    figure = Figure(figsize=(8, 4), layout="constrained")
+    axes = figure.subplots()
+    if arguments.kind == "costs":
+        draw_costs(axes, arguments.inputs[-1])
+    else:
+        draw_latencies(axes, arguments.kind, arguments.inputs)
     axes.legend()
     figure.savefig(arguments.output)
 
