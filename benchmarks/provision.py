@@ -54,7 +54,8 @@ def describe_organisations(
 ) -> dict[str, Description]:
     """Give each node a host, largest site first, and the next hosts to the operator.
 
-    A site's gateways share the hosts of its first nodes. A single coordinator has no etcd.
+    A site's gateways share the hosts of its nodes. They use the first node's host last, because that node
+    receives most searches. A single coordinator has no etcd.
     """
     node_counts = [nodes_per_site or count_nodes(size, max_node_documents) for size in dataset.site_sizes]
     if len(hosts) < (required_count := sum(node_counts) + coordinator_count):
@@ -64,7 +65,7 @@ def describe_organisations(
     for number, origin_share in enumerate(compute_zipf_weights(dataset.site_count)):
         name = f"site-{number:02d}"
         site_hosts = list(itertools.islice(free_hosts, node_counts[number]))
-        gateway_hosts = site_hosts[: math.ceil(origin_share / max_gateway_share)]
+        gateway_hosts = (site_hosts[1:] + site_hosts[:1])[: math.ceil(origin_share / max_gateway_share)]
         descriptions[name] = {
             "name": name,
             "nodes": _describe_processes(f"{name}-node", site_hosts, address=_NODE_PORT),

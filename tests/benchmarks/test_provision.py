@@ -20,6 +20,7 @@ def test_large_sites_get_more_nodes_and_busy_sites_more_gateways():
     rows = [row.split() for row in list_assignments(descriptions)]
     assert [host for host, name, *_ in rows if "node" in name or "coordinator" in name] == HOSTS
     assert ["host-7", "site-01-node-1", "1", "2/6"] in rows
+    assert ["host-148", "site-39-gateway-0", "-", "-"] in rows
 
 
 def test_too_few_hosts_are_refused():
