@@ -3,7 +3,99 @@
 Every run is listed, and each was made once. Current figures are in
 [performance-consortium.md](../docs/performance-consortium.md).
 
-## Hardware and caveats
+## Second series: 4M and 40M on the present scan and model
+
+124 virtual machines with 290 vCPUs (AMD EPYC; 4 GiB per vCPU), seed 2, the same zones and tunnels as in the first series.
+Each site has three nodes, on machines of 4 vCPUs at sites 0-1, 3 at sites 2-9 and 2 at the others. 46 gateways share
+them. Three machines of 2 vCPUs hold the coordinators and etcd, and one of 8 the driver. Steal time was 2 to 5.5 vCPUs in
+all, and up to 0.53 on one machine. The machine time that was left did not allow 400M.
+
+Eight rounds took 15 to 17 s each. Loading from 4M to 40M took 96 s, and the last index build ended about 100 s later.
+
+### Runs without migration
+
+20 s each, with both stall models. Warm-up runs of 5 to 8 s (9, 11 and 16) were not evaluated. The others broke no promise; P4
+and recall were not computed for them. Busy vCPUs are those of the server processes, then those of their whole machines.
+
+| Run | Commit | Gateways | Documents | Queries/s | p50 / p99, ms | Misses | CPU ms per query: nodes + gateways | Busy vCPUs | Extra site requests |
+|---|---|---|---|---|---|---|---|---|---|
+| 10 | bdba9e0 | With node 0 | 4M | 1,000 | 65 / 110 | 0 | 10.9 + 7.3 | 19, 45 | 1.3% |
+| 12 | bdba9e0 | With node 0 | 40M | 1,000 | 71 / 134 | 0 | 16.0 + 8.0 | 24, 51 | 5.0% |
+| 13 | bdba9e0 | With node 0 | 40M | 2,000 | 106 / 289 | 0 | 13.3 + 6.5 | 39, 78 | 12% |
+| 14 | bdba9e0 | With node 0 | 40M | 3,000 | 288 / - | 2.8%, all 429 | 11.6 + 5.5 | 52, 95 | 16% |
+| 17 | e843eb3 | With node 1 | 40M | 1,000 | 73 / 125 | 0 | 15.2 + 8.4 | 23, 52 | 5.3% |
+| 18 | e843eb3 | With node 1 | 40M | 2,000 | 85 / 195 | 0 | 12.2 + 6.5, and 0.5 in workers | 38, 76 | 8.5% |
+| 19 | e843eb3 | With node 1 | 40M | 3,000 | 95 / 253 | 0 | 10.8 + 5.1, and 0.6 in workers | 48, 92 | 9.2% |
+
+In run 14 two thirds of all vCPUs idled, but the machines with both a site's first node and its gateway used up to 1.6
+of 2 vCPUs. All gateways send to the first node until it uses 0.7 cores. `benchmarks.provision` now puts a gateway on
+that machine last, and the busiest 2-vCPU machine fell to 1.3. The commit changed and all servers restarted at the same
+time, so the gain of the layout by itself is unknown.
+
+### Run 15: faults during a migration
+
+Commit bdba9e0, 40M documents, 1,000 queries/s for 330 s, gateways with node 0. The data directories were on a volume
+that drops unsynced writes at a power loss.
+
+| Time | Event | Effect |
+|---|---|---|
+| 0-21 s | The round commits version 10. | p99 449 ms in the 10 s after it |
+| 40-44 s | Power loss on node 1 of site 0, node 2 of site 2, node 1 of site 4 and node 0 of site 20 | No site was listed. The first and last machine also held gateways, and the driver does not retry a search elsewhere: 2,705 searches had no response. |
+| 68-69 s | Those four start again. | |
+| 79 s | The machine of site 10's node 1 is destroyed. | No site was listed. |
+| 94-114 s | Site 30 is cut off from the other sites and the coordinators. | It was listed from 94.2 to 115.1 s. Its own users got 162 responses with status 503. |
+| 167 s | An empty machine serves as site 10's node 1, with the same kit. | **Site 10 was listed from 167.9 to 170.0 s**, in 1,483 responses. |
+| 181 s, 209 s | It has installed eight snapshots (1.4M documents), then copied both versions' indexes. | |
+| 234.7 s | The cutover. The leading coordinator gets SIGKILL 0.3 s later, just after it has recorded the retirement. | Another led after 4.5 s. p99 217 ms and no miss in the 10 s around it |
+
+All 340,134 responses were checked, and **no promise was broken**. All 36,835 writes were acknowledged, the slowest after
+their gateway's return. Recall@10 was 0.995, recall@100 0.997, and the largest score error 0.0001.
+
+#### The same records without the earlier write history
+
+With only this run's own `writes-*` files, the check reports 1,418 P3 and 3 P4 violations, with a score error of 1.96.
+The listed ones are hot ids and new documents of earlier runs. That is the pattern of run 8, at a similar frequency: 4.2
+P3 reports per 1,000 responses here, and about 1.9 there. It supports the explanation of run 8, whose own records cannot be checked again.
+
+#### Why site 10 was listed
+
+Both surviving nodes created snapshots for the shards that they led, and verified each one in a thread. On copies of four of
+that site's databases, four such threads took 2.0 s, against the 2.1 s of the outage. They held the GIL nearly throughout, and
+the median wake-up of a 1 ms timer took 5.3 ms. An event loop pays that delay after each system call. Creating and opening the
+checkpoints took under 40 ms each. Commit df324b5 verifies one snapshot at a time, in short slices.
+
+### Run 20: migration at 3,000 queries/s
+
+Commit e843eb3, 40M documents, gateways with node 1. The run meets every rule except the profile's size, and misses the p99 limit.
+
+| Measure | Result |
+|---|---|
+| Window | 294 s: commit at 29 s, activation at 288 s |
+| Latency | p50 91 ms, p99 263 ms, p99.9 354 ms; 61% within 100 ms; no miss in 883,750 |
+| p99 per 10 s | 216 to 337 ms in the first 160 s, 138 to 161 ms while the last sites indexed, 290 ms around the cutover |
+| Checks | No broken promise and no failed write; recall@10 0.9955, recall@100 0.998 |
+| CPU per query | 12.4 ms in nodes, 4.9 in gateways, 3.7 in workers; 63 vCPUs, and 108 on the whole machines |
+| Hedges | 7.2% more site requests, 1.3% more shard scans |
+| Peak memory | 172 GB resident, 48 GB of it anonymous |
+
+### Runs 21-26: site count
+
+Three consortia ran at the same time on disjoint machines, with the 40M cluster stopped: commit e843eb3, one coordinator each,
+100,000 documents per site on average, eight rounds, a warm-up run, then 20 s at 1,000 queries/s. No run had a miss or a
+broken promise. Coordinators are left out of the cost, because stray ground-truth clients kept retrying against them.
+
+| Sites | Zones | p50 / p99, ms | CPU ms per query: nodes + gateways |
+|---|---|---|---|
+| 5 | 2 | 37 / 63 | 3.1 + 2.7 |
+| 10 | 3 | 47 / 80 | 3.8 + 3.5 |
+| 20 | 7 | 62 / 104 | 6.0 + 5.2 |
+| 40 (run 10) | 7 | 65 / 110 | 10.9 + 7.3 |
+
+## First series: up to 400M on commit 735caa6 and before
+
+These runs precede the present scan, model and message path.
+
+### Hardware and caveats
 
 154 virtual machines with 656 vCPUs (AMD EPYC, Zen 5; 4 GiB per vCPU; 24 GB of free disk each).
 
@@ -24,7 +116,7 @@ Every run is listed, and each was made once. Current figures are in
 - The physical hosts were shared. Single machines lost up to 0.46 vCPUs to steal time, and sites of nearly equal
   size loaded at 29,000 and 43,000 documents/s. A query waits for the slowest of 40 sites.
 
-## 40M documents
+### 40M documents
 
 Eight rounds took 18 to 21 s each. All runs have both stall models.
 
@@ -35,7 +127,7 @@ Eight rounds took 18 to 21 s each. All runs have both stall models.
 | 3 | Event-loop limits | 1,500 for 30 s | p50 200 ms, 1.7% misses; no lease lapsed; 74 ms of CPU per query |
 | 4 | The same | 600 for 95 s, with migration | p50 71 ms, p99 233 ms, no miss, recall@10 0.971, no broken promise; 102 ms of CPU per query, plus 74 in workers |
 
-### The collapse
+#### The collapse
 
 In run 1, four sites had no replica with a lease for as long as the load lasted, while half of their machines'
 vCPUs idled. Their event loops were 80% to 94% busy. Scans were estimated below the 2 ms limit and ran inline, and
@@ -52,14 +144,14 @@ Two changes went in together, so their separate gains are unknown:
 
 At one and a half times the rate of run 2, shard failovers fell to 4,200 per second and the lapses to none.
 
-### Six nodes cost three times as much as three
+#### Six nodes cost three times as much as three
 
 In run 3, site 0 (2.9M documents, six nodes) used 6.5 cores and site 10 (1.4M, three nodes) 2.0, with the same
 documents per node. The placement minimised the overlap between nodes, as a simulation had recommended, so a
 search needed about three nodes. Each of them scores its whole codebook and pays for two messages. Six nodes now
 form two groups with equal shards. Sites 0-9 were provisioned again in that way before the large load.
 
-### Where the tail comes from
+#### Where the tail comes from
 
 Latencies in the last 25 s of run 4 have three modes:
 
@@ -69,7 +161,7 @@ Latencies in the last 25 s of run 4 have three modes:
 | 90-130 ms | 11% | By arithmetic, a paused entry node at one of the 11 or 12 farthest sites: two round trips and 20 ms |
 | 200-250 ms | 1% | A stall that was not hedged. Only the busier gateways show it, which points to their hedge budgets. |
 
-## Loading 400M documents
+### Loading 400M documents
 
 Sites 10-39 kept their 40M share and loaded the rest. Every node's machine generated a part of its site's corpus.
 All servers were restarted once during the load, and the loaders' retries covered that.
@@ -89,7 +181,7 @@ Builds had one thread. Assignment to lists now uses up to four: a worker ran at 
 at one core for about 100 s, for postings and calibration. One thread would have needed about 420 s by that sum; it
 was not timed.
 
-## 400M documents
+### 400M documents
 
 | Run | Queries/s | Result |
 |---|---|---|
@@ -101,7 +193,7 @@ major page faults, and the index was mapped with huge pages. The same kind of sc
 development machine; a slower memory system in these virtual machines is a guess that was not tested. So at this
 size the scans are the bottleneck, not the messages, and larger batches would gain little.
 
-### Run 7: migration at 600 queries/s, records lost
+#### Run 7: migration at 600 queries/s, records lost
 
 Runs 7 and 8 tried a site-level hedge budget of 20% instead of 10%. No like-for-like comparison was made, so the
 default is unchanged.
@@ -120,7 +212,7 @@ default is unchanged.
 So the run has no percentiles and no promise check. The timeout was a mistake in the procedure. The driver now
 polls a site's status once, for 2 s. It still saves its records only at the end.
 
-### Run 8: faults at 400 queries/s
+#### Run 8: faults at 400 queries/s
 
 55 s without migration. At about 13 s, one node in each of four sites was killed without closing its connections,
 and stayed down. The data was on a disk that kept unsynced writes, so this was no test of fsync. Site 30 was then
@@ -134,12 +226,16 @@ cut off from the other sites and the coordinators for 12 s.
 - **The driver voided the run**, for 41 hits that its history does not explain. 38 have ids from the range that
   only run 7 wrote, and 3 are hot ids, which run 7 wrote too. One sampled score is off by 1.47, as expected for such
   a hit, to which the check gives -1. The lost history can explain all of them, but the run proves nothing about P3.
+  [Run 15](#the-same-records-without-the-earlier-write-history) reproduces the symptom by withholding a history.
 - Recall@10 was 0.9725 and recall@100 0.998 on 600 queries. The exact search took under 85 s on 150 machines.
 
 ## Open
 
-- Hedges cost more than they should at this size: 10% to 18% more site requests. The allowance ignores what a batch
-  asks for, so a k=100 scan probably looks like a stall, and a hedge for one shard scores a whole codebook.
+- A site can be listed as missing for about 2 s when an empty replacement joins (run 15).
+- No run met the p99 limit of 100 ms. A paused entry node 30 ms away costs two round trips and the 20 ms allowance before
+  the driver's hop, the batch window and the scan. Only duplicate first requests to distant sites would avoid that.
+- Hedges grow with the load, to 9% more site requests at 3,000 queries/s. The allowance ignores what a batch asks for, so
+  a k=100 scan probably looks like a stall.
 - A cutover waits for a replaced node even when the other two replicas are ready.
-- Not measured: 4M documents on these machines, cost against site count, 3,000 queries/s at 400M, and latency at a
-  cutover at 400M.
+- The etcd member that serves the coordinators logs a warning about an ignored common name for their requests.
+- Not measured: 400M on the present code.
