@@ -54,7 +54,7 @@ def draw_latencies(axes: Axes, kind: str, paths: Sequence[Path]) -> None:
 
 
 def draw_costs(axes: Axes, path: Path) -> None:
-    """The first column of the CSV file is the x axis. Each other column is a line, without its empty cells."""
+    """The CSV file's first column is the x axis. Each other column is a line, without its empty cells."""
     header, *rows = csv.reader(path.read_text().splitlines())
     for column, label in enumerate(header[1:], 1):
         points = [(float(row[0]), float(row[column])) for row in rows if row[column]]

@@ -7,14 +7,14 @@ Every run is listed, and each was made once. Current figures are in
 
 124 virtual machines with 290 vCPUs (AMD EPYC; 4 GiB per vCPU), seed 2, the same zones and tunnels as in the first series.
 Each site has three nodes, on machines of 4 vCPUs at sites 0-1, 3 at sites 2-9 and 2 at the others. 46 gateways share
-them. Three machines of 2 vCPUs hold the coordinators and etcd, and one of 8 the driver. Steal time was 2 to 5.5 vCPUs in
+them. Three machines of 2 vCPUs hold the coordinators and etcd, and one of 8 the driver. Steal time was 1 to 5.5 vCPUs in
 all, and up to 0.53 on one machine. The machine time that was left did not allow 400M.
 
 Eight rounds took 15 to 17 s each. Loading from 4M to 40M took 96 s, and the last index build ended about 100 s later.
 
 ### Runs without migration
 
-20 s each, with both stall models. Warm-up runs of 5 to 8 s (9, 11 and 16) were not evaluated. The others broke no promise; P4
+20 s each, with both stall models. Warm-up runs of 3 to 8 s (9, 11, 16, 27 and 31) were not evaluated. The others broke no promise; P4
 and recall were not computed for them. Busy vCPUs are those of the server processes, then those of their whole machines.
 
 | Run | Commit | Gateways | Documents | Queries/s | p50 / p99, ms | Misses | CPU ms per query: nodes + gateways | Busy vCPUs | Extra site requests |
@@ -26,6 +26,9 @@ and recall were not computed for them. Busy vCPUs are those of the server proces
 | 17 | e843eb3 | With node 1 | 40M | 1,000 | 73 / 125 | 0 | 15.2 + 8.4 | 23, 52 | 5.3% |
 | 18 | e843eb3 | With node 1 | 40M | 2,000 | 85 / 195 | 0 | 12.2 + 6.5, and 0.5 in workers | 38, 76 | 8.5% |
 | 19 | e843eb3 | With node 1 | 40M | 3,000 | 95 / 253 | 0 | 10.8 + 5.1, and 0.6 in workers | 48, 92 | 9.2% |
+| 28 | e843eb3 | With node 1 | 40M | 300 | 67 / 111 | 0 | 25.3 + 11.1, and 1.2 in workers | 11, 29 | 2.3% |
+| 29 | e843eb3 | With node 1 | 40M | 4,000 | 124 / 390 | 0 | 10.0 + 4.2, and 0.7 in workers | 59, 106 | 11% |
+| 30 | e843eb3 | With node 1 | 40M | 5,000 | 169 / 593 | 0 | 9.3 + 3.7, and 0.6 in workers | 69, 118 | 10% |
 
 In run 14 two thirds of all vCPUs idled, but the machines with both a site's first node and its gateway used up to 1.6
 of 2 vCPUs. All gateways send to the first node until it uses 0.7 cores. `benchmarks.provision` now puts a gateway on
@@ -48,8 +51,7 @@ that drops unsynced writes at a power loss.
 | 181 s, 209 s | It has installed eight snapshots (1.4M documents), then copied both versions' indexes. | |
 | 234.7 s | The cutover. The leading coordinator gets SIGKILL 0.3 s later, just after it has recorded the retirement. | Another led after 4.5 s. p99 217 ms and no miss in the 10 s around it |
 
-All 340,134 responses were checked, and **no promise was broken**. All 36,835 writes were acknowledged, the slowest after
-their gateway's return. Recall@10 was 0.995, recall@100 0.997, and the largest score error 0.0001.
+All 340,134 responses were checked, and **no promise was broken**. All 36,835 writes were acknowledged, 0.1% of the puts after 22 s or more. Recall@10 was 0.995, recall@100 0.997, and the largest score error 0.0001.
 
 #### The same records without the earlier write history
 
@@ -72,7 +74,7 @@ Commit e843eb3, 40M documents, gateways with node 1. The run meets every rule ex
 |---|---|
 | Window | 294 s: commit at 29 s, activation at 288 s |
 | Latency | p50 91 ms, p99 263 ms, p99.9 354 ms; 61% within 100 ms; no miss in 883,750 |
-| p99 per 10 s | 216 to 337 ms in the first 160 s, 138 to 161 ms while the last sites indexed, 290 ms around the cutover |
+| p99 per 10 s | 216 to 337 ms in the first 160 s, 138 to 161 ms from 230 to 280 s, 290 ms around the cutover |
 | Checks | No broken promise and no failed write; recall@10 0.9955, recall@100 0.998 |
 | CPU per query | 12.4 ms in nodes, 4.9 in gateways, 3.7 in workers; 63 vCPUs, and 108 on the whole machines |
 | Hedges | 7.2% more site requests, 1.3% more shard scans |
