@@ -44,6 +44,17 @@ reduce that total:
 A probe that logged event-loop turns over 3 ms of thread CPU time failed: it attributed up to 280 ms to trivial
 functions, probably time that the host took from the virtual machine.
 
+## Duration of a round
+
+`benchmarks.round_duration` on Banking77, with one node per site. The two columns had different cores and load, so
+they show neither a gain nor a loss.
+
+| Sites | Before these changes, on 32 shared cores | After, on 6 cores at a load average of 34 to 46 |
+|---|---|---|
+| 3 | 1.2 to 1.7 s; first round 2.3 s | 1.6 to 5.3 s; first round 6.2 s |
+| 40 | 7.1 s | 16.2 and 18.7 s; first round 22.7 s |
+| 40, with 8 dropouts | 14.4 and 15.3 s | 20.7 and 23.1 s; first round 28.9 s |
+
 ## Memory
 
 A node grew by 0.12 MiB per round. Shard 0's control value held every manifest and was rewritten by each control
