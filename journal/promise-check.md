@@ -36,6 +36,45 @@ The local machine had 32 cores and a load average of 30 to 80 from other work, e
 | 12 | 50 s of coordinator crashes during retirements only, at caa9464 | No violation; 6 crashes, 13 cutovers |
 | 13 | `run --seed 2 --duration 1800` at 81528dd | No violation; 175 cutovers, 126,551 searches answered of 129,754 |
 | 14 | `run --seed 3 --duration 330` at 87161bc | No violation; 29 cutovers |
+| 15 | 40 s on one core, as a rehearsal of the extended check | **Failed** `progress`: one site answered 105 searches of the required 119 (below). P1 to P10 held. |
+
+## Review after merged batches, shared segments and the new step
+
+The documentation was read again for new behaviour, and the tests that changed with it were compared with their
+earlier versions.
+
+| New behaviour | Gap in the check | Change |
+|---|---|---|
+| One scan serves several gateways' batches | Another query's hits or text already fail P4. But no document was private, so a query that ran with another caller's rights would have passed. | Each site has 200 private documents. They must be hits at their own site, and never at another. |
+| A node reads the documents of only some hits | An own hit without text passed, and `k` was at most 30. | Own hits need their text and its metadata. One search in 20 has `k=100`. |
+| Paced reads from 200 batches/s | The default workload sends about 100 searches/s. | `--searchers` and `--writers`; run 17 |
+| Nodes copy segments | Never reached: 4 nodes with 4 shards have no equal shards, and 4,000 documents are too few. | Run 18 |
+| Cutovers in turn, and without a refilling node | None: P5 and P8 do not depend on the order of adoption. | |
+| No row grows beyond norm 1.2 | Not checked | Checked in every round |
+
+**P7 had become weaker.** An update that is added twice leaves a mask in the sum, which the bound of 20 on the
+step's norm was there to show. The new step clips each row to 0.35, so with the harness's 4,096 rows the norm is at most 22.4
+and the new bound of 32 cannot fail. The added test for equal row changes needs 99% of the rows within 5% of the
+largest change, and the limit on a row's growth shortens the changes of trained rows. We simulated the documented
+step on uniform noise in all, half or 64 of the rows of a real run's versions 1, 3 and 9. That test found 1 of the 9
+masks. Two checks were added:
+
+- No 48 consecutive rows change by more than 0.3. This finds all 9. A real first round changes 47% of the rows that
+  much, and later rounds under 1%.
+- A model's `document_count` is 0.9 times its base's plus the contributors' samples, and is not clipped. It grew by
+  6,144 in each of 8 rounds of three sites, so one more update shows even without a mask. The figure
+  `rounds_with_detectable_double_count` says in how many rounds it would have.
+
+**Corruption tests.** 843526d gave the put and delete cases new fixtures, because ids are no longer read from RocksDB;
+442d1a3 changed no test. The assertions were the same, but the put became a repeat of known keys, so no test overwrote
+documents in a damaged database any more. That case is back. Every error must now mark the database, and every write
+that succeeds must have the right result; neither was required before.
+
+**The late site in the P5 test.** Dropping the expectation that it catches up without a coordinator does not weaken
+P5, and sites may not call each other for weights. It is an exception to "searches and writes continue while the
+coordinator is down", so `docs/guarantees.md` now states it. The test accepted any error of the late gateway. It now
+requires a 503, no older version in the status, working gets and deletes, and answers from the other gateways that
+list the site as missing.
 
 ## What went wrong
 
@@ -54,6 +93,9 @@ nothing about vectors in files. The machines were gone before the cause was foun
 **Run 7, retirement.** The coordinator was killed once or twice in each round phase and once during a build, but
 never during a retirement: 25 attempts polled the status route for that phase, timed out, and killed the leader at
 an arbitrary moment. The harness now reads that phase from the leader's log.
+
+**Run 15.** All 16 server processes and the client shared one core. A killed site took until 20 s after the fault to
+start, of a run of 45 s, and 131 of its 133 failed searches found no gateway to connect to. The checker is unchanged.
 
 ## Not covered
 
