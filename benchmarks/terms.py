@@ -111,9 +111,9 @@ def report_identifiers(shard: Shard, queries: Sequence[Query]) -> None:
         request = SearchRequest(query.text)
         vector = shard.encoder.encode_queries([query.text]).tobytes()
         scan = shard.index.prepare_scan({0: shard.rows}, False)
-        scan.search(vector, (10,), ())
+        scan.search(vector, (10,))
         start_time = time.thread_time()
-        scan.search(vector, (10,), ())
+        scan.search(vector, (10,))
         dense_s = time.thread_time() - start_time
         seconds, ids = shard.search(request)
         extra_s.append(seconds - dense_s)
