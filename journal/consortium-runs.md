@@ -93,6 +93,29 @@ broken promise. Coordinators are left out of the cost, because stray ground-trut
 | 20 | 7 | 62 / 104 | 6.0 + 5.2 |
 | 40 (run 10) | 7 | 65 / 110 | 10.9 + 7.3 |
 
+### Run 32: faults at 3,000 queries/s
+
+Commit df324b5, 40M documents, gateways with node 1, and no fault on a gateway's machine. The window ended at
+`--migration-timeout 400`, which the remaining machine time dictated.
+
+| Time | Event | Effect |
+|---|---|---|
+| 0-44 s | The round commits version 12. | Site 2 refused 43 searches at 41 and 55 s, and was listed in isolated seconds from 16 s on. |
+| 7 s | The machine of site 10's node 0, its entry node, is destroyed. | Site 10 was not listed. The machine of node 1 and the gateway was 99% busy. |
+| 59 s | An empty machine serves in its place. It has three snapshots at 74 s, all at 139 s, and the two indexes at 179 and 301 s. | **Site 10 was listed in 9,034 responses** from 61 to 180 s, mostly before 119 s: 4,174 `overloaded`, 2,905 `version_not_ready`, 1,758 `timeout`, 197 `incomplete`. |
+| About 82-110 s | Power loss on node 0 of sites 2, 5 and 20 and node 2 of site 4, and their restart | **Site 2 was listed in 2,189 responses** in all, most of them at 114-118 s: 1,277 `version_not_ready`, 507 `timeout`, 405 `overloaded`. |
+| 138-157 s | Site 30 is cut off. | It was listed for that time, and its users got 434 responses with status 503. Five other sites were listed once each. |
+| 419 s | The cutover, and SIGKILL for the leading coordinator | No queries were running. |
+
+All 1,220,502 responses were checked: no broken promise, no failed write among 132,689, and a largest score error of 0.0001.
+5.8% of the queries were misses, five sixths of them from the cut-off site. From 190 s on, p50 was 79 to 111 ms.
+
+The rate, the node and the commit all differ from run 15, so this run neither confirms nor refutes the gain of df324b5.
+Saturated peers are the likely cause of the listings, but that was not isolated.
+
+The report printed a recall@10 of 0.51, which is void: by mistake, the ground truth was computed from run 20's
+`truth-request.json`, as the files' checksums confirmed. No time was left to repeat it.
+
 ## First series: up to 400M on commit 735caa6 and before
 
 These runs precede the present scan, model and message path.
@@ -233,11 +256,13 @@ cut off from the other sites and the coordinators for 12 s.
 
 ## Open
 
-- A site can be listed as missing for about 2 s when an empty replacement joins (run 15).
+- A busy site can be listed as missing while its first node catches up after a replacement or a restart (run 32). The
+  `version_not_ready` listings suggest that searches reach that node before it has an index.
+- `benchmarks.remote report` does not check that the truth files answer its own run's request.
 - No run met the p99 limit of 100 ms. A paused entry node 30 ms away costs two round trips and the 20 ms allowance before
   the driver's hop, the batch window and the scan. Only duplicate first requests to distant sites would avoid that.
 - Hedges grow with the load, to 9% more site requests at 3,000 queries/s. The allowance ignores what a batch asks for, so
   a k=100 scan probably looks like a stall.
 - A cutover waits for a replaced node even when the other two replicas are ready.
 - The etcd member that serves the coordinators logs a warning about an ignored common name for their requests.
-- Not measured: 400M on the present code.
+- Not measured: 400M on the present code, and the rate at which 40M starts to shed load.
