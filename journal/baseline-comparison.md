@@ -4,12 +4,13 @@ The baseline is commit 9c5441c45c4b8ee1c563f74b165ed8a72d1c9f25, which is the `b
 and an unpaced migration.
 
 **Its main number on the `machine` profile is 0.** No rate tried, from 10 to 200 queries/s, gave a valid run with a p99
-of at most 100 ms. The highest rate with a valid run was 25 queries/s, where p99 was 201 to 284 ms in four runs.
+of at most 100 ms. The highest rate with a valid run was 25 queries/s, where p99 was 201 to 311 ms in six valid runs.
+A seventh run at that rate was invalid, with a p99 of 455 ms.
 
 ## Hardware and commands
 
 Each series had a fresh 32-core AMD EPYC virtual machine with 128 GiB that ran nothing else. All had CPU
-family 25; the second and third were model 1, without AVX-512 VNNI. The Zen 5 machine of the other journal entries is family 26,
+family 25; all but the first were model 1, without AVX-512 VNNI. The Zen 5 machine of the other journal entries is family 26,
 and its figures are not comparable with these.
 
 The driver of 0a2dbc9 ran with the interpreter of the measured installation, so that the exact search uses that
@@ -75,3 +76,28 @@ no misses and meet the limit. Higher rates were not tried, so 875 is a lower bou
 | 500 | 104 | 48 / 71 | 83 | 32 (13) | 3,290 | 0.998 |
 | 750 | 152 | 50 / 69 | 124 | 20 (6) | 2,225 | 0.997 |
 | 875 | 152 | 50 / 69 | 72 | 19 (5) | 2,261 | 0.996 |
+
+## Fourth series: alternated with e843eb3
+
+The candidate is e843eb3a0a9a763a55b547e9d198b5d292e6a1d2, on a 32-core AMD EPYC of family 25, model 1, without
+AVX-512 VNNI. The procedure is that of the second series, with the candidate's driver. Its `machine` profile starts
+3, 2 and 1 gateways per site, which the baseline's CLI rejects, so the baseline ran with `--gateways-per-site 1`.
+
+**All three runs at 1,400 queries/s are invalid, and the driver printed a main number of 0 for each.** They had no
+misses and a p99 of 72 to 76 ms, but the largest site re-embedded 4 to 5% slower than the required 1,667 documents/s.
+
+| Commit | Queries/s | Window, s | p50 / p99, ms | p99 around the cutover | Warm-up p99 | Misses | CPU ms per query (workers) | Re-embedded documents/s | Recall@10 | Valid |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Baseline | 25 | 91 | 72 / 267 | 72 | 89 | 1 of 2,245 | 1,089 (771) | 4,161 | 0.997 | Yes |
+| e843eb3 | 1,400 | 214 | 53 / 72 | 79 | 69 | 0 of 297,501 | 12.5 (2.1) | 1,594 | 0.997 | No: re-embedding |
+| Baseline | 25 | 123 | 112 / 455 | 98 | 49 | 4 of 3,026 | 1,132 (717) | 2,862 | 0.997 | No: misses |
+| e843eb3 | 1,400 | 221 | 54 / 75 | 76 | 77 | 0 of 310,837 | 13.0 (2.1) | 1,586 | 0.997 | No: re-embedding |
+| Baseline | 25 | 93 | 77 / 311 | 104 | 76 | 0 of 2,345 | 1,071 (746) | 3,943 | 0.998 | Yes |
+| e843eb3 | 1,400 | 216 | 54 / 76 | 73 | 71 | 0 of 302,528 | 13.1 (2.1) | 1,577 | 0.997 | No: re-embedding |
+
+No run broke a promise. The baseline loaded 38,300 documents/s, and e843eb3 163,400. During the baseline's second run
+the virtual CPUs waited 49 s for the host, against 2 to 9 s in the other runs, so that run may be pessimistic.
+
+No lower rate was tried with e843eb3. The highest rate with a valid run on this processor therefore remains 875
+queries/s, of 3d67b72. The CPU per query of the two commits is not a like-for-like ratio, because the baseline divides
+its migration by far fewer queries.
