@@ -37,6 +37,8 @@ The local machine had 32 cores and a load average of 30 to 80 from other work, e
 | 13 | `run --seed 2 --duration 1800` at 81528dd | No violation; 175 cutovers, 126,551 searches answered of 129,754 |
 | 14 | `run --seed 3 --duration 330` at 87161bc | No violation; 29 cutovers |
 | 15 | 40 s on one core, as a rehearsal of the extended check | **Failed** `progress`: one site answered 105 searches of the required 119 (below). P1 to P10 held. |
+| 17 | `run --seed 5 --duration 600 --min-cutovers 5 --sites 12 --nodes-per-site 3 --shards 2 --documents 3000 --writers 1 --searchers 4` at e843eb3 | No violation; 115 faults, 23 cutovers, 152,775 searches answered of 155,369, 2,409,503 scores, 12,939 private hits at their own site. A double count would have shown in 17 of 26 committed rounds. All cores were busy, and profiles of four nodes and a gateway showed paced reads. |
+| 18 | `run --seed 6 --duration 360 --min-cutovers 3 --sites 3 --nodes-per-site 3 --shards 2 --documents 25000` at e64cf54 | No violation; 65 faults, 11 cutovers, 20,489 searches answered of 21,085. The logs show 73 copied segments. A double count would have shown in all 34 committed rounds. |
 
 ## Review after merged batches, shared segments and the new step
 
@@ -47,7 +49,7 @@ earlier versions.
 |---|---|---|
 | One scan serves several gateways' batches | Another query's hits or text already fail P4. But no document was private, so a query that ran with another caller's rights would have passed. | Each site has 200 private documents. They must be hits at their own site, and never at another. |
 | A node reads the documents of only some hits | An own hit without text passed, and `k` was at most 30. | Own hits need their text and its metadata. One search in 20 has `k=100`. |
-| Paced reads from 200 batches/s | The default workload sends about 100 searches/s. | `--searchers` and `--writers`; run 17 |
+| Paced reads from 133 batches/s | The default workload sends under 100 searches/s. | `--searchers` and `--writers`; run 17 |
 | Nodes copy segments | Never reached: 4 nodes with 4 shards have no equal shards, and 4,000 documents are too few. | Run 18 |
 | Cutovers in turn, and without a refilling node | None: P5 and P8 do not depend on the order of adoption. | |
 | No row grows beyond norm 1.2 | Not checked | Checked in every round |
