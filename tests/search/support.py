@@ -11,6 +11,7 @@ from tenbridge.config import Consortium, NodeEntry, SiteEntry
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.search import PING_SEARCH
 from tenbridge.protocol.versions import ModelReference, RolloutRecord
+from tenbridge.transport.flushing import Flusher
 from tenbridge.transport.paced_reader import PacedReader
 
 
@@ -34,7 +35,7 @@ class FakePeer:
         self.requests, self.open_calls = [], {}
         self._call_ids = itertools.count()
 
-    def start_call(self, method, body, timeout_s, callback):
+    def start_call(self, method, body, timeout_s, callback, is_timed=True):
         call_id = next(self._call_ids)
         if method is not PING_SEARCH:
             self.requests.append(method.decode_request(body))
@@ -58,7 +59,7 @@ class FakeNetwork:
     def __init__(self, identity, site_count, create_handler):
         self.identity = identity
         self.handlers = {}
-        self.paced_reader = PacedReader()
+        self.paced_reader, self.flusher = PacedReader(), Flusher()
         names = [f"site-{index:02}" for index in range(site_count)]
         self.sites = {
             site: [FakePeer(f"{site}-node-{index}", create_handler(site)) for index in range(3)]

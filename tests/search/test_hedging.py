@@ -144,10 +144,10 @@ def test_deferring_targets_are_retried_together_as_a_last_resort():
 
 def test_hedge_delay_follows_the_service_time_but_not_one_stall():
     route = Harness().routes[0]
-    route.record_success(START, 0.2)
+    route.record_service_time(0.2)
     assert route.allowance_s == 0.01
     for _ in range(200):
-        route.record_success(START, 0.04)
+        route.record_service_time(0.04)
     assert route.allowance_s == pytest.approx(0.08, rel=0.01)
 
 

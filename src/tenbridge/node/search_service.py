@@ -61,6 +61,7 @@ class SearchService:
     ) -> None:
         site = consortium.get_site(network.identity.site)
         self._site_name = site.name
+        self._flusher = network.flusher
         self._shards = shards
         self._control = control
         self._site_policy = site_policy
@@ -216,7 +217,10 @@ class SearchService:
         block = clear_hit_rows(result.block) if result.block and not request.with_documents else result.block
         version = self._get_active_version()
         utilization = self._meter.read_utilization(self._pacer.is_merging)
-        for call, part, documents in search.split_result(block, result.documents):
-            call.reply(
-                SiteReply(version, part, documents, failure, result.record, result.is_withheld, utilization)
-            )
+        with self._flusher:
+            for call, part, documents in search.split_result(block, result.documents):
+                call.reply(
+                    SiteReply(
+                        version, part, documents, failure, result.record, result.is_withheld, utilization
+                    )
+                )

@@ -126,7 +126,7 @@ class SearchEngine:
         for scope in _PLAIN_SCOPES:
             routes = SiteRoutes(network, consortium, scope.options)
             context = ScatterContext(
-                site, routes, self._versions, self._metrics, max_shard_count, network.paced_reader
+                site, routes, self._versions, self._metrics, max_shard_count, network.flusher
             )
             self._contexts[scope.options.exact] = context
         self.routes = self._contexts[False].routes

@@ -79,6 +79,8 @@ _Outbox = dict[tuple[Target, AttemptKind], Attempt]
 class Fanout:
     """`pending` maps each unsettled unit to all its attempts. A unit that left it has succeeded, unless it is
     in `failures`; for a pending unit, `failures` holds the reason of the attempts that failed so far.
+
+    Only a fan-out that `is_timed` contributes to the routes' typical service times.
     """
 
     def __init__(
@@ -88,7 +90,9 @@ class Fanout:
         dispatcher: Dispatcher,
         query_count: int,
         rotation: int = 0,
+        is_timed: bool = True,
     ) -> None:
+        self._is_timed = is_timed
         self.pending: dict[int, list[Attempt]] = {}
         self.failures: dict[int, MissingReason] = {}
         self._routes = routes
@@ -101,23 +105,37 @@ class Fanout:
     def start(self, now: float) -> None:
         """Send one attempt per chosen target, each with all the units that chose it."""
         outbox: _Outbox = {}
-        routes, rotation, policy = self._routes, self._rotation, self._policy
-        targets = [route.select_target(now, rotation) for route in routes]
-        rerouted_units = [
-            unit
-            for unit, route in enumerate(routes)
-            if route.targets and targets[unit] is not route.targets[rotation % route.spread]
-        ]
-        if sum(routes[unit].is_late(now, rotation) for unit in rerouted_units) > policy.max_late_count:
-            for unit in rerouted_units:
-                targets[unit] = routes[unit].select_target(now, rotation, (), policy.failover_silence_s)
-        for unit, target in enumerate(targets):
-            routes[unit].query_count += self._query_count
-            if target is None:
-                self.failures[unit] = "unreachable"
-            else:
-                self.pending[unit] = [_add_attempt(outbox, target, AttemptKind.FIRST, now, unit)]
+        for unit, target in self.select_targets(now).items():
+            self.pending[unit] = [_add_attempt(outbox, target, AttemptKind.FIRST, now, unit)]
         self._send_attempts(outbox, now)
+
+    def select_targets(self, now: float) -> dict[int, Target]:
+        """Return each unit's first target. In place of `start`, a caller may ask them itself."""
+        routes, rotation, policy = self._routes, self._rotation, self._policy
+        targets, rerouted_units = {}, []
+        for unit, route in enumerate(routes):
+            route.query_count += self._query_count
+            if (target := route.select_target(now, rotation)) is None:
+                self.failures[unit] = "unreachable"
+                continue
+            targets[unit] = target
+            if target is not route.targets[rotation % route.spread]:
+                rerouted_units.append(unit)
+        if len(rerouted_units) > policy.max_late_count and (
+            sum(routes[unit].is_late(now, rotation) for unit in rerouted_units) > policy.max_late_count
+        ):
+            for unit in rerouted_units:
+                if target := routes[unit].select_target(now, rotation, (), policy.failover_silence_s):
+                    targets[unit] = target
+        return targets
+
+    def adopt_attempt(self, unit: int, target: Target, send_time: float, call_id: int) -> Attempt:
+        """Take over an unanswered first attempt that the caller has sent itself."""
+        attempt = Attempt(target, AttemptKind.FIRST, send_time, unit)
+        attempt.call_id = call_id
+        self.pending[unit] = [attempt]
+        target.record_request(send_time)
+        return attempt
 
     def record_success(self, attempt: Attempt, units: Collection[int], now: float) -> bool:
         """Settle `units` with one indivisible result and cancel their other attempts.
@@ -131,7 +149,10 @@ class Fanout:
         service_time_s = now - attempt.send_time - attempt.target.link.round_trip_s
         for unit in units:
             attempt.units.remove(unit)
-            self._routes[unit].record_success(now, service_time_s)
+            route = self._routes[unit]
+            route.last_success_time = now
+            if self._is_timed:
+                route.record_service_time(service_time_s)
             if len(self.pending[unit]) == 1:
                 del self.pending[unit]
             else:
@@ -221,9 +242,7 @@ class Fanout:
 
     def _send_attempts(self, outbox: _Outbox, now: float) -> None:
         for attempt in outbox.values():
-            target = attempt.target
-            if target.wait_start_time <= target.link.last_receive_time:
-                target.wait_start_time = now
+            attempt.target.record_request(now)
             self._dispatcher.send_attempt(attempt)
 
 

@@ -68,6 +68,10 @@ class Target:
         self.send_ping = send_ping
         self.wait_start_time = 0.0
 
+    def record_request(self, send_time: float) -> None:
+        if self.wait_start_time <= self.link.last_receive_time:
+            self.wait_start_time = send_time
+
     def is_silent(self, now: float, threshold_s: float) -> bool:
         link = self.link
         return link.last_receive_time < self.wait_start_time <= now - link.round_trip_s - threshold_s
@@ -125,8 +129,7 @@ class Route:
                 return target
         return silent or disconnected
 
-    def record_success(self, now: float, service_time_s: float) -> None:
-        self.last_success_time = now
+    def record_service_time(self, service_time_s: float) -> None:
         # Clipping keeps a stall from raising the delay of the hedges that are meant to hide it.
         sample_s = min(service_time_s, 2 * self._service_time_s + self._policy.min_delay_s)
         self._service_time_s += _LATENCY_SMOOTHING * (sample_s - self._service_time_s)

@@ -18,9 +18,10 @@ from tenbridge.protocol.versions import RolloutRecord, Signed
 from tenbridge.search.driver import FanoutTimer
 from tenbridge.search.hedging import Attempt, AttemptKind, Fanout, classify_error, combine_reasons
 from tenbridge.search.metrics import SearchMetrics
+from tenbridge.search.routing import Target
 from tenbridge.search.sites import SiteRoutes
 from tenbridge.search.versions import VersionTracker
-from tenbridge.transport.paced_reader import PacedReader
+from tenbridge.transport.flushing import Flusher
 
 logger = logging.getLogger(__name__)
 
@@ -72,7 +73,7 @@ class ScatterContext:
     versions: VersionTracker
     metrics: SearchMetrics
     max_shard_count: int
-    paced_reader: PacedReader
+    flusher: Flusher
 
 
 def create_probe(record: RolloutRecord) -> QueryBatch:
@@ -87,6 +88,8 @@ class Scatter:
 
     Members outside `searched_sites` get a version probe, because P5 needs `record.required` sites to confirm
     the version of every response.
+
+    Most first attempts of an untimed batch simply succeed, so `Fanout` gets only those that fail or are late.
     """
 
     def __init__(
@@ -116,46 +119,96 @@ class Scatter:
         self._replies: dict[int, SiteReply] = {}
         self._start_time = read_clock()
         self._timeout_s = max(waiter.deadline for waiter in waiters) - self._start_time
-        self._timer = FanoutTimer(self._handle_timer, context.paced_reader.read_sockets)
         routes = context.routes
+        self._timer = FanoutTimer(self._handle_timer, routes.pacer.reader.read_sockets)
+        self._is_ordinary = bool(batch.limits) and batch.options == SearchOptions() and searched_sites is None
+        self._is_timed = routes.pacer.open_batch(self._is_ordinary)
+        self._is_stopped = False
+        self._routes = list(map(routes.get_route, self._sites))
         self._fanout = Fanout(
-            [routes.get_route(site) for site in self._sites],
+            self._routes,
             routes.policy,
             self,
             len(batch.limits),
             routes.advance_rotation(len(batch.limits)),
+            self._is_timed,
         )
+        # The target and call id of each open first attempt, until it moves to `_first_attempts`.
+        self._untracked_calls: dict[int, tuple[Target, int]] = {}
+        self._first_attempts: dict[int, Attempt] = {}
 
     def start(self) -> None:
-        self._fanout.start(self._start_time)
-        self._context.metrics.batches.inc()
-        self._context.metrics.site_requests.inc(len(self._fanout.pending))
-        self._schedule_timer(self._start_time + self._context.routes.policy.min_delay_s, self._start_time)
+        context, now = self._context, self._start_time
+        routes, targets = context.routes, self._fanout.select_targets(now)
+        site_versions = map(context.versions.site_versions.get, self._sites)
+        is_uniform = not self._probed_units and set(site_versions) == {self._batch.version}
+        peers, handle_reply = routes.peers, self._handle_first_reply
+        with context.flusher:
+            for unit, target in targets.items():
+                body = self._body if is_uniform else self._create_body(unit)
+                call_id = peers[target.name].start_call(
+                    SEARCH_SITE, body, self._timeout_s, partial(handle_reply, unit), self._is_timed
+                )
+                self._untracked_calls[unit] = (target, call_id)
+        context.metrics.batches.inc()
+        context.metrics.site_requests.inc(len(targets))
+        delay_s = routes.policy.min_delay_s
+        if self._is_timed or not is_uniform:
+            self._track_first_attempts()
+        else:
+            delay_s = max(delay_s, routes.pacer.typical_latency_s + routes.pacer.reader.interval_s)
+        self._schedule_timer(now + delay_s, now)
+
+    def _create_body(self, unit: int) -> bytes:
+        versions = self._context.versions
+        needs_record = versions.site_versions.get(self._sites[unit], 0) < self._batch.version
+        if unit in self._probed_units:
+            record = versions.signed_record if needs_record else None
+            return _encode(SiteRequest(create_probe(self._record), record))
+        if not needs_record:
+            return self._body
+        if self._body_with_record is None:
+            self._body_with_record = _encode(
+                SiteRequest(self._batch, versions.signed_record, origins=self._origins)
+            )
+        return self._body_with_record
+
+    def _track_first_attempts(self) -> None:
+        for unit, (target, call_id) in self._untracked_calls.items():
+            self._first_attempts[unit] = self._fanout.adopt_attempt(unit, target, self._start_time, call_id)
+        self._untracked_calls.clear()
+
+    def _handle_first_reply(self, unit: int, reply: SiteReply | TenbridgeError) -> None:
+        if (
+            not self._untracked_calls
+            or type(reply) is not SiteReply
+            or reply.failure is not None
+            or reply.record is not None
+            or reply.active_version != self._batch.version
+        ):
+            self._track_first_attempts()
+            self._handle_reply(self._first_attempts[unit], unit, reply)
+            return
+        del self._untracked_calls[unit]
+        self._replies[unit] = reply
+        self._routes[unit].last_success_time = now = read_clock()
+        if len(self._replies) == self._record.required:
+            self._report_coverage(now)
+        if not self._untracked_calls:
+            self._finish()
 
     def send_attempt(self, attempt: Attempt) -> None:
-        context = self._context
-        body = self._body
-        needs_record = (
-            context.versions.site_versions.get(self._sites[attempt.units[0]], 0) < self._batch.version
-        )
-        if attempt.units[0] in self._probed_units:
-            record = context.versions.signed_record if needs_record else None
-            body = _encode(SiteRequest(create_probe(self._record), record))
-        elif needs_record:
-            if self._body_with_record is None:
-                self._body_with_record = _encode(
-                    SiteRequest(self._batch, context.versions.signed_record, origins=self._origins)
-                )
-            body = self._body_with_record
-        if attempt.kind is not AttemptKind.FIRST:
-            metrics = context.metrics
-            metrics.site_requests.inc()
-            (metrics.site_hedges if attempt.kind is AttemptKind.HEDGE else metrics.site_failovers).inc()
+        """Send a hedge or a failover."""
+        context, unit = self._context, attempt.units[0]
+        metrics = context.metrics
+        metrics.site_requests.inc()
+        (metrics.site_hedges if attempt.kind is AttemptKind.HEDGE else metrics.site_failovers).inc()
         attempt.call_id = context.routes.peers[attempt.target.name].start_call(
             SEARCH_SITE,
-            body,
+            self._create_body(unit),
             self._start_time + self._timeout_s - attempt.send_time,
-            partial(self._handle_reply, attempt, attempt.units[0]),
+            partial(self._handle_reply, attempt, unit),
+            self._is_timed,
         )
 
     def cancel_attempt(self, attempt: Attempt) -> None:
@@ -171,7 +224,7 @@ class Scatter:
             context, site = self._context, self._sites[unit]
             if reply.active_version != context.versions.site_versions.get(site):
                 context.versions.report_site_version(site, reply.active_version)
-            if attempt.kind is AttemptKind.FIRST:
+            if self._is_timed and attempt.kind is AttemptKind.FIRST:
                 context.routes.record_utilization(site, reply.utilization)
             if reply.record is not None and self._adopt_superseding_record(reply.record):
                 self._resolve_waiters(self._waiters, None)
@@ -179,13 +232,22 @@ class Scatter:
                 return
             if failure is None and self._fanout.record_success(attempt, (unit,), now):
                 self._replies[unit] = reply
-                if len(self._replies) == self._record.required and self._report_covered is not None:
-                    self._report_covered(now)
+                if len(self._replies) == self._record.required:
+                    self._report_coverage(now)
         if failure is not None:
             self._fanout.record_failure(attempt, (unit,), failure, now)
         if not self._fanout.pending or (self._probed_units and self._needs_no_pending_site()):
-            self._answer_waiters(self._waiters)
-            self._stop()
+            self._finish()
+
+    def _finish(self) -> None:
+        self._answer_waiters(self._waiters)
+        self._stop()
+
+    def _report_coverage(self, now: float) -> None:
+        if self._report_covered is not None:
+            self._report_covered(now)
+        if self._is_timed and self._is_ordinary:
+            self._context.routes.pacer.record_latency(now - self._start_time)
 
     def _needs_no_pending_site(self) -> bool:
         return len(self._replies) >= self._record.required and self._probed_units.issuperset(
@@ -200,6 +262,7 @@ class Scatter:
             return False
 
     def _handle_timer(self, now: float) -> None:
+        self._track_first_attempts()
         routes, fanout = self._context.routes, self._fanout
         elapsed_s = now - self._start_time
         overdue_s = OVERDUE_FACTOR * routes.policy.failover_silence_s
@@ -229,6 +292,9 @@ class Scatter:
         self._timer.schedule(min([due_time, *(waiter.deadline for waiter in self._waiters)]), now)
 
     def _stop(self) -> None:
+        if not self._is_stopped:
+            self._is_stopped = True
+            self._context.routes.pacer.close_batch()
         self._timer.cancel()
         self._fanout.cancel()
 

@@ -7,6 +7,7 @@ from tenbridge.clock import read_clock
 from tenbridge.config import Consortium
 from tenbridge.protocol.search import SearchOptions
 from tenbridge.search.driver import create_peer_target
+from tenbridge.search.reply_pacing import ReplyPacer
 from tenbridge.search.routing import Route, Target, create_hedge_policy
 from tenbridge.transport.network import Network, Peer
 
@@ -35,6 +36,7 @@ class SiteRoutes:
             options.exact,
             max(MIN_LATE_SITE_COUNT, LATE_SITE_SHARE * len(consortium.sites)),
         )
+        self.pacer = ReplyPacer(network.paced_reader)
         self.peers: dict[str, Peer] = {}
         # The latest time at which each site left a batch unanswered for long.
         self.overdue_times: dict[str, float] = {}

@@ -8,6 +8,7 @@ import asyncio
 import logging
 import socket
 import ssl
+from collections.abc import Callable
 from typing import Any, cast
 
 import msgspec
@@ -15,6 +16,7 @@ import msgspec
 from tenbridge.errors import AuthenticationError, TenbridgeError
 from tenbridge.protocol.method import Identity
 from tenbridge.security.tls import TrustStore
+from tenbridge.transport.flushing import Flusher
 from tenbridge.transport.frames import WIRE_PROTOCOL, FrameParser
 from tenbridge.transport.paced_reader import PacedReader
 
@@ -22,7 +24,7 @@ logger = logging.getLogger(__name__)
 
 MAX_QUEUED_BYTES = 32 * 1024 * 1024
 HANDSHAKE_TIMEOUT_S = 20.0
-# A read of this size returns a whole TLS record, so no plaintext stays behind in OpenSSL.
+# A read of this size returns a whole TLS record.
 _RECORD_BYTES = 16 * 1024
 # A memory buffer never shrinks, so large writes pass through it in pieces.
 _WRITE_PIECE_BYTES = 256 * 1024
@@ -39,7 +41,7 @@ _SOCKET_OPTIONS = (
 class Connection(asyncio.Protocol):
     """Subclasses implement one direction: outgoing calls or incoming calls."""
 
-    def __init__(self, trust_store: TrustStore, context: ssl.SSLContext) -> None:
+    def __init__(self, trust_store: TrustStore, context: ssl.SSLContext, flusher: Flusher) -> None:
         self.is_open = False
         self.is_congested = False
         self.close_reason = "the connection was closed"
@@ -51,7 +53,8 @@ class Connection(asyncio.Protocol):
         )
         self._parser = FrameParser(self.handle_frame)
         self._queue: list[bytes] = []
-        self._is_flush_due = False
+        self._flusher = flusher
+        self.store_bytes: Callable[[bytes | memoryview], object] = self._incoming.write
         self.unhandled_frames: list[Any] = []
         self._paced_reader: PacedReader | None = None
 
@@ -69,6 +72,7 @@ class Connection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        self.write_bytes: Callable[[bytes], None] = self._transport.write
         self._transport.set_write_buffer_limits(MAX_QUEUED_BYTES, MAX_QUEUED_BYTES // 2)
         self._handshake_timer = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self.close)
         for option in _SOCKET_OPTIONS:
@@ -87,43 +91,57 @@ class Connection(asyncio.Protocol):
         self.is_congested = False
 
     def data_received(self, data: bytes) -> None:
-        incoming = self._incoming
-        incoming.write(data)
-        self._is_flush_due = True
+        self.store_bytes(data)
+        with self._flusher:
+            self.handle_plaintext(self.decrypt_bytes(len(data)))
+
+    def decrypt_bytes(self, byte_count: int) -> bytes:
+        """Return the plaintext of all complete records, of which `byte_count` bytes were just stored."""
+        parts = []
+        # OpenSSL allocates the requested size, and most messages are much smaller than a full record.
+        size = min(byte_count, _RECORD_BYTES) or 1
         try:
             if not self.is_open:
                 self._continue_handshake()
-            while incoming.pending and self.is_open:
-                if not (plaintext := self._tls.read(_RECORD_BYTES)):
+            while self.is_open:
+                parts.append(part := self._tls.read(size))
+                if not part:
                     self.close()
-                self._parser.feed_bytes(plaintext)
+                elif len(part) < size and not self._incoming.pending:
+                    break
+                size = _RECORD_BYTES
         except ssl.SSLWantReadError:
             pass
-        except (ssl.SSLError, TenbridgeError, msgspec.DecodeError) as error:
-            self.close_reason = str(error)
-            logger.warning(
-                "closed the connection to %s: %s", self._transport.get_extra_info("peername"), error
-            )
-            self.close()
+        except (ssl.SSLError, TenbridgeError) as error:
+            self._close_with_error(error)
+        return b"".join(parts)
+
+    def handle_plaintext(self, plaintext: bytes) -> None:
+        try:
+            self._parser.feed_bytes(plaintext)
+        except (TenbridgeError, msgspec.DecodeError) as error:
+            self._close_with_error(error)
         if self.unhandled_frames:
             self.finish_reading()
-        if self._queue:
-            self._flush_queue()
-        self._is_flush_due = False
 
     def send_frame(self, header: bytes, body: bytes) -> None:
+        if not self._queue:
+            self._flusher.add_sender(self)
         self._queue += (header, body)
-        if not self._is_flush_due:
-            self._is_flush_due = True
-            self._loop.call_soon(self._flush_queue)
 
-    def write_frame(self, frame: bytes) -> None:
-        """Send at once, for a caller that has nothing more for this connection in this turn of the loop."""
-        if self._queue or len(frame) > _WRITE_PIECE_BYTES or not self.is_open:
-            self.send_frame(frame, b"")
-        else:
-            self._tls.write(frame)
-            self._transport.write(self._outgoing.read())
+    def encrypt_queue(self) -> bytes:
+        """Empty the queue, and return the records that remain to be written."""
+        plaintext = b"".join(self._queue)
+        self._queue.clear()
+        if not self.is_open:
+            return b""
+        if len(plaintext) <= _WRITE_PIECE_BYTES:
+            self._tls.write(plaintext)
+            return self._outgoing.read()
+        for offset in range(0, len(plaintext), _WRITE_PIECE_BYTES):
+            self._tls.write(plaintext[offset : offset + _WRITE_PIECE_BYTES])
+            self.write_bytes(self._outgoing.read())
+        return b""
 
     def close(self) -> None:
         self.is_open = False
@@ -156,12 +174,7 @@ class Connection(asyncio.Protocol):
         self.accept_identity(self.remote_identity)
         self.is_open = True
 
-    def _flush_queue(self) -> None:
-        self._is_flush_due = False
-        if not self._queue:
-            return
-        plaintext = b"".join(self._queue)
-        self._queue.clear()
-        for offset in range(0, len(plaintext) if self.is_open else 0, _WRITE_PIECE_BYTES):
-            self._tls.write(plaintext[offset : offset + _WRITE_PIECE_BYTES])
-            self._transport.write(self._outgoing.read())
+    def _close_with_error(self, error: Exception) -> None:
+        self.close_reason = str(error)
+        logger.warning("closed the connection to %s: %s", self._transport.get_extra_info("peername"), error)
+        self.close()

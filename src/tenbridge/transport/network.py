@@ -13,6 +13,7 @@ from tenbridge.errors import AuthenticationError, ConfigurationError
 from tenbridge.protocol.method import Caller, Identity, Method, ReplyT, RequestT, classify_caller
 from tenbridge.security.tls import TrustStore
 from tenbridge.transport.connection import Connection
+from tenbridge.transport.flushing import Flusher
 from tenbridge.transport.frames import WIRE_PROTOCOL
 from tenbridge.transport.paced_reader import PacedReader
 from tenbridge.transport.peer import Peer
@@ -32,7 +33,8 @@ class Network:
         self.identity = self.trust_store.read_identity(config)
         self.consortium = consortium
         self.paced_reader = PacedReader()
-        self._dispatcher = Dispatcher(self.identity, self.paced_reader)
+        self.flusher = Flusher()
+        self._dispatcher = Dispatcher(self.identity, self.paced_reader, self.flusher)
         self._server: asyncio.AbstractServer | None = None
         self._peers: dict[str, Peer] = {}
         self._sites: dict[str, SiteClient] = {}
@@ -90,7 +92,9 @@ class Network:
         for identity, address in endpoints.items():
             known_peer = self._peers.get(identity.name)
             if known_peer is None or known_peer.is_closed:
-                peer = self._peers[identity.name] = Peer(identity, address, self.trust_store, context)
+                peer = self._peers[identity.name] = Peer(
+                    identity, address, self.trust_store, context, self.flusher
+                )
                 if classify_caller(self.identity, identity) is Caller.FOREIGN_GATEWAY:
                     peer.paced_reader = self.paced_reader
             else:

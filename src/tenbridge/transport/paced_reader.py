@@ -21,7 +21,13 @@ _MIN_PAUSE_S = 0.001
 
 
 class Receiver(Protocol):
-    def data_received(self, data: bytes) -> None: ...
+    """Each step runs for all sockets before the next, so that its code stays in the CPU's caches."""
+
+    def store_bytes(self, data: memoryview, /) -> object: ...
+
+    def decrypt_bytes(self, byte_count: int) -> bytes: ...
+
+    def handle_plaintext(self, plaintext: bytes) -> None: ...
 
     def close(self) -> None: ...
 
@@ -31,10 +37,10 @@ class PacedReader:
 
     def __init__(self) -> None:
         self.interval_s = 0.0
-        self._epoll: select.epoll | None = None
         self._receivers: dict[int, Receiver] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._is_backlogged = False
+        self._buffer = memoryview(bytearray(_READ_BYTES))
 
     def add_socket(self, descriptor: int, receiver: Receiver) -> int:
         """Return a descriptor for `remove_socket`, which `receiver.close` must call.
@@ -42,60 +48,87 @@ class PacedReader:
         It is a duplicate, because a transport closes its own descriptor before it reports an error.
         """
         descriptor = os.dup(descriptor)
-        if self._epoll is None:
-            self._epoll = select.epoll()
-            asyncio.get_running_loop().add_reader(self._epoll.fileno(), self._read_and_pause)
+        if not self._receivers:
+            # The loop watches `_switch`. Adding an epoll set to another takes a machine-wide kernel lock.
+            self._sockets, self._switch = select.epoll(), select.epoll()
+            self._switch.register(self._sockets, select.EPOLLIN)
+            asyncio.get_running_loop().add_reader(self._switch.fileno(), self._handle_readiness)
         self._receivers[descriptor] = receiver
-        self._epoll.register(descriptor, select.EPOLLIN)
+        self._sockets.register(descriptor, select.EPOLLIN)
         return descriptor
 
     def remove_socket(self, descriptor: int) -> None:
-        if self._epoll is None:
-            return
+        if len(self._receivers) == 1:
+            self.resume_reading()
         del self._receivers[descriptor]
-        self._epoll.unregister(descriptor)
+        self._sockets.unregister(descriptor)
         os.close(descriptor)
         if not self._receivers:
-            if self._timer is not None:
-                self._timer.cancel()
-            asyncio.get_running_loop().remove_reader(self._epoll.fileno())
-            self._epoll.close()
-            self._epoll = self._timer = None
+            asyncio.get_running_loop().remove_reader(self._switch.fileno())
+            self._switch.close()
+            self._sockets.close()
+
+    def pause_reading(self, duration_s: float) -> None:
+        """Read next after `duration_s`."""
+        if not self._receivers:
+            return
+        if self._timer is None:
+            self._switch.modify(self._sockets, 0)
+        else:
+            self._timer.cancel()
+        self._timer = asyncio.get_running_loop().call_later(
+            max(duration_s, _MIN_PAUSE_S), self._read_and_pause
+        )
+
+    def resume_reading(self) -> None:
+        """Read next as soon as there is data."""
+        if self._timer is not None:
+            self._timer.cancel()
+            self._timer = None
+            self._switch.modify(self._sockets, select.EPOLLIN)
 
     def read_sockets(self) -> bool:
         """Read now, and return whether there was any data."""
-        events = [] if self._epoll is None else self._epoll.poll(0, len(self._receivers))
+        receivers, buffer = self._receivers, self._buffer
+        events = self._sockets.poll(0, len(receivers)) if receivers else []
+        buffers, byte_counts, plaintexts = (buffer,), {}, {}
         for descriptor, _ in events:
-            if (receiver := self._receivers.get(descriptor)) is not None:
-                try:
-                    data = os.read(descriptor, _READ_BYTES)
-                except BlockingIOError:
-                    continue
-                except OSError:
-                    data = b""
-                if not data:
-                    receiver.close()
-                    continue
-                try:
-                    receiver.data_received(data)
-                except Exception:
-                    # As an asyncio transport does. Raising here would end the reading of all sockets.
-                    logger.exception("closing the connection with descriptor=%d", descriptor)
-                    receiver.close()
-                if len(data) == _READ_BYTES:
-                    self._is_backlogged = True
+            receiver = receivers[descriptor]
+            try:
+                byte_count = os.readv(descriptor, buffers)
+            except BlockingIOError:
+                continue
+            except OSError:
+                byte_count = 0
+            if not byte_count:
+                receiver.close()
+                continue
+            receiver.store_bytes(buffer[:byte_count])
+            byte_counts[receiver] = byte_count
+            if byte_count == _READ_BYTES:
+                self._is_backlogged = True
+        for receiver, byte_count in byte_counts.items():
+            plaintexts[receiver] = receiver.decrypt_bytes(byte_count)
+        for receiver, plaintext in plaintexts.items():
+            try:
+                receiver.handle_plaintext(plaintext)
+            except Exception:
+                # As an asyncio transport does. Raising here would lose the other sockets' frames.
+                logger.exception("closing a connection whose frame could not be handled")
+                receiver.close()
         return bool(events)
 
+    def _handle_readiness(self) -> None:
+        # The loop may have collected this event before a pause began.
+        if self._timer is None:
+            self._read_and_pause()
+
     def _read_and_pause(self) -> None:
-        loop, start_time = asyncio.get_running_loop(), read_clock()
-        was_watching, self._timer, self._is_backlogged = self._timer is None, None, False
+        start_time, timer, self._is_backlogged = read_clock(), self._timer, False
         has_data = self.read_sockets()
-        if self._epoll is None:
-            return
+        if self._timer is not timer:
+            return  # A receiver has decided when to read next.
         if has_data and not self._is_backlogged and self.interval_s >= _MIN_PAUSE_S:
-            pause_s = max(start_time + self.interval_s - read_clock(), _MIN_PAUSE_S)
-            self._timer = loop.call_later(pause_s, self._read_and_pause)
-            if was_watching:
-                loop.remove_reader(self._epoll.fileno())
-        elif not was_watching:
-            loop.add_reader(self._epoll.fileno(), self._read_and_pause)
+            self.pause_reading(start_time + self.interval_s - read_clock())
+        else:
+            self.resume_reading()

@@ -24,6 +24,7 @@ from tenbridge.limits import MAX_FRAME_BYTES
 from tenbridge.protocol.method import Identity, Method, ReplyT, RequestT
 from tenbridge.security.tls import TrustStore
 from tenbridge.transport.connection import Connection
+from tenbridge.transport.flushing import Flusher
 from tenbridge.transport.frames import CANCEL, ERROR, HEADER, NOTIFICATION, REPLY, REQUEST, decode_error
 from tenbridge.transport.paced_reader import PacedReader
 
@@ -38,10 +39,10 @@ _encode = msgspec.msgpack.Encoder().encode
 
 class ClientConnection(Connection):
     def __init__(self, trust_store: TrustStore, context: ssl.SSLContext, channel: "Channel") -> None:
-        super().__init__(trust_store, context)
+        super().__init__(trust_store, context, channel.peer.flusher)
         self.handshake_ended = asyncio.Event()
         self.closed = asyncio.Event()
-        self._channel = channel
+        self._calls = channel.calls
         self._peer = channel.peer
 
     def accept_identity(self, identity: Identity) -> None:
@@ -63,18 +64,12 @@ class ClientConnection(Connection):
             raise CorruptionError(f"frame kind={kind} is not a reply")
         peer = self._peer
         peer.last_receive_time = now = read_clock()
-        call = self._channel.calls.pop(call_id, None)
+        call = self._calls.pop(call_id, None)
         if call is None:
             return
-        method, callback = call
-        # Queueing only adds to a sample, so the estimate follows low samples fast and high ones slowly.
-        excess_s = now - clock - peer.round_trip_s
-        if not peer.round_trip_s:
-            peer.round_trip_s = min(max(excess_s, 1e-6), 0.1)
-        elif excess_s < 0:
-            peer.round_trip_s += 0.5 * max(excess_s, -peer.round_trip_s)
-        elif excess_s > 0:
-            peer.round_trip_s += 0.05 * min(excess_s, 0.02)
+        method, callback, is_timed = call
+        if is_timed:
+            peer.record_round_trip(now - clock)
         try:
             result = method.decode_reply(body) if kind == REPLY else decode_error(body)
         except (ValueError, RecursionError) as error:
@@ -88,7 +83,7 @@ class Channel:
     def __init__(self, peer: "Peer", trust_store: TrustStore, context: ssl.SSLContext) -> None:
         self.peer = peer
         self.connection: ClientConnection | None = None
-        self.calls: dict[int, tuple[Method[Any, Any], Callable[[Any], None]]] = {}
+        self.calls: dict[int, tuple[Method[Any, Any], Callable[[Any], None], bool]] = {}
         self.unsent_frames: dict[int, tuple[bytes, bytes]] = {}
         self.has_failed = False
         self.context = context
@@ -160,8 +155,14 @@ class Peer:
     """Calls wait for the first connection attempt. After a failure they fail at once until it reconnects."""
 
     def __init__(
-        self, identity: Identity, address: str, trust_store: TrustStore, context: ssl.SSLContext
+        self,
+        identity: Identity,
+        address: str,
+        trust_store: TrustStore,
+        context: ssl.SSLContext,
+        flusher: Flusher,
     ) -> None:
+        self.flusher = flusher
         self.identity = identity
         self.name = identity.name
         self.address = address
@@ -177,6 +178,16 @@ class Peer:
     @property
     def is_connected(self) -> bool:
         return self._channels[0].connection is not None
+
+    def record_round_trip(self, sample_s: float) -> None:
+        """Queueing only adds to a sample, so the estimate follows low samples fast and high ones slowly."""
+        excess_s = sample_s - self.round_trip_s
+        if not self.round_trip_s:
+            self.round_trip_s = min(max(excess_s, 1e-6), 0.1)
+        elif excess_s < 0:
+            self.round_trip_s += 0.5 * max(excess_s, -self.round_trip_s)
+        elif excess_s > 0:
+            self.round_trip_s += 0.05 * min(excess_s, 0.02)
 
     def connect(self) -> None:
         self._channels[0].start()
@@ -202,25 +213,23 @@ class Peer:
         body: bytes,
         timeout_s: float,
         callback: Callable[[ReplyT | TenbridgeError], None],
+        is_timed: bool = True,
     ) -> int:
         """Send the encoded request. `callback` runs once, never synchronously, unless the call is cancelled.
 
-        No timer is set: the caller must call `cancel_call` when it stops waiting.
+        No timer is set: the caller must call `cancel_call` when it stops waiting. Only a call that
+        `is_timed` contributes to `round_trip_s`.
         """
         channel = self._channels[method.bulk]
         call_id = (next(self._call_ids) & 0xFFFFFFFF) | method.bulk
-        channel.calls[call_id] = (method, callback)
+        channel.calls[call_id] = (method, callback, is_timed)
         header = HEADER.pack(len(body), REQUEST, method.code, call_id, max(timeout_s, 0), read_clock())
         connection = channel.connection
         error: TenbridgeError
         if len(body) > MAX_FRAME_BYTES:
             error = RequestTooLargeError(f"request of {len(body)} bytes exceeds {MAX_FRAME_BYTES} bytes")
         elif connection is not None and not connection.is_congested:
-            if self.paced_reader is None:
-                connection.send_frame(header, body)
-            else:
-                # A search's request to one site need not wait for its requests to the others.
-                connection.write_frame(header + body)
+            connection.send_frame(header, body)
             return call_id
         elif connection is not None or len(channel.unsent_frames) >= MAX_UNSENT_CALLS:
             error = OverloadedError(f"the send queue to {self.name} is full")

@@ -22,6 +22,7 @@ from tenbridge.errors import (
 from tenbridge.protocol.method import Caller, Identity, Method, classify_caller
 from tenbridge.security.tls import TrustStore
 from tenbridge.transport.connection import Connection
+from tenbridge.transport.flushing import Flusher
 from tenbridge.transport.frames import CANCEL, ERROR, HEADER, NOTIFICATION, REPLY, REQUEST, encode_error
 from tenbridge.transport.paced_reader import PacedReader
 
@@ -84,10 +85,7 @@ class IncomingCall:
         connection = self._connection
         if connection.calls.pop(self._call_id, None) is not None:
             header = HEADER.pack(len(body), kind, 0, self._call_id, 0, read_clock() + self._clock_offset)
-            if connection.calls:
-                connection.send_frame(header, body)
-            else:
-                connection.write_frame(header + body)
+            connection.send_frame(header, body)
 
     def report_cancellation(self) -> None:
         on_cancel, self.on_cancel = self.on_cancel, None
@@ -101,7 +99,8 @@ CallHandler = Callable[[IncomingCall, Any], None]
 class Dispatcher:
     """The methods that one process serves."""
 
-    def __init__(self, identity: Identity, paced_reader: PacedReader) -> None:
+    def __init__(self, identity: Identity, paced_reader: PacedReader, flusher: Flusher) -> None:
+        self.flusher = flusher
         self.identity = identity
         self.paced_reader = paced_reader
         self.handlers: dict[int, tuple[Method[Any, Any], CallHandler]] = {}
@@ -136,7 +135,7 @@ class ServerConnection(Connection):
     unhandled_frames: list[tuple[IncomingCall, int | None, int, bytes]]
 
     def __init__(self, trust_store: TrustStore, context: ssl.SSLContext, dispatcher: Dispatcher) -> None:
-        super().__init__(trust_store, context)
+        super().__init__(trust_store, context, dispatcher.flusher)
         self.calls: dict[int, IncomingCall] = {}
         self._dispatcher = dispatcher
         self._permitted: dict[int, tuple[Method[Any, Any], CallHandler]] = {}
