@@ -1,35 +1,94 @@
 import asyncio
-from types import SimpleNamespace
 
 import pytest
 
-from tenbridge.gateway.hits import DocumentChangedError, fetch_omitted_documents, list_omitted_ids
+from tenbridge.clock import read_clock
+from tenbridge.errors import UnreachableError
+from tenbridge.gateway.hits import fetch_own_documents
 from tenbridge.index.hits import select_hits
-from tenbridge.protocol.documents import Document, GetReply
+from tenbridge.protocol.documents import Document
+from tenbridge.protocol.method import Identity
+from tenbridge.protocol.search import SearchOptions
 from tenbridge.search.engine import SearchResult
+from tenbridge.search.scatter import Outcome
+from tenbridge.search.sites import SiteRoutes
 from tests.index.support import IndexedShards, create_vectors
+from tests.search.support import FakeNetwork
+
+SITE = "site-00"
 
 
-@pytest.mark.parametrize("change", ["none", "overwrite", "delete"])
-def test_a_fetched_document_must_be_the_revision_that_was_scored(tmp_path, change):
-    shards = IndexedShards(tmp_path, 16, shards=(0, 1))
-    shards.add_vectors(create_vectors(40, 16, seed=1))
-    block = shards.index.search(shards.get_snapshots(), create_vectors(2, 16, seed=2), [30, 30], True)
-    hits = select_hits([block], [30, 30])[1]
-    revisions = {each: row + 1 for ids in shards.ids.values() for row, each in enumerate(ids)}
-    outcome = SimpleNamespace(covered_sites=["own"], documents={}, own_block=block, limits=[30, 30])
-    result = SearchResult(outcome, hits, None, deadline=0)
+class Batch:
+    """Two queries with 30 hits each at the own site, whose reply had no documents."""
 
-    async def get_document(method, request, timeout_s, shard):
-        if change == "none" or request.id != hits[-1][1]:
-            return GetReply(Document(request.id, "scored"), revisions[request.id])
-        return GetReply(Document(request.id, "newer"), 99) if change == "overwrite" else GetReply(None, 0)
+    def __init__(self, directory):
+        self.shards = IndexedShards(directory, 16, shards=(0, 1))
+        self.shards.add_vectors(create_vectors(100, 16, seed=1))
+        queries, limits = create_vectors(2, 16, seed=2), [30, 30]
+        block = self.shards.index.search(self.shards.get_snapshots(), queries, limits, True)
+        self.hits = select_hits([block], limits)
+        self.outcome = Outcome(
+            None, limits, self.hits, [SITE], {}, block, None, [], [], [], read_clock() + 60
+        )
+        network = FakeNetwork(Identity(SITE, "gateway", "gateway"), 1, lambda _: self.read_rows)
+        self.peers = network.sites[SITE]
+        self.routes = SiteRoutes(network, network.consortium, SearchOptions())
 
-    site = SimpleNamespace(entry=SimpleNamespace(name="own", shard_count=2), call_any=get_document)
-    fetch = fetch_omitted_documents(site, result, list_omitted_ids(result, "own"))
-    if change == "none":
-        asyncio.run(fetch)
-        assert list_omitted_ids(result, "own") == []
-    else:
-        with pytest.raises(DocumentChangedError):
-            asyncio.run(fetch)
+    def read_rows(self, request):
+        ids = self.shards.ids
+        return [
+            Document(ids[shard][row], f"{shard}/{row}") for shard, rows in request.items() for row in rows
+        ]
+
+    def fetch_documents(self, timeout_s=60):
+        async def fetch_all():
+            results = [SearchResult(self.outcome, each, None, read_clock() + timeout_s) for each in self.hits]
+            return await asyncio.gather(*(fetch_own_documents(self.routes, SITE, each) for each in results))
+
+        return asyncio.run(fetch_all())
+
+    def check_documents(self):
+        texts = {
+            each: f"{shard}/{row}" for shard, ids in self.shards.ids.items() for row, each in enumerate(ids)
+        }
+        expected = {hit[1]: texts[hit[1]] for hits in self.hits for hit in hits}
+        assert {each.id: each.text for each in self.outcome.documents[SITE].values()} == expected
+
+
+@pytest.fixture
+def batch(tmp_path):
+    return Batch(tmp_path)
+
+
+def test_queries_of_a_batch_share_one_request_for_the_scored_rows(batch):
+    assert batch.fetch_documents() == [True, True]
+    batch.check_documents()
+    assert len(batch.peers[0].requests) == 1
+
+
+@pytest.mark.parametrize("reply", [None, [], UnreachableError("down")], ids=["silent", "behind", "down"])
+def test_another_replica_supplies_the_documents(batch, reply):
+    batch.peers[0].handler = batch.peers[1].handler = lambda _: reply
+    assert batch.fetch_documents() == [True, True]
+    batch.check_documents()
+    assert not any(peer.open_calls for peer in batch.peers)
+
+
+def test_replies_at_their_size_limit_are_continued(batch):
+    for peer in batch.peers:
+        peer.handler = lambda request: batch.read_rows(request)[:4]
+    assert batch.fetch_documents() == [True, True]
+    batch.check_documents()
+
+
+def test_removed_row_fails_only_the_query_that_has_it(batch):
+    removed_id = min({hit[1] for hit in batch.hits[1]} - {hit[1] for hit in batch.hits[0]})
+    for peer in batch.peers:
+        peer.handler = lambda request: [each for each in batch.read_rows(request) if each.id != removed_id]
+    assert batch.fetch_documents() == [True, False]
+
+
+def test_query_stops_waiting_at_its_own_deadline(batch):
+    for peer in batch.peers:
+        peer.handler = lambda _: None
+    assert batch.fetch_documents(timeout_s=0.01) == [False, False]

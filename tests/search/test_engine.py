@@ -80,10 +80,16 @@ class Gateway:
         return [request for peer in self.network.sites[site] for request in peer.requests]
 
 
-@pytest.fixture
-def run_scenario(indexed_shards):
+@pytest.fixture(params=["timed", "untimed"])
+def run_scenario(indexed_shards, request, monkeypatch):
+    """Under load, most batches are untimed, and their first attempts bypass `Fanout`."""
+
     async def run(scenario):
-        await scenario(Gateway(indexed_shards))
+        gateway = Gateway(indexed_shards)
+        if request.param == "untimed":
+            monkeypatch.setattr(gateway.engine.routes.pacer, "open_batch", lambda _: False)
+            gateway.versions.site_versions.update(gateway.site_versions)
+        await scenario(gateway)
 
     return lambda scenario: asyncio.run(run(scenario))
 

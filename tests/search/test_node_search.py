@@ -2,6 +2,7 @@ import asyncio
 import itertools
 import math
 import threading
+from dataclasses import replace
 from types import SimpleNamespace
 
 import numpy as np
@@ -37,6 +38,7 @@ from tests.index.support import create_vectors
 from tests.search.support import FakeNetwork, create_record
 
 QUERY = create_vectors(1, 16, seed=7)
+BATCH = QueryBatch(1, "digest-1", QUERY.tobytes(), (10,), SearchOptions())
 
 
 class FakeReplica:
@@ -369,5 +371,33 @@ def test_merged_search_runs_until_its_last_caller_cancels(run_scenario):
         assert any(peer.open_calls for peer in peers)
         calls[1].cancel()
         assert not any(peer.open_calls for peer in peers)
+
+    run_scenario(scenario)
+
+
+@pytest.mark.parametrize("has_private_row", [False, True])
+def test_own_search_joins_a_foreign_scan_and_still_finds_private_rows(run_scenario, has_private_row):
+    async def scenario(node):
+        node.network.paced_reader.interval_s = 1_000
+        best_shard, best_row = list_hit_rows(
+            node.answer(SimpleNamespace(shards=[0, 1], batch=BATCH))[0].block
+        )[0]
+        if has_private_row:
+            rows = node.replicas[best_shard].rows
+            liveness = rows.liveness.copy()
+            liveness[best_row >> 3] ^= 1 << (best_row & 7)
+            node.replicas[best_shard].shared_rows = replace(
+                rows, liveness=liveness, live_count=rows.live_count - 1
+            )
+        own_call = node.network.start_incoming_call(
+            SEARCH_SITE, SiteRequest(BATCH, omits_documents=True), "site-00"
+        )
+        await asyncio.sleep(0.01)
+        assert own_call.is_open
+        foreign, own = await asyncio.gather(node.start_search().future, own_call.future)
+        node.check_reply(own)
+        assert (own.documents, list_hit_rows(own.block)[0]) == ([], (best_shard, best_row))
+        assert list_hit_rows(foreign.block) == [(0, 0)]
+        assert (select_hits([foreign.block], [1])[0][0][1] != node.expected_ids[0]) == has_private_row
 
     run_scenario(scenario)

@@ -20,7 +20,7 @@ from tenbridge.protocol.api import (
     PutDocumentResponse,
     TrainingPairLine,
 )
-from tenbridge.protocol.documents import GET_DOCUMENT, GetReply, GetRequest, compute_shard
+from tenbridge.protocol.documents import GET_DOCUMENT, GetRequest, compute_shard
 from tenbridge.transport.network import SiteClient
 from tenbridge.web.json import JSON_MEDIA_TYPE, create_json_response, decode_json
 from tenbridge.web.routes import Route, annotate_request
@@ -30,11 +30,6 @@ READ_TIMEOUT_S = 5.0
 MAX_AUDITED_IDS = 1_000
 # The id may hold slashes and line breaks.
 _DOCUMENT_PATH = r"/v1/documents/{id:[\s\S]+}"
-
-
-async def fetch_document(site: SiteClient, document_id: str, timeout_s: float) -> GetReply:
-    shard = compute_shard(document_id, site.entry.shard_count)
-    return await site.call_any(GET_DOCUMENT, GetRequest(shard, document_id), timeout_s, shard)
 
 
 def _read_path_id(request: web.Request) -> str:
@@ -167,7 +162,8 @@ class DocumentRoutes:
 
     async def _get_document(self, request: web.Request) -> web.Response:
         document_id = _read_path_id(request)
-        reply = await fetch_document(self._site, document_id, READ_TIMEOUT_S)
+        shard = compute_shard(document_id, self._site.entry.shard_count)
+        reply = await self._site.call_any(GET_DOCUMENT, GetRequest(shard, document_id), READ_TIMEOUT_S, shard)
         if reply.document is None:
             raise NotFoundError(f"id={document_id!r} names no document of this site")
         metadata = msgspec.json.decode(reply.document.metadata)

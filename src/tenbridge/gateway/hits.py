@@ -1,54 +1,46 @@
 """Turns a search's merged (site, id, score) lists into hits with their documents."""
 
-import asyncio
-
 import msgspec
 
-from tenbridge.clock import read_clock
-from tenbridge.errors import UnavailableError
-from tenbridge.gateway.document_routes import fetch_document
 from tenbridge.index.hits import list_hit_rows, select_hits
 from tenbridge.protocol.api import Hit, SearchRequest
+from tenbridge.search.document_fetch import DocumentFetch
 from tenbridge.search.engine import SearchResult
 from tenbridge.search.scatter import Outcome, RankedId
+from tenbridge.search.sites import SiteRoutes
 from tenbridge.terms.conditions import get_case_id
-from tenbridge.transport.network import SiteClient
 
-MAX_CONCURRENT_FETCHES = 16
+# The part of the engine's deadline margin that a partial answer may spend on its documents.
+FETCH_GRACE_S = 0.035
 
 _decode_metadata = msgspec.json.Decoder(dict).decode
 
 
-class DocumentChangedError(UnavailableError):
-    """A hit's document was overwritten or deleted between the scan and its fetch."""
+async def fetch_own_documents(routes: SiteRoutes, own_site: str, result: SearchResult) -> bool:
+    """Add the scored revisions that the own site's reply omitted to the outcome, for the whole batch.
 
-
-def list_omitted_ids(result: SearchResult, own_site: str) -> list[str]:
-    """Return the own site's hits for whose documents its reply had no room."""
-    sites, documents = result.outcome.covered_sites, result.outcome.documents.get(own_site, {})
-    if own_site not in sites:
-        return []
-    own_index = sites.index(own_site)
-    hits = result.hits + result.identifier_hits if result.identifier_hits else result.hits
-    return [hit[1] for hit in hits if hit[0] == own_index and hit[1] not in documents]
-
-
-async def fetch_omitted_documents(site: SiteClient, result: SearchResult, document_ids: list[str]) -> None:
-    """Add the revisions that were scored to the outcome, or raise DocumentChangedError."""
+    Returns False if one of this query's is missing, as after an overwrite or a delete since the scan.
+    """
     outcome = result.outcome
-    documents = outcome.documents.setdefault(site.entry.name, {})
-    # Both lists follow the block, in which an id and its row first appear together.
-    scanned_ids = [hit[1] for hits in select_hits([outcome.own_block], outcome.limits) for hit in hits]
-    rows = dict(zip(dict.fromkeys(scanned_ids), list_hit_rows(outcome.own_block), strict=True))
-    for start in range(0, len(document_ids), MAX_CONCURRENT_FETCHES):
-        ids = document_ids[start : start + MAX_CONCURRENT_FETCHES]
-        replies = await asyncio.gather(
-            *(fetch_document(site, each, result.deadline - read_clock()) for each in ids)
+    hits = result.hits + result.identifier_hits if result.identifier_hits else result.hits
+    if not outcome.own_block:
+        return True
+    own_index = outcome.covered_sites.index(own_site)
+    documents = outcome.documents.setdefault(own_site, {})
+    omitted_ids = {hit[1] for hit in hits if hit[0] == own_index and hit[1] not in documents}
+    if not omitted_ids:
+        return True
+    if outcome.document_fetch is None:
+        # Both lists follow the block, in which an id and its row first appear together.
+        scanned_ids = [hit[1] for each in select_hits([outcome.own_block], outcome.limits) for hit in each]
+        rows = dict(zip(dict.fromkeys(scanned_ids), list_hit_rows(outcome.own_block), strict=True))
+        ids = {hit[1] for each in outcome.hits for hit in each if hit[0] == own_index}
+        omitted_rows = {each: rows[each] for each in ids - documents.keys()}
+        outcome.document_fetch = DocumentFetch(
+            routes, omitted_rows, documents, outcome.deadline + FETCH_GRACE_S
         )
-        for document_id, reply in zip(ids, replies, strict=True):
-            if reply.document is None or reply.revision != rows[document_id][1] + 1:
-                raise DocumentChangedError(f"id={document_id!r} changed during the search")
-            documents[document_id] = reply.document
+    await outcome.document_fetch.wait(result.deadline + FETCH_GRACE_S)
+    return omitted_ids <= documents.keys()
 
 
 def create_hits(

@@ -7,12 +7,7 @@ from aiohttp import web
 from tenbridge.audit.origins import SearchAuditor
 from tenbridge.clock import read_clock
 from tenbridge.errors import LimitExceededError, TenbridgeError
-from tenbridge.gateway.hits import (
-    DocumentChangedError,
-    create_hits,
-    fetch_omitted_documents,
-    list_omitted_ids,
-)
+from tenbridge.gateway.hits import create_hits, fetch_own_documents
 from tenbridge.gateway.parsing import check_query
 from tenbridge.limits import MAX_BATCH_K
 from tenbridge.protocol.api import (
@@ -132,12 +127,9 @@ class SearchRoute:
         """A score is never shown beside another revision's text. The deadline ends the repetitions."""
         while True:
             result = await self._engine.search(search, arrival_time, origin)
-            try:
-                if omitted_ids := list_omitted_ids(result, self._site.entry.name):
-                    await fetch_omitted_documents(self._site, result, omitted_ids)
+            if await fetch_own_documents(self._engine.routes, self._site.entry.name, result):
                 return result
-            except DocumentChangedError:
-                self._metrics.reruns.inc()
+            self._metrics.reruns.inc()
 
 
 def _describe_response(response: SearchResponse) -> dict[str, object]:

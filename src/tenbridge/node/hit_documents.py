@@ -1,12 +1,16 @@
-"""The documents that a search reply carries beside its hits."""
+"""The documents of hits: those that a search reply carries, and those that a gateway asks for later."""
 
+import asyncio
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from functools import partial
 
 from tenbridge.index.hits import list_hit_rows, merge_hit_blocks
+from tenbridge.node.shards import LocalShards
 from tenbridge.protocol.documents import Document
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.terms.release import release_document
+from tenbridge.transport.network import IncomingCall
 
 DOCUMENT_READ_S = 20e-6
 DOCUMENTS_PER_READ = 128
@@ -55,10 +59,26 @@ def collect_documents(
     return [release_document(document, released_fields) for document in documents]
 
 
+def answer_row_read(shards: LocalShards, call: IncomingCall, rows_by_shard: dict[int, list[int]]) -> None:
+    """Serve `READ_ROWS`."""
+    readers = {shard: shards.get_replica(shard).state.store.read_live_documents for shard in rows_by_shard}
+    documents = _read_in_steps(rows_by_shard, readers)
+    if sum(map(len, rows_by_shard.values())) <= DOCUMENTS_PER_READ:
+        call.reply(limit_documents(documents))
+    else:
+        call.answer_in_task(partial(asyncio.to_thread, limit_documents, documents))
+
+
 def _read_hit_documents(block: bytes, readers: dict[int, DocumentReader]) -> Iterable[Document]:
     rows_by_shard: dict[int, list[int]] = {}
     for shard, row in list_hit_rows(block):
         rows_by_shard.setdefault(shard, []).append(row)
+    return _read_in_steps(rows_by_shard, {shard: readers[shard].read_documents for shard in rows_by_shard})
+
+
+def _read_in_steps(
+    rows_by_shard: dict[int, list[int]], readers: Mapping[int, Callable[[list[int]], list[Document]]]
+) -> Iterable[Document]:
     for shard, rows in rows_by_shard.items():
         for start in range(0, len(rows), DOCUMENTS_PER_READ):
-            yield from readers[shard].read_documents(rows[start : start + DOCUMENTS_PER_READ])
+            yield from readers[shard](rows[start : start + DOCUMENTS_PER_READ])

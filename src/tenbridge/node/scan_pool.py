@@ -47,7 +47,7 @@ class ScanPool:
             if is_last and not future.cancelled():
                 ordered_results = [each for _, each in sorted(results.items()) if each]
                 with contextlib.suppress(InvalidStateError):
-                    future.set_result(_join_results(ordered_results, request.with_documents))
+                    future.set_result(_join_results(ordered_results, request.is_own_site))
 
         with self._lock:
             self._queued_s += estimated_s
@@ -75,7 +75,7 @@ def _divide_batch(batch: QueryBatch, part_count: int) -> list[QueryBatch]:
     ]
 
 
-def _join_results(results: list[ShardResult], with_documents: bool) -> ShardResult:
+def _join_results(results: list[ShardResult], is_own_site: bool) -> ShardResult:
     """Only the own site's gateways can fetch a document that the reply omits."""
     if len(results) == 1:
         return results[0]
@@ -84,5 +84,5 @@ def _join_results(results: list[ShardResult], with_documents: bool) -> ShardResu
     documents = list({document.id: document for result in results for document in result.documents}.values())
     block = join_hit_blocks([result.block for result in results])
     return replace(
-        results[0], block=block, documents=limit_documents(documents) if with_documents else documents
+        results[0], block=block, documents=limit_documents(documents) if is_own_site else documents
     )

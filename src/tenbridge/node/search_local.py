@@ -61,11 +61,12 @@ def read_stall_fraction() -> float:
 class SearchPlan:
     """The shards of a request, by what each can do at this moment.
 
-    `released_fields` is None for the own site. `terms` is set if the batch needs the term index.
+    `released_fields` is None for whole documents. `terms` is set if the batch needs the term index.
     """
 
     released_fields: frozenset[str] | None
     shard_count: int
+    skips_private_rows: bool = False
     scan: PreparedScan | None = None
     terms: TermScan | None = None
     leases: list[ReadLease] = field(default_factory=list)
@@ -109,7 +110,8 @@ class LocalSearcher:
             batch.sha256,
             batch.options.exact,
             bool(batch.identifiers),
-            request.with_documents,
+            request.is_own_site,
+            request.omits_documents,
             request.policy_revision,
             *shards,
         )
@@ -186,10 +188,12 @@ class LocalSearcher:
         """The lease is checked after the request arrived and before the liveness bitmap is read (P3)."""
         batch, local = request.batch, self._shards
         version = batch.version
-        plan = SearchPlan(None if request.with_documents else local.policy.released_fields, local.shard_count)
+        plan = SearchPlan(None if request.is_own_site else local.policy.released_fields, local.shard_count)
         selection = batch.options.selection
         if selection is not None and plan.released_fields is not None:
             selection = restrict_selection(selection, plan.released_fields)
+        if request.omits_documents:
+            plan.released_fields = NO_FIELDS
         needs_terms = selection is not None or bool(batch.identifiers)
         needs_readers = plan.released_fields != NO_FIELDS or (
             selection is not None and selection.needs_documents
@@ -233,7 +237,8 @@ class LocalSearcher:
                     plan.failures.append(ShardResult([shard], failure="incomplete"))
                     continue
                 term_views[shard] = term_view
-            plan.snapshots[shard] = rows if request.with_documents else replica.shared_rows
+            plan.snapshots[shard] = rows if request.is_own_site else replica.shared_rows
+            plan.skips_private_rows |= plan.snapshots[shard] is not rows
             plan.leases.append(replica.log.lease)
             if needs_readers:
                 plan.readers[shard] = replica.open_reader()
@@ -291,6 +296,7 @@ def _scan_shards(batch: QueryBatch, plan: SearchPlan) -> ShardResult:
     except Exception:
         logger.exception("search failed: shards=%s version=%d", shards, batch.version)
         return ShardResult(shards, failure="incomplete")
+    is_withheld = plan.terms is not None and plan.terms.selection is NO_ROWS
     return ShardResult(
-        shards, block, documents, is_withheld=plan.terms is not None and plan.terms.selection is NO_ROWS
+        shards, block, documents, is_withheld=is_withheld, skips_private_rows=plan.skips_private_rows
     )

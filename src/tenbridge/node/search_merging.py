@@ -64,16 +64,16 @@ class MergedSearch:
 
     def split_result(
         self, block: bytes, documents: list[Document]
-    ) -> Iterator[tuple[IncomingCall, bytes, list[Document]]]:
+    ) -> Iterator[tuple[Member, bytes, list[Document]]]:
         """Yield each member's own hits, and only the documents of those hits."""
         if len(self.members) == 1 or not block:
-            yield from ((call, block, documents) for call, _ in self.members)
+            yield from ((member, block, documents) for member in self.members)
             return
         offsets = list_query_offsets(block)
         documents_by_id = {document.id: document for document in documents}
         query_start, identifier_start = 0, self.request.batch.query_count
-        for call, request in self.members:
-            batch = request.batch
+        for member in self.members:
+            batch = member.request.batch
             identifier_count = len(batch.identifiers)
             query_stop = query_start + len(batch.limits) - identifier_count
             identifier_stop = identifier_start + identifier_count
@@ -83,32 +83,46 @@ class MergedSearch:
             if documents_by_id:
                 ids = {hit[1] for hits in select_hits([part], batch.limits) for hit in hits}
                 documents = [documents_by_id[each] for each in ids & documents_by_id.keys()]
-            yield call, part, documents
+            yield member, part, documents
             query_start, identifier_start = query_stop, identifier_stop
 
 
 class SearchMerger:
-    """Calls `start_search` at the end of the event-loop turn, so merging adds no delay."""
+    """Calls `start_search` at the end of the event-loop turn, unless every request may wait longer."""
 
     def __init__(self, start_search: Callable[[MergedSearch], None]) -> None:
         self._start_search = start_search
         self._members: dict[Hashable, list[Member]] = {}
+        self._timer: asyncio.TimerHandle | None = None
 
-    def add_request(self, call: IncomingCall, request: ShardRequest) -> None:
+    def add_request(self, call: IncomingCall, request: ShardRequest, max_wait_s: float = 0.0) -> None:
         batch, options = request.batch, request.batch.options
         row_count = len(batch.limits)
         if options.exact or options.selection is not None or 2 * len(batch.identifiers) > row_count:
             self._start_search(MergedSearch([Member(call, request)]))
             return
-        if not self._members:
+        if max_wait_s:
+            if not self._members:
+                self._timer = asyncio.get_running_loop().call_later(max_wait_s, self._start_searches)
+        elif not self._members or self._timer is not None:
+            if self._timer is not None:
+                self._timer.cancel()
+                self._timer = None
             asyncio.get_running_loop().call_soon(self._start_searches)
         # With the row size in the key, a malformed batch cannot shift the rows of the others.
         row_size = len(batch.vectors) / row_count if row_count else None
-        key = (batch.version, batch.sha256, row_size, request.with_documents, request.policy_revision)
+        key = (
+            batch.version,
+            batch.sha256,
+            row_size,
+            request.is_own_site,
+            request.omits_documents,
+            request.policy_revision,
+        )
         self._members.setdefault(key, []).append(Member(call, request))
 
     def _start_searches(self) -> None:
-        groups, self._members = self._members, {}
+        groups, self._members, self._timer = self._members, {}, None
         for group in groups.values():
             members: list[Member] = []
             row_count = hit_count = 0

@@ -19,6 +19,10 @@ class SearchPacer:
         self._sample_time = read_clock()
         self._callers: list[str] = []
 
+    @property
+    def interval_s(self) -> float:
+        return self._reader.interval_s
+
     def record_batches(self, callers: list[str], seconds_per_query: float) -> None:
         self._callers += callers
         if (elapsed_s := read_clock() - self._sample_time) >= SAMPLE_INTERVAL_S:

@@ -174,10 +174,11 @@ class SiteSearch:
         request = ShardRequest(
             self._request.batch,
             [self._request.shards[unit] for unit in attempt.units],
-            self._request.with_documents,
+            self._request.is_own_site,
             is_hedge=kind is AttemptKind.HEDGE,
             wait_for_lease=kind is AttemptKind.RETRY,
             policy_revision=self._request.policy_revision,
+            omits_documents=self._request.omits_documents,
         )
         if attempt.target is context.routes.local_target:
             is_first = kind is AttemptKind.FIRST
@@ -265,9 +266,15 @@ class SiteSearch:
         if documents:
             hit_ids = {hit[1] for hits in select_hits([block], limits) for hit in hits}
             documents = [document for document in documents if document.id in hit_ids]
-        if self._request.with_documents:
+        if self._request.is_own_site:
             documents = limit_documents(documents)
-        return ShardResult(self._request.shards, block, documents, is_withheld=results[0].is_withheld)
+        return ShardResult(
+            self._request.shards,
+            block,
+            documents,
+            is_withheld=results[0].is_withheld,
+            skips_private_rows=any(result.skips_private_rows for result in results),
+        )
 
     def _fail_search(self) -> None:
         reason = combine_reasons("incomplete", *self._fanout.failures.values())

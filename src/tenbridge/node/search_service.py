@@ -12,6 +12,7 @@ from tenbridge.config import Consortium
 from tenbridge.errors import InvalidRequestError, OverloadedError
 from tenbridge.index.hits import clear_hit_rows
 from tenbridge.node.control import SiteControl
+from tenbridge.node.hit_documents import answer_row_read
 from tenbridge.node.lease_queue import LeaseWaitQueue
 from tenbridge.node.policy import PolicyService
 from tenbridge.node.search_local import LocalSearcher
@@ -31,6 +32,7 @@ from tenbridge.protocol.method import Empty, Identity
 from tenbridge.protocol.search import (
     GET_SEARCH_COUNTERS,
     PING_SEARCH,
+    READ_ROWS,
     SEARCH_SHARDS,
     SEARCH_SITE,
     QueryBatch,
@@ -77,6 +79,7 @@ class SearchService:
         self._routed_counts: Counter[str] = Counter()
         self._merger = SearchMerger(self._start_search)
         self._pacer = SearchPacer(network.paced_reader)
+        self._has_private_rows = False
         self._contexts: dict[bool, RouterContext] = {}
         is_mirror = len(self._local_shards) == site.shard_count
         min_delay_s = MIN_LOCAL_HEDGE_DELAY_S if is_mirror else MIN_SHARD_HEDGE_DELAY_S
@@ -86,6 +89,7 @@ class SearchService:
             self._contexts[exact] = RouterContext(network, routes, self._searcher, self._counters, tasks)
         network.register_callback(SEARCH_SITE, self._search_site)
         network.register_callback(SEARCH_SHARDS, self._search_shards)
+        network.register_callback(READ_ROWS, partial(answer_row_read, shards))
         network.register_callback(PING_SEARCH, lambda call, _: call.reply(Empty()))
         network.register_callback(GET_SEARCH_COUNTERS, lambda call, _: call.reply(self._counters))
 
@@ -96,16 +100,28 @@ class SearchService:
         # Shard 0 alone decides whether the site has retired a version, so a version probe asks only it.
         shards = self._all_shards if batch.limits else [0]
         # Text never leaves the site (P9). The certificate decides this, not the request.
-        with_documents = bool(batch.limits) and call.caller.site == self._site_name
+        is_own_site = bool(batch.limits) and call.caller.site == self._site_name
         # A refused member's version probes are still answered, because its P5 depends on them.
-        is_foreign = bool(batch.limits) and not with_documents
+        is_foreign = bool(batch.limits) and not is_own_site
         if is_foreign and not self._admit_foreign_batch(call.caller, site_request):
             call.reply(SiteReply(self._get_active_version(), failure="refused"))
             return
         if (routed_count := self._routed_counts[call.caller.site]) >= MAX_ROUTED_BATCHES_PER_SITE:
             raise OverloadedError(f"site={call.caller.site} has {routed_count} batches in progress")
-        revision = self._shards.policy.revision if is_foreign else None
-        self._merger.add_request(call, ShardRequest(batch, shards, with_documents, policy_revision=revision))
+        policy = self._shards.policy
+        omits_documents = is_own_site and site_request.omits_documents
+        if (
+            omits_documents
+            and self._pacer.interval_s
+            and not (self._has_private_rows or policy.released_fields)
+        ):
+            # The other sites' next scan gives the same hits, unless its result says otherwise.
+            request = ShardRequest(batch, shards, False, policy_revision=policy.revision)
+            self._merger.add_request(call, request, self._pacer.interval_s)
+            return
+        revision = policy.revision if is_foreign else None
+        request = ShardRequest(batch, shards, is_own_site, False, False, revision, omits_documents)
+        self._merger.add_request(call, request)
 
     def _start_search(self, search: MergedSearch) -> None:
         if search.request.policy_revision is not None:
@@ -214,13 +230,25 @@ class SearchService:
         if is_partly_valid and len(search.members) > 1:
             self._search_separately(search)
             return
-        block = clear_hit_rows(result.block) if result.block and not request.with_documents else result.block
+        if request.policy_revision is not None and failure is None:
+            self._has_private_rows = result.skips_private_rows
         version = self._get_active_version()
         utilization = self._meter.read_utilization(self._pacer.is_merging)
+        repeated_members = []
         with self._flusher:
-            for call, part, documents in search.split_result(block, result.documents):
-                call.reply(
+            for member, block, documents in search.split_result(result.block, result.documents):
+                if member.call.caller.site != self._site_name:
+                    block = block and clear_hit_rows(block)
+                elif result.skips_private_rows:
+                    repeated_members.append(member)
+                    continue
+                elif not request.is_own_site:
+                    documents = []
+                member.call.reply(
                     SiteReply(
-                        version, part, documents, failure, result.record, result.is_withheld, utilization
+                        version, block, documents, failure, result.record, result.is_withheld, utilization
                     )
                 )
+        for call, shared_request in repeated_members:
+            own_request = ShardRequest(shared_request.batch, request.shards, True, omits_documents=True)
+            self._merger.add_request(call, own_request)

@@ -16,6 +16,7 @@ MAX_BATCH_ROWS = 2 * MAX_BATCH_QUERIES
 # A purpose has at most 1,024 characters of up to four bytes.
 MAX_ORIGINS_BYTES = MAX_BATCH_QUERIES * (4 * 1024 + 64)
 
+_Row = Annotated[int, Meta(ge=0, lt=2**32)]
 _Hashes = Annotated[tuple[Annotated[int, Meta(ge=0)], ...], Meta(max_length=MAX_QUERY_BYTES // 4)]
 
 
@@ -64,12 +65,14 @@ class QueryBatch(Struct, frozen=True, array_like=True, gc=False):
 class SiteRequest(Struct, frozen=True, array_like=True, gc=False):
     """`record` is attached until the site reports that `batch.version` is active there.
 
-    `origins` is an encoded list of `audit.QueryOrigin`, one per query.
+    `origins` is an encoded list of `audit.QueryOrigin`, one per query. With `omits_documents`, the own site
+    sends hits only, and the gateway uses `READ_ROWS` for those that survive its merge.
     """
 
     batch: QueryBatch
     record: Signed | None = None
     origins: Annotated[bytes, Meta(max_length=MAX_ORIGINS_BYTES)] = b""
+    omits_documents: bool = False
 
 
 class SiteReply(Struct, frozen=True, array_like=True, gc=False):
@@ -95,14 +98,16 @@ class ShardRequest(Struct, frozen=True, array_like=True, gc=False):
     """A replica without a read lease reports `needs_lease`, unless `wait_for_lease` is set.
 
     `policy_revision` is set for another member's search, which only a node with that revision may serve.
+    `is_own_site` includes private rows and, unless `omits_documents` is set, the hits' whole documents.
     """
 
     batch: QueryBatch
     shards: list[int]
-    with_documents: bool
+    is_own_site: bool
     is_hedge: bool = False
     wait_for_lease: bool = False
     policy_revision: int | None = None
+    omits_documents: bool = False
 
 
 class ShardResult(Struct, frozen=True, array_like=True, gc=False):
@@ -115,6 +120,7 @@ class ShardResult(Struct, frozen=True, array_like=True, gc=False):
     record: Signed | None = None
     needs_lease: bool = False
     is_withheld: bool = False
+    skips_private_rows: bool = False
 
 
 class SearchCounters(Struct):
@@ -130,6 +136,8 @@ class SearchCounters(Struct):
 _GATEWAYS = Caller.OWN_GATEWAY | Caller.FOREIGN_GATEWAY
 SEARCH_SITE = Method("search_site", SiteRequest, SiteReply, _GATEWAYS)
 SEARCH_SHARDS = Method("search_shards", ShardRequest, list[ShardResult], Caller.OWN_NODE)
+# Takes rows by shard. The reply lacks rows that are not live at that node, and any beyond its size limit.
+READ_ROWS = Method("read_rows", dict[int, list[_Row]], list[Document], Caller.OWN_GATEWAY)
 # Returns a silent node to the rotation without risking a query on it.
 PING_SEARCH = Method("ping_search", Empty, Empty, _GATEWAYS | Caller.OWN_NODE)
 GET_SEARCH_COUNTERS = Method("get_search_counters", Empty, SearchCounters, Caller.OWN_GATEWAY)

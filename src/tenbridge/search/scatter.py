@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from functools import partial
 
 import msgspec
+from msgspec.structs import replace
 
 from tenbridge.clock import read_clock
 from tenbridge.errors import CorruptionError, TenbridgeError
@@ -15,6 +16,7 @@ from tenbridge.protocol.api import Coverage, MissingReason, MissingSite
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.search import SEARCH_SITE, QueryBatch, SearchOptions, SiteReply, SiteRequest
 from tenbridge.protocol.versions import RolloutRecord, Signed
+from tenbridge.search.document_fetch import DocumentFetch
 from tenbridge.search.driver import FanoutTimer
 from tenbridge.search.hedging import Attempt, AttemptKind, Fanout, classify_error, combine_reasons
 from tenbridge.search.metrics import SearchMetrics
@@ -29,6 +31,10 @@ logger = logging.getLogger(__name__)
 OVERDUE_FACTOR = 2
 # The share of its timeout that a query spends on unresponsive sites, if they cannot change its success.
 GRACE_FRACTION = 0.1
+# Among fewer sites, so many own hits survive the merge that a second request would save little reading.
+MIN_SITES_FOR_LATE_DOCUMENTS = 3
+# With less time, the margin between a partial answer and the client's deadline is too short for that request.
+MIN_LATE_DOCUMENTS_TIMEOUT_S = 0.8
 
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -36,12 +42,12 @@ _encode = msgspec.msgpack.Encoder().encode
 RankedId = tuple[int, str, float]
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class Outcome:
     """`hits` holds up to `limits[i]` hits for query i of the batch. `documents` is keyed by site and id.
 
     `missing_probes` are the sites outside a site filter that have not confirmed the version. All other
-    fields describe the searched sites.
+    fields describe the searched sites. `deadline` is the batch's latest.
     """
 
     record: RolloutRecord
@@ -54,6 +60,9 @@ class Outcome:
     missing_sites: list[MissingSite]
     missing_probes: list[MissingSite]
     withheld_sites: list[str]
+    deadline: float
+    # Shared by the batch's queries that lack a document of the own site.
+    document_fetch: DocumentFetch | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -103,6 +112,7 @@ class Scatter:
         searched_sites: frozenset[str] | None = None,
     ) -> None:
         self._context = context
+        self._start_time = read_clock()
         self._record = record
         self._batch = batch
         self._waiters = waiters
@@ -113,11 +123,15 @@ class Scatter:
             if searched_sites is None
             else (unit for unit, site in enumerate(self._sites) if site not in searched_sites)
         )
-        self._origins = origins
-        self._body = _encode(SiteRequest(batch, origins=origins))
+        omits_documents = (
+            batch.options.selection is None
+            and len(self._sites) - len(self._probed_units) >= MIN_SITES_FOR_LATE_DOCUMENTS
+            and min(waiter.deadline for waiter in waiters) - self._start_time >= MIN_LATE_DOCUMENTS_TIMEOUT_S
+        )
+        self._request = SiteRequest(batch, None, origins, omits_documents)
+        self._body = _encode(self._request)
         self._body_with_record: bytes | None = None
         self._replies: dict[int, SiteReply] = {}
-        self._start_time = read_clock()
         self._timeout_s = max(waiter.deadline for waiter in waiters) - self._start_time
         routes = context.routes
         self._timer = FanoutTimer(self._handle_timer, routes.pacer.reader.read_sockets)
@@ -168,9 +182,7 @@ class Scatter:
         if not needs_record:
             return self._body
         if self._body_with_record is None:
-            self._body_with_record = _encode(
-                SiteRequest(self._batch, versions.signed_record, origins=self._origins)
-            )
+            self._body_with_record = _encode(replace(self._request, record=versions.signed_record))
         return self._body_with_record
 
     def _track_first_attempts(self) -> None:
@@ -363,6 +375,7 @@ class Scatter:
             missing_sites,
             missing_probes,
             withheld_sites,
+            self._start_time + self._timeout_s,
         )
 
     def _drop_corrupt_replies(self) -> None:

@@ -12,6 +12,7 @@ from tenbridge.search.routing import Route, Target, create_hedge_policy
 from tenbridge.transport.network import Network, Peer
 
 MIN_SITE_HEDGE_DELAY_S = 0.02
+MIN_ROW_HEDGE_DELAY_S = 0.01
 # With 1% of the nodes paused, one batch in 20,000 finds more of 40 sites late than this.
 MIN_LATE_SITE_COUNT, LATE_SITE_SHARE = 4, 0.1
 # A first attempt and two hedges. More connections to every foreign site would gain nothing.
@@ -57,6 +58,14 @@ class SiteRoutes:
                 )
             self._routes[site.name] = Route([create_peer_target(peer) for peer in peers], self.policy, spread)
             self.peers.update((peer.name, peer) for peer in peers)
+        self.row_policy = create_hedge_policy(consortium.settings.max_hedges, MIN_ROW_HEDGE_DELAY_S, False)
+        own_site = consortium.get_site(gateway.site)
+        # For reads of the own site's documents, by shard. They share what searches know of silent nodes.
+        self.row_routes: list[Route] = []
+        for shard in range(own_site.shard_count):
+            names = {node.name for node in own_site.get_replica_nodes(shard)}
+            targets = [target for target in self._routes[gateway.site].targets if target.name in names]
+            self.row_routes.append(Route(targets, self.row_policy))
 
     def get_route(self, site: str) -> Route:
         """A member that the consortium file does not list yet gets a route without targets."""

@@ -189,6 +189,12 @@ class DocumentStore:
     def open_reader(self) -> DocumentReader:
         return DocumentReader(self._database, self._directory)
 
+    def read_live_documents(self, rows: Sequence[int]) -> list[Document]:
+        """Return the documents of those `rows` that are live now. Thread-safe."""
+        with translate_errors(self._directory):
+            records = _get_values(self._database, [_RECORD + _pack_number(row) for row in rows])
+        return [_decode_document(record) for record in records if record is not None]
+
     def read_result(self, key_epoch: int, key: bytes) -> list[Any] | None:
         """Return `[result]` if `key` was applied in this epoch or the previous one."""
         keys = [_RESULT + _pack_number(epoch) + key for epoch in (key_epoch, key_epoch - 1)]

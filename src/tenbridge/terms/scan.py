@@ -1,8 +1,9 @@
 """Scans of the rows that terms, filters and identifiers select. The vector index does all scoring."""
 
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass, replace
+from itertools import chain
 
 import numpy as np
 
@@ -50,25 +51,36 @@ class TermScan:
     snapshots: Snapshots
     views: Mapping[int, TermView]
     readers: Mapping[int, DocumentReader]
+    _segments: tuple[memoryview, ...] | None = None
+    # The identifier rows of the latest estimate that no shard holds, as at most sites.
+    _absent_identifiers: Collection[tuple[int, ...]] = ()
 
     def estimate_seconds(self, batch: QueryBatch) -> float:
         """Return the cost on top of an ordinary scan of the batch."""
         selection = self.selection
         hashes = [value for identifiers in batch.identifiers for value in identifiers]
-        seconds = _SECONDS_PER_UNBUILT_BYTE * sum(
-            [view.count_unbuilt_bytes() for view in self.views.values()]
-        )
-        seconds += _SECONDS_PER_LOOKUP * len(hashes)
+        seconds = _SECONDS_PER_LOOKUP * len(hashes)
+        if self._segments is None:
+            unbuilt_bytes = sum([view.count_unbuilt_bytes() for view in self.views.values()])
+            seconds += _SECONDS_PER_UNBUILT_BYTE * unbuilt_bytes
         if selection is not None:
             row_count = sum(rows.row_count for rows in self.snapshots.values())
             step_count = len(selection.clauses) + sum(map(len, selection.phrases))
             return seconds + _MIN_SELECTION_S + step_count * row_count * _SECONDS_PER_SELECTION_ROW
         if seconds < _MIN_SELECTION_S:
-            ranges = encode_word_ranges(hashes)
-            for shard, view in self.views.items():
-                if posting_bytes := native.count_posting_bytes(view.get_segments(), ranges):
+            if self._segments is None:
+                self._segments = tuple(chain(*[view.get_segments() for view in self.views.values()]))
+            absent_identifiers = set()
+            for identifiers in batch.identifiers:
+                if posting_bytes := native.count_posting_bytes(
+                    self._segments, encode_word_ranges(identifiers)
+                ):
+                    row_counts = [rows.row_count for rows in self.snapshots.values()]
                     seconds += posting_bytes * _SECONDS_PER_POSTING_BYTE
-                    seconds += self.snapshots[shard].row_count * _SECONDS_PER_BITMAP_ROW
+                    seconds += sum(row_counts[:posting_bytes]) * _SECONDS_PER_BITMAP_ROW
+                else:
+                    absent_identifiers.add(identifiers)
+            self._absent_identifiers = absent_identifiers
         return seconds
 
     def search(self, batch: QueryBatch) -> bytes:
@@ -77,16 +89,21 @@ class TermScan:
         size, excess_bytes = divmod(len(batch.vectors), len(limits))
         if not size or excess_bytes or len(batch.identifiers) > count:
             raise InvalidRequestError(f"vectors or identifiers does not fit limit_count={len(limits)}")
-        vectors = [batch.vectors[start : start + size] for start in range(0, len(batch.vectors), size)]
+        vectors = batch.vectors
         if self.selection is None:
             snapshots = self.snapshots
-            blocks = [self.ordinary_scan.search(batch.vectors[: count * size], limits[:count])]
+            blocks = [self.ordinary_scan.search(vectors[: count * size], limits[:count])]
         else:
             snapshots = self._apply_selection(self.selection)
-            blocks = self._rank_rows(snapshots, vectors[:count], limits[:count])
+            rows = [vectors[start : start + size] for start in range(0, count * size, size)]
+            blocks = self._rank_rows(snapshots, rows, limits[:count])
         for position, identifiers in enumerate(batch.identifiers, count):
+            if identifiers in self._absent_identifiers:
+                blocks.append(NO_HITS)
+                continue
             matches = self._narrow_rows(snapshots, encode_word_ranges(identifiers))
-            blocks += self._rank_rows(matches, [vectors[position]], (limits[position],))
+            vector = vectors[position * size : (position + 1) * size]
+            blocks += self._rank_rows(matches, [vector], (limits[position],))
         return join_hit_blocks(blocks)
 
     def _apply_selection(self, selection: Selection) -> Snapshots:

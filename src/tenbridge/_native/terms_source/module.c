@@ -165,13 +165,16 @@ static PyObject *bind_merge_segments(PyObject *Py_UNUSED(module), PyObject *argu
 /* Returns the posting bytes of the keys in `ranges`. With a `bitmap`, also sets their rows below `row_count`. */
 static size_t visit_ranges(const Segment *segments, size_t segment_count, const char *ranges, size_t range_bytes,
                            uint8_t *bitmap, size_t row_count) {
-    size_t posting_bytes = 0;
-    for (const Segment *segment = segments; segment < segments + segment_count; segment++) {
-        for (size_t offset = 0; offset + sizeof(KeyRange) <= range_bytes; offset += sizeof(KeyRange)) {
-            KeyRange range;
-            memcpy(&range, ranges + offset, sizeof range);
-            Key low = {range.field, range.low}, high = {range.field, range.high};
-            for (size_t index = find_key(segment, low);
+    size_t posting_bytes = 0, indexes[MAX_SEARCHED_SEGMENTS];
+    for (size_t offset = 0; offset + sizeof(KeyRange) <= range_bytes; offset += sizeof(KeyRange)) {
+        KeyRange range;
+        memcpy(&range, ranges + offset, sizeof range);
+        Key low = {range.field, range.low}, high = {range.field, range.high};
+        for (size_t i = 0; i < segment_count; i++) {
+            const Segment *segment = segments + i;
+            if (i % MAX_SEARCHED_SEGMENTS == 0)
+                find_key(segment, Py_MIN(segment_count - i, MAX_SEARCHED_SEGMENTS), low, indexes);
+            for (size_t index = indexes[i % MAX_SEARCHED_SEGMENTS];
                  index < segment->header.key_count && compare_keys(segment->keys[index], high) <= 0; index++) {
                 PostingReader reader = open_postings(segment, index);
                 posting_bytes += reader.end - reader.next;

@@ -18,14 +18,24 @@ bool open_segment(Segment *segment, const void *content, size_t size) {
     return true;
 }
 
-size_t find_key(const Segment *segment, Key key) {
-    size_t low = 0, high = segment->header.key_count;
-    while (low < high) {
-        size_t middle = (low + high) / 2;
-        if (compare_keys(segment->keys[middle], key) < 0) low = middle + 1;
-        else high = middle;
+/* The searches advance in step, so that their cache misses overlap. */
+void find_key(const Segment *segments, size_t segment_count, Key key, size_t *indexes) {
+    size_t sizes[MAX_SEARCHED_SEGMENTS], remaining = 0;
+    for (size_t i = 0; i < segment_count; i++) {
+        indexes[i] = 0;
+        remaining |= sizes[i] = segments[i].header.key_count;
     }
-    return low;
+    while (remaining) {
+        remaining = 0;
+        for (size_t i = 0; i < segment_count; i++) __builtin_prefetch(segments[i].keys + indexes[i] + sizes[i] / 2);
+        for (size_t i = 0; i < segment_count; i++) {
+            if (!sizes[i]) continue;
+            size_t half = sizes[i] / 2;
+            bool is_below = compare_keys(segments[i].keys[indexes[i] + half], key) < 0;
+            indexes[i] += is_below ? half + 1 : 0;
+            remaining |= sizes[i] = is_below ? sizes[i] - half - 1 : half;
+        }
+    }
 }
 
 static inline bool reserve_bytes(Buffer *buffer, size_t size) {

@@ -49,8 +49,10 @@ typedef struct {
 /* Returns false unless the sizes are consistent. Postings are checked as they are read. */
 bool open_segment(Segment *segment, const void *content, size_t size);
 
-/* Returns the index of the first key that is not below `key`. */
-size_t find_key(const Segment *segment, Key key);
+enum { MAX_SEARCHED_SEGMENTS = 128 };
+
+/* Sets `indexes[i]` to the first key of `segments[i]` that is not below `key`. */
+void find_key(const Segment *segments, size_t segment_count, Key key, size_t *indexes);
 
 static inline PostingReader open_postings(const Segment *segment, size_t key_index) {
     size_t start = segment->offsets[key_index], stop = segment->offsets[key_index + 1];
