@@ -23,6 +23,11 @@ SLOT_NAME = "tenbridge-job-slot"
 # A paused process keeps its slot, so the wait for one is bounded.
 MAX_SLOT_WAIT_S = 60.0
 SLOT_POLL_INTERVAL_S = 0.2
+# Above this, Linux no longer searches for an idle core when it wakes a thread.
+SATURATED_SHARE = 0.85
+BURST_POLL_INTERVAL_S = 0.2
+
+_LOAD_AVERAGE = os.open("/proc/loadavg", os.O_RDONLY)
 
 
 def _read_cpu_ticks() -> tuple[int, int]:
@@ -31,6 +36,10 @@ def _read_cpu_ticks() -> tuple[int, int]:
         user, nice, system, idle, io_wait, irq, soft_irq = map(int, file.readline().split()[1:8])
     foreground = user + system + irq + soft_irq
     return foreground, foreground + nice + idle + io_wait
+
+
+def _count_runnable_threads() -> int:
+    return int(os.pread(_LOAD_AVERAGE, 128, 0).split()[3].partition(b"/")[0])
 
 
 class MachineLoad:
@@ -51,6 +60,14 @@ class MachineLoad:
     async def pause_if_busy(self, duration_s: float) -> None:
         if self.is_busy():
             await asyncio.sleep(duration_s * random.uniform(0.5, 1.5))
+
+    async def wait_for_free_core(self, max_wait_s: float) -> None:
+        """Let a burst of foreground work pass."""
+        deadline = time.monotonic() + max_wait_s
+        while time.monotonic() < deadline and _count_runnable_threads() > SATURATED_SHARE * (
+            os.cpu_count() or 1
+        ):
+            await asyncio.sleep(BURST_POLL_INTERVAL_S * random.uniform(0.5, 1.5))
 
     @contextlib.asynccontextmanager
     async def hold_job_slot(self) -> AsyncIterator[None]:

@@ -10,6 +10,8 @@ from tenbridge.node.search_merging import Member, MergedSearch
 from tenbridge.node.search_pacing import READ_INTERVAL_S, SearchPacer
 from tenbridge.protocol.search import QueryBatch, SearchOptions, ShardRequest
 
+CALL = SimpleNamespace(caller=SimpleNamespace(site="other"))
+
 
 def create_batch(rows, identifiers=()):
     """Each row's vector is one letter."""
@@ -23,11 +25,11 @@ def create_block(vectors):
 
 def test_identifier_rows_return_to_their_batches():
     batches = [create_batch("abB", ((2,),)), create_batch("c"), create_batch("deDE", ((4,), (5,)))]
-    search = MergedSearch([Member(None, ShardRequest(batch, [0], False)) for batch in batches])
+    search = MergedSearch([Member(CALL, ShardRequest(batch, [0], False)) for batch in batches])
     merged = search.request.batch
     assert (merged.vectors, merged.identifiers) == (b"abcdeBDE", ((2,), (4,), (5,)))
     for batch, (_, block, _) in zip(
-        batches, search.split_result(create_block(merged.vectors), []), strict=True
+        batches, search.split_result(create_block(merged.vectors), [], "own"), strict=True
     ):
         assert "".join(hits[0][1] for hits in select_hits([block], batch.limits)).encode() == batch.vectors
 

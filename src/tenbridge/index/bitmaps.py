@@ -5,11 +5,28 @@ from numpy.typing import NDArray
 
 Bitmap = NDArray[np.uint8]
 
+# Up to this many bits, arithmetic on one integer costs less than a few NumPy calls.
+MAX_INTEGER_BITS = 16_384
+
+
+def read_bits(bitmap: Bitmap, start: int, stop: int) -> int:
+    """Return the bits in [start, stop), the first as the lowest. Bits beyond the bitmap are clear."""
+    content = bitmap.data[start >> 3 : (stop + 7) >> 3]
+    return int.from_bytes(content, "little") >> (start & 7) & (1 << stop - start) - 1
+
+
+def set_bit_range(bitmap: Bitmap, start: int, stop: int) -> None:
+    content = bitmap.data[start >> 3 : (stop + 7) >> 3]
+    bits = int.from_bytes(content, "little") | ((1 << stop - start) - 1) << (start & 7)
+    content[:] = bits.to_bytes(len(content), "little")
+
 
 def count_set_bits(bitmap: Bitmap, start: int, stop: int) -> int:
     """Count the set bits in [start, stop)."""
     if start >= stop:
         return 0
+    if stop - start <= MAX_INTEGER_BITS:
+        return read_bits(bitmap, start, stop).bit_count()
     content = bitmap[start >> 3 : (stop + 7) >> 3]
     excess_bits = int(content[0]) & ((1 << (start & 7)) - 1) | int(content[-1]) >> ((stop - 1 & 7) + 1) << 8
     word_bytes = len(content) & ~7

@@ -14,7 +14,15 @@ from numpy.typing import NDArray
 
 from tenbridge._native import scan
 from tenbridge.errors import InvalidRequestError
-from tenbridge.index.bitmaps import Bitmap, clear_bits, count_set_bits, get_bits, set_bits
+from tenbridge.index.bitmaps import (
+    MAX_INTEGER_BITS,
+    Bitmap,
+    clear_bits,
+    count_set_bits,
+    get_bits,
+    read_bits,
+    set_bit_range,
+)
 from tenbridge.index.mapping import HUGE_PAGE_BYTES, map_file
 from tenbridge.storage.rows import RowSnapshot
 
@@ -22,7 +30,8 @@ MAX_ROW_COUNT = 1 << 31
 _MIN_CAPACITY = 1 << 10
 _VERIFICATION_ROWS = 1 << 16
 _CHECKSUM_BYTES = 4
-_FLOAT16_EXPONENT_MASK = 0x7C00
+# Indexed by the high byte of a float16, which holds its exponent.
+_IS_NOT_FINITE = bytes(byte & 0x7C == 0x7C for byte in range(256))
 
 
 def get_vector_path(directory: Path, shard: int) -> Path:
@@ -55,26 +64,42 @@ class VectorColumn:
 
     def write_vectors(self, rows: NDArray[np.int64], vectors: NDArray[np.float16]) -> None:
         """Store the vectors of those `rows` that have none yet."""
-        if vectors.shape != (len(rows), self._dimension) or vectors.dtype != np.float16:
+        if self._prepare_write(vectors, len(rows), int(rows.min(initial=0)), int(rows.max(initial=0))):
+            is_new = ~get_bits(self._presence, rows)
+            rows, vectors = rows[is_new], np.ascontiguousarray(vectors[is_new])
+            for first_row, run in _split_runs(rows):
+                self._write_run(first_row, vectors[run])
+
+    def append_vectors(self, first_row: int, vectors: NDArray[np.float16]) -> None:
+        """Like `write_vectors` for consecutive rows, but much cheaper for a few that are all new."""
+        stop = first_row + len(vectors)
+        if read_bits(self._presence, first_row, stop):
+            self.write_vectors(np.arange(first_row, stop), vectors)
+        elif self._prepare_write(vectors, len(vectors), first_row, stop - 1):
+            self._write_run(first_row, vectors)
+
+    def _prepare_write(self, vectors: NDArray[np.float16], row_count: int, lowest: int, highest: int) -> bool:
+        """Validate the write and make room for it. Returns whether it has any rows."""
+        if vectors.shape != (row_count, self._dimension) or vectors.dtype != np.float16:
             raise InvalidRequestError(
                 f"vectors has shape={vectors.shape} and dtype={vectors.dtype}; "
-                f"expected shape={(len(rows), self._dimension)} and dtype=float16"
+                f"expected shape={(row_count, self._dimension)} and dtype=float16"
             )
-        if len(rows) == 0:
-            return
-        if rows.min() < 0 or rows.max() >= MAX_ROW_COUNT:
-            raise InvalidRequestError(f"rows={rows.min()}..{rows.max()} is outside 0..{MAX_ROW_COUNT - 1}")
-        if (vectors.view(np.uint16) & _FLOAT16_EXPONENT_MASK).max() == _FLOAT16_EXPONENT_MASK:
+        if row_count == 0:
+            return False
+        if lowest < 0 or highest >= MAX_ROW_COUNT:
+            raise InvalidRequestError(f"rows={lowest}..{highest} is outside 0..{MAX_ROW_COUNT - 1}")
+        if 1 in vectors.tobytes()[1::2].translate(_IS_NOT_FINITE):
             raise InvalidRequestError(f"vectors for shard={self._shard} has a component that is not finite")
-        self._reserve_rows(int(rows.max()) + 1)
-        is_new = ~get_bits(self._presence, rows)
-        rows, vectors = rows[is_new], np.ascontiguousarray(vectors[is_new])
-        for first_row, run in _split_runs(rows):
-            self._allocate_pages(first_row, run.stop - run.start)
-            checksums = scan.compute_checksums(vectors[run], self._row_bytes, first_row)
-            _write_fully(self._checksum_file, checksums, first_row * _CHECKSUM_BYTES)
-            _write_fully(self._vector_file, vectors[run].tobytes(), first_row * self._row_bytes)
-        set_bits(self._presence, rows)
+        self._reserve_rows(highest + 1)
+        return True
+
+    def _write_run(self, first_row: int, vectors: NDArray[np.float16]) -> None:
+        self._allocate_pages(first_row, len(vectors))
+        checksums = scan.compute_checksums(vectors, self._row_bytes, first_row)
+        _write_fully(self._checksum_file, checksums, first_row * _CHECKSUM_BYTES)
+        _write_fully(self._vector_file, vectors.tobytes(), first_row * self._row_bytes)
+        set_bit_range(self._presence, first_row, first_row + len(vectors))
 
     def read_vectors(self, rows: NDArray[np.int64]) -> tuple[NDArray[np.int64], NDArray[np.float16]]:
         rows = self._select_present_rows(rows)
@@ -111,8 +136,14 @@ class VectorColumn:
             complete
             and 0 <= snapshot.row_count - complete.row_count >= snapshot.live_count - complete.live_count
         ):
-            start = complete.row_count & ~7
-        return count_set_bits(self._compute_missing_bitmap(snapshot, start), 0, snapshot.row_count - start)
+            start = complete.row_count
+        stop = snapshot.row_count
+        if stop - start <= MAX_INTEGER_BITS:
+            return (
+                read_bits(snapshot.liveness, start, stop) & ~read_bits(self._presence, start, stop)
+            ).bit_count()
+        start &= ~7
+        return count_set_bits(self._compute_missing_bitmap(snapshot, start), 0, stop - start)
 
     def is_complete(self, snapshot: RowSnapshot) -> bool:
         if snapshot is not self._complete_snapshot and self.count_missing_rows(snapshot) == 0:
@@ -160,9 +191,10 @@ class VectorColumn:
 
     def _allocate_pages(self, first_row: int, row_count: int) -> None:
         """Read each page before it is written: a read fault allocates a huge page, and a write does not."""
-        vectors = self._vectors[first_row : first_row + row_count]
-        vectors[:: HUGE_PAGE_BYTES // self._row_bytes, 0].tobytes()
-        vectors[-1, -1].item()
+        stop = first_row + row_count
+        for row in range(first_row, stop, HUGE_PAGE_BYTES // self._row_bytes):
+            self._vectors.item(row, 0)
+        self._vectors.item(stop - 1, -1)
 
     def _verify_rows(self, checksums: NDArray[np.uint32]) -> None:
         for start in range(0, len(checksums), _VERIFICATION_ROWS):

@@ -16,6 +16,8 @@ Result = TypeVar("Result")
 
 _COUNT = struct.Struct("<I")
 NO_HITS = _COUNT.pack(1) + _COUNT.pack(0)
+# A block is this header, followed by any of the byte ranges that `list_query_offsets` delimits.
+encode_query_count = _COUNT.pack
 
 
 def merge_hit_blocks(blocks: Sequence[bytes], limits: Sequence[int]) -> bytes:
@@ -36,15 +38,6 @@ def list_hit_rows(block: bytes) -> list[tuple[int, int]]:
 def list_query_offsets(block: bytes) -> list[int]:
     """Return the byte offset of each query's hits, and then the size of the block."""
     return _call_parser(hits.list_offsets, block)
-
-
-def slice_hit_block(block: bytes, offsets: list[int], *ranges: tuple[int, int]) -> bytes:
-    """Return a block of the queries in `ranges`. `offsets` is the result of `list_query_offsets`."""
-    query_count, content = 0, b""
-    for start, stop in ranges:
-        query_count += stop - start
-        content += block[offsets[start] : offsets[stop]]
-    return _COUNT.pack(query_count) + content
 
 
 def join_hit_blocks(blocks: Sequence[bytes]) -> bytes:

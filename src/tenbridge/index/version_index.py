@@ -101,6 +101,11 @@ class VersionIndex:
         self._columns[shard].write_vectors(rows, vectors)
         self._last_write_time = read_clock()
 
+    def append_vectors(self, shard: int, first_row: int, vectors: NDArray[np.float16]) -> None:
+        """Like `write_vectors`, for consecutive rows."""
+        self._columns[shard].append_vectors(first_row, vectors)
+        self._last_write_time = read_clock()
+
     def read_vectors(
         self, shard: int, rows: NDArray[np.int64]
     ) -> tuple[NDArray[np.int64], NDArray[np.float16]]:

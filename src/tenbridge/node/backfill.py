@@ -10,7 +10,10 @@ so on disk, long after the version has been retired.
 """
 
 import asyncio
+from collections import defaultdict
+from collections.abc import Mapping
 from contextlib import suppress
+from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
@@ -27,8 +30,10 @@ from tenbridge.service import TaskSet
 from tenbridge.transport.network import Network
 
 BLOCK_ROWS = 1_024
+# The blocks awaited from one owner at a time. More only help a large backfill, and each is polled.
+MIN_BLOCKS_PER_OWNER, ROWS_PER_FURTHER_BLOCK = 2, 500_000
 # The owner answers within this time, if only to say that it is still embedding.
-PENDING_REPLY_S = 1.0
+PENDING_REPLY_S = 2.0
 PEER_TIMEOUT_S = 4.0
 # How long an owner may lag behind this node in opening the index or applying the rows.
 OWNER_GRACE_S = 3.0
@@ -85,30 +90,39 @@ class Backfill:
             self._embedder.check_disk_space(missing_count * (2 * model.dimension + OVERHEAD_BYTES_PER_ROW))
             self.problem = None
             async with asyncio.TaskGroup() as group:
+                slot_count = MIN_BLOCKS_PER_OWNER + missing_count // ROWS_PER_FURTHER_BLOCK
+                owner_slots = defaultdict[str, asyncio.Semaphore](partial(asyncio.Semaphore, slot_count))
                 for replica in replicas:
                     for first_block in range(len(replica.members)):
-                        group.create_task(self._fill_blocks(replica, model.sha256, first_block))
+                        group.create_task(self._fill_blocks(replica, model.sha256, first_block, owner_slots))
         except* (TenbridgeError, OSError) as errors:
             self.problem = f"the backfill of version {model.version} is waiting: {errors.exceptions[0]}"
             await asyncio.sleep(1)
         self._shards.report_change()
 
-    async def _fill_blocks(self, replica: ShardReplica, sha256: str, first_block: int) -> None:
+    async def _fill_blocks(
+        self,
+        replica: ShardReplica,
+        sha256: str,
+        first_block: int,
+        owner_slots: Mapping[str, asyncio.Semaphore],
+    ) -> None:
         """Fill every block that has the same owner as `first_block`."""
         owner_index = (first_block + replica.shard) % len(replica.members)
         rotation = replica.members[owner_index:] + replica.members[:owner_index]
-        for block in range(first_block, -(-replica.rows.row_count // BLOCK_ROWS), len(rotation)):
-            request = VectorRequest(
-                replica.shard, sha256, block, embed=True, generation=self._shards.generation.number
-            )
-            for name in rotation:
-                if not len(self._find_missing_rows(request)):
-                    break
-                if name == self._network.identity.name:
-                    await asyncio.shield(self._start_owned_block(request))
-                else:
-                    await self._copy_block(name, request)
-            await asyncio.sleep(0)
+        async with owner_slots[rotation[0]]:
+            for block in range(first_block, -(-replica.rows.row_count // BLOCK_ROWS), len(rotation)):
+                request = VectorRequest(
+                    replica.shard, sha256, block, embed=True, generation=self._shards.generation.number
+                )
+                for name in rotation:
+                    if not len(self._find_missing_rows(request)):
+                        break
+                    if name == self._network.identity.name:
+                        await asyncio.shield(self._start_owned_block(request))
+                    else:
+                        await self._copy_block(name, request)
+                await asyncio.sleep(0)
 
     def _find_missing_rows(self, request: VectorRequest) -> NDArray[np.int64]:
         rows = self._shards.get_replica(request.shard).rows
@@ -167,8 +181,6 @@ class Backfill:
         if request.generation != self._shards.generation.number:
             raise VersionNotReadyError(f"this node's rows are not those of generation={request.generation}")
         start = request.block * BLOCK_ROWS
-        # The receiver computes new checksums, so a damaged vector must not leave.
-        self._shards.discard_corrupt_vectors(request.sha256, request.shard, start, start + BLOCK_ROWS)
         if request.embed and not replica.log.get_status().caught_up:
             raise VersionNotReadyError(f"this replica of shard={request.shard} is catching up")
         if request.embed and len(self._find_missing_rows(request)):
@@ -177,6 +189,8 @@ class Backfill:
                 await asyncio.wait_for(asyncio.shield(task), PENDING_REPLY_S)
             if not task.done():
                 return VectorReply(is_pending=True)
+        # The receiver computes new checksums, so a damaged vector must not leave.
+        self._shards.discard_corrupt_vectors(request.sha256, request.shard, start, start + BLOCK_ROWS)
         live_rows = replica.rows.find_live_rows(start, start + BLOCK_ROWS)
         rows, vectors = self._embedder.require_index(request.sha256).read_vectors(request.shard, live_rows)
         return VectorReply(rows.tobytes(), vectors.tobytes())

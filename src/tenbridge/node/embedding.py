@@ -24,8 +24,9 @@ from tenbridge.transport.network import Network
 MAX_JOB_ROWS = 256
 MAX_THROTTLED_JOB_S = 0.15
 # On a busy machine a backfill is spread over this time, unless it would then be slower than this rate.
-BUSY_BACKFILL_S = 90.0
+BUSY_BACKFILL_S = 85.0
 MIN_BUSY_RATE = 300.0
+MAX_BUSY_DELAY_S = 3.0
 # Further jobs are read and transferred while the worker's threads are busy.
 JOBS_IN_FLIGHT = EMBED_JOB_THREAD_COUNT + 2
 # A build never takes the last of the disk from the log and the document store.
@@ -56,6 +57,7 @@ class RowEmbedder:
         self._encoder_rate_limit = settings.encoder_max_documents_per_s
         self._job_slots = asyncio.Semaphore(JOBS_IN_FLIGHT)
         self._next_start_time = 0.0
+        self._burst_lock = asyncio.Lock()
         self._loop_rate_limit = LoopRateLimit()
 
     def check_disk_space(self, required_bytes: int = 0) -> None:
@@ -102,10 +104,19 @@ class RowEmbedder:
         row_count = max(int(min(row_count, rate * MAX_THROTTLED_JOB_S)), 1)
         # Jobs keep their size here: most of the cost of a small one is its wake-ups.
         rate = min(rate, self._loop_rate_limit.update_rate())
-        if machine_load.is_busy():
-            replicas = self._shards.replicas.values()
-            owned_row_count = sum(replica.rows.live_count / len(replica.members) for replica in replicas)
-            rate = min(rate, max(owned_row_count / BUSY_BACKFILL_S, MIN_BUSY_RATE))
-        self._next_start_time = max(self._next_start_time, read_clock()) + row_count / rate
-        await asyncio.sleep(self._next_start_time - read_clock())
+        if not machine_load.is_busy():
+            self._next_start_time = max(self._next_start_time, read_clock()) + row_count / rate
+            await asyncio.sleep(self._next_start_time - read_clock())
+            return row_count
+        replicas = self._shards.replicas.values()
+        owned_row_count = sum(replica.rows.live_count / len(replica.members) for replica in replicas)
+        busy_rate = max(owned_row_count / BUSY_BACKFILL_S, MIN_BUSY_RATE)
+        # Only this pace is made up for after a delay. The other limits hold at every moment.
+        earliest_time = read_clock() - (MAX_BUSY_DELAY_S if 2 * busy_rate < rate else 0)
+        self._next_start_time = max(self._next_start_time, earliest_time) + row_count / min(rate, busy_rate)
+        start_time = self._next_start_time
+        await asyncio.sleep(start_time - read_clock())
+        if 2 * busy_rate < rate:
+            async with self._burst_lock:
+                await machine_load.wait_for_free_core(start_time + MAX_BUSY_DELAY_S / 2 - read_clock())
         return row_count

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from tenbridge.errors import TenbridgeError
-from tenbridge.index.hits import list_query_offsets, select_hits, slice_hit_block
+from tenbridge.index.hits import clear_hit_rows, encode_query_count, list_query_offsets, select_hits
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.search import MAX_BATCH_ROWS, QueryBatch, ShardRequest
 from tenbridge.transport.network import IncomingCall
@@ -63,11 +63,13 @@ class MergedSearch:
                 call.on_cancel = count_cancellation
 
     def split_result(
-        self, block: bytes, documents: list[Document]
+        self, block: bytes, documents: list[Document], own_site: str
     ) -> Iterator[tuple[Member, bytes, list[Document]]]:
-        """Yield each member's own hits, and only the documents of those hits."""
+        """Yield each member's hits and the documents of those hits. Only `own_site` gets row numbers."""
+        cleared_block = block if self.request.is_own_site or not block else clear_hit_rows(block)
         if len(self.members) == 1 or not block:
-            yield from ((member, block, documents) for member in self.members)
+            for member in self.members:
+                yield member, block if member.call.caller.site == own_site else cleared_block, documents
             return
         offsets = list_query_offsets(block)
         documents_by_id = {document.id: document for document in documents}
@@ -76,15 +78,16 @@ class MergedSearch:
             batch = member.request.batch
             identifier_count = len(batch.identifiers)
             query_stop = query_start + len(batch.limits) - identifier_count
-            identifier_stop = identifier_start + identifier_count
-            part = slice_hit_block(
-                block, offsets, (query_start, query_stop), (identifier_start, identifier_stop)
-            )
+            source = block if member.call.caller.site == own_site else cleared_block
+            part = encode_query_count(len(batch.limits)) + source[offsets[query_start] : offsets[query_stop]]
+            query_start = query_stop
+            if identifier_count:
+                part += source[offsets[identifier_start] : offsets[identifier_start + identifier_count]]
+                identifier_start += identifier_count
             if documents_by_id:
                 ids = {hit[1] for hits in select_hits([part], batch.limits) for hit in hits}
                 documents = [documents_by_id[each] for each in ids & documents_by_id.keys()]
             yield member, part, documents
-            query_start, identifier_start = query_stop, identifier_stop
 
 
 class SearchMerger:

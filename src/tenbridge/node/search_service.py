@@ -10,7 +10,6 @@ from msgspec.structs import replace
 from tenbridge.audit.log import AuditLog
 from tenbridge.config import Consortium
 from tenbridge.errors import InvalidRequestError, OverloadedError
-from tenbridge.index.hits import clear_hit_rows
 from tenbridge.node.control import SiteControl
 from tenbridge.node.hit_documents import answer_row_read
 from tenbridge.node.lease_queue import LeaseWaitQueue
@@ -236,13 +235,13 @@ class SearchService:
         utilization = self._meter.read_utilization(self._pacer.is_merging)
         repeated_members = []
         with self._flusher:
-            for member, block, documents in search.split_result(result.block, result.documents):
-                if member.call.caller.site != self._site_name:
-                    block = block and clear_hit_rows(block)
-                elif result.skips_private_rows:
-                    repeated_members.append(member)
-                    continue
-                elif not request.is_own_site:
+            for member, block, documents in search.split_result(
+                result.block, result.documents, self._site_name
+            ):
+                if not request.is_own_site and member.call.caller.site == self._site_name:
+                    if result.skips_private_rows:
+                        repeated_members.append(member)
+                        continue
                     documents = []
                 member.call.reply(
                     SiteReply(

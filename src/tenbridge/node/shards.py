@@ -173,14 +173,13 @@ class LocalShards:
 
     def _store_vectors(self, shard: int, first_row: int, row_count: int, vectors: dict[str, bytes]) -> None:
         """A vector that is not stored here counts as missing, and the backfill copies it from a peer."""
-        rows = np.arange(first_row, first_row + row_count)
         for sha256, index in self.indexes.items():
             try:
                 if len(self.replicas[shard].members) == 1:
                     # The only replica assigns row numbers again after it has lost the tail of its log.
-                    index.erase_vectors(shard, rows)
+                    index.erase_vectors(shard, np.arange(first_row, first_row + row_count))
                 if sha256 in vectors:
                     content = np.frombuffer(vectors[sha256], np.float16).reshape(row_count, -1)
-                    index.write_vectors(shard, rows, content)
+                    index.append_vectors(shard, first_row, content)
             except (OSError, InvalidRequestError) as error:
                 logger.warning("could not store vectors of shard=%d: %s", shard, error)

@@ -6,7 +6,6 @@ import logging
 import zlib
 from collections import defaultdict
 from collections.abc import Callable, Coroutine, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -28,6 +27,7 @@ from tenbridge.replication.replica import Replica, ReplicationStatus
 from tenbridge.replication.runtime import Result
 from tenbridge.replication.settings import LogLimits, Timing
 from tenbridge.replication.state_machine import StateMachine
+from tenbridge.replication.threads import ThreadPool
 
 __all__ = ["Replica", "ReplicationHost", "ReplicationStatus", "StateMachine"]
 
@@ -68,7 +68,7 @@ class ReplicationHost:
     ) -> None:
         self._send_payload = send
         self._clock_monitor = ClockMonitor(lease_duration_s)
-        self._executor = ThreadPoolExecutor(_THREADS_PER_GROUP * max(len(groups), 1), "replication")
+        self._threads = ThreadPool(_THREADS_PER_GROUP * max(len(groups), 1), "replication")
         self._loop: asyncio.AbstractEventLoop | None = None
         self._failure: BaseException | None = None
         self._failed = asyncio.Event()
@@ -102,7 +102,7 @@ class ReplicationHost:
             self._stop()
             await asyncio.gather(*self._tasks, return_exceptions=True)
             # The state machines must outlive the threads that use them.
-            await asyncio.to_thread(self._executor.shutdown)
+            await asyncio.to_thread(self._threads.join_threads)
             for replica in self.replicas.values():
                 with contextlib.suppress(OSError):  # Closing retries a write that has already failed.
                     replica.storage.close()
@@ -162,7 +162,7 @@ class ReplicationHost:
         task.add_done_callback(self._finish_task)
 
     async def run_blocking(self, function: Callable[..., Result], *arguments: object) -> Result:
-        return await asyncio.get_running_loop().run_in_executor(self._executor, function, *arguments)
+        return await self._threads.submit_call(function, *arguments)
 
     # Event-loop callbacks
 

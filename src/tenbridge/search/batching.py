@@ -10,16 +10,18 @@ from tenbridge.protocol.search import MAX_BATCH_QUERIES
 ItemT = TypeVar("ItemT")
 
 MIN_WINDOW_LIMIT_S = 0.003
-MAX_WINDOW_LIMIT_S = 0.04
-WINDOW_LIMIT_PER_SITE_S = 0.001
+MAX_WINDOW_LIMIT_S = 0.054
+WINDOW_LIMIT_PER_SITE_S = 0.00135
+# A hedge at the farthest site costs more than one round trip.
+ROUND_TRIP_FACTOR = 1.5
 # However few the sites are, a window may take half of their latency, up to this (journal/site-profile.md).
 SLOW_SITE_WINDOW_LIMIT_S = 0.012
 # The window follows the latency of the sites, as far as it exceeds that of an idle consortium.
 IDLE_LATENCY_S = 0.002
-WINDOW_PER_LATENCY = 3.0
+WINDOW_PER_LATENCY = 2.5
 # Queries wait only for this long after two of them overlapped, so a sequential client is never delayed.
 CONCURRENCY_MEMORY_S = 1.0
-READ_INTERVAL_PER_WINDOW = 0.125
+READ_INTERVAL_PER_WINDOW = 0.1
 # Bounds the size of a reply and the time that one batch takes from an event loop.
 MAX_BATCH_HITS = 2_000
 _LATENCY_SMOOTHING = 0.1
@@ -28,7 +30,7 @@ _MIN_TIMER_S = 0.001
 
 def compute_window_limit(site_count: int, round_trip_s: float) -> float:
     """Waiting saves more with more sites, and the round trip to the farthest takes from the same latency."""
-    limit_s = min(site_count * WINDOW_LIMIT_PER_SITE_S, MAX_WINDOW_LIMIT_S - round_trip_s)
+    limit_s = min(site_count * WINDOW_LIMIT_PER_SITE_S, MAX_WINDOW_LIMIT_S - ROUND_TRIP_FACTOR * round_trip_s)
     return max(limit_s, MIN_WINDOW_LIMIT_S)
 
 

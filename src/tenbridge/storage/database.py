@@ -1,6 +1,7 @@
 """Opening, copying and replacing one replica's RocksDB database."""
 
 import logging
+import os
 import shutil
 import threading
 import time
@@ -152,7 +153,7 @@ class DatabaseDirectory:
         sync_path(self._directory)
 
     def is_marked_corrupt(self) -> bool:
-        return (self.current_path / _CORRUPTION_MARKER).exists()
+        return os.access(f"{self._directory}/{self._generation}/{_CORRUPTION_MARKER}", os.F_OK)
 
     def quarantine_current(self) -> Path:
         """Start an empty generation. The damaged files are kept in case no peer has an intact copy."""

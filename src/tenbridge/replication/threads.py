@@ -1,0 +1,63 @@
+"""The threads of a node's disk work.
+
+`run_in_executor` passes each call through two futures, their locks and a semaphore. With cold caches that
+cost as much as the rest of a log write (journal/exchange-cost.md).
+"""
+
+import asyncio
+import threading
+from collections.abc import Callable
+from queue import SimpleQueue
+from typing import Any
+
+from tenbridge.replication.runtime import Result
+
+_Call = tuple[asyncio.Future[Any], Callable[..., object], tuple[object, ...]]
+
+
+class ThreadPool:
+    """Threads start on demand. A call runs to its end even if its future is cancelled."""
+
+    def __init__(self, max_thread_count: int, name: str) -> None:
+        self._max_thread_count = max_thread_count
+        self._name = name
+        self._calls: SimpleQueue[_Call | None] = SimpleQueue()
+        self._threads: list[threading.Thread] = []
+        self._open_count = 0
+
+    def submit_call(self, function: Callable[..., Result], *arguments: object) -> asyncio.Future[Result]:
+        future: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
+        if len(self._threads) <= self._open_count < self._max_thread_count:
+            thread = threading.Thread(target=self._run_calls, name=self._name, daemon=True)
+            thread.start()
+            self._threads.append(thread)
+        self._open_count += 1
+        self._calls.put((future, function, arguments))
+        return future
+
+    def join_threads(self) -> None:
+        """Block until all submitted calls have ended. The event loop must run meanwhile."""
+        for _ in self._threads:
+            self._calls.put(None)
+        for thread in self._threads:
+            thread.join()
+
+    def _run_calls(self) -> None:
+        while (call := self._calls.get()) is not None:
+            self._run_call(*call)
+            del call
+
+    def _run_call(
+        self, future: asyncio.Future[Any], function: Callable[..., object], arguments: tuple[object, ...]
+    ) -> None:
+        try:
+            result = function(*arguments)
+        except Exception as error:
+            future.get_loop().call_soon_threadsafe(self._finish_call, future, future.set_exception, error)
+        else:
+            future.get_loop().call_soon_threadsafe(self._finish_call, future, future.set_result, result)
+
+    def _finish_call(self, future: asyncio.Future[Any], settle: Callable[[Any], None], value: object) -> None:
+        self._open_count -= 1
+        if not future.cancelled():
+            settle(value)
