@@ -166,12 +166,17 @@ class SearchService:
             request = replace(request, shards=[shard for shard in shards if shard not in local_shards])
         calling_sites = [call.caller.site for call, _ in search.members]
 
-        def finish_search(result: ShardResult) -> None:
+        def release_counts() -> None:
+            # A member that is searched again after the result can still be cancelled.
             self._routed_counts.subtract(calling_sites)
+            calling_sites.clear()
+
+        def finish_search(result: ShardResult) -> None:
+            release_counts()
             self._send_replies(search, result)
 
         def cancel_search() -> None:
-            self._routed_counts.subtract(calling_sites)
+            release_counts()
             site_search.cancel()
 
         site_search = SiteSearch(context, request, stalled_shards, plan, search.deadline, finish_search)
