@@ -67,9 +67,13 @@ class Batcher(Generic[ItemT]):
             self._handle.cancel()
             self._handle = asyncio.get_running_loop().call_soon(self._flush_items)
 
+    def get_window(self, now: float) -> float:
+        """Return how long a new batch would stay open."""
+        return self.window_s if now < self._concurrency_expiry else 0.0
+
     def get_read_interval(self, now: float) -> float:
         """Return how long replies may wait in their sockets. They wait only while queries do."""
-        return READ_INTERVAL_PER_WINDOW * self.window_s if now < self._concurrency_expiry else 0.0
+        return READ_INTERVAL_PER_WINDOW * self.get_window(now)
 
     def record_latency(self, latency_s: float, window_limit_s: float) -> None:
         """`latency_s` runs from a dispatch to its replies, so it includes this process's own load."""

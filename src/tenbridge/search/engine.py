@@ -87,8 +87,17 @@ def count_required_sites(record: RolloutRecord, min_coverage: float | None) -> i
     return max(record.required, compute_required(len(record.members), min_coverage))
 
 
+def is_batched(request: SearchRequest) -> bool:
+    """Return whether `request` waits for the window of `SearchEngine.get_batch_window`."""
+    return _is_plain(request) and not request.exact
+
+
+def _is_plain(request: SearchRequest) -> bool:
+    return not request.terms and not request.filter and request.group_by is None
+
+
 def _create_scope(request: SearchRequest) -> _Scope:
-    if not request.terms and not request.filter and request.group_by is None:
+    if _is_plain(request):
         return _PLAIN_SCOPES[request.exact]
     return _Scope(SearchOptions(request.exact, create_selection(request)), read_site_filter(request))
 
@@ -112,6 +121,7 @@ class SearchEngine:
         self._batchers: dict[_Scope, Batcher[_Query]] = {
             scope: Batcher(partial(self._dispatch_batch, scope)) for scope in _PLAIN_SCOPES
         }
+        self._ordinary_batcher = self._batchers[_PLAIN_SCOPES[False]]
         self.create_routes(network, consortium)
         tasks.repeat(lambda: self.routes.ping_entry_nodes(), 0.1, "ping entry nodes")
         self._admission = AdmissionController()
@@ -131,10 +141,20 @@ class SearchEngine:
             self._contexts[scope.options.exact] = context
         self.routes = self._contexts[False].routes
 
+    def get_batch_window(self) -> float:
+        return self._ordinary_batcher.get_window(read_clock())
+
     async def search(
-        self, request: SearchRequest, arrival_time: float, origin: QueryOrigin | None = None
+        self,
+        request: SearchRequest,
+        arrival_time: float,
+        origin: QueryOrigin | None = None,
+        has_waited: bool = False,
     ) -> SearchResult:
-        """Return hits under one released version from enough sites, or raise an UnavailableError."""
+        """Return hits under one released version from enough sites, or raise an UnavailableError.
+
+        With `has_waited`, the request spent its batch window in its socket, so its batch leaves now.
+        """
         default_timeout_ms = DEFAULT_EXACT_TIMEOUT_MS if request.exact else DEFAULT_TIMEOUT_MS
         timeout_s = (request.timeout_ms or default_timeout_ms) / 1000
         deadline = arrival_time + timeout_s - min(DEADLINE_MARGIN_FRACTION * timeout_s, MAX_DEADLINE_MARGIN_S)
@@ -142,7 +162,7 @@ class SearchEngine:
             return await self._run_exact_query(request, origin, deadline)
         self._admission.admit_query(arrival_time)
         try:
-            return await self._run_query(request, origin, deadline)
+            return await self._run_query(request, origin, deadline, has_waited)
         finally:
             self._admission.release_query()
 
@@ -175,10 +195,9 @@ class SearchEngine:
             self._exact_query_count -= 1
 
     async def _run_query(
-        self, request: SearchRequest, origin: QueryOrigin | None, deadline: float
+        self, request: SearchRequest, origin: QueryOrigin | None, deadline: float, has_waited: bool = False
     ) -> SearchResult:
         scope, identifiers = _create_scope(request), hash_identifiers(request.query)
-        is_rerun = False
         while True:
             await self._wait_for_model(request.min_version or 0, deadline)
             future = asyncio.get_running_loop().create_future()
@@ -188,12 +207,12 @@ class SearchEngine:
             batcher.add_item(
                 query, 2 * request.k if identifiers else request.k, self._admission.in_flight_count > 1
             )
-            if is_rerun:
+            if has_waited:
                 batcher.end_window()
             if (answer := await query.future) is not None:
                 break
             self._metrics.reruns.inc()
-            is_rerun = True
+            has_waited = True
         outcome, index = answer
         self._check_coverage(outcome, scope.sites, request.min_coverage)
         version = outcome.record.active.version
@@ -294,7 +313,7 @@ class SearchEngine:
             if query.deadline <= dispatch_time and not query.future.done():
                 query.future.set_exception(DeadlineExceededError("timeout_ms elapsed before the fan-out"))
         queries = [query for query in queries if not query.future.done()]
-        self._paced_reader.interval_s = self._batchers[_PLAIN_SCOPES[False]].get_read_interval(dispatch_time)
+        self._paced_reader.interval_s = self._ordinary_batcher.get_read_interval(dispatch_time)
         try:
             if queries:
                 await self._encode_and_scatter(scope, queries, dispatch_time)

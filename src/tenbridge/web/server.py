@@ -3,13 +3,15 @@
 import asyncio
 import ssl
 from pathlib import Path
+from typing import cast
 
-from aiohttp import web
+from aiohttp import web, web_fileresponse
 from aiohttp.typedefs import Handler
 
 from tenbridge.clock import read_clock
 from tenbridge.config import split_address
 from tenbridge.errors import ConfigurationError
+from tenbridge.web.connection import ClientConnection
 
 KEEPALIVE_TIMEOUT_S = 300.0
 DRAIN_TIMEOUT_S = 7.0
@@ -20,6 +22,35 @@ CONNECTION_BACKLOG = 2048
 # The parser refuses a longer URL or header in plain text. Its default of 8,190 bytes is below the size of an
 # OIDC token with many groups.
 MAX_LINE_BYTES = 64 * 1024
+
+# Files must pass through `ClientConnection`, which encrypts them. AIOHTTP_NOSENDFILE sets this too.
+web_fileresponse.NOSENDFILE = True  # type: ignore[misc]
+
+
+def get_connection(request: web.Request) -> ClientConnection:
+    if (transport := request.transport) is None:
+        raise ConnectionResetError("the client has disconnected")
+    return cast(ClientConnection, transport)
+
+
+class _TlsSite(web.BaseSite):
+    def __init__(self, server: "HttpsServer", address: str) -> None:
+        super().__init__(server, ssl_context=server.context)
+        self._context = server.context
+        self._address = address
+
+    @property
+    def name(self) -> str:
+        return f"https://{self._address}"
+
+    async def start(self) -> None:
+        await super().start()
+        create_protocol = cast(web.Server, self._runner.server)
+        self._server = await asyncio.get_running_loop().create_server(
+            lambda: ClientConnection(self._context, create_protocol()),
+            *split_address(self._address),
+            backlog=CONNECTION_BACKLOG,
+        )
 
 
 class HttpsServer(web.AppRunner):
@@ -41,11 +72,18 @@ class HttpsServer(web.AppRunner):
 
         @web.middleware
         async def track_request(request: web.Request, handler: Handler) -> web.StreamResponse:
+            connection = get_connection(request)
+            connection.next_reader = None
+            if not request.content.is_eof():
+                connection.set_reader(None)
             self._request_count += 1
             try:
                 response = await handler(request)
             finally:
                 self._request_count -= 1
+                # The timeout of a pipelined request starts here.
+                connection.arrival_time = read_clock()
+                connection.set_reader(connection.next_reader)
             if self._is_draining:
                 response.force_close()
             return response
@@ -82,9 +120,8 @@ async def start_https_server(
     server = HttpsServer(application)
     server.load_certificate(certificate_file, key_file)
     await server.setup()
-    host, port = split_address(address)
     try:
-        await web.TCPSite(server, host, port, ssl_context=server.context, backlog=CONNECTION_BACKLOG).start()
+        await _TlsSite(server, address).start()
     except OSError as error:
         await server.cleanup()
         raise ConfigurationError(f"cannot listen on https_address={address!r}: {error}") from error
