@@ -27,3 +27,21 @@ def test_cancelled_call_ends_before_the_threads_do():
         assert results == ["written"]
 
     asyncio.run(run())
+
+
+def test_panic_of_a_native_library_reaches_the_caller():
+    class PanicError(BaseException):
+        """Like the exception that rocksdict raises for a Rust panic."""
+
+    def raise_panic():
+        raise PanicError
+
+    async def run():
+        pool = ThreadPool(1, "test")
+        async with asyncio.timeout(10):
+            with pytest.raises(PanicError):
+                await pool.submit_call(raise_panic)
+            assert await pool.submit_call(abs, -1) == 1
+        await asyncio.to_thread(pool.join_threads)
+
+    asyncio.run(run())

@@ -52,7 +52,7 @@ class ThreadPool:
     ) -> None:
         try:
             result = function(*arguments)
-        except Exception as error:
+        except BaseException as error:  # A Rust panic in rocksdict is not an `Exception`.
             future.get_loop().call_soon_threadsafe(self._finish_call, future, future.set_exception, error)
         else:
             future.get_loop().call_soon_threadsafe(self._finish_call, future, future.set_result, result)
