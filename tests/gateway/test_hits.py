@@ -92,3 +92,14 @@ def test_query_stops_waiting_at_its_own_deadline(batch):
     for peer in batch.peers:
         peer.handler = lambda _: None
     assert batch.fetch_documents(timeout_s=0.01) == [False, False]
+
+
+def test_removed_row_is_not_awaited_from_a_silent_replica(batch):
+    removed_id = min({hit[1] for hit in batch.hits[1]} - {hit[1] for hit in batch.hits[0]})
+    for peer in batch.peers:
+        peer.handler = lambda request: [each for each in batch.read_rows(request) if each.id != removed_id]
+    batch.peers[2].handler = lambda _: None
+    start_time = read_clock()
+    assert batch.fetch_documents(timeout_s=10) == [True, False]
+    assert read_clock() - start_time < 10
+    assert not any(peer.open_calls for peer in batch.peers)

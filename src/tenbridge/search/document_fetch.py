@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections import defaultdict
 from functools import partial
 
@@ -15,14 +16,17 @@ from tenbridge.search.driver import FanoutTimer
 from tenbridge.search.hedging import Attempt, Fanout
 from tenbridge.search.sites import SiteRoutes
 
+# A row that most replicas lack was probably removed, so a silent replica is awaited only for this long.
+MINORITY_TIMEOUT_S = 0.03
+
 _encode = msgspec.msgpack.Encoder().encode
 
 
 class DocumentFetch:
     """Adds the documents of `rows`, which maps ids to (shard, row), to `documents`.
 
-    Rows are immutable and equal on all replicas, so any replica may answer without a lease. It ends when each
-    row was read, or no replica has it, or at `deadline`.
+    Rows are immutable and equal on all replicas, so any that has caught up may answer. It ends when each
+    row was read, or no responsive replica has it, or at `deadline`.
     """
 
     def __init__(
@@ -53,6 +57,8 @@ class DocumentFetch:
     def _start_fanout(self, now: float) -> None:
         self._shards = [shard for shard, rows in self._missing_rows.items() if rows]
         self._initial_count = len(self._documents)
+        self._incomplete_reply_counts = [0] * len(self._shards)
+        self._minority_deadline = math.inf
         routes = [self._routes.row_routes[shard] for shard in self._shards]
         self._fanout = Fanout(routes, self._routes.row_policy, self, 1)
         self._fanout.start(now)
@@ -80,13 +86,22 @@ class DocumentFetch:
                 del rows[document_id]
             if not rows:
                 complete_units.append(unit)
+            elif not isinstance(reply, TenbridgeError):
+                self._record_incomplete_reply(unit, now)
         fanout.record_success(attempt, complete_units, now)
         if attempt.units:
             fanout.record_failure(attempt, attempt.units, "incomplete", now)
-        if fanout.pending:
-            return
-        fanout.cancel()
-        if fanout.failures and len(self._documents) > self._initial_count:
+        if not fanout.pending:
+            self._end_fanout(now)
+
+    def _record_incomplete_reply(self, unit: int, now: float) -> None:
+        self._incomplete_reply_counts[unit] += 1
+        if 2 * self._incomplete_reply_counts[unit] > len(self._routes.row_routes[self._shards[unit]].targets):
+            self._minority_deadline = min(self._minority_deadline, now + MINORITY_TIMEOUT_S)
+
+    def _end_fanout(self, now: float) -> None:
+        self._fanout.cancel()
+        if any(self._missing_rows.values()) and len(self._documents) > self._initial_count:
             # The replies may have been at their size limit.
             self._start_fanout(now)
         if not self._fanout.pending:
@@ -95,7 +110,9 @@ class DocumentFetch:
     def _handle_timer(self, now: float) -> None:
         if now >= self._deadline:
             self._finish()
-        else:
+        elif now >= self._minority_deadline:
+            self._end_fanout(now)
+        if not self._finished.is_set():
             self._timer.schedule(min(self._fanout.send_hedges(now), self._deadline), now)
 
     def _finish(self) -> None:
