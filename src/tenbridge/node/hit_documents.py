@@ -5,6 +5,7 @@ import math
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
 
+from tenbridge.clock import read_clock
 from tenbridge.index.hits import list_hit_rows, merge_hit_blocks
 from tenbridge.node.shards import LocalShards
 from tenbridge.protocol.documents import Document
@@ -60,8 +61,11 @@ def collect_documents(
 
 
 def answer_row_read(shards: LocalShards, call: IncomingCall, rows_by_shard: dict[int, list[int]]) -> None:
-    """Serve `READ_ROWS`."""
-    readers = {shard: shards.get_replica(shard).state.store.read_live_documents for shard in rows_by_shard}
+    """Serve `READ_ROWS`. A replica that has not caught up may hold the rows of an earlier generation."""
+    now, readers = read_clock(), {}
+    for shard in rows_by_shard:
+        if now < (replica := shards.get_replica(shard)).log.lease.granted_expiry:
+            readers[shard] = replica.state.store.read_live_documents
     documents = _read_in_steps(rows_by_shard, readers)
     if sum(map(len, rows_by_shard.values())) <= DOCUMENTS_PER_READ:
         call.reply(limit_documents(documents))
@@ -79,6 +83,7 @@ def _read_hit_documents(block: bytes, readers: dict[int, DocumentReader]) -> Ite
 def _read_in_steps(
     rows_by_shard: dict[int, list[int]], readers: Mapping[int, Callable[[list[int]], list[Document]]]
 ) -> Iterable[Document]:
-    for shard, rows in rows_by_shard.items():
+    for shard, read_documents in readers.items():
+        rows = rows_by_shard[shard]
         for start in range(0, len(rows), DOCUMENTS_PER_READ):
-            yield from readers[shard](rows[start : start + DOCUMENTS_PER_READ])
+            yield from read_documents(rows[start : start + DOCUMENTS_PER_READ])
