@@ -401,3 +401,28 @@ def test_own_search_joins_a_foreign_scan_and_still_finds_private_rows(run_scenar
         assert (select_hits([foreign.block], [1])[0][0][1] != node.expected_ids[0]) == has_private_row
 
     run_scenario(scenario)
+
+
+def start_joined_search(node):
+    node.network.paced_reader.interval_s = 0.01
+    return node.network.start_incoming_call(SEARCH_SITE, SiteRequest(BATCH, omits_documents=True), "site-00")
+
+
+def test_own_search_is_repeated_if_an_older_peer_does_not_report_its_private_rows(run_scenario):
+    async def scenario(node):
+        node.replicas[1].is_leased = False
+        # The fake peers' results lack `skips_private_rows`, like those of the previous release.
+        node.check_reply(await start_joined_search(node).future)
+        assert [request.is_own_site for request in node.list_peer_requests()] == [False, True]
+
+    run_scenario(scenario)
+
+
+def test_policy_change_does_not_fail_a_waiting_own_search(run_scenario):
+    async def scenario(node):
+        node.peer_failure = UnreachableError("down")
+        call = start_joined_search(node)
+        node.policy = SitePolicy(revision=1)
+        node.check_reply(await call.future)
+
+    run_scenario(scenario)

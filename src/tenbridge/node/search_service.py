@@ -243,7 +243,7 @@ class SearchService:
             for member, block, documents in search.split_result(
                 result.block, result.documents, self._site_name
             ):
-                if not request.is_own_site and member.call.caller.site == self._site_name:
+                if request.policy_revision is not None and member.call.caller.site == self._site_name:
                     if result.skips_private_rows:
                         repeated_members.append(member)
                         continue

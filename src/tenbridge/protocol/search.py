@@ -120,7 +120,8 @@ class ShardResult(Struct, frozen=True, array_like=True, gc=False):
     record: Signed | None = None
     needs_lease: bool = False
     is_withheld: bool = False
-    skips_private_rows: bool = False
+    # Only a scan that saw every live row clears it. A failure or a result of an older release does not.
+    skips_private_rows: bool = True
 
 
 class SearchCounters(Struct):
@@ -136,7 +137,7 @@ class SearchCounters(Struct):
 _GATEWAYS = Caller.OWN_GATEWAY | Caller.FOREIGN_GATEWAY
 SEARCH_SITE = Method("search_site", SiteRequest, SiteReply, _GATEWAYS)
 SEARCH_SHARDS = Method("search_shards", ShardRequest, list[ShardResult], Caller.OWN_NODE)
-# Takes rows by shard. The reply lacks rows that are not live at that node, and any beyond its size limit.
+# Takes rows by shard. The reply lacks rows that are not live at a caught-up replica, or beyond its size.
 READ_ROWS = Method("read_rows", dict[int, list[_Row]], list[Document], Caller.OWN_GATEWAY)
 # Returns a silent node to the rotation without risking a query on it.
 PING_SEARCH = Method("ping_search", Empty, Empty, _GATEWAYS | Caller.OWN_NODE)
