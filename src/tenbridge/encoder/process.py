@@ -12,114 +12,171 @@ import socket
 import subprocess
 import sys
 import threading
+import time
 import weakref
 from collections.abc import Sequence
-from multiprocessing.connection import Connection
+from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, cast
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from tenbridge.encoder import process_protocol as protocol
 from tenbridge.encoder.base import InvalidModelError
+from tenbridge.encoder.process_protocol import pack_array, pack_texts, receive_frame, send_message
 from tenbridge.errors import UnavailableError
 
 logger = logging.getLogger(__name__)
 
 CONCURRENT_CALL_COUNT = 4
 
+_decode_greeting = msgspec.msgpack.Decoder(protocol.Attributes | protocol.Failure).decode
+_decode_reply = msgspec.msgpack.Decoder(protocol.Reply).decode
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class ProcessTimeouts:
+    """A call may take `call_s`, plus `per_text_s` for each text.
+
+    A restart repeats the load, so these are far above the times of a large model on a busy core.
+    """
+
+    load_s: float = 600.0
+    call_s: float = 30.0
+    per_text_s: float = 5.0
+
+
+DEFAULT_TIMEOUTS = ProcessTimeouts()
+
 
 class _ChildProcess:
-    """The child ends when its connections close: when this object is released, or this process ends."""
+    """The child ends when its sockets close: when this object is released, or this process ends.
 
-    def __init__(self, path: Path) -> None:
+    `failure` says why the child was killed. It serves no call after that.
+    """
+
+    def __init__(self, path: Path, load_timeout_s: float) -> None:
+        self.failure: str | None = None
         socket_pairs = [socket.socketpair() for _ in range(CONCURRENT_CALL_COUNT)]
-        connections = [Connection(own.detach()) for own, _ in socket_pairs]
+        self._connections = [own for own, _ in socket_pairs]
+        self._idle_connections: queue.SimpleQueue[socket.socket] = queue.SimpleQueue()
+        for connection in self._connections:
+            self._idle_connections.put(connection)
+            weakref.finalize(self, connection.close)
         with contextlib.ExitStack() as stack:
             descriptors = [stack.enter_context(other).fileno() for _, other in socket_pairs]
-            process = subprocess.Popen(
+            self._process = subprocess.Popen(
                 [sys.executable, "-m", "tenbridge.encoder.process_main", path, *map(str, descriptors)],
                 stdin=subprocess.DEVNULL,
                 pass_fds=descriptors,
                 env={"TOKENIZERS_PARALLELISM": "false", **os.environ},
             )
-        threading.Thread(target=process.wait, name="reap encoder", daemon=True).start()
-        self.pid = process.pid
-        self._idle_connections: queue.SimpleQueue[Connection] = queue.SimpleQueue()
-        for connection in connections:
-            self._idle_connections.put(connection)
-            weakref.finalize(self, connection.close)
+        threading.Thread(target=self._process.wait, name="reap encoder", daemon=True).start()
+        self.pid = self._process.pid
         try:
-            failure, self.attributes = connections[0].recv()
+            greeting = _decode_greeting(
+                receive_frame(self._connections[0], time.monotonic() + load_timeout_s)
+            )
         except (EOFError, OSError) as error:
-            raise UnavailableError(f"the encoder with pid={self.pid} ended while loading") from error
-        if failure is not None:
-            raise InvalidModelError(failure)
+            self._kill_process(error, load_timeout_s)
+            raise UnavailableError(f"{self.failure} while loading") from error
+        if isinstance(greeting, protocol.Failure):
+            raise InvalidModelError(greeting.description)
+        self.attributes: protocol.Attributes = greeting
 
-    def call_method(self, name: str, arguments: tuple[object, ...]) -> Any:
+    def send_request(self, request: protocol.Request, timeout_s: float) -> bytearray:
+        """The wait for a free socket is bounded by the timeouts of the calls that hold them."""
         connection = self._idle_connections.get()
         try:
-            connection.send((name, arguments))
-            failure, result = connection.recv()
+            deadline = time.monotonic() + timeout_s
+            send_message(connection, request, deadline)
+            reply: protocol.Reply = _decode_reply(receive_frame(connection, deadline))
+        except (EOFError, OSError) as error:
+            self._kill_process(error, timeout_s)
+            raise UnavailableError(f"{self.failure} and is restarting") from error
         finally:
             self._idle_connections.put(connection)
-        if failure is not None:
-            raise UnavailableError(f"{name} failed with {failure}")
-        return result
+        if isinstance(reply, protocol.Failure):
+            raise UnavailableError(f"request={type(request).__name__} failed with {reply.description}")
+        return reply.content
+
+    def _kill_process(self, error: Exception, timeout_s: float) -> None:
+        cause = f"exceeded timeout_s={timeout_s:g}" if isinstance(error, TimeoutError) else "ended"
+        self.failure = self.failure or f"the encoder with pid={self.pid} {cause}"
+        self._process.kill()
+        # A process that is blocked in a device driver can outlive SIGKILL. This ends the other calls, and
+        # makes later ones fail when they send, so that none of them reads a late reply.
+        for connection in self._connections:
+            connection.shutdown(socket.SHUT_RDWR)
 
 
 class ProcessEncoder:
-    """If the child dies, calls raise UnavailableError at once until its replacement has loaded the model."""
+    """A child that dies or exceeds a timeout is replaced. Meanwhile, calls raise UnavailableError."""
 
     is_fast = False
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, timeouts: ProcessTimeouts = DEFAULT_TIMEOUTS) -> None:
         self._path = path
-        self._child = _ChildProcess(path)
+        self._timeouts = timeouts
+        self._child = _ChildProcess(path, timeouts.load_s)
         self._restart_lock = threading.Lock()
-        self.dimension, self.configuration, self.statistics_size = self._child.attributes
+        attributes = self._child.attributes
+        self.dimension = attributes.dimension
+        self.configuration = attributes.configuration
+        self.statistics_size = attributes.statistics_size
 
     @property
     def pid(self) -> int:
         return self._child.pid
 
     def encode_queries(self, texts: Sequence[str]) -> NDArray[np.float32]:
-        return cast(NDArray[np.float32], self._call_method("encode_queries", texts))
+        content = self._send_request(protocol.EncodeQueries(pack_texts(texts)), len(texts))
+        return np.frombuffer(content, np.float32).reshape(len(texts), self.dimension)
 
     def encode_documents(self, texts: Sequence[str]) -> NDArray[np.float32]:
-        return cast(NDArray[np.float32], self._call_method("encode_documents", texts))
+        content = self._send_request(protocol.EncodeDocuments(pack_texts(texts)), len(texts))
+        return np.frombuffer(content, np.float32).reshape(len(texts), self.dimension)
 
     def get_parameters(self) -> NDArray[np.float32]:
-        return cast(NDArray[np.float32], self._call_method("get_parameters"))
+        return np.frombuffer(self._send_request(protocol.GetParameters()), np.float32)
 
     def train(self, pairs: Sequence[tuple[str, str]], seed: int) -> NDArray[np.float32]:
-        return cast(NDArray[np.float32], self._call_method("train", pairs, seed))
+        queries, documents = pack_texts(query for query, _ in pairs), pack_texts(text for _, text in pairs)
+        content = self._send_request(protocol.Train(queries, documents, seed), 2 * len(pairs))
+        return np.frombuffer(content, np.float32)
 
     def compute_step(self, mean_update: NDArray[np.float32], contributor_count: int) -> NDArray[np.float32]:
-        return cast(NDArray[np.float32], self._call_method("compute_step", mean_update, contributor_count))
+        request = protocol.ComputeStep(pack_array(mean_update, np.float32), contributor_count)
+        return np.frombuffer(self._send_request(request), np.float32)
 
     def count_statistics(self, texts: Sequence[str]) -> NDArray[np.uint32]:
-        return cast(NDArray[np.uint32], self._call_method("count_statistics", texts))
+        content = self._send_request(protocol.CountStatistics(pack_texts(texts)), len(texts))
+        return np.frombuffer(content, np.uint32)
 
     def serialize(
         self, parameters: NDArray[np.float32] | None = None, statistics: NDArray[np.uint32] | None = None
     ) -> bytes:
-        return cast(bytes, self._call_method("serialize", parameters, statistics))
+        request = protocol.Serialize(
+            None if parameters is None else pack_array(parameters, np.float32),
+            None if statistics is None else pack_array(statistics, np.uint32),
+        )
+        return bytes(self._send_request(request))
 
-    def _call_method(self, name: str, *arguments: object) -> object:
+    def _send_request(self, request: protocol.Request, text_count: int = 0) -> bytearray:
         child = self._child
         try:
-            return child.call_method(name, arguments)
-        except (EOFError, OSError) as error:
-            if self._restart_lock.acquire(blocking=False):
+            return child.send_request(request, self._timeouts.call_s + text_count * self._timeouts.per_text_s)
+        except UnavailableError:
+            if child.failure is not None and self._restart_lock.acquire(blocking=False):
                 threading.Thread(target=self._replace_child, args=(child,), daemon=True).start()
-            raise UnavailableError(f"the encoder with pid={child.pid} ended and is restarting") from error
+            raise
 
     def _replace_child(self, failed_child: _ChildProcess) -> None:
         try:
             if self._child is failed_child:
-                logger.warning("restarting the encoder with pid=%d, which has ended", failed_child.pid)
-                self._child = _ChildProcess(self._path)
+                logger.warning("restarting the encoder: %s", failed_child.failure)
+                self._child = _ChildProcess(self._path, self._timeouts.load_s)
         except (InvalidModelError, UnavailableError, OSError) as error:
             logger.error("the encoder cannot be restarted: %s", error)
         finally:
