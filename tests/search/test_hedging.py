@@ -197,3 +197,30 @@ def test_units_that_are_late_together_keep_their_node_until_it_has_been_silent_f
     assert harness.describe_attempts() == ["b:FAILOVER"]
     harness.start_fanout(START + 0.31)
     assert harness.describe_attempts() == ["b:FIRST"]
+
+
+def select_names(route, now=START):
+    return "".join(route.select_target(now, rotation).name for rotation in range(6))
+
+
+@pytest.mark.parametrize(("spread", "expected_names"), [(1, "bcbcbc"), (3, "bbccbc")])
+def test_peers_share_the_requests_of_a_node_until_it_has_caught_up(spread, expected_names):
+    harness = Harness()
+    route, target = harness.routes[0], harness.targets["a"]
+    route.spread = spread
+    target.link.is_connected = False
+    select_names(route)
+    target.link.is_connected = True
+    assert (select_names(route), harness.pings) == (expected_names, ["a"])
+    assert (select_names(route, START + 1), harness.pings) == (expected_names, ["a", "a"])
+    target.is_catching_up = False
+    assert select_names(route)[0] == "a"
+
+
+def test_node_that_catches_up_ranks_between_brief_and_long_silence():
+    harness = Harness()
+    route = harness.routes[0]
+    harness.targets["a"].is_catching_up = harness.targets["b"].is_catching_up = True
+    harness.targets["c"].record_request(START)
+    assert route.select_target(START + 0.1, 0).name == "c"
+    assert route.select_target(START + 0.4, 0).name == "a"

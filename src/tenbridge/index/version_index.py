@@ -90,6 +90,11 @@ class VersionIndex:
             pass
         self._remove_unused_segments()
 
+    @property
+    def indexed_row_count(self) -> int:
+        """The number of rows in segments, including those that have died since."""
+        return sum(self._chain.stored_counts.values())
+
     def discard_newer_segments(self, snapshots: Mapping[int, RowSnapshot]) -> None:
         """Remove the first segment that reflects a write unknown to `snapshots`, and all later ones."""
         segments = takewhile(lambda segment: not _is_newer(segment, snapshots), self._chain.segments)

@@ -17,6 +17,7 @@ from tenbridge.node.policy import PolicyService
 from tenbridge.node.search_local import LocalSearcher
 from tenbridge.node.search_merging import MergedSearch, SearchMerger
 from tenbridge.node.search_pacing import SearchPacer
+from tenbridge.node.search_readiness import ReadinessMonitor
 from tenbridge.node.search_router import (
     MIN_LOCAL_HEDGE_DELAY_S,
     MIN_SHARD_HEDGE_DELAY_S,
@@ -27,13 +28,14 @@ from tenbridge.node.search_router import (
 from tenbridge.node.shards import LocalShards
 from tenbridge.node.utilization import UtilizationMeter
 from tenbridge.protocol.audit import ServedBatch
-from tenbridge.protocol.method import Empty, Identity
+from tenbridge.protocol.method import Identity
 from tenbridge.protocol.search import (
     GET_SEARCH_COUNTERS,
     PING_SEARCH,
     READ_ROWS,
     SEARCH_SHARDS,
     SEARCH_SITE,
+    PingReply,
     QueryBatch,
     SearchCounters,
     ShardRequest,
@@ -74,6 +76,7 @@ class SearchService:
         # Every task belongs to an incoming call, and is cancelled when that call's connection closes.
         tasks = TaskSet()
         self._meter = UtilizationMeter()
+        self._readiness = ReadinessMonitor(shards)
         self._lease_queue = LeaseWaitQueue(shards, tasks)
         self._routed_counts: Counter[str] = Counter()
         self._merger = SearchMerger(self._start_search)
@@ -89,7 +92,9 @@ class SearchService:
         network.register_callback(SEARCH_SITE, self._search_site)
         network.register_callback(SEARCH_SHARDS, self._search_shards)
         network.register_callback(READ_ROWS, partial(answer_row_read, shards))
-        network.register_callback(PING_SEARCH, lambda call, _: call.reply(Empty()))
+        network.register_callback(
+            PING_SEARCH, lambda call, _: call.reply(PingReply(self._readiness.is_catching_up()))
+        )
         network.register_callback(GET_SEARCH_COUNTERS, lambda call, _: call.reply(self._counters))
 
     def _search_site(self, call: IncomingCall, site_request: SiteRequest) -> None:
@@ -238,6 +243,7 @@ class SearchService:
             self._has_private_rows = result.skips_private_rows
         version = self._get_active_version()
         utilization = self._meter.read_utilization(self._pacer.is_merging)
+        is_catching_up = self._readiness.is_catching_up()
         repeated_members = []
         with self._flusher:
             for member, block, documents in search.split_result(
@@ -250,7 +256,14 @@ class SearchService:
                     documents = []
                 member.call.reply(
                     SiteReply(
-                        version, block, documents, failure, result.record, result.is_withheld, utilization
+                        version,
+                        block,
+                        documents,
+                        failure,
+                        result.record,
+                        result.is_withheld,
+                        utilization,
+                        is_catching_up,
                     )
                 )
         for call, shared_request in repeated_members:

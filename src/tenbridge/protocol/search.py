@@ -83,6 +83,7 @@ class SiteReply(Struct, frozen=True, array_like=True, gc=False):
     when they are very large. Other sites get them without text, if any metadata field is released.
     `is_withheld` means that there are no hits because the filter needs a field that is not released.
     `utilization` is the number of cores that the node recently used or waited for.
+    While a node `is_catching_up`, it still answers, but the site's other nodes do so faster.
     """
 
     active_version: int
@@ -92,6 +93,11 @@ class SiteReply(Struct, frozen=True, array_like=True, gc=False):
     record: Signed | None = None
     is_withheld: bool = False
     utilization: float = 0.0
+    is_catching_up: bool = False
+
+
+class PingReply(Struct, frozen=True):
+    is_catching_up: bool = False
 
 
 class ShardRequest(Struct, frozen=True, array_like=True, gc=False):
@@ -139,6 +145,6 @@ SEARCH_SITE = Method("search_site", SiteRequest, SiteReply, _GATEWAYS)
 SEARCH_SHARDS = Method("search_shards", ShardRequest, list[ShardResult], Caller.OWN_NODE)
 # Takes rows by shard. The reply lacks rows that are not live at a caught-up replica, or beyond its size.
 READ_ROWS = Method("read_rows", dict[int, list[_Row]], list[Document], Caller.OWN_GATEWAY)
-# Returns a silent node to the rotation without risking a query on it.
-PING_SEARCH = Method("ping_search", Empty, Empty, _GATEWAYS | Caller.OWN_NODE)
+# Returns a silent or recovered node to the rotation without risking a query on it.
+PING_SEARCH = Method("ping_search", Empty, PingReply, _GATEWAYS | Caller.OWN_NODE)
 GET_SEARCH_COUNTERS = Method("get_search_counters", Empty, SearchCounters, Caller.OWN_GATEWAY)

@@ -7,7 +7,7 @@ import msgspec
 
 from tenbridge.clock import read_clock
 from tenbridge.protocol.method import Empty
-from tenbridge.protocol.search import PING_SEARCH
+from tenbridge.protocol.search import PING_SEARCH, PingReply
 from tenbridge.search.routing import Target
 from tenbridge.transport.peer import Peer
 
@@ -64,9 +64,11 @@ def create_peer_target(peer: Peer) -> Target:
     """Return a target that keeps at most one ping outstanding."""
     is_ping_outstanding = False
 
-    def finish_ping(_result: object) -> None:
+    def finish_ping(result: object) -> None:
         nonlocal is_ping_outstanding
         is_ping_outstanding = False
+        if isinstance(result, PingReply):
+            target.is_catching_up = result.is_catching_up
 
     def send_ping() -> None:
         nonlocal is_ping_outstanding
@@ -74,4 +76,5 @@ def create_peer_target(peer: Peer) -> Target:
             is_ping_outstanding = True
             peer.start_call(PING_SEARCH, _PING_BODY, _PING_TIMEOUT_S, finish_ping)
 
-    return Target(peer.name, peer, send_ping)
+    target = Target(peer.name, peer, send_ping)
+    return target

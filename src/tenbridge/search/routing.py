@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from typing import Protocol
 
 _LATENCY_SMOOTHING = 0.1
+READINESS_POLL_INTERVAL_S = 0.25
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -58,15 +59,23 @@ class Target:
     """A node. `wait_start_time` is the send time of the first request after its last message.
 
     `send_ping` is called while the node is avoided as silent; its answer returns the node to the rotation.
+    A node that was disconnected may have restarted, so it `is_catching_up` until it reports otherwise.
     """
 
-    __slots__ = ("link", "name", "send_ping", "wait_start_time")
+    __slots__ = ("_next_poll_time", "is_catching_up", "link", "name", "send_ping", "wait_start_time")
 
     def __init__(self, name: str, link: Link, send_ping: Callable[[], None]) -> None:
         self.name = name
         self.link = link
         self.send_ping = send_ping
         self.wait_start_time = 0.0
+        self.is_catching_up = False
+        self._next_poll_time = 0.0
+
+    def poll_readiness(self, now: float) -> None:
+        if now >= self._next_poll_time:
+            self._next_poll_time = now + READINESS_POLL_INTERVAL_S
+            self.send_ping()
 
     def record_request(self, send_time: float) -> None:
         if self.wait_start_time <= self.link.last_receive_time:
@@ -110,23 +119,36 @@ class Route:
     def select_target(
         self, now: float, rotation: int, excluded: Container[Target] = (), min_silence_s: float = 0.0
     ) -> Target | None:
-        """Return the first responsive target, else a silent one, else a disconnected one."""
+        """Return the first responsive target. The fallbacks, best first, are briefly silent, catching up,
+        silent for long, and disconnected.
+        """
         targets = self.targets
         start = rotation % self.spread
-        silent = disconnected = None
-        for target in targets[start:] + targets[:start] if start else targets:
+        if start:
+            targets = targets[start:] + targets[:start]
+        if targets and targets[0].is_catching_up and rotation // self.spread % 2:
+            # The other nodes share its requests, because they also supply its data.
+            targets = targets[:1] + targets[:0:-1]
+        silent = catching_up = disconnected = None
+        for target in targets:
             link = target.link
             if target in excluded:
                 continue
             if not link.is_connected:
+                target.is_catching_up = True
                 disconnected = disconnected or target
             elif target.wait_start_time > link.last_receive_time and target.is_silent(
                 now, max(self.allowance_s, min_silence_s)
             ):
                 target.send_ping()
                 silent = silent or target
+            elif target.is_catching_up:
+                target.poll_readiness(now)
+                catching_up = catching_up or target
             else:
                 return target
+        if catching_up and (not silent or silent.is_silent(now, self._policy.failover_silence_s)):
+            return catching_up
         return silent or disconnected
 
     def record_service_time(self, service_time_s: float) -> None:

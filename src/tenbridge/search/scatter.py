@@ -232,7 +232,7 @@ class Scatter:
         if isinstance(reply, TenbridgeError):
             failure = classify_error(reply)
         else:
-            failure = reply.failure
+            failure, attempt.target.is_catching_up = reply.failure, reply.is_catching_up
             context, site = self._context, self._sites[unit]
             if reply.active_version != context.versions.site_versions.get(site):
                 context.versions.report_site_version(site, reply.active_version)

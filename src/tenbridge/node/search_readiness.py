@@ -1,0 +1,36 @@
+"""Tells callers to prefer other nodes while this one catches up (journal/catching-up.md).
+
+This is only advice. Leases and complete vectors decide whether a replica may answer.
+"""
+
+import math
+
+from tenbridge.clock import read_clock
+from tenbridge.node.shards import LocalShards
+
+SAMPLE_INTERVAL_S = 0.1
+# An exact scan of fewer rows takes under a millisecond.
+MIN_UNINDEXED_ROWS = 20_000
+
+
+class ReadinessMonitor:
+    def __init__(self, shards: LocalShards) -> None:
+        self._shards = shards
+        self._sample_time = -math.inf
+        self._is_catching_up = True
+
+    def is_catching_up(self) -> bool:
+        """Return whether a search would have to be forwarded, or would scan most rows exactly."""
+        if (now := read_clock()) - self._sample_time >= SAMPLE_INTERVAL_S:
+            self._sample_time, self._is_catching_up = now, not self._can_serve_quickly(now)
+        return self._is_catching_up
+
+    def _can_serve_quickly(self, now: float) -> bool:
+        record, replicas = self._shards.record, self._shards.replicas.values()
+        if record is None or (index := self._shards.get_index(record.active.sha256)) is None:
+            return False
+        for replica in replicas:
+            if now >= replica.log.lease.granted_expiry or not index.is_complete(replica.shard, replica.rows):
+                return False
+        unindexed_count = sum(replica.rows.live_count for replica in replicas) - index.indexed_row_count
+        return unindexed_count <= max(MIN_UNINDEXED_ROWS, index.indexed_row_count)
