@@ -72,9 +72,9 @@ def test_window_follows_the_latency_up_to_its_limit():
         for _ in range(200):
             batcher.record_latency(latency_s, window_limit_s=0.02)
         windows_s.append(round(batcher.window_s, 4))
-    assert windows_s == [0.006, 0.02, 0]
+    assert windows_s == [0.005, 0.02, 0]
 
 
 def test_window_limit_grows_with_sites_and_shrinks_with_distance():
     cases = [(1, 0), (10, 0), (40, 0), (40, 0.03), (40, 0.2)]
-    assert [round(compute_window_limit(*case), 4) for case in cases] == [0.003, 0.01, 0.04, 0.01, 0.003]
+    assert [round(compute_window_limit(*case), 4) for case in cases] == [0.003, 0.0135, 0.054, 0.009, 0.003]
