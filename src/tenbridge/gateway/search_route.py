@@ -136,11 +136,13 @@ class SearchRoute:
         self, search: SearchRequest, origin: QueryOrigin, arrival_time: float, was_delayed: bool
     ) -> SearchResult:
         """A score is never shown beside another revision's text. The deadline ends the repetitions."""
+        is_rerun = False
         while True:
-            result = await self._engine.search(search, arrival_time, origin, was_delayed)
+            result = await self._engine.search(search, arrival_time, origin, was_delayed, is_rerun)
             if await fetch_own_documents(self._engine.routes, self._site.entry.name, result):
                 return result
             self._metrics.reruns.inc()
+            is_rerun = True
 
 
 def _describe_response(response: SearchResponse) -> dict[str, object]:

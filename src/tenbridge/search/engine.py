@@ -67,6 +67,7 @@ class _Query:
     deadline: float
     identifiers: tuple[int, ...]
     future: "asyncio.Future[tuple[Outcome, int] | None]"
+    needs_documents: bool
     identifier_index: int | None = None
 
 
@@ -150,19 +151,21 @@ class SearchEngine:
         arrival_time: float,
         origin: QueryOrigin | None = None,
         has_waited: bool = False,
+        needs_documents: bool = False,
     ) -> SearchResult:
         """Return hits under one released version from enough sites, or raise an UnavailableError.
 
         With `has_waited`, the request spent its batch window in its socket, so its batch leaves now.
+        With `needs_documents`, the own site reads documents with its scan, so that no write comes between.
         """
         default_timeout_ms = DEFAULT_EXACT_TIMEOUT_MS if request.exact else DEFAULT_TIMEOUT_MS
         timeout_s = (request.timeout_ms or default_timeout_ms) / 1000
         deadline = arrival_time + timeout_s - min(DEADLINE_MARGIN_FRACTION * timeout_s, MAX_DEADLINE_MARGIN_S)
         if request.exact:
-            return await self._run_exact_query(request, origin, deadline)
+            return await self._run_exact_query(request, origin, deadline, needs_documents)
         self._admission.admit_query(arrival_time)
         try:
-            return await self._run_query(request, origin, deadline, has_waited)
+            return await self._run_query(request, origin, deadline, needs_documents, has_waited)
         finally:
             self._admission.release_query()
 
@@ -178,7 +181,7 @@ class SearchEngine:
         return None
 
     async def _run_exact_query(
-        self, request: SearchRequest, origin: QueryOrigin | None, deadline: float
+        self, request: SearchRequest, origin: QueryOrigin | None, deadline: float, needs_documents: bool
     ) -> SearchResult:
         if self._exact_query_count >= MAX_ADMITTED_EXACT_QUERIES:
             raise OverloadedError(f"the limit of {MAX_ADMITTED_EXACT_QUERIES} exact searches is reached")
@@ -186,7 +189,7 @@ class SearchEngine:
         try:
             async with asyncio.timeout(deadline - read_clock()) as queue_timeout, self._exact_slots:
                 queue_timeout.reschedule(None)
-                return await self._run_query(request, origin, deadline)
+                return await self._run_query(request, origin, deadline, needs_documents)
         except TimeoutError as error:
             raise OverloadedError(
                 f"{MAX_RUNNING_EXACT_QUERIES} other exact searches were running until the deadline"
@@ -195,13 +198,18 @@ class SearchEngine:
             self._exact_query_count -= 1
 
     async def _run_query(
-        self, request: SearchRequest, origin: QueryOrigin | None, deadline: float, has_waited: bool = False
+        self,
+        request: SearchRequest,
+        origin: QueryOrigin | None,
+        deadline: float,
+        needs_documents: bool,
+        has_waited: bool = False,
     ) -> SearchResult:
         scope, identifiers = _create_scope(request), hash_identifiers(request.query)
         while True:
             await self._wait_for_model(request.min_version or 0, deadline)
             future = asyncio.get_running_loop().create_future()
-            query = _Query(request, origin, deadline, identifiers, future)
+            query = _Query(request, origin, deadline, identifiers, future, needs_documents)
             if (batcher := self._batchers.get(scope)) is None:
                 batcher = self._batchers[scope] = Batcher(partial(self._dispatch_transient_batch, scope))
             batcher.add_item(
@@ -345,6 +353,7 @@ class SearchEngine:
                 probe_count + self._count_required_sites(record, sites, each.request.min_coverage),
                 each.deadline,
                 each.future,
+                each.needs_documents,
             )
             for index, each in enumerate(queries)
         ]

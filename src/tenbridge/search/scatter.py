@@ -73,6 +73,7 @@ class Waiter:
     required_site_count: int
     deadline: float
     future: "asyncio.Future[tuple[Outcome, int] | None]"
+    needs_documents: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -127,6 +128,7 @@ class Scatter:
             batch.options.selection is None
             and len(self._sites) - len(self._probed_units) >= MIN_SITES_FOR_LATE_DOCUMENTS
             and min(waiter.deadline for waiter in waiters) - self._start_time >= MIN_LATE_DOCUMENTS_TIMEOUT_S
+            and not any(waiter.needs_documents for waiter in waiters)
         )
         self._request = SiteRequest(batch, None, origins, omits_documents)
         self._body = _encode(self._request)
