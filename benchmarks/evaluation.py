@@ -12,6 +12,8 @@ from benchmarks.corpus import get_corpus
 from benchmarks.ground_truth import (
     REQUEST_FILE_NAME,
     TruthRequest,
+    check_truth_files,
+    compute_request_digest,
     find_truth_paths,
     select_top_scores,
     write_ground_truth,
@@ -45,12 +47,14 @@ class Evaluation:
         """Compute the ground truth of the sites that supplied none. Then remove the large files."""
         window, directory = self._window, self._directory
         sites = range(window.dataset.site_count)
-        missing_sites = [site for site in sites if not find_truth_paths(directory, site)]
+        digest = compute_request_digest(self._request, directory)
+        check_truth_files(directory, digest)
+        missing_sites = [site for site in sites if not find_truth_paths(directory, digest, site)]
         write_ground_truth(self._request, directory, missing_sites, self._process_count)
         site_numbers = {name: number for number, name in enumerate(window.site_names)}
         checker = AccuracyChecker(get_corpus(window.dataset.seed), site_numbers, self._history, directory)
         loaded_scores = select_top_scores(
-            [np.load(path) for site in sites for path in find_truth_paths(directory, site)]
+            [np.load(path) for site in sites for path in find_truth_paths(directory, digest, site)]
         )
         # This process has a BLAS thread per core, and those spin between many small products.
         with create_process_pool(1) as pool:
@@ -76,5 +80,5 @@ class Evaluation:
             dataset=dataset,
             texts=[sample.record.query.text for sample in samples],
             versions=[sample.response.model_version for sample in samples],
-            excluded_indices=excluded_indices,
+            excluded_indices=[sorted(indices) for indices in excluded_indices],
         )

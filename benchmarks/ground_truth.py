@@ -1,14 +1,17 @@
 """Exact search over the bulk-loaded documents, regenerated and encoded in float32 block by block."""
 
 import functools
+import hashlib
 from collections.abc import Sequence
 from pathlib import Path
 
+import msgspec
 import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
 from benchmarks.api import get_weights_path
+from benchmarks.cluster import BenchmarkError
 from benchmarks.corpus import get_corpus
 from benchmarks.parallel import WHOLE_SITE, Part, create_process_pool
 from benchmarks.profiles import Dataset
@@ -17,6 +20,7 @@ from tenbridge import load_encoder
 TOP_COUNT = 100
 REQUEST_FILE_NAME = "truth-request.json"
 
+_DIGEST_LENGTH = 16
 _BLOCK_DOCUMENTS = 4_096
 _TASK_DOCUMENTS = 16 * _BLOCK_DOCUMENTS
 
@@ -40,15 +44,34 @@ def get_encoder(directory: Path, version: int):
     return load_encoder(get_weights_path(directory, version))
 
 
-def get_truth_path(directory: Path, site: int, part: Part) -> Path:
-    return directory / f"truth-{site}-{part.number}-of-{part.total}.npy"
+def compute_request_digest(request: TruthRequest, directory: Path) -> str:
+    """Identify `request` and its weights in `directory`. The name of every truth file holds the digest."""
+    digest = hashlib.sha256(msgspec.json.encode(request))
+    for version in sorted(set(request.versions)):
+        digest.update(get_weights_path(directory, version).read_bytes())
+    return digest.hexdigest()[:_DIGEST_LENGTH]
 
 
-def find_truth_paths(directory: Path, site: int) -> list[Path]:
+def check_truth_files(directory: Path, digest: str) -> None:
+    """Raise BenchmarkError if `directory` holds a truth file of another request."""
+    paths = set(directory.glob("truth-*.npy")) - set(directory.glob(f"truth-{digest}-*.npy"))
+    if paths:
+        raise BenchmarkError(
+            f"{min(paths)} does not answer this run's request with digest={digest} "
+            f"(mismatched_file_count={len(paths)}); remove such files, or compute them again from "
+            f"{directory / REQUEST_FILE_NAME}. A later run's writes also change the request."
+        )
+
+
+def get_truth_path(directory: Path, digest: str, site: int, part: Part) -> Path:
+    return directory / f"truth-{digest}-{site}-{part.number}-of-{part.total}.npy"
+
+
+def find_truth_paths(directory: Path, digest: str, site: int) -> list[Path]:
     """The files that together cover `site`; empty if a part is missing."""
-    for first_path in directory.glob(f"truth-{site}-1-of-*.npy"):
+    for first_path in directory.glob(f"truth-{digest}-{site}-1-of-*.npy"):
         total = int(first_path.stem.rpartition("-")[2])
-        paths = [get_truth_path(directory, site, Part(index + 1, total)) for index in range(total)]
+        paths = [get_truth_path(directory, digest, site, Part(index + 1, total)) for index in range(total)]
         if all(path.exists() for path in paths):
             return paths
     return []
@@ -65,6 +88,7 @@ def write_ground_truth(
     request: TruthRequest, directory: Path, sites: Sequence[int], process_count: int, part: Part = WHOLE_SITE
 ) -> None:
     """Save the top scores of each of `sites` in `directory`, which must hold the weights."""
+    digest = compute_request_digest(request, directory)
     with create_process_pool(process_count) as pool:
         futures = {}
         for site in sites:
@@ -75,7 +99,7 @@ def write_ground_truth(
             ]
         for site in sites:
             scores = select_top_scores([future.result() for future in futures.pop(site)])
-            np.save(get_truth_path(directory, site, part), scores)
+            np.save(get_truth_path(directory, digest, site, part), scores)
 
 
 def _score_documents(request: TruthRequest, directory: Path, site: int, documents: range) -> Scores:

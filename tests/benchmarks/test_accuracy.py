@@ -7,7 +7,13 @@ from msgspec.structs import replace
 from benchmarks.accuracy import AccuracyChecker, compute_ndcg
 from benchmarks.api import get_weights_path
 from benchmarks.corpus import Query, QueryGenerator, QueryKind, format_document_id, get_corpus
-from benchmarks.ground_truth import TruthRequest, find_truth_paths, get_encoder, write_ground_truth
+from benchmarks.ground_truth import (
+    TruthRequest,
+    compute_request_digest,
+    find_truth_paths,
+    get_encoder,
+    write_ground_truth,
+)
 from benchmarks.history import WriteHistory
 from benchmarks.profiles import Dataset
 from benchmarks.records import Answer, Coverage, Hit, SearchRecord, SearchResponse, WriteRecord
@@ -53,7 +59,8 @@ def check_hits(directory, hits, writes=(), version=1):
     record = SearchRecord(QUERY, 0, 100, 100, 101, 200, b"")
     answer = Answer(record, SearchResponse(version, hits, Coverage(1, 1, 1), []))
     checker = AccuracyChecker(CORPUS, {"a": 0}, history, directory)
-    return checker.check_answers([answer], np.load(find_truth_paths(directory, 0)[0]))
+    (truth_path,) = find_truth_paths(directory, compute_request_digest(request, directory), 0)
+    return checker.check_answers([answer], np.load(truth_path))
 
 
 def test_exact_hits_have_full_recall(directory, ranking):

@@ -34,11 +34,11 @@ def test_parts_cover_every_index_once():
 
 
 def test_truth_of_a_site_needs_every_part(tmp_path):
-    paths = [get_truth_path(tmp_path, 1, Part(number, 2)) for number in (1, 2)]
+    paths = [get_truth_path(tmp_path, "digest", 1, Part(number, 2)) for number in (1, 2)]
     paths[0].touch()
-    assert find_truth_paths(tmp_path, 1) == []
+    assert find_truth_paths(tmp_path, "digest", 1) == []
     paths[1].touch()
-    assert find_truth_paths(tmp_path, 1) == paths
+    assert find_truth_paths(tmp_path, "digest", 1) == paths
 
 
 def test_usage_counts_only_the_window(tmp_path):
