@@ -207,6 +207,27 @@ def test_site_call_passes_silent_and_following_nodes_and_waits_for_a_late_leader
     run_scenario(scenario)
 
 
+def test_large_request_is_not_repeated_to_followers_while_the_leader_works(run_scenario):
+    follower_requests = []
+
+    async def answer_slowly(caller, request):
+        await asyncio.sleep(0.7)
+        return b"done"
+
+    async def refuse_as_follower(caller, request):
+        follower_requests.append(request)
+        raise NotLeaderError("follower", leader="a-0")
+
+    async def scenario(testbed):
+        await testbed.start_server("a-0", answer_slowly)
+        await testbed.start_server("a-1", refuse_as_follower)
+        site = testbed.create_network("a-9").get_site("a")
+        assert await site.call_leader(0, ECHO, bytes(300_000), 60) == b"done"
+        assert not follower_requests
+
+    run_scenario(scenario)
+
+
 def test_corrupt_weights_are_replaced_from_an_intact_source(run_scenario, tmp_path):
     async def scenario(testbed):
         content = bytes(range(256)) * 10_000
