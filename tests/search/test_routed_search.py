@@ -1,8 +1,11 @@
 """Routing within a site whose nodes each host only some of its shards."""
 
+import pytest
 
-def test_hits_do_not_depend_on_the_nodes_that_answer(start_cluster):
-    cluster = start_cluster(sites=1, shards=5, nodes_per_site=5)
+
+@pytest.mark.parametrize(("shards", "nodes_per_site"), [(5, 5), (4, 6)], ids=["overlapping", "grouped"])
+def test_hits_do_not_depend_on_the_nodes_that_answer(start_cluster, shards, nodes_per_site):
+    cluster = start_cluster(sites=1, shards=shards, nodes_per_site=nodes_per_site)
     documents = [{"id": f"case-{index}", "text": f"wire fraud w{index} w{index % 7}"} for index in range(200)]
     cluster.create_client(role="loader").put_documents(documents)
     client = cluster.create_client()

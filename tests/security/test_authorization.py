@@ -79,6 +79,7 @@ NODE_METHODS = {
     """,
     "own_gateway": """
         put_documents delete_documents delete_cases add_pairs get_document search_site ping_search read_rows
+        search_group
         get_search_counters get_site_status gateway_heartbeat adopt_record read_model
         read_policy commit_policy read_tokens add_token revoke_token read_audit
         review_access_request decide_access_request list_access_requests

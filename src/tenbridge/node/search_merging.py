@@ -118,6 +118,7 @@ class SearchMerger:
             batch.version,
             batch.sha256,
             row_size,
+            len(request.shards),
             request.is_own_site,
             request.omits_documents,
             request.policy_revision,

@@ -33,6 +33,7 @@ from tenbridge.protocol.search import (
     GET_SEARCH_COUNTERS,
     PING_SEARCH,
     READ_ROWS,
+    SEARCH_GROUP,
     SEARCH_SHARDS,
     SEARCH_SITE,
     PingReply,
@@ -89,7 +90,10 @@ class SearchService:
             policy = create_hedge_policy(consortium.settings.max_hedges, min_delay_s, exact)
             routes = ShardRoutes(network, site, policy)
             self._contexts[exact] = RouterContext(network, routes, self._searcher, self._counters, tasks)
+        routes = ShardRoutes(network, site, create_hedge_policy(0, min_delay_s, False))
+        self._group_context = RouterContext(network, routes, self._searcher, self._counters, tasks)
         network.register_callback(SEARCH_SITE, self._search_site)
+        network.register_callback(SEARCH_GROUP, partial(self._search_site, is_group=True))
         network.register_callback(SEARCH_SHARDS, self._search_shards)
         network.register_callback(READ_ROWS, partial(answer_row_read, shards))
         network.register_callback(
@@ -97,12 +101,12 @@ class SearchService:
         )
         network.register_callback(GET_SEARCH_COUNTERS, lambda call, _: call.reply(self._counters))
 
-    def _search_site(self, call: IncomingCall, site_request: SiteRequest) -> None:
+    def _search_site(self, call: IncomingCall, site_request: SiteRequest, is_group: bool = False) -> None:
         batch = site_request.batch
         if site_request.record is not None:
             self._control.offer_record(site_request.record)
         # Shard 0 alone decides whether the site has retired a version, so a version probe asks only it.
-        shards = self._all_shards if batch.limits else [0]
+        shards = (self._local_shards if is_group else self._all_shards) if batch.limits else [0]
         # Text never leaves the site (P9). The certificate decides this, not the request.
         is_own_site = bool(batch.limits) and call.caller.site == self._site_name
         # A refused member's version probes are still answered, because its P5 depends on them.
@@ -153,6 +157,8 @@ class SearchService:
         request = search.request
         batch, shards = request.batch, request.shards
         context = self._contexts[batch.options.exact]
+        if batch.limits and len(shards) < len(self._all_shards) and not batch.options.exact:
+            context = self._group_context
         local_shards = self._local_shards
         stalled_shards = self._searcher.draw_stalls(local_shards) if batch.limits else ()
         if stalled_shards:

@@ -142,6 +142,8 @@ class SearchCounters(Struct):
 
 _GATEWAYS = Caller.OWN_GATEWAY | Caller.FOREIGN_GATEWAY
 SEARCH_SITE = Method("search_site", SiteRequest, SiteReply, _GATEWAYS)
+# Like `SEARCH_SITE`, for the shards that the node hosts. The node fails over, and the gateway hedges.
+SEARCH_GROUP = Method("search_group", SiteRequest, SiteReply, Caller.OWN_GATEWAY)
 SEARCH_SHARDS = Method("search_shards", ShardRequest, list[ShardResult], Caller.OWN_NODE)
 # Takes rows by shard. The reply lacks rows that are not live at a caught-up replica, or beyond its size.
 READ_ROWS = Method("read_rows", dict[int, list[_Row]], list[Document], Caller.OWN_GATEWAY)

@@ -135,7 +135,7 @@ class SearchEngine:
         """Route to the sites of `consortium`. Batches in flight keep their earlier routes."""
         site, max_shard_count = network.identity.site, max(each.shard_count for each in consortium.sites)
         for scope in _PLAIN_SCOPES:
-            routes = SiteRoutes(network, consortium, scope.options)
+            routes = SiteRoutes(network, consortium, scope.options, self._metrics.count_attempt)
             context = ScatterContext(
                 site, routes, self._versions, self._metrics, max_shard_count, network.flusher
             )

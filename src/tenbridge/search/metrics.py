@@ -2,6 +2,8 @@
 
 from prometheus_client import CollectorRegistry, Counter, Histogram
 
+from tenbridge.search.hedging import AttemptKind
+
 _LATENCY_BUCKETS_S = (0.002, 0.005, 0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.15, 0.25, 0.5, 1, 5, 30)
 
 
@@ -34,3 +36,8 @@ class SearchMetrics:
             buckets=(0.5, 0.75, 0.9, 0.95, 0.999, 1),
             registry=registry,
         )
+
+    def count_attempt(self, kind: AttemptKind) -> None:
+        """Count a hedge or a failover."""
+        self.site_requests.inc()
+        (self.site_hedges if kind is AttemptKind.HEDGE else self.site_failovers).inc()

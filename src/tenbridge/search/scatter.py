@@ -214,9 +214,7 @@ class Scatter:
     def send_attempt(self, attempt: Attempt) -> None:
         """Send a hedge or a failover."""
         context, unit = self._context, attempt.units[0]
-        metrics = context.metrics
-        metrics.site_requests.inc()
-        (metrics.site_hedges if attempt.kind is AttemptKind.HEDGE else metrics.site_failovers).inc()
+        context.metrics.count_attempt(attempt.kind)
         attempt.call_id = context.routes.peers[attempt.target.name].start_call(
             SEARCH_SITE,
             self._create_body(unit),

@@ -2,17 +2,22 @@
 
 import asyncio
 import zlib
+from collections.abc import Callable
+from dataclasses import replace
 
 from tenbridge.clock import read_clock
-from tenbridge.config import Consortium
+from tenbridge.config import Consortium, SiteEntry
 from tenbridge.protocol.search import SearchOptions
 from tenbridge.search.driver import create_peer_target
+from tenbridge.search.hedging import AttemptKind
 from tenbridge.search.reply_pacing import ReplyPacer
 from tenbridge.search.routing import Route, Target, create_hedge_policy
+from tenbridge.search.shard_groups import GroupedSite, find_shard_groups
 from tenbridge.transport.network import Network, Peer
 
 MIN_SITE_HEDGE_DELAY_S = 0.02
 MIN_ROW_HEDGE_DELAY_S = 0.01
+MIN_GROUP_HEDGE_DELAY_S = 0.01
 # With 1% of the nodes paused, one batch in 20,000 finds more of 40 sites late than this.
 MIN_LATE_SITE_COUNT, LATE_SITE_SHARE = 4, 0.1
 # A first attempt and two hedges. More connections to every foreign site would gain nothing.
@@ -30,7 +35,13 @@ PINGS_PER_STEP = 8
 class SiteRoutes:
     """The routes of one kind of search. Exact searches have their own, because they are much slower."""
 
-    def __init__(self, network: Network, consortium: Consortium, options: SearchOptions) -> None:
+    def __init__(
+        self,
+        network: Network,
+        consortium: Consortium,
+        options: SearchOptions,
+        count_attempt: Callable[[AttemptKind], None] = lambda kind: None,
+    ) -> None:
         self.policy = create_hedge_policy(
             consortium.settings.max_hedges,
             MIN_SITE_HEDGE_DELAY_S,
@@ -38,7 +49,7 @@ class SiteRoutes:
             max(MIN_LATE_SITE_COUNT, LATE_SITE_SHARE * len(consortium.sites)),
         )
         self.pacer = ReplyPacer(network.paced_reader)
-        self.peers: dict[str, Peer] = {}
+        self.peers: dict[str, Peer | GroupedSite] = {}
         # The latest time at which each site left a batch unanswered for long.
         self.overdue_times: dict[str, float] = {}
         self._routes: dict[str, Route] = {}
@@ -66,6 +77,26 @@ class SiteRoutes:
             names = {node.name for node in own_site.get_replica_nodes(shard)}
             targets = [target for target in self._routes[gateway.site].targets if target.name in names]
             self.row_routes.append(Route(targets, self.row_policy))
+        self._entry_routes = list(self._routes.values())
+        if not options.exact:
+            self._add_group_route(network, own_site, count_attempt)
+
+    def _add_group_route(
+        self, network: Network, site: SiteEntry, count_attempt: Callable[[AttemptKind], None]
+    ) -> None:
+        """The groups have their own hedges, so an entry node is asked only after a failure or a long wait."""
+        if not (names := find_shard_groups(site)):
+            return
+        targets = {target.name: target for target in self._routes[site.name].targets}
+        groups = [[targets[name] for name in group] for group in names]
+        peers = {name: network.get_peer(name) for name in targets}
+        policy = replace(self.policy, min_delay_s=MIN_GROUP_HEDGE_DELAY_S)
+        grouped = GroupedSite(site, groups, peers, policy, count_attempt)
+        self.peers[grouped.name] = grouped
+        self._routes[site.name] = Route(
+            [Target(grouped.name, grouped, grouped.send_pings), *targets.values()],
+            replace(policy, min_delay_s=policy.failover_silence_s),
+        )
 
     def get_route(self, site: str) -> Route:
         """A member that the consortium file does not list yet gets a route without targets."""
@@ -109,10 +140,9 @@ class SiteRoutes:
                     target.send_ping()
 
     def _list_entry_targets(self) -> list[Target]:
-        routes = self._routes.values()
         return [
             target
-            for route in routes
+            for route in self._entry_routes
             for target in route.targets[: max(route.spread, FOREIGN_ENTRY_NODE_COUNT)]
         ]
 
