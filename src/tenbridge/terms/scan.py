@@ -35,6 +35,8 @@ _SECONDS_PER_SELECTION_ROW = 1e-9
 _SECONDS_PER_LOOKUP = 20e-6
 # A selection's cost is unknown until it is evaluated, so this keeps it out of the event loop.
 _MIN_SELECTION_S = 0.003
+# A larger term index is partly on disk, so the event loop must not look anything up in it.
+MAX_RESIDENT_ROWS = 2_000_000
 
 
 @dataclass(slots=True)
@@ -63,8 +65,10 @@ class TermScan:
         if self._segments is None:
             unbuilt_bytes = sum([view.count_unbuilt_bytes() for view in self.views.values()])
             seconds += _SECONDS_PER_UNBUILT_BYTE * unbuilt_bytes
+        row_count = sum([rows.row_count for rows in self.snapshots.values()])
+        if selection is None and row_count > MAX_RESIDENT_ROWS:
+            return seconds + _MIN_SELECTION_S
         if selection is not None:
-            row_count = sum(rows.row_count for rows in self.snapshots.values())
             step_count = len(selection.clauses) + sum(map(len, selection.phrases))
             return seconds + _MIN_SELECTION_S + step_count * row_count * _SECONDS_PER_SELECTION_ROW
         if seconds < _MIN_SELECTION_S:

@@ -9,7 +9,7 @@
 #define REQUIRE(condition, ...) ((condition) || (PyErr_Format(PyExc_ValueError, __VA_ARGS__), false))
 
 /* These bound the time that counting holds the GIL. */
-enum { MAX_COUNTED_BYTES = 100000, MAX_RANGE_BYTES_WITH_GIL = 2048 };
+enum { MAX_COUNTED_BYTES = 100000, MAX_RANGE_BYTES_WITH_GIL = 2048, MAX_ROWS_WITH_GIL = 1000000 };
 
 typedef struct {
     uint64_t field, low, high;
@@ -194,7 +194,10 @@ static PyObject *count_posting_bytes(PyObject *Py_UNUSED(module), PyObject *argu
     if (!PyArg_ParseTuple(arguments, "O!y#", &PyTuple_Type, &contents, &ranges, &range_bytes)) return NULL;
     Segment *segments = parse_segments(contents);
     if (!segments) return NULL;
-    PyThreadState *thread = range_bytes > MAX_RANGE_BYTES_WITH_GIL ? PyEval_SaveThread() : NULL;
+    size_t row_count = 0;
+    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(contents); i++) row_count += segments[i].header.stop - segments[i].header.start;
+    bool is_slow = range_bytes > MAX_RANGE_BYTES_WITH_GIL || row_count > MAX_ROWS_WITH_GIL;
+    PyThreadState *thread = is_slow ? PyEval_SaveThread() : NULL;
     size_t posting_bytes = visit_ranges(segments, PyTuple_GET_SIZE(contents), ranges, range_bytes, NULL, 0);
     if (thread) PyEval_RestoreThread(thread);
     PyMem_Free(segments);

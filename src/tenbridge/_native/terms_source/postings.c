@@ -5,7 +5,7 @@
 
 #include "hash.h"
 
-enum { MAX_VARINT_BYTES = 5, MIN_SLOT_COUNT = 256 };
+enum { MAX_VARINT_BYTES = 5, MIN_SLOT_COUNT = 256, MIN_INTERPOLATED_KEY_COUNT = 1 << 16, INTERPOLATION_STEPS = 3 };
 
 bool open_segment(Segment *segment, const void *content, size_t size) {
     if (size < sizeof(Header) || (uintptr_t)content % _Alignof(Key)) return false;
@@ -18,12 +18,49 @@ bool open_segment(Segment *segment, const void *content, size_t size) {
     return true;
 }
 
+/* The words come first. Every search for their end reads the same pages, which therefore stay in memory. */
+static size_t count_words(const Segment *segment) {
+    size_t low = 0, high = segment->header.key_count;
+    while (low < high) {
+        size_t middle = low + (high - low) / 2;
+        if (segment->keys[middle].field == WORD_KIND) low = middle + 1;
+        else high = middle;
+    }
+    return low;
+}
+
+/* Sets a short range of keys that holds the position of the word `hash`. Hashes are uniform, so this reads two or
+ * three pages where a binary search reads ten, each perhaps from disk. Other values only lengthen the range. */
+static void narrow_word_search(const Segment *segment, uint64_t hash, size_t *first, size_t *size) {
+    const Key *keys = segment->keys;
+    size_t count = count_words(segment);
+    *first = *size = 0;
+    if (!count) return;
+    double density = count * 0x1p-64, position = hash * density;
+    size_t index;
+    for (int step = 0;; step++) {
+        index = position <= 0 ? 0 : position >= count - 1 ? count - 1 : (size_t)position;
+        if (step == INTERPOLATION_STEPS - 1) break;
+        position = index + ((double)hash - (double)keys[index].value) * density;
+    }
+    for (size_t radius = 16;; radius *= 4) {
+        size_t low = index > radius ? index - radius : 0, high = count - index > radius ? index + radius : count;
+        if ((low == 0 || keys[low - 1].value < hash) && (high == count || keys[high].value >= hash)) {
+            *first = low, *size = high - low;
+            return;
+        }
+    }
+}
+
 /* The searches advance in step, so that their cache misses overlap. */
 void find_key(const Segment *segments, size_t segment_count, Key key, size_t *indexes) {
     size_t sizes[MAX_SEARCHED_SEGMENTS], remaining = 0;
     for (size_t i = 0; i < segment_count; i++) {
         indexes[i] = 0;
-        remaining |= sizes[i] = segments[i].header.key_count;
+        sizes[i] = segments[i].header.key_count;
+        if (key.field == WORD_KIND && sizes[i] >= MIN_INTERPOLATED_KEY_COUNT)
+            narrow_word_search(&segments[i], key.value, &indexes[i], &sizes[i]);
+        remaining |= sizes[i];
     }
     while (remaining) {
         remaining = 0;
