@@ -90,7 +90,9 @@ def translate_errors(directory: Path, *, is_opening: bool = False) -> Iterator[N
 def open_database(directory: Path, *, read_only: bool = False) -> Rdict:
     """The shard's log is the write-ahead log: a crash returns the database to its last flush."""
     access_type = AccessType.read_only() if read_only else AccessType.read_write()
-    database = Rdict(str(directory), _create_options(), access_type=access_type)
+    options = _create_options()
+    # Without `column_families`, rocksdict reopens a database with its saved options and a block cache.
+    database = Rdict(str(directory), options, {"default": options}, access_type)
     write_options = WriteOptions()
     write_options.disable_wal = True  # type: ignore[method-assign,assignment]
     database.set_write_options(write_options)
