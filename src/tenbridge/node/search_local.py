@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import os
 import random
 from collections.abc import Callable, Collection, Iterable, Sequence
@@ -28,12 +29,13 @@ from tenbridge.search.hedging import classify_error
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.rows import RowSnapshot
 from tenbridge.terms.release import NO_ROWS, restrict_selection
-from tenbridge.terms.scan import TermScan
+from tenbridge.terms.scan import MAX_RESIDENT_ROWS, TermScan
 
 logger = logging.getLogger(__name__)
 
 MAX_CACHED_PLANS = 256
 MAX_SCAN_THREADS = 16
+SCAN_THREADS_PER_CORE = 0.5
 MAX_QUEUE_DELAY_S = 0.25
 MAX_EXACT_QUEUE_DELAY_S = 30.0
 
@@ -67,6 +69,7 @@ class SearchPlan:
     released_fields: frozenset[str] | None
     shard_count: int
     skips_private_rows: bool = False
+    may_read_disk: bool = False
     scan: PreparedScan | None = None
     terms: TermScan | None = None
     leases: list[ReadLease] = field(default_factory=list)
@@ -85,7 +88,7 @@ class LocalSearcher:
         self.seconds_per_query = 0.0
         self._stall_fraction = read_stall_fraction()
         # Each further thread also competes with the event loop for the GIL (journal/site-profile.md).
-        thread_count = min((len(os.sched_getaffinity(0)) + 1) // 2, MAX_SCAN_THREADS)
+        thread_count = min(math.ceil(SCAN_THREADS_PER_CORE * len(os.sched_getaffinity(0))), MAX_SCAN_THREADS)
         self._pool = ScanPool(thread_count, MAX_QUEUE_DELAY_S)
         self._exact_pool = ScanPool(max(thread_count // 2, 1), MAX_EXACT_QUEUE_DELAY_S)
 
@@ -243,6 +246,8 @@ class LocalSearcher:
             if needs_readers:
                 plan.readers[shard] = replica.open_reader()
         if index is not None and plan.snapshots and batch.limits:
+            row_count = sum([rows.row_count for rows in plan.snapshots.values()])
+            plan.may_read_disk = (needs_terms or needs_readers) and row_count > MAX_RESIDENT_ROWS
             plan.scan = index.prepare_scan(plan.snapshots, batch.options.exact)
             if needs_terms:
                 plan.terms = TermScan(
@@ -259,7 +264,7 @@ class LocalSearcher:
     def _submit_plan(self, request: ShardRequest, plan: SearchPlan) -> ShardResult | Future[ShardResult]:
         self._count_scans(request, plan)
         estimated_s = _estimate_seconds(request.batch, plan)
-        if estimated_s <= self.loop_load.inline_limit_s:
+        if estimated_s <= self.loop_load.inline_limit_s and not plan.may_read_disk:
             return _scan_shards(request.batch, plan)
         pool = self._exact_pool if request.batch.options.exact else self._pool
         try:
