@@ -8,10 +8,10 @@ does not watch between two reads. Timers and all other sockets are served as usu
 import asyncio
 import logging
 import os
-import select
 from typing import Protocol
 
 from tenbridge.clock import read_clock
+from tenbridge.transport.socket_set import SocketSet
 
 logger = logging.getLogger(__name__)
 
@@ -49,23 +49,18 @@ class PacedReader:
         """
         descriptor = os.dup(descriptor)
         if not self._receivers:
-            # The loop watches `_switch`. Adding an epoll set to another takes a machine-wide kernel lock.
-            self._sockets, self._switch = select.epoll(), select.epoll()
-            self._switch.register(self._sockets, select.EPOLLIN)
-            asyncio.get_running_loop().add_reader(self._switch.fileno(), self._handle_readiness)
+            self._sockets = SocketSet(self._handle_readiness)
         self._receivers[descriptor] = receiver
-        self._sockets.register(descriptor, select.EPOLLIN)
+        self._sockets.add_socket(descriptor)
         return descriptor
 
     def remove_socket(self, descriptor: int) -> None:
         if len(self._receivers) == 1:
             self.resume_reading()
         del self._receivers[descriptor]
-        self._sockets.unregister(descriptor)
+        self._sockets.remove_socket(descriptor)
         os.close(descriptor)
         if not self._receivers:
-            asyncio.get_running_loop().remove_reader(self._switch.fileno())
-            self._switch.close()
             self._sockets.close()
 
     def pause_reading(self, duration_s: float) -> None:
@@ -73,7 +68,7 @@ class PacedReader:
         if not self._receivers:
             return
         if self._timer is None:
-            self._switch.modify(self._sockets, 0)
+            self._sockets.pause_events()
         else:
             self._timer.cancel()
         self._timer = asyncio.get_running_loop().call_later(
@@ -85,12 +80,12 @@ class PacedReader:
         if self._timer is not None:
             self._timer.cancel()
             self._timer = None
-            self._switch.modify(self._sockets, select.EPOLLIN)
+            self._sockets.resume_events()
 
     def read_sockets(self) -> bool:
         """Read now, and return whether there was any data."""
         receivers, buffer = self._receivers, self._buffer
-        events = self._sockets.poll(0, len(receivers)) if receivers else []
+        events = self._sockets.poll_sockets(0, len(receivers)) if receivers else []
         buffers, byte_counts, plaintexts = (buffer,), {}, {}
         for descriptor, _ in events:
             receiver = receivers[descriptor]

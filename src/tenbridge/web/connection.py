@@ -7,7 +7,6 @@ A search waits for that time anyway, and a process that wakes for each request r
 import asyncio
 import contextlib
 import logging
-import select
 import socket
 import ssl
 import struct
@@ -16,6 +15,7 @@ from collections.abc import Callable, Iterable
 from typing import Any, cast
 
 from tenbridge.clock import read_clock
+from tenbridge.transport.socket_set import SocketSet
 
 logger = logging.getLogger(__name__)
 
@@ -44,18 +44,15 @@ class DelayedReader:
         self._connections: dict[int, ClientConnection] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._buffer = memoryview(bytearray(_READ_BYTES))
-        # The loop watches `_switch`. Adding an epoll set to another takes a machine-wide kernel lock.
-        self._sockets, self._switch = select.epoll(), select.epoll()
-        self._switch.register(self._sockets, select.EPOLLIN)
-        self._loop.add_reader(self._switch.fileno(), self.schedule_read)
+        self._sockets = SocketSet(self.schedule_read)
 
     def add_connection(self, descriptor: int, connection: "ClientConnection") -> None:
-        self._sockets.register(descriptor, select.EPOLLIN)
+        self._sockets.add_socket(descriptor)
         self._connections[descriptor] = connection
 
     def remove_connection(self, descriptor: int) -> None:
         del self._connections[descriptor]
-        self._sockets.unregister(descriptor)
+        self._sockets.remove_socket(descriptor)
 
     def schedule_read(self, advance_s: float = 0.0) -> None:
         """Start the delay, shortened by `advance_s`, unless it is running."""
@@ -64,7 +61,7 @@ class DelayedReader:
         if (delay_s := self._get_delay() - advance_s) < _MIN_DELAY_S:
             self._read_connections(is_delayed=False)
         else:
-            self._switch.modify(self._sockets, 0)
+            self._sockets.pause_events()
             self._timer = self._loop.call_later(delay_s, self._end_delay)
 
     def _end_delay(self) -> None:
@@ -72,11 +69,11 @@ class DelayedReader:
         try:
             self._read_connections(is_delayed=True)
         finally:
-            self._switch.modify(self._sockets, select.EPOLLIN)
+            self._sockets.resume_events()
 
     def _read_connections(self, is_delayed: bool) -> None:
         """Each step runs for all connections before the next, so that its code stays in the CPU's caches."""
-        events = self._sockets.poll(0, len(self._connections) or 1)
+        events = self._sockets.poll_sockets(0, len(self._connections) or 1)
         connections = [self._connections[descriptor] for descriptor, _ in events]
         for connection in connections:
             connection.read_socket(self._buffer, is_delayed)
