@@ -71,7 +71,10 @@ class DocumentService:
             raise OverloadedError(f"the term index of shard={request.shard} is behind its writes")
         command = await self.create_put_command(replica, request.key, request.documents)
         # A private document may replace a shared one, which must disappear as if it were deleted.
-        return PutReply(await replica.commit_command(command, barrier=bool(command.private_indexes)) + 1)
+        first_row = await replica.commit_command(
+            command, barrier=bool(command.private_indexes), defer_notice=len(command.ids) == 1
+        )
+        return PutReply(first_row + 1)
 
     async def create_put_command(
         self, replica: ShardReplica, key: bytes, documents: list[Document]

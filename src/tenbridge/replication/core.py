@@ -80,8 +80,12 @@ class ReplicaCore:
 
     # Requests of the local node
 
-    def propose(self, payload: bytes, is_barrier: bool) -> int:
-        """Append an entry and return its index. It is lost if the leadership ends before it is applied."""
+    def propose(self, payload: bytes, is_barrier: bool, defer_notice: bool = False) -> int:
+        """Append an entry and return its index. It is lost if the leadership ends before it is applied.
+
+        With `defer_notice`, followers get no message of its own for the commit, unless a barrier or a probe
+        waits for it. They apply the entry up to one heartbeat interval later.
+        """
         log, limits = self.log, self._limits
         if len(payload) > limits.max_entry_bytes:
             raise LimitExceededError(
@@ -99,6 +103,8 @@ class ReplicaCore:
                 f"shard {self.group} has reached max_pending_barriers={limits.max_pending_barriers}"
             )
         log.append(Entry(self.term, payload))
+        if is_barrier or not defer_notice:
+            self.leadership.notice_index = log.last_index
         if is_barrier:
             self.barriers.add(log.last_index)
         return log.last_index
@@ -365,6 +371,9 @@ class ReplicaCore:
         log = self.log
         consumed_index = log.applied_index
         if self.leadership is not None:
+            if is_heartbeat or self.lease.has_urgent_peers:
+                # The probe answer below names this index, and the followers' leases and reads wait for it.
+                self.leadership.notice_index = log.last_index
             self.leadership.send_appends(is_heartbeat, self.barriers.newest_index, now, outbox)
             consumed_index = min(consumed_index, self.leadership.get_sent_index(now))
             if (transfer := self._transfer) and transfer.is_campaign_due(self.leadership, log, self.barriers):

@@ -49,6 +49,8 @@ class Leadership:
         self._required_follower_count = (len(peers) + 1) // 2
         self.followers = {peer: FollowerProgress(log.last_index, log.last_index, now, now) for peer in peers}
         log.append(Entry(term, b""))
+        # The commit of a later entry is announced only with the next entry or heartbeat.
+        self.notice_index = log.last_index
 
     def reset_follower(self, peer: str, now: float) -> None:
         """Forget all that `peer` has reported, and ignore the replies of its earlier incarnations."""
@@ -110,7 +112,8 @@ class Leadership:
             previous_index = max(follower.sent_index, log.base_index)
             entries = self._take_entries(follower, now) if follower.sent_index < log.last_index else ()
             commit_index = min(log.commit_index, follower.sent_index)
-            if entries or is_heartbeat or follower.is_append_due or commit_index > follower.sent_commit_index:
+            is_notice_due = follower.sent_commit_index < min(commit_index, self.notice_index)
+            if entries or is_heartbeat or follower.is_append_due or is_notice_due:
                 follower.is_append_due = False
                 follower.sent_commit_index = commit_index
                 append = Append(

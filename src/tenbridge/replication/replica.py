@@ -105,15 +105,16 @@ class Replica:
             awaited_peers=self.core.recovery.get_awaited_peers(),
         )
 
-    async def propose(self, payload: bytes, *, barrier: bool = False) -> object:
+    async def propose(self, payload: bytes, *, barrier: bool = False, defer_notice: bool = False) -> object:
         """Replicate `payload` and return the result of `apply_entry`.
 
         With `barrier`, return only when no replica can serve a read without the entry. After a
         cancellation or an `UnavailableError` (which includes `NotLeaderError`) it may still commit.
+        With `defer_notice`, followers may apply it up to one heartbeat interval after the leader.
         """
         future = self._create_future()
         self._fail_orphaned_proposals()
-        self._proposals[self.core.propose(payload, barrier)] = (barrier, future)
+        self._proposals[self.core.propose(payload, barrier, defer_notice)] = (barrier, future)
         self._proposal_term = self.core.term
         return await future
 
