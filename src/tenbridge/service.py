@@ -21,6 +21,8 @@ logger = logging.getLogger(__name__)
 
 MAINTENANCE_INTERVAL_S = 3.0
 TIMER_GRID_S = 0.25
+# The interval of a task whose every known cause sets its `wake_event`.
+FALLBACK_INTERVAL_S = 5.0
 
 
 class JsonFormatter(logging.Formatter):
@@ -112,11 +114,15 @@ class TaskSet:
     def repeat(
         self,
         function: Callable[[], Awaitable[object]],
-        interval_s: float,
+        interval_s: float | Callable[[], float],
         name: str,
         wake_event: asyncio.Event | None = None,
+        retry_s: float | None = None,
     ) -> asyncio.Task[Any]:
-        """Call `function` again about `interval_s` after it ends, or as soon as `wake_event` is set."""
+        """Call `function` again about `interval_s` after it ends, or as soon as `wake_event` is set.
+
+        After a failure, `retry_s` replaces `interval_s`.
+        """
         event = wake_event or asyncio.Event()
 
         async def run_repeatedly() -> None:
@@ -130,7 +136,11 @@ class TaskSet:
                     if repr(error) != last_failure:
                         _log_failure(name, error)
                     last_failure = repr(error)
-                timer = asyncio.get_running_loop().call_later(self._align_delay(interval_s), event.set)
+                if last_failure and retry_s is not None:
+                    delay_s = retry_s
+                else:
+                    delay_s = interval_s() if callable(interval_s) else interval_s
+                timer = asyncio.get_running_loop().call_later(self._align_delay(delay_s), event.set)
                 await event.wait()
                 timer.cancel()
 
@@ -148,7 +158,7 @@ class TaskSet:
         now = asyncio.get_running_loop().time()
         if self._grid_origin is None:
             self._grid_origin = now
-        step_s = TIMER_GRID_S * min(delay_s // TIMER_GRID_S, 2)
+        step_s = TIMER_GRID_S * (4 if delay_s >= 4 * TIMER_GRID_S else min(delay_s // TIMER_GRID_S, 2))
         latest_s = delay_s + step_s / 2
         return latest_s - (now - self._grid_origin + latest_s) % step_s
 

@@ -433,3 +433,26 @@ def test_truncation_erases_applied_entries_without_forcing_a_snapshot(run_cluste
         assert cluster.state_machines[lagging][0].installed_snapshot_count == 0
 
     run_cluster(scenario)
+
+
+def test_deferred_commit_notice_delays_no_confirmed_read(run_cluster):
+    async def scenario(cluster):
+        await cluster.write(b"")
+        leader, *followers = sorted(cluster.names, key=lambda name: not cluster.get_replica(name).is_leader)
+        deferred_count = 0
+        start_time = read_clock()
+        for number in range(10):
+            payload = b"%d" % number
+            await cluster.get_replica(leader).propose(payload, defer_notice=True)
+            await asyncio.sleep(0.02)
+            follower = followers[number % 2]
+            deferred_count += payload not in cluster.get_payloads(follower)
+            await cluster.get_replica(follower).confirm_read()
+            assert payload in cluster.get_payloads(follower)
+        # Ten reads that each wait for a heartbeat would take 25 s.
+        assert read_clock() - start_time < 10
+        assert deferred_count >= 5
+        await cluster.get_replica(leader).propose(b"last", defer_notice=True)
+        await wait_until(lambda: all(b"last" in cluster.get_payloads(name) for name in followers))
+
+    run_cluster(scenario, lease_duration_s=20.0)

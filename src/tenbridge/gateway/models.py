@@ -11,14 +11,15 @@ from tenbridge.errors import UnavailableError
 from tenbridge.protocol.status import SEND_GATEWAY_HEARTBEAT, GatewayHeartbeat
 from tenbridge.protocol.versions import READ_MODEL
 from tenbridge.search.versions import VersionTracker
-from tenbridge.service import TaskSet
+from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
 from tenbridge.storage.models import ModelStore
 from tenbridge.storage.record_file import RecordFile
 from tenbridge.transport.network import Peer, SiteClient
 
 logger = logging.getLogger(__name__)
 
-HEARTBEAT_INTERVAL_S = 0.5
+HEARTBEAT_INTERVAL_S = 1.0
+HEARTBEAT_RETRY_INTERVAL_S = 0.5
 HEARTBEAT_TIMEOUT_S = 2.0
 LOAD_RETRY_INTERVAL_S = 0.25
 
@@ -37,8 +38,20 @@ class ModelSlots:
     def start(self, tasks: TaskSet) -> None:
         for peer, event in self._heartbeat_events.items():
             send_heartbeat = partial(self._send_heartbeat, peer)
-            tasks.repeat(send_heartbeat, HEARTBEAT_INTERVAL_S, f"heartbeat to {peer.name}", event)
-        tasks.repeat(self._load_models, LOAD_RETRY_INTERVAL_S, "load models", self._versions.record_changed)
+            tasks.repeat(
+                send_heartbeat,
+                HEARTBEAT_INTERVAL_S,
+                f"heartbeat to {peer.name}",
+                event,
+                HEARTBEAT_RETRY_INTERVAL_S,
+            )
+        tasks.repeat(
+            self._load_models,
+            FALLBACK_INTERVAL_S,
+            "load models",
+            self._versions.record_changed,
+            LOAD_RETRY_INTERVAL_S,
+        )
 
     async def _send_heartbeat(self, peer: Peer) -> None:
         heartbeat = GatewayHeartbeat(list(self._versions.encoders))

@@ -53,7 +53,14 @@ class Backfill:
         self._owned_blocks: dict[tuple[int, str, int], asyncio.Task[None]] = {}
         self._skip_until: dict[str, float] = {}
         network.register(GET_VECTORS, self._serve_vectors)
-        tasks.repeat(self._supervise_build, 0.25, "supervise backfill", shards.create_change_event())
+        tasks.repeat(
+            self._supervise_build, self._get_interval, "supervise backfill", shards.create_change_event()
+        )
+
+    def _get_interval(self) -> float:
+        """No event reports that a replica has caught up, which may let its backfill start."""
+        is_catching_up = any(not each.log.is_caught_up for each in self._shards.replicas.values())
+        return 0.25 if is_catching_up else 1.0
 
     async def _supervise_build(self) -> None:
         """Work on the active version if it is incomplete, and otherwise on the building one."""

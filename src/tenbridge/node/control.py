@@ -29,7 +29,7 @@ from tenbridge.protocol.versions import (
 )
 from tenbridge.rollout.adoption import compute_adoption_delay
 from tenbridge.rollout.signing import Verifier, decode_signed
-from tenbridge.service import TaskSet
+from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
 from tenbridge.storage.commands import AdoptRecordCommand, FenceCommand, ReserveCommand, StoreManifestCommand
 from tenbridge.transport.network import IncomingCall, Network
 
@@ -65,8 +65,14 @@ class SiteControl:
         network.register(COMMIT_RECORD, self._commit_record)
         network.register(READ_LOCAL_WITNESS, self._read_witness)
         network.register_callback(ANNOUNCE_RECORD, self._handle_announcement)
-        tasks.repeat(self._adopt_offered_record, 1.0, "adopt offered record", self._offer_event)
-        tasks.repeat(self._spread_record, 0.5, "spread record", shards.create_change_event())
+        tasks.repeat(
+            self._adopt_offered_record,
+            FALLBACK_INTERVAL_S,
+            "adopt offered record",
+            self._offer_event,
+            retry_s=1.0,
+        )
+        tasks.repeat(self._spread_record, 1.0, "spread record", shards.create_change_event(), retry_s=0.5)
         tasks.repeat(self._maintain_archive, 10.0, "maintain model archive")
 
     def offer_record(self, signed: Signed) -> None:

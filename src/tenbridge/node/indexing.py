@@ -13,10 +13,12 @@ from tenbridge.node.samples import SiteSampler
 from tenbridge.node.segment_sharing import SegmentSharing
 from tenbridge.node.shards import LocalShards
 from tenbridge.node.worker_client import WorkerClient
-from tenbridge.service import TaskSet
+from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
 from tenbridge.storage.rows import RowSnapshot
 
 INTERVAL_S = 1.0
+# Planning counts the live rows of every segment, so fewer new or dead rows wait for FALLBACK_INTERVAL_S.
+MIN_URGENT_CHANGES = 64
 
 
 class IndexMaintenance:
@@ -36,11 +38,19 @@ class IndexMaintenance:
         self._sharing = sharing
         self._job_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         # A new version's first build takes minutes, and the active version's tail must not grow meanwhile.
-        for _ in range(BUILD_JOB_THREAD_COUNT):
-            wake_event = shards.create_change_event()
-            tasks.repeat(
-                partial(self._maintain_indexes, wake_event), INTERVAL_S, "maintain indexes", wake_event
-            )
+        self._wake_events = [shards.create_change_event() for _ in range(BUILD_JOB_THREAD_COUNT)]
+        for event in self._wake_events:
+            maintain_indexes = partial(self._maintain_indexes, event)
+            tasks.repeat(maintain_indexes, FALLBACK_INTERVAL_S, "maintain indexes", event, INTERVAL_S)
+        self._planned_change_count = 0
+        tasks.repeat(self._watch_writes, INTERVAL_S, "watch writes")
+
+    async def _watch_writes(self) -> None:
+        change_count = sum(2 * rows.row_count - rows.live_count for rows in self._get_snapshots().values())
+        if abs(change_count - self._planned_change_count) >= MIN_URGENT_CHANGES:
+            self._planned_change_count = change_count
+            for event in self._wake_events:
+                event.set()
 
     async def _maintain_indexes(self, wake_event: asyncio.Event) -> None:
         for sha256 in list(self._shards.indexes):

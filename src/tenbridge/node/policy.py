@@ -45,7 +45,7 @@ class PolicyService:
         network.register_callback(ANNOUNCE_POLICY, lambda _, policy: shards.learn_policy(policy))
         network.register_callback(REINSTATE_POLICY, self._reinstate_policy)
         network.register_callback(REPORT_QUOTA_USAGE, self._add_peer_usage)
-        tasks.repeat(self._notify_peers, SPREAD_INTERVAL_S, "spread policy", shards.create_change_event())
+        tasks.repeat(self._notify_peers, self._get_interval, "spread policy", shards.create_change_event())
 
     def admit_queries(self, site: str, query_count: int) -> bool:
         """Return whether the other member `site` is served, and charge its quota."""
@@ -81,6 +81,10 @@ class PolicyService:
 
     def _add_peer_usage(self, call: IncomingCall, usage: dict[str, int]) -> None:
         self._quotas.add_peer_usage(usage, self._shards.policy, read_clock())
+
+    def _get_interval(self) -> float:
+        """The default policy has nothing to announce and no quota."""
+        return SPREAD_INTERVAL_S if self._shards.policy.revision else 2 * SPREAD_INTERVAL_S
 
     async def _notify_peers(self) -> None:
         policy, usage = self._shards.policy, self._quotas.take_unreported_usage()

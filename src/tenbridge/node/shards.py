@@ -62,7 +62,9 @@ class ShardReplica:
         if not self.log.is_leader:
             raise NotLeaderError(f"this node does not lead shard={self.shard}", leader=self.log.leader)
 
-    async def commit_command(self, command: Command, *, barrier: bool = False, defer_notice: bool = False) -> Any:
+    async def commit_command(
+        self, command: Command, *, barrier: bool = False, defer_notice: bool = False
+    ) -> Any:
         """Return the command's result once a majority has fsynced it and this replica has applied it."""
         result = await self.log.propose(encode_command(command), barrier=barrier, defer_notice=defer_notice)
         if isinstance(result, TenbridgeError):
@@ -181,5 +183,7 @@ class LocalShards:
                 if sha256 in vectors:
                     content = np.frombuffer(vectors[sha256], np.float16).reshape(row_count, -1)
                     index.append_vectors(shard, first_row, content)
+                elif self.record is not None and sha256 == self.record.active.sha256:
+                    self.report_change()
             except (OSError, InvalidRequestError) as error:
                 logger.warning("could not store vectors of shard=%d: %s", shard, error)

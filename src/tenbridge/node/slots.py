@@ -14,7 +14,7 @@ from tenbridge.index.version_index import VersionIndex
 from tenbridge.node.models import NodeModels
 from tenbridge.node.shards import LocalShards
 from tenbridge.rollout.signing import Verifier
-from tenbridge.service import TaskSet
+from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
 from tenbridge.storage.record_file import RecordFile
 
 SLOT_COUNT = 2
@@ -50,9 +50,12 @@ class VersionSlots:
     async def start(self, tasks: TaskSet) -> None:
         """Open the indexes before the log is replayed, so that they receive the vectors in its entries."""
         await self._update_indexes()
-        tasks.repeat(self._update_indexes, 2.0, "update index slots", self._shards.create_change_event())
-        tasks.repeat(self._save_record, 2.0, "save record", self._shards.create_change_event())
-        tasks.repeat(self._update_encoders, 0.5, "load encoders", self._shards.create_change_event())
+        for function, name, retry_s in (
+            (self._update_indexes, "update index slots", 2.0),
+            (self._save_record, "save record", 2.0),
+            (self._update_encoders, "load encoders", 0.5),
+        ):
+            tasks.repeat(function, FALLBACK_INTERVAL_S, name, self._shards.create_change_event(), retry_s)
 
     def get_encoder(self, sha256: str) -> Encoder:
         if sha256 not in self.encoders:

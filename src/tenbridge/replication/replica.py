@@ -91,6 +91,10 @@ class Replica:
     def leader(self) -> str | None:
         return self.core.leader
 
+    @property
+    def is_caught_up(self) -> bool:
+        return read_clock() < self.lease.granted_expiry
+
     def has_lease(self, now: float) -> bool:
         """Return whether a read may be served alone. `now` is `read_clock()` after the request arrived."""
         return self.lease.is_held(now)
@@ -101,7 +105,7 @@ class Replica:
             leader=self.leader,
             term=self.core.term,
             applied_index=self.core.log.applied_index,
-            caught_up=read_clock() < self.lease.granted_expiry,
+            caught_up=self.is_caught_up,
             awaited_peers=self.core.recovery.get_awaited_peers(),
         )
 
