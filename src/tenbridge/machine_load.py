@@ -6,6 +6,7 @@ runs in the event loops of the servers (journal/background-work.md).
 
 import asyncio
 import contextlib
+import math
 import os
 import random
 import socket
@@ -70,12 +71,12 @@ class MachineLoad:
             await asyncio.sleep(BURST_POLL_INTERVAL_S * random.uniform(0.5, 1.5))
 
     @contextlib.asynccontextmanager
-    async def hold_job_slot(self) -> AsyncIterator[None]:
-        """Limit the heavy jobs of all nodes on a busy machine.
+    async def hold_job_slot(self, timeout_s: float = math.inf) -> AsyncIterator[None]:
+        """Limit the heavy jobs of all nodes on a busy machine. After `timeout_s` a job runs without a slot.
 
         A slot is the name of an abstract socket, which the kernel releases when its process ends.
         """
-        deadline = time.monotonic() + MAX_SLOT_WAIT_S
+        deadline = time.monotonic() + min(timeout_s, MAX_SLOT_WAIT_S)
         with socket.socket(socket.AF_UNIX) as slot:
             while self.is_busy() and not _bind_free_slot(slot) and time.monotonic() < deadline:
                 await self.pause_if_busy(SLOT_POLL_INTERVAL_S)

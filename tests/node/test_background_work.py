@@ -7,7 +7,8 @@ from types import SimpleNamespace
 import pytest
 
 from tenbridge import machine_load
-from tenbridge.node import loop_rate, worker_priority
+from tenbridge.node import build_deadlines, loop_rate, worker_priority
+from tenbridge.service import TaskSet
 
 
 @pytest.mark.parametrize(
@@ -86,3 +87,56 @@ def test_backfill_rate_settles_at_the_share_of_the_loop_that_searches_leave(monk
     assert settle_rate(0.0) == pytest.approx(35_000, rel=0.01)
     assert settle_rate(0.15) == pytest.approx(20_000, rel=0.01)
     assert settle_rate(0.6) == loop_rate.MIN_RATE
+
+
+@pytest.mark.parametrize(
+    ("start_s", "efficiency", "earliest_end_s"), [(0, 1.0, 84), (40, 1.0, 93), (10, 0.7, 93)]
+)
+def test_late_or_slow_backfill_ends_by_its_deadline_and_no_sooner(start_s, efficiency, earliest_end_s):
+    missing_count, elapsed_s = 100_000, start_s
+    while missing_count > 0:
+        missing_count -= efficiency * build_deadlines.compute_busy_rate(100_000, missing_count, elapsed_s)
+        elapsed_s += 1
+    assert earliest_end_s <= elapsed_s <= build_deadlines.BACKFILL_DEADLINE_S + 2
+
+
+def test_overdue_backfill_is_still_paced():
+    assert build_deadlines.compute_busy_rate(85_000, 50_000, 500) == 3_000
+
+
+def test_larger_first_segment_stops_waiting_for_a_slot_sooner():
+    timeouts = [build_deadlines.compute_slot_timeout(count, 95) for count in (100_000, 300_000, 3_000_000)]
+    assert timeouts == pytest.approx([30, 10, 0])
+
+
+def test_job_runs_without_a_slot_after_its_timeout(monkeypatch):
+    monkeypatch.setattr(machine_load, "_bind_free_slot", lambda slot: False)
+    load = machine_load.MachineLoad()
+    monkeypatch.setattr(load, "is_busy", lambda: True)
+
+    async def measure_wait():
+        start_time = asyncio.get_running_loop().time()
+        async with load.hold_job_slot(0.3):
+            return asyncio.get_running_loop().time() - start_time
+
+    assert 0.3 <= asyncio.run(measure_wait()) < machine_load.MAX_SLOT_WAIT_S / 2
+
+
+def test_repeated_task_uses_the_retry_interval_only_after_a_failure():
+    async def count_calls():
+        tasks, calls = TaskSet(), []
+
+        async def fail_twice():
+            calls.append("call")
+            if len(calls) <= 2:
+                raise TimeoutError
+
+        tasks.repeat(fail_twice, lambda: 600.0, "test", retry_s=0)
+        async with asyncio.timeout(30):
+            while len(calls) < 3:
+                await asyncio.sleep(0.01)
+        await asyncio.sleep(0.1)
+        await tasks.close()
+        return len(calls)
+
+    assert asyncio.run(count_calls()) == 3

@@ -14,6 +14,7 @@ from tenbridge.errors import UnavailableError, VersionNotReadyError
 from tenbridge.index.bitmaps import get_bits
 from tenbridge.index.version_index import VersionIndex
 from tenbridge.machine_load import machine_load
+from tenbridge.node.build_deadlines import compute_busy_rate
 from tenbridge.node.jobs import EMBED_JOB_THREAD_COUNT, EmbedJob
 from tenbridge.node.loop_rate import LoopRateLimit
 from tenbridge.node.models import NodeModels
@@ -23,9 +24,7 @@ from tenbridge.transport.network import Network
 
 MAX_JOB_ROWS = 256
 MAX_THROTTLED_JOB_S = 0.15
-# On a busy machine a backfill is spread over this time, unless it would then be slower than this rate.
-BUSY_BACKFILL_S = 85.0
-MIN_BUSY_RATE = 300.0
+BUSY_RATE_INTERVAL_S = 2.0
 MAX_BUSY_DELAY_S = 3.0
 # Further jobs are read and transferred while the worker's threads are busy.
 JOBS_IN_FLIGHT = EMBED_JOB_THREAD_COUNT + 2
@@ -58,6 +57,8 @@ class RowEmbedder:
         self._job_slots = asyncio.Semaphore(JOBS_IN_FLIGHT)
         self._next_start_time = 0.0
         self._burst_lock = asyncio.Lock()
+        self._busy_rate = 0.0
+        self._busy_rate_time = -math.inf
         self._loop_rate_limit = LoopRateLimit()
 
     def check_disk_space(self, required_bytes: int = 0) -> None:
@@ -78,7 +79,7 @@ class RowEmbedder:
         model_path = str(await self._models.fetch(sha256))
         while len(rows):
             async with self._job_slots:
-                row_count = await self._wait_for_quota(len(rows))
+                row_count = await self._wait_for_quota(sha256, len(rows))
                 job_rows, rows = rows[:row_count], rows[row_count:]
                 job_rows = job_rows[get_bits(replica.rows.liveness, job_rows)]
                 self.require_index(sha256)
@@ -95,7 +96,7 @@ class RowEmbedder:
             )
             self.embedded_row_count += len(job_rows)
 
-    async def _wait_for_quota(self, row_count: int) -> int:
+    async def _wait_for_quota(self, sha256: str, row_count: int) -> int:
         """Return how many of `row_count` rows may be embedded now. Live nodes share the site's limit."""
         row_count = min(row_count, MAX_JOB_ROWS)
         rate = (self._site_rate_limit or math.inf) / (
@@ -108,9 +109,7 @@ class RowEmbedder:
             self._next_start_time = max(self._next_start_time, read_clock()) + row_count / rate
             await asyncio.sleep(self._next_start_time - read_clock())
             return row_count
-        replicas = self._shards.replicas.values()
-        owned_row_count = sum(replica.rows.live_count / len(replica.members) for replica in replicas)
-        busy_rate = max(owned_row_count / BUSY_BACKFILL_S, MIN_BUSY_RATE)
+        busy_rate = self._update_busy_rate(sha256)
         # Only this pace is made up for after a delay. The other limits hold at every moment.
         earliest_time = read_clock() - (MAX_BUSY_DELAY_S if 2 * busy_rate < rate else 0)
         self._next_start_time = max(self._next_start_time, earliest_time) + row_count / min(rate, busy_rate)
@@ -120,3 +119,15 @@ class RowEmbedder:
             async with self._burst_lock:
                 await machine_load.wait_for_free_core(start_time + MAX_BUSY_DELAY_S / 2 - read_clock())
         return row_count
+
+    def _update_busy_rate(self, sha256: str) -> float:
+        now = read_clock()
+        if now - self._busy_rate_time >= BUSY_RATE_INTERVAL_S:
+            index = self.require_index(sha256)
+            owned_count = missing_count = 0.0
+            for shard, replica in self._shards.replicas.items():
+                owned_count += replica.rows.live_count / len(replica.members)
+                missing_count += index.count_missing_rows(shard, replica.rows) / len(replica.members)
+            self._busy_rate = compute_busy_rate(owned_count, missing_count, now - index.open_time)
+            self._busy_rate_time = now
+        return self._busy_rate

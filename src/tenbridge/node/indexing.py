@@ -1,12 +1,15 @@
 """Has the worker seal, merge and retrain the search structures of a node's indexes."""
 
 import asyncio
+import math
 from collections import defaultdict
 from functools import partial
 from types import NoneType
 
 import msgspec
 
+from tenbridge.clock import read_clock
+from tenbridge.node.build_deadlines import compute_slot_timeout
 from tenbridge.node.jobs import BUILD_JOB_THREAD_COUNT, BuildJob
 from tenbridge.node.models import NodeModels
 from tenbridge.node.samples import SiteSampler
@@ -86,9 +89,12 @@ class IndexMaintenance:
             if purge or not await self._sharing.copy_segment(sha256, job):
                 model_path = await self._models.fetch(sha256)
                 sample_queries = await self._sampler.collect_calibration_queries()
-                await self._worker.run(
-                    BuildJob(str(model_path), msgspec.msgpack.encode(job), sample_queries), NoneType
-                )
+                slot_timeout_s = math.inf
+                if not index.indexed_row_count:
+                    row_count = sum(rows.live_count for rows in snapshots.values())
+                    slot_timeout_s = compute_slot_timeout(row_count, read_clock() - index.open_time)
+                build_job = BuildJob(str(model_path), msgspec.msgpack.encode(job), sample_queries)
+                await self._worker.run(build_job, NoneType, slot_timeout_s)
         if self._shards.get_index(sha256) is index:
             index.install_job(job)
             self._shards.search_cache.clear()

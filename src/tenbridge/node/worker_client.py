@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import math
 import os
 import sys
 from typing import TypeVar
@@ -31,18 +32,22 @@ class WorkerClient:
         self._job_ids = itertools.count()
         self._replies: dict[int, asyncio.Future[JobReply | None]] = {}
 
-    async def run(self, job: msgspec.Struct, result_type: type[ResultT]) -> ResultT:
+    async def run(
+        self, job: msgspec.Struct, result_type: type[ResultT], slot_timeout_s: float = math.inf
+    ) -> ResultT:
         """A cancelled job still runs to its end in the worker."""
         if not isinstance(job, EmbedJob):
-            return await self._run_job_in_slot(job, result_type)
+            return await self._run_job_in_slot(job, result_type, slot_timeout_s)
         # Embedding jobs are short and paced. The worker's start is not, and all nodes need theirs at once.
         async with self._first_embedding_lock:
             if self._job_input is None:
-                return await self._run_job_in_slot(job, result_type)
+                return await self._run_job_in_slot(job, result_type, slot_timeout_s)
         return await self._run_job(job, result_type)
 
-    async def _run_job_in_slot(self, job: msgspec.Struct, result_type: type[ResultT]) -> ResultT:
-        async with machine_load.hold_job_slot():
+    async def _run_job_in_slot(
+        self, job: msgspec.Struct, result_type: type[ResultT], timeout_s: float
+    ) -> ResultT:
+        async with machine_load.hold_job_slot(timeout_s):
             return await self._run_job(job, result_type)
 
     async def _run_job(self, job: msgspec.Struct, result_type: type[ResultT]) -> ResultT:

@@ -6,6 +6,8 @@ from tenbridge.rollout.state import RolloutState
 
 FAST_POLL_INTERVAL_S = 0.2
 SLOW_POLL_INTERVAL_S = 2.0
+# Each poll wakes all nodes of its site, and all sites start and finish their builds at about the same time.
+MAX_BUILD_POLLS_PER_S = 30
 
 
 def list_blockers(state: RolloutState, now: float) -> list[str]:
@@ -57,7 +59,10 @@ def select_poll_interval(state: RolloutState, site: str, now: float) -> float:
     interval_s = (now - state.checkpoint.build_start_time) / 20
     if (remaining_s := _estimate_site(state, site, record.building, now)) is not None:
         interval_s = min(interval_s, remaining_s / 2)
-    return min(max(interval_s, FAST_POLL_INTERVAL_S), SLOW_POLL_INTERVAL_S)
+    waiting_count = sum(not state.is_ready(member, record.building, now) for member in record.members)
+    return min(
+        max(interval_s, FAST_POLL_INTERVAL_S, waiting_count / MAX_BUILD_POLLS_PER_S), SLOW_POLL_INTERVAL_S
+    )
 
 
 def _get_remaining_timeout(state: RolloutState, now: float) -> float:
