@@ -33,6 +33,8 @@ FIRST_CHUNK_TIMEOUT_S = 3.0
 CHUNKS_IN_FLIGHT = 4
 # The chunks in flight pass through each end's event loop in one turn.
 BUSY_CHUNKS_IN_FLIGHT = 1
+# An aligned write of 2 MiB is cached as one huge page, which spares the encoder TLB misses.
+CHUNKS_PER_WRITE = 2 * 1024**2 // TRANSFER_CHUNK_BYTES
 # Every process fetches a new model at the same time. A busy machine spreads that over this time.
 BUSY_DOWNLOAD_S_PER_SITE = 0.1
 
@@ -125,9 +127,9 @@ class ModelStore:
 
         def append_chunks(chunks: list[bytes]) -> None:
             with temporary_path.open("ab") as file:
-                for chunk in chunks:
-                    digest.update(chunk)
-                    file.write(chunk)
+                content = b"".join(chunks)
+                digest.update(content)
+                file.write(content)
 
         def install_file() -> None:
             sync_path(temporary_path)
@@ -136,8 +138,13 @@ class ModelStore:
 
         try:
             temporary_path.touch(0o600, exist_ok=False)
+            pending_chunks: list[bytes] = []
             async for chunks in _download_chunks(sha256, source, self._busy_download_s):
-                await asyncio.to_thread(append_chunks, chunks)
+                pending_chunks += chunks
+                if len(pending_chunks) >= CHUNKS_PER_WRITE:
+                    await asyncio.to_thread(append_chunks, pending_chunks[:CHUNKS_PER_WRITE])
+                    del pending_chunks[:CHUNKS_PER_WRITE]
+            await asyncio.to_thread(append_chunks, pending_chunks)
             _check_digest(digest.hexdigest(), sha256)
             await asyncio.to_thread(install_file)
         finally:

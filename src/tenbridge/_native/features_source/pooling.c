@@ -7,7 +7,7 @@
 #include <immintrin.h>
 #endif
 
-#define PREFETCH_DISTANCE 8
+#define PREFETCH_DISTANCE 16
 #define VALUES_PER_CACHE_LINE 32
 
 typedef void AddRow(float *restrict sum, const uint16_t *restrict row, float weight, size_t dimension);
