@@ -75,7 +75,8 @@ async def record_history(arguments, cluster, injector):
     parameters = Parameters(
         site_names, arguments.min_coverage, arguments.round_timeout, arguments.min_cutovers
     )
-    size = WorkloadSize(arguments.documents, arguments.writers, arguments.searchers)
+    has_overload = not isinstance(injector, FailoverInjector)
+    size = WorkloadSize(arguments.documents, arguments.writers, arguments.searchers, has_overload)
     with Recorder(arguments.output_directory, parameters) as recorder:
         await record_run(cluster, injector, recorder, arguments.seed, arguments.duration, size)
 

@@ -60,6 +60,6 @@ class Analysis:
         return [
             (search.record, hit)
             for search in self.scored_searches
-            for hit, verdict in zip(search.record.response["hits"], search.verdicts, strict=True)
+            for hit, verdict in zip(search.hits, search.verdicts, strict=True)
             if verdict in verdicts
         ]

@@ -8,9 +8,10 @@ import time
 from urllib.parse import quote
 
 import aiohttp
+import msgspec
 
-from tests.faults.corpus import is_restricted
-from tests.faults.history import Record
+from tests.faults.corpus import is_private
+from tests.faults.history import DEFAULT_TIMEOUT_MS, Record
 
 MODEL_FIELDS = ("version", "sha256", "state", "round", "contributors")
 
@@ -27,9 +28,22 @@ class RecordingClient:
         await self._session.close()
 
     async def search(self, site, request, url=None):
-        timeout_s = request.get("timeout_ms", 1000) / 1000 + 2
+        timeout_s = get_client_timeout_s(request)
         record = self._create_gateway_record("search", site, request, url)
         return await self._send(record, "POST", "/v1/search", site.tokens["analyst"], timeout_s, json=request)
+
+    async def search_batch(self, site, requests, url):
+        """Send `requests` in one HTTP request, and record each entry of its results as a search."""
+        batch = self._create_gateway_record("search_batch", site, {}, url)
+        timeout_s, token = max(map(get_client_timeout_s, requests)), site.tokens["analyst"]
+        await self._send(batch, "POST", "/v1/search/batch", token, timeout_s, json={"searches": requests})
+        if batch.status == 200:
+            for request, result in zip(requests, batch.response["results"], strict=True):
+                status, response = decode_batch_entry(result)
+                fields = {"request": request, "status": status, "response": response}
+                self.recorder.append(
+                    msgspec.structs.replace(batch, kind="search", is_batch_entry=True, **fields)
+                )
 
     async def get_document(self, site, document_id):
         record = self._create_gateway_record("get", site, {"id": document_id})
@@ -84,6 +98,7 @@ class RecordingClient:
             ):
                 body = await response.read()
             record.status = response.status
+            record.retry_after = response.headers.get("Retry-After")
             record.response = self._decode_body(record, body)
         except (aiohttp.ClientError, OSError) as error:
             record.response = {"code": type(error).__name__}
@@ -113,6 +128,19 @@ class RecordingClient:
         return response
 
 
+def get_client_timeout_s(request):
+    return request.get("timeout_ms", DEFAULT_TIMEOUT_MS) / 1000 + 2
+
+
+def decode_batch_entry(result):
+    """Return the status and body that the entry's search would have had as a request of its own."""
+    if "response" in result:
+        return 200, result["response"]
+    error = result["error"]
+    status = 429 if error["code"] == "overloaded" else 503 if error["retryable"] else 500
+    return status, error["fields"] | {"code": error["code"], "detail": error["detail"]}
+
+
 def format_document_path(document_id):
     return "/v1/documents/" + quote(document_id, safe="")
 
@@ -122,7 +150,7 @@ def format_content(text):
 
 
 def format_document(document_id, text):
-    return format_content(text) | ({"private": True} if is_restricted(document_id) else {})
+    return format_content(text) | ({"private": True} if is_private(document_id, text) else {})
 
 
 def format_lines(objects):

@@ -2,10 +2,16 @@
 
 import hashlib
 import random
+import re
 import string
+import zlib
 
 TOPIC_COUNT = 40
 MARKER_ALPHABET = "~^|#%=+*"
+IDENTIFIERS = [str(4_000_000_000 + 7919 * index) for index in range(50)]
+IDENTIFIER_PATTERN = re.compile(r"\d{10}")
+IDENTIFIER_FRACTION = 0.15
+LONG_TEXT_FRACTION = 0.005
 
 
 def get_site_marker(site_name):
@@ -30,6 +36,16 @@ def is_restricted(document_id):
     return "/restricted-" in document_id
 
 
+def is_private(document_id, text):
+    """Whether the put of `text` sets `"private": true`. Half of the puts of a `switching` id do."""
+    return is_restricted(document_id) or ("/switching-" in document_id and zlib.crc32(text.encode()) % 2 == 1)
+
+
+def find_identifier(text):
+    match = IDENTIFIER_PATTERN.search(text)
+    return match and match[0]
+
+
 def create_query(text, site_name):
     """Return a query of `site_name` that has the same features as `text`."""
     return f"{text.rpartition(' ')[0]} {get_site_marker(site_name)}"
@@ -49,6 +65,10 @@ class Corpus:
     def create_text(self, site_name, topic=None):
         topic_words = self._generator.choice(self._topics) if topic is None else self._topics[topic]
         words = self._generator.sample(topic_words, 4) + self._create_words(5)
+        if self._generator.random() < IDENTIFIER_FRACTION:
+            words.insert(4, self._generator.choice(IDENTIFIERS))
+        if self._generator.random() < LONG_TEXT_FRACTION:
+            words += ['"Zürich"\n\\', "東京", *self._create_words(200)]
         return " ".join([*words, get_site_marker(site_name)])
 
     def create_training_query(self, topic):

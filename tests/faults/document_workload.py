@@ -12,16 +12,24 @@ from tests.faults.corpus import (
     create_private_text,
     create_query,
     format_document_id,
+    is_private,
 )
 from tests.faults.registers import SEARCHABLE_WITHIN_S
 
 HOT_DOCUMENT_COUNT = 100
 RESTRICTED_DOCUMENT_COUNT = 200
+SWITCHING_DOCUMENT_COUNT = 40
 TRAINING_DOCUMENT_COUNT = 200
 BULK_SIZE = 40
 WRITE_WEIGHTS = {"put": 10, "delete": 4, "bulk_put": 2, "bulk_delete": 1}
-SINGLE_WRITE_GROUP_WEIGHTS = {"hot": 16, "cold": 3, "restricted": 1}
+SINGLE_WRITE_GROUP_WEIGHTS = {"hot": 16, "cold": 3, "restricted": 1, "switching": 4}
+SEARCH_GROUP_WEIGHTS = {"cold": 6, "restricted": 2, "switching": 1, "hot": 1}
 K_WEIGHTS = {1: 4, 10: 12, 30: 3, 100: 1}
+# A burst exceeds a gateway's initial limit of 256 concurrent searches.
+BURST_INTERVAL_S = 40
+BURST_BATCH_COUNT = 4
+BURST_BATCH_SIZE = 64
+MAX_BATCH_K = 30
 
 
 @dataclass(frozen=True)
@@ -29,12 +37,15 @@ class WorkloadSize:
     cold_document_count: int
     writers_per_site: int
     searchers_per_gateway: int
+    # Adds bursts and short timeouts, under which searches may fail without a fault.
+    has_overload: bool
 
 
 class DocumentWorkload:
     """Ids of the group `hot` change every few seconds, `cold` ones rarely and `training` ones never.
 
-    Ids of the group `restricted` change rarely, and are hits for their own site only.
+    Ids of the group `restricted` change rarely, and are hits for their own site only. Those of the group
+    `switching` change between private and shared.
     """
 
     def __init__(self, client, generator, size: WorkloadSize):
@@ -47,6 +58,7 @@ class DocumentWorkload:
             "hot": HOT_DOCUMENT_COUNT,
             "cold": size.cold_document_count,
             "restricted": RESTRICTED_DOCUMENT_COUNT,
+            "switching": SWITCHING_DOCUMENT_COUNT,
         }
         self._key_numbers = itertools.count()
         self._acknowledged_writes = {site.name: deque(maxlen=500) for site in self._sites}
@@ -63,7 +75,7 @@ class DocumentWorkload:
         }
         texts = {name: self._corpus.create_text(site.name, topic) for name, topic in topics.items()}
         texts[format_document_id(site.name, "private", 0)] = create_private_text(site.name)
-        for group in ("cold", "restricted"):
+        for group in ("cold", "restricted", "switching"):
             for index in range(self._group_sizes[group]):
                 texts[format_document_id(site.name, group, index)] = self._corpus.create_text(site.name)
         await self._write_until_acknowledged(site, "bulk_put", texts)
@@ -77,6 +89,8 @@ class DocumentWorkload:
     def list_steps(self):
         """Return (mean interval in seconds, coroutine function, arguments) for each concurrent client."""
         steps = [(0.1, self.probe_acknowledged_text, ())] * 2
+        if self._size.has_overload:
+            steps.append((BURST_INTERVAL_S, self.send_burst, ()))
         for site in self._sites:
             steps += [(0.25, self.write_documents, (site,))] * self._size.writers_per_site
             steps += [(0.4, self.send_late_duplicate, (site,)), (0.1, self.get_document, (site,))]
@@ -93,8 +107,13 @@ class DocumentWorkload:
         is_put = kind.endswith("put")
         texts = {name: self._corpus.create_text(site.name) if is_put else None for name in ids}
         previous_text = self._last_texts.get(ids[0])
-        await self._write_until_acknowledged(site, kind, texts)
-        if not is_put and previous_text:
+        write = self._write_until_acknowledged(site, kind, texts)
+        if previous_text and self._generator.random() < 0.25:
+            # The write can be applied between the search's scan and its read of the hits' documents.
+            await asyncio.gather(self.search_text(site, previous_text), self._await_after_delay(write))
+        else:
+            await write
+        if previous_text and (not is_put or is_private(ids[0], texts[ids[0]])):
             self._deleted_texts.append(previous_text)
             await self.search_text(self._generator.choice(self._sites), previous_text)
         elif self._generator.random() < 0.5:
@@ -115,13 +134,20 @@ class DocumentWorkload:
         await self._client.get_document(site, self._choose_id(owner, self._generator.choice(["hot", "cold"])))
 
     async def search_documents(self, site, url):
-        owner = self._generator.choice(self._sites)
-        if self._deleted_texts and self._generator.random() < 0.5:
-            text = self._generator.choice(self._deleted_texts)
-        else:
-            document_id = self._choose_id(owner, "restricted" if self._generator.random() < 0.2 else "cold")
-            text = self._last_texts.get(document_id) or self._corpus.create_text(owner.name)
-        await self.search_text(site, text, url)
+        await self.search_text(site, self._choose_text(site), url)
+
+    async def send_burst(self):
+        site = self._generator.choice(self._sites)
+        url = self._generator.choice(site.gateway_urls)
+
+        def create_batch():
+            requests = [self._create_request(site, self._choose_text(site)) for _ in range(BURST_BATCH_SIZE)]
+            return [request | {"k": min(request["k"], MAX_BATCH_K)} for request in requests]
+
+        await asyncio.gather(
+            *(self._client.search_batch(site, create_batch(), url) for _ in range(BURST_BATCH_COUNT)),
+            *(self.search_documents(site, url) for _ in range(BURST_BATCH_SIZE)),
+        )
 
     async def probe_acknowledged_text(self):
         """Search for a text as soon as it is guaranteed to be searchable."""
@@ -130,15 +156,31 @@ class DocumentWorkload:
             await self.search_text(self._generator.choice(self._sites), text)
 
     async def search_text(self, site, text, url=None):
+        record = await self._client.search(site, self._create_request(site, text), url)
+        self._highest_version = max(self._highest_version, record.response.get("model_version") or 1)
+
+    async def _await_after_delay(self, coroutine):
+        await asyncio.sleep(self._generator.uniform(0, 0.02))
+        await coroutine
+
+    def _choose_text(self, site):
+        if self._deleted_texts and self._generator.random() < 0.5:
+            return self._generator.choice(self._deleted_texts)
+        owner = site if self._generator.random() < 0.3 else self._generator.choice(self._sites)
+        document_id = self._choose_id(owner, self._choose_weighted(SEARCH_GROUP_WEIGHTS))
+        return self._last_texts.get(document_id) or self._corpus.create_text(owner.name)
+
+    def _create_request(self, site, text):
         request = {"query": create_query(text, site.name), "k": self._choose_weighted(K_WEIGHTS)}
         if self._generator.random() < 0.25:
             request |= {"exact": True, "timeout_ms": 3000}
+        elif self._size.has_overload and self._generator.random() < 0.1:
+            request["timeout_ms"] = 300
         if self._generator.random() < 0.05:
             request["min_coverage"] = 1.0
         if self._generator.random() < 0.05:
             request["min_version"] = self._highest_version
-        record = await self._client.search(site, request, url)
-        self._highest_version = max(self._highest_version, record.response.get("model_version") or 1)
+        return request
 
     def _choose_weighted(self, weights):
         return self._generator.choices(list(weights), weights.values())[0]

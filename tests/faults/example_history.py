@@ -77,7 +77,11 @@ class ExampleHistory:
         return self.add("put", start, request, {"id": document_id, "revision": revision}, status)
 
     def add_get(self, start, document_id, text, revision=None, site=None):
-        response = {"id": document_id, "revision": revision} | format_content(text) if text else {}
+        response = (
+            {"id": document_id, "revision": revision} | format_content(text)
+            if text
+            else {"code": "not_found"}
+        )
         site = site or get_owner(document_id)
         return self.add("get", start, {"id": document_id}, response, 200 if text else 404, site)
 
@@ -93,6 +97,7 @@ class ExampleHistory:
         covered_count = len(SITE_NAMES) - len(missing_sites)
         response = {
             "model_version": version,
+            "took_ms": 1000 * REQUEST_DURATION_S,
             "hits": sorted(hits, key=lambda hit: -hit["score"]),
             "coverage": {"fraction": covered_count / 3, "covered_site_count": covered_count, "site_count": 3},
             "missing_sites": [{"site": site, "reason": "timeout"} for site in missing_sites],

@@ -7,6 +7,7 @@ from typing import Any
 import msgspec
 
 NO_RESPONSE = 0
+DEFAULT_TIMEOUT_MS = 1000
 
 
 class Record(msgspec.Struct, omit_defaults=True):
@@ -20,6 +21,8 @@ class Record(msgspec.Struct, omit_defaults=True):
     status: int = NO_RESPONSE
     request: dict[str, Any] = {}
     response: dict[str, Any] = {}
+    retry_after: str | None = None
+    is_batch_entry: bool = False
 
 
 class Parameters(msgspec.Struct):

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from tests.faults.corpus import get_owner, is_restricted
+from tests.faults.corpus import find_identifier, get_owner
 from tests.faults.history import Record
 from tests.faults.registers import SEARCHABLE_WITHIN_S
 
@@ -17,7 +17,10 @@ QUERY_BATCH_SIZE = 256
 
 @dataclass(slots=True)
 class ScoredSearch:
-    """`verdicts` has one entry per hit: "correct", "deleted", "stale", "unknown" or "wrong_score".
+    """One list of a response: `hits`, or with `identifier` set, `identifier_hits`.
+
+    `verdicts` has one entry per hit: "correct", "deleted", "stale", "private", "no_identifier", "unknown" or
+    "wrong_score".
 
     `omissions` maps a document id to its lowest possible score, for documents of covered sites that were
     certainly searchable and score above the last hit. `has_verified_probe` says that the query was the text
@@ -25,9 +28,14 @@ class ScoredSearch:
     """
 
     record: Record
+    identifier: str | None = None
     verdicts: list = field(default_factory=list)
     omissions: dict = field(default_factory=dict)
     has_verified_probe: bool = False
+
+    @property
+    def hits(self):
+        return self.record.response.get("identifier_hits" if self.identifier else "hits", [])
 
 
 class VersionScorer:
@@ -44,6 +52,7 @@ class VersionScorer:
         }
         self._puts = [write for writes in self._candidates.values() for write in writes if write.text]
         self._row_indexes = {write: index for index, write in enumerate(self._puts)}
+        self._identifiers = np.array([find_identifier(write.text) or "" for write in self._puts])
 
     def score_searches(self):
         document_vectors = self._encoder.encode_documents([write.text for write in self._puts])
@@ -51,26 +60,32 @@ class VersionScorer:
             batch = self._searches[offset : offset + QUERY_BATCH_SIZE]
             queries = self._encoder.encode_queries([record.request["query"] for record in batch])
             for record, query, scores in zip(batch, queries, queries @ document_vectors.T, strict=True):
-                result = ScoredSearch(record)
-                result.verdicts = [
-                    self._judge_hit(record, hit, query, scores) for hit in record.response["hits"]
-                ]
-                self._find_omissions(result, scores)
-                yield result
+                for identifier in dict.fromkeys([None, find_identifier(record.request["query"])]):
+                    result = ScoredSearch(record, identifier)
+                    result.verdicts = [self._judge_hit(result, hit, query, scores) for hit in result.hits]
+                    self._find_omissions(result, scores)
+                    yield result
 
     def _list_visible(self, record, document_id):
         writes = self._candidates[document_id]
         return [write for write in writes if write.is_visible(record.start, record.end, SEARCHABLE_WITHIN_S)]
 
-    def _judge_hit(self, record, hit, query, scores):
+    def _judge_hit(self, result, hit, query, scores):
+        record = result.record
+
         def is_match(write, score):
             return abs(score - hit["score"]) <= SCORE_TOLERANCE and hit.get("text", write.text) == write.text
 
         if hit["id"] not in self._registers or hit["site"] != get_owner(hit["id"]):
             return "unknown"
         visible_puts = [write for write in self._list_visible(record, hit["id"]) if write.text]
-        if any(is_match(write, scores[self._row_indexes[write]]) for write in visible_puts):
-            return "correct"
+        if matches := [write for write in visible_puts if is_match(write, scores[self._row_indexes[write]])]:
+            permitted = [
+                write for write in matches if hit["site"] == record.site or write.is_shared(record.start)
+            ]
+            if not permitted:
+                return "private"
+            return "correct" if any(has_identifier(result, write) for write in permitted) else "no_identifier"
         old_puts = [write for write in self._registers[hit["id"]] if write.text and write.start <= record.end]
         if not old_puts:
             return "unknown"
@@ -81,23 +96,36 @@ class VersionScorer:
         return "stale" if matches else "wrong_score"
 
     def _find_omissions(self, result, scores):
-        record, hits = result.record, result.record.response["hits"]
+        record, hits = result.record, result.hits
         missing_sites = {entry["site"] for entry in record.response["missing_sites"]}
         hit_ids = {hit["id"] for hit in hits}
         threshold = hits[-1]["score"] + SCORE_TOLERANCE if len(hits) >= record.request["k"] else -math.inf
-        for index in np.flatnonzero(scores > min(threshold, IDENTICAL_SCORE)):
+        is_candidate = scores > min(threshold, IDENTICAL_SCORE)
+        if result.identifier:
+            is_candidate &= self._identifiers == result.identifier
+        for index in np.flatnonzero(is_candidate):
             document_id = self._puts[index].document_id
             owner = get_owner(document_id)
-            if owner in missing_sites or (is_restricted(document_id) and owner != record.site):
+            if owner in missing_sites:
                 continue
             lowest_score = min(
-                float(scores[self._row_indexes[write]]) if write.text else -math.inf
+                float(scores[self._row_indexes[write]]) if is_eligible(result, write) else -math.inf
                 for write in self._list_visible(record, document_id)
             )
             if document_id in hit_ids:
                 result.has_verified_probe |= lowest_score > IDENTICAL_SCORE
             elif lowest_score > threshold:
                 result.omissions[document_id] = lowest_score
+
+
+def has_identifier(result, write):
+    return result.identifier is None or result.identifier in write.text
+
+
+def is_eligible(result, write):
+    """Whether the value of `write` competes for the list `result`."""
+    is_own = get_owner(write.document_id) == result.record.site
+    return bool(write.text) and (is_own or not write.is_private) and has_identifier(result, write)
 
 
 def group_searches_by_version(history):

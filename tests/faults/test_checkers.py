@@ -5,6 +5,7 @@ import pytest
 
 from tests.faults.checkers import CHECKERS
 from tests.faults.client import format_content
+from tests.faults.corpus import is_private
 from tests.faults.example_history import ExampleHistory
 from tests.faults.failover import check_failover
 from tests.faults.history import NO_RESPONSE
@@ -12,6 +13,11 @@ from tests.faults.history import NO_RESPONSE
 LIVE_TEXTS = ExampleHistory.LIVE_TEXTS
 WITH_DELETED = (*LIVE_TEXTS, ("c/deleted", "deleted"))
 WITH_OVERWRITTEN = (("a/1", "overwritten"), *LIVE_TEXTS[1:])
+SWITCHING_ID = "b/switching-0"
+SHARED_TEXT, PRIVATE_TEXT = (
+    next(text for text in "abcdefgh" if is_private(SWITCHING_ID, text) == flag) for flag in (False, True)
+)
+IDENTIFIER_DOCUMENT = ("a/2", "account 4000000000")
 ALL_UNDER_VERSION_1 = {document_id: 1 for document_id, _ in LIVE_TEXTS}
 
 
@@ -74,6 +80,41 @@ def add_private_document(history, document_id, is_returned):
     history.add_search(50, "private", texts=texts)
 
 
+def search_after_private_put(history, start, returned_text):
+    history.add_put(48, SWITCHING_ID, SHARED_TEXT, revision=1)
+    history.add_put(49, SWITCHING_ID, PRIVATE_TEXT, revision=2)
+    history.add_search(start, returned_text, texts=[*LIVE_TEXTS, (SWITCHING_ID, returned_text)])
+
+
+def get_without_private_flag(history):
+    history.add_put(49, SWITCHING_ID, PRIVATE_TEXT, revision=2)
+    history.add_get(50, SWITCHING_ID, PRIVATE_TEXT, revision=2)
+
+
+def search_identifier(history, returned_ids):
+    """Return the identifier hits, which are those of the hits whose id is in `returned_ids`."""
+    history.add_put(6, *IDENTIFIER_DOCUMENT, revision=3)
+    history.records.remove(history.find("search", 46))
+    response = history.add_search(
+        50, IDENTIFIER_DOCUMENT[1], texts=[*LIVE_TEXTS, IDENTIFIER_DOCUMENT]
+    ).response
+    response["identifier_hits"] = [dict(hit) for hit in response["hits"] if hit["id"] in returned_ids]
+    return response["identifier_hits"]
+
+
+def apply_refused_put(history):
+    history.add_put(50, "a/1", "refused", revision=None, status=429)
+    history.add_get(51, "a/1", "refused", revision=3)
+
+
+def wait_for_paused_site(history, paused_name="b-node-0", missing_site="b", status=200, **fields):
+    history.add("fault", 49, {"type": "pause_process"}, {"names": [paused_name]}, url="").end = 60
+    for _ in range(20):
+        record = history.add_search(50, "first", missing_sites=[missing_site])
+        record.end, record.status = 51, status
+        record.response.update({"took_ms": 950} | fields)
+
+
 def mask_part_of_the_table(history):
     change = np.zeros((4096, 16))
     change[1000:1064] = 0.35 / 4
@@ -89,6 +130,8 @@ VIOLATIONS = [
     ("P1", "latest acknowledged", lambda history: history.add_get(50, "b/1", None)),
     ("P1", "latest acknowledged", lambda history: history.add_get(3, "a/1", "overwritten", revision=1)),
     ("P1", "latest acknowledged", lambda history: history.add_get(50, "a/1", "never written", revision=9)),
+    ("P1", "latest acknowledged", apply_refused_put),
+    ("P1", "private flag", get_without_private_flag),
     ("P1", "two revisions", lambda history: history.add_put(50, "a/1", "first", revision=3)),
     ("P1", "revision=2 after 2", lower_revision),
     ("P1", "document_count", lambda history: history.add_site_status(1003, document_count=7)),
@@ -109,6 +152,7 @@ VIOLATIONS = [
     ("P4", "matches no write", lambda history: history.add_search(50, "x", texts=[("a/unknown", "text")])),
     ("P4", "matches no write", answer_with_hits_of_another_query),
     ("P4", "matches no write", lambda history: get_own_hit(history).update(format_content("second"))),
+    ("P4", "matches no write", lambda history: search_identifier(history, ["a/2"])[0].update(score=0.5)),
     ("P4", "no downloadable", lambda history: history.add_search(50, "x").response.update(model_version=3)),
     ("P4", "would show in the scores", make_versions_indistinguishable),
     ("P5", "version=1 was reported after", lambda history: history.add_search(50, "first", version=1)),
@@ -142,6 +186,11 @@ VIOLATIONS = [
         lambda history: add_private_document(history, "a/restricted-0", False),
     ),
     ("P8", "exact search omits", lambda history: history.add_search(50, "other", texts=LIVE_TEXTS[:3])),
+    ("P8", "fewer than k hits", omit_from_approximate_search),
+    ("P8", "omits ids=['a/2']", lambda history: search_identifier(history, [])),
+    ("P8", "does not contain", lambda history: search_identifier(history, ["a/2", "b/1"])),
+    ("P8", "lacks its text", lambda history: search_identifier(history, ["a/2"])[0].pop("text")),
+    ("P8", "presence of identifier_hits", lambda history: history.add_search(50, IDENTIFIER_DOCUMENT[1])),
     ("P8", "recall=", omit_from_approximate_search),
     ("P8", "status=200 with 1", lambda history: history.add_search(50, "first", missing_sites=["b", "c"])),
     ("P8", "status=503 with 3", refuse_covered_search),
@@ -157,6 +206,9 @@ VIOLATIONS = [
     ("P9", "was read at", lambda history: history.add_get(50, "b/1", "second", revision=2, site="a")),
     ("P9", "holds text", lambda history: add_leak(history, "text")),
     ("P9", "holds vector", lambda history: add_leak(history, "vector")),
+    ("P9", "saved as private", lambda history: search_after_private_put(history, 49.2, SHARED_TEXT)),
+    ("P9", "saved as private", lambda history: search_after_private_put(history, 49.05, PRIVATE_TEXT)),
+    ("P9", "discloses", lambda history: search_identifier(history, ["b/1"])[0].update(text="second")),
     ("P10", "index_versions", lambda history: history.add_site_status(50, index_versions=[1, 2, 3])),
     ("P10", "3 indexes", lambda history: add_inspection(history, "indexes", digests=["1", "2", "3"])),
     ("P10", "only some hits", lambda history: history.add_search(50, "x", scoring_versions={"b/1": 1})),
@@ -165,6 +217,12 @@ VIOLATIONS = [
         "stage=recovery",
         lambda history: history.find("stage", 1001).response.update(is_complete=False),
     ),
+    ("deadlines", "took_ms=2100", lambda history: wait_for_paused_site(history, took_ms=2100)),
+    ("deadlines", "20 of 20", lambda history: wait_for_paused_site(history, took_ms=1005)),
+    ("deadlines", "20 of 20", lambda history: wait_for_paused_site(history, missing_site="a")),
+    ("deadlines", "20 of 20", lambda history: wait_for_paused_site(history, status=503, code="timeout")),
+    ("progress", "without Retry-After", lambda history: history.add("get", 50, {}, {}, status=429)),
+    ("progress", "without a problem's code", lambda history: history.add("get", 50, {}, {}, status=503)),
     ("recovery", "exited", lambda history: add_inspection(history, "unexpected_exit", names=["a-node-0"])),
     ("recovery", "did not start", lambda history: add_inspection(history, "fault", names=[], start_error="")),
     ("progress", "answered 0 requests of kind=search", refuse_searches),
@@ -186,6 +244,14 @@ ALLOWED_CHANGES = {
     "absent within 30 s": lambda history: history.add_search(31, "first", texts=()),
     "listed site without hits": lambda history: history.add_search(50, "second", missing_sites=["b"]),
     "another site's private document": lambda history: add_private_document(history, "b/restricted-0", False),
+    "search concurrent with a private put": lambda history: search_after_private_put(
+        history, 49.05, SHARED_TEXT
+    ),
+    "identifier hits": lambda history: search_identifier(history, ["a/2"]),
+    "partial answers in time": wait_for_paused_site,
+    "late answers of a paused gateway": lambda history: wait_for_paused_site(
+        history, "a-gateway-0", took_ms=9000
+    ),
     "concurrent older version": lambda history: history.add_search(46.05, "first", version=1),
     "unconfirmed version": lambda history: history.add_site_status(50, active_version=None),
     "unacknowledged put takes effect": lambda history: (

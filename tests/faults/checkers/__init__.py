@@ -1,6 +1,7 @@
 """One checker per guarantee. Each yields (message, records that show the violation)."""
 
 from tests.faults.checkers.boundaries import check_coverage, check_site_boundaries
+from tests.faults.checkers.deadlines import check_deadlines
 from tests.faults.checkers.documents import check_deletes, check_durability, check_searchability
 from tests.faults.checkers.models import check_committed_versions, check_rounds
 from tests.faults.checkers.progress import check_progress, check_recovery
@@ -17,6 +18,7 @@ CHECKERS = {
     "P8": check_coverage,
     "P9": check_site_boundaries,
     "P10": check_index_versions,
+    "deadlines": check_deadlines,
     "recovery": check_recovery,
     "progress": check_progress,
 }

@@ -4,7 +4,7 @@ import math
 from fractions import Fraction
 
 from tests.faults.client import format_content
-from tests.faults.corpus import get_owner, is_restricted
+from tests.faults.corpus import find_identifier, get_owner, is_private, is_restricted
 
 MISSING_REASONS = {"unreachable", "timeout", "incomplete", "version_not_ready", "overloaded", "refused"}
 FOREIGN_HIT_FIELDS = {"site", "id", "score", "metadata"}
@@ -15,11 +15,16 @@ def check_coverage(analysis):
     """Coverage is stated correctly and enforced, and a site that is not listed has answered in full."""
     for record in analysis.history.select("search"):
         if record.status == 200 or record.response.get("code") == "insufficient_coverage":
-            for message in list_coverage_errors(analysis.parameters, record):
+            for message in (*list_coverage_errors(analysis.parameters, record), *list_hit_errors(record)):
                 yield message, [record]
+    for record, hit in analysis.list_hits("no_identifier"):
+        yield f"the identifier hit id={hit['id']} does not contain the query's identifier", [record]
+    analysis.figures["identifier_lists"] = sum(bool(each.identifier) for each in analysis.scored_searches)
     hit_count = omission_count = 0
     for search in analysis.scored_searches:
-        if not search.record.request.get("exact"):
+        if search.omissions and len(search.hits) < search.record.request["k"]:
+            yield f"a list of fewer than k hits omits ids={list(search.omissions)[:5]}", [search.record]
+        if not search.record.request.get("exact") and not search.identifier:
             hit_count += len(search.verdicts)
             omission_count += min(len(search.omissions), search.record.request["k"])
         elif search.omissions:
@@ -27,7 +32,7 @@ def check_coverage(analysis):
     recall = 1 - omission_count / max(1, hit_count)
     analysis.figures["recall_of_covered_sites"] = round(recall, 5)
     analysis.figures["partial_responses"] = sum(
-        bool(search.record.response["missing_sites"]) for search in analysis.scored_searches
+        bool(record.response["missing_sites"]) for record in analysis.history.select_successes("search")
     )
     if recall < MIN_RECALL:
         yield f"recall={recall:.3f} of the covered sites is below {MIN_RECALL}", []
@@ -35,7 +40,7 @@ def check_coverage(analysis):
 
 def list_coverage_errors(parameters, record):
     coverage, missing = record.response["coverage"], record.response["missing_sites"]
-    hits = record.response.get("hits", [])
+    hits = list_all_hits(record)
     site_count = len(parameters.site_names)
     covered_sites = set(parameters.site_names) - {entry["site"] for entry in missing}
     min_coverage = max(parameters.min_coverage, record.request.get("min_coverage", 0))
@@ -51,16 +56,28 @@ def list_coverage_errors(parameters, record):
         yield f"status={record.status} with {len(covered_sites)} covered sites, required={required_count}"
     if any(record.status != 200 or hit["site"] not in covered_sites for hit in hits):
         yield "a refused search or a missing site has hits"
-    for hit in hits:
+
+
+def list_all_hits(record):
+    return record.response.get("hits", []) + record.response.get("identifier_hits", [])
+
+
+def list_hit_errors(record):
+    has_identifier = bool(find_identifier(record.request["query"]))
+    if record.status == 200 and ("identifier_hits" in record.response) != has_identifier:
+        yield f"the presence of identifier_hits does not agree with has_identifier={has_identifier}"
+    for hit in list_all_hits(record):
         if hit["site"] == record.site and not has_complete_content(hit):
             yield f"the own site's hit id={hit['id']} lacks its text or that text's metadata"
-    order = [(-hit["score"], hit["site"], hit["id"]) for hit in hits]
-    if (
-        order != sorted(order)
-        or len({hit["id"] for hit in hits}) < len(hits)
-        or len(hits) > record.request["k"]
-    ):
-        yield "the hits are out of order, repeated or more than k"
+    for name in ("hits", "identifier_hits"):
+        hits = record.response.get(name, [])
+        order = [(-hit["score"], hit["site"], hit["id"]) for hit in hits]
+        if (
+            order != sorted(order)
+            or len({hit["id"] for hit in hits}) < len(hits)
+            or len(hits) > record.request["k"]
+        ):
+            yield f"the {name} are out of order, repeated or more than k"
 
 
 def has_complete_content(hit):
@@ -72,14 +89,15 @@ def check_site_boundaries(analysis):
     history = analysis.history
     analysis.figures["own_private_hits"] = 0
     for record in history.select_successes("search"):
-        for hit in record.response["hits"]:
-            if is_restricted(hit["id"]):
-                if hit["site"] == record.site:
-                    analysis.figures["own_private_hits"] += 1
-                else:
-                    yield f"the private id={hit['id']} is a hit at site={record.site}", [record]
+        for hit in list_all_hits(record):
+            if hit["site"] == record.site:
+                analysis.figures["own_private_hits"] += is_private(hit["id"], hit.get("text", ""))
+            elif is_restricted(hit["id"]):
+                yield f"the private id={hit['id']} is a hit at site={record.site}", [record]
             if hit["site"] != record.site and (hit.keys() - FOREIGN_HIT_FIELDS or hit["metadata"]):
                 yield f"the hit id={hit['id']} discloses content to site={record.site}", [record]
+    for record, hit in analysis.list_hits("private"):
+        yield f"id={hit['id']} is a hit at site={record.site} although it has been saved as private", [record]
     for record in history.select_successes("get"):
         if get_owner(record.request["id"]) != record.site:
             yield f"id={record.request['id']} was read at site={record.site}", [record]

@@ -3,7 +3,7 @@
 from collections import defaultdict
 
 from tests.faults.client import format_content
-from tests.faults.corpus import get_owner
+from tests.faults.corpus import get_owner, is_private
 from tests.faults.registers import get_write_intervals, pair_with_highest_predecessor
 from tests.faults.scoring import IDENTICAL_SCORE
 
@@ -36,6 +36,10 @@ def check_durability(analysis):
             and record.response["metadata"] != format_content(record.response["text"])["metadata"]
         ):
             yield f"id={document_id} has the metadata of another write", [record]
+        elif record.status == 200 and record.response.get("private", False) != is_private(
+            document_id, record.response["text"]
+        ):
+            yield f"id={document_id} has the private flag of another write", [record]
     for record in analysis.history.select_successes("bulk_put"):
         if record.response["errors"] or record.response["acknowledged"] != len(record.request["texts"]):
             yield "a bulk load of valid lines was not acknowledged in full", [record]

@@ -41,6 +41,13 @@ def check_progress(analysis):
     for record in requests:
         if record.status not in GENERAL_STATUSES | OTHER_STATUSES.get(record.kind, set()):
             yield f"kind={record.kind} has the undocumented status={record.status}", [record]
+        if record.status >= 400 and record.response.get("code") in (None, "invalid_json"):
+            yield f"kind={record.kind} has status={record.status} without a problem's code", [record]
+        if record.status in (429, 503) and not (record.retry_after or record.is_batch_entry):
+            yield f"kind={record.kind} has status={record.status} without Retry-After", [record]
+    figures["search_errors"] = count_sorted(
+        str(record.response.get("code")) for record in history.select("search") if record.status != 200
+    )
 
     figures["cutovers"] = len(analysis.searches_by_version) - 1
     if figures["cutovers"] < analysis.parameters.min_cutovers:

@@ -82,10 +82,7 @@ def check_index_versions(analysis):
                 [record],
             )
     for search in analysis.scored_searches:
-        verdicts = {
-            (hit["site"], verdict)
-            for hit, verdict in zip(search.record.response["hits"], search.verdicts, strict=True)
-        }
+        verdicts = {(hit["site"], verdict) for hit, verdict in zip(search.hits, search.verdicts, strict=True)}
         for site, verdict in verdicts:
             if verdict == "wrong_score" and (site, "correct") in verdicts:
                 yield f"only some hits of site={site} are scored under the named version", [search.record]
