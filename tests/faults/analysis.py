@@ -1,6 +1,9 @@
 """A history together with what several checkers derive from it."""
 
+import itertools
+import multiprocessing
 from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
 from functools import cached_property
 
 from tenbridge import load_encoder
@@ -8,11 +11,22 @@ from tests.faults.corpus import get_owner, is_restricted
 from tests.faults.registers import build_registers
 from tests.faults.scoring import VersionScorer, group_searches_by_version
 
+worker_state = {}
+
+
+def set_worker_analysis(analysis):
+    worker_state["analysis"] = analysis
+
+
+def score_version_in_worker(version):
+    return worker_state["analysis"].score_version(version)
+
 
 class Analysis:
     """Checkers add to `figures`, which show how much each of them has had to check."""
 
-    def __init__(self, history, load_weights=load_encoder):
+    def __init__(self, history, load_weights=load_encoder, process_count=1):
+        self._process_count = process_count
         self._load_weights = load_weights
         self.history = history
         self.parameters = history.parameters
@@ -41,12 +55,16 @@ class Analysis:
     @cached_property
     def scored_searches(self):
         """Searches under a version without weights are left out; the P4 checker reports them."""
-        return [
-            result
-            for version, searches in self.searches_by_version.items()
-            if version in self.weight_files
-            for result in VersionScorer(self.load_encoder(version), self.registers, searches).score_searches()
-        ]
+        versions = [version for version in self.searches_by_version if version in self.weight_files]
+        if self._process_count == 1:
+            results = list(map(self.score_version, versions))
+        else:
+            # The registers are built before the fork, so that the processes inherit them.
+            _ = self.registers
+            context = multiprocessing.get_context("fork")
+            with ProcessPoolExecutor(self._process_count, context, set_worker_analysis, (self,)) as pool:
+                results = list(pool.map(score_version_in_worker, versions))
+        return list(itertools.chain.from_iterable(results))
 
     @cached_property
     def stages(self):
@@ -54,6 +72,10 @@ class Analysis:
 
     def load_encoder(self, version):
         return self._load_weights(self.weight_files[version])
+
+    def score_version(self, version):
+        scorer = VersionScorer(self.load_encoder(version), self.registers, self.searches_by_version[version])
+        return list(scorer.score_searches())
 
     def list_hits(self, *verdicts):
         """Return (search record, hit) for each hit that has one of `verdicts`."""

@@ -26,8 +26,8 @@ SINGLE_WRITE_GROUP_WEIGHTS = {"hot": 16, "cold": 3, "restricted": 1, "switching"
 SEARCH_GROUP_WEIGHTS = {"cold": 6, "restricted": 2, "switching": 1, "hot": 1}
 K_WEIGHTS = {1: 4, 10: 12, 30: 3, 100: 1}
 # A burst exceeds a gateway's initial limit of 256 concurrent searches.
-BURST_INTERVAL_S = 40
-BURST_BATCH_COUNT = 4
+BURST_INTERVAL_S = 60
+BURST_BATCH_COUNT = 12
 BURST_BATCH_SIZE = 64
 MAX_BATCH_K = 30
 

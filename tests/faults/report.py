@@ -1,5 +1,7 @@
 """Runs the checkers on a recorded history, prints the result and writes report.json."""
 
+import os
+
 import msgspec
 
 from tests.faults.analysis import Analysis
@@ -9,11 +11,13 @@ from tests.faults.history import load_history
 
 SAVED_VIOLATION_COUNT = 20
 PRINTED_VIOLATION_COUNT = 3
+MAX_PROCESS_COUNT = 8
 
 
 def check_history(output_directory):
     """Return whether every checker has passed."""
-    analysis = Analysis(load_history(output_directory))
+    process_count = min(MAX_PROCESS_COUNT, len(os.sched_getaffinity(0)))
+    analysis = Analysis(load_history(output_directory), process_count=process_count)
     results = {}
     for name, checker in (CHECKERS | {"failover": check_failover}).items():
         violations = [{"message": message, "records": records} for message, records in checker(analysis)]
