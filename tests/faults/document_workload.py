@@ -30,6 +30,8 @@ BURST_INTERVAL_S = 60
 BURST_BATCH_COUNT = 12
 BURST_BATCH_SIZE = 64
 MAX_BATCH_K = 30
+PRIVATE_GROUPS = ("restricted", "switching")
+FIRST_PRIVATE_PUT_INTERVAL_S = 100
 
 
 @dataclass(frozen=True)
@@ -45,7 +47,8 @@ class DocumentWorkload:
     """Ids of the group `hot` change every few seconds, `cold` ones rarely and `training` ones never.
 
     Ids of the group `restricted` change rarely, and are hits for their own site only. Those of the group
-    `switching` change between private and shared.
+    `switching` change between private and shared. Every second site starts without these two groups, because
+    only then do its own searches share the scans of other sites' searches.
     """
 
     def __init__(self, client, generator, size: WorkloadSize):
@@ -59,6 +62,10 @@ class DocumentWorkload:
             "cold": size.cold_document_count,
             "restricted": RESTRICTED_DOCUMENT_COUNT,
             "switching": SWITCHING_DOCUMENT_COUNT,
+        }
+        self._private_start_times = {
+            site.name: time.monotonic() + (index * FIRST_PRIVATE_PUT_INTERVAL_S if index % 2 else 0)
+            for index, site in enumerate(self._sites)
         }
         self._key_numbers = itertools.count()
         self._acknowledged_writes = {site.name: deque(maxlen=500) for site in self._sites}
@@ -75,7 +82,7 @@ class DocumentWorkload:
         }
         texts = {name: self._corpus.create_text(site.name, topic) for name, topic in topics.items()}
         texts[format_document_id(site.name, "private", 0)] = create_private_text(site.name)
-        for group in ("cold", "restricted", "switching"):
+        for group in ("cold", *(PRIVATE_GROUPS if self._may_put_private(site) else ())):
             for index in range(self._group_sizes[group]):
                 texts[format_document_id(site.name, group, index)] = self._corpus.create_text(site.name)
         await self._write_until_acknowledged(site, "bulk_put", texts)
@@ -103,6 +110,8 @@ class DocumentWorkload:
         kind = self._choose_weighted(WRITE_WEIGHTS)
         id_count = {"bulk_put": BULK_SIZE, "bulk_delete": BULK_SIZE // 4}.get(kind, 1)
         group = self._choose_weighted(SINGLE_WRITE_GROUP_WEIGHTS) if id_count == 1 else "cold"
+        if group in PRIVATE_GROUPS and not self._may_put_private(site):
+            group = "hot"
         ids = [self._choose_id(site, group) for _ in range(id_count)]
         is_put = kind.endswith("put")
         texts = {name: self._corpus.create_text(site.name) if is_put else None for name in ids}
@@ -158,6 +167,9 @@ class DocumentWorkload:
     async def search_text(self, site, text, url=None):
         record = await self._client.search(site, self._create_request(site, text), url)
         self._highest_version = max(self._highest_version, record.response.get("model_version") or 1)
+
+    def _may_put_private(self, site):
+        return time.monotonic() >= self._private_start_times[site.name]
 
     async def _await_after_delay(self, coroutine):
         await asyncio.sleep(self._generator.uniform(0, 0.02))

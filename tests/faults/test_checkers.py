@@ -53,6 +53,12 @@ def refuse_searches(history):
         history.add("search", 1001, {}, {}, status=503)
 
 
+def answer_batches_only(history):
+    refuse_searches(history)
+    for _ in range(100):
+        history.add_search(1001, "first").is_batch_entry = True
+
+
 def disclose(history, **fields):
     history.add_search(50, "second").response["hits"][0].update(fields)
 
@@ -226,6 +232,7 @@ VIOLATIONS = [
     ("recovery", "exited", lambda history: add_inspection(history, "unexpected_exit", names=["a-node-0"])),
     ("recovery", "did not start", lambda history: add_inspection(history, "fault", names=[], start_error="")),
     ("progress", "answered 0 requests of kind=search", refuse_searches),
+    ("progress", "site=a answered 0 requests of kind=search", answer_batches_only),
     ("progress", "cutovers=0", lambda history: history.records.remove(history.find("search", 5))),
     (
         "progress",

@@ -60,11 +60,12 @@ def check_progress(analysis):
 
 
 def check_success_counts(history, site, stage):
+    """The entries of batches are left out, because a few bursts alone would reach the minimum rate."""
     for kind, min_rate in MIN_SUCCESS_RATES.items():
         records = [
             record
             for record in history.select(kind)
-            if record.site == site and stage.start <= record.start < stage.end
+            if record.site == site and stage.start <= record.start < stage.end and not record.is_batch_entry
         ]
         success_count = sum(record.status in (200, 404) for record in records)
         min_count = min_rate * (stage.end - stage.start)
