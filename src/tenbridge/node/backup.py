@@ -27,7 +27,6 @@ from tenbridge.transport.network import Network
 # An open export keeps replaced table files on disk, and so delays an erasure.
 EXPORT_IDLE_TIMEOUT_S = 60.0
 MAX_OPEN_EXPORTS = 16
-BACKPRESSURE_DELAY_S = 0.05
 
 
 class BackupService:
@@ -78,9 +77,8 @@ class BackupService:
         replica.require_leadership()
         if request.pairs or request.deleted_ids:
             await replica.commit_command(RestoreReferencesCommand(request.pairs, request.deleted_ids))
-        while replica.terms.is_falling_behind():
-            await asyncio.sleep(BACKPRESSURE_DELAY_S)
         documents = request.documents
+        await self._documents.wait_for_term_index(replica, documents)
         while documents := [each for each in documents if not replica.state.store.knows_id(each.id.encode())]:
             put = await self._documents.create_put_command(replica, secrets.token_bytes(16), documents)
             if await replica.commit_command(RestoreDocumentsCommand(put)) is not None:

@@ -1,7 +1,9 @@
 """Puts, deletes, training pairs and reads by id."""
 
 import asyncio
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 
 import msgspec
 import numpy as np
@@ -33,7 +35,8 @@ from tenbridge.transport.network import Network
 
 # A key is remembered for its own epoch and the next, so for at least this long.
 KEY_EPOCH_S = 3_600.0
-MAX_EMBEDDING_CHARACTERS = 128 * 1024 * 1024
+MAX_WAITING_CHARACTERS = 128 * 1024 * 1024
+BACKPRESSURE_DELAY_S = 0.02
 # Below this, a fast encoder finishes sooner than a thread could start.
 MAX_INLINE_CHARACTERS = 4_096
 EMBEDDING_THREAD_COUNT = 3
@@ -56,7 +59,7 @@ class DocumentService:
         self._slots = slots
         self._control = control
         self._executor = ThreadPoolExecutor(EMBEDDING_THREAD_COUNT, "embed")
-        self._embedding_characters = 0
+        self._waiting_character_count = 0
         self._epoch_start_times: dict[int, tuple[int, float]] = {}
         network.register(PUT_DOCUMENTS, self._put_documents)
         network.register(DELETE_DOCUMENTS, self._delete_documents)
@@ -67,14 +70,21 @@ class DocumentService:
     async def _put_documents(self, caller: Identity, request: PutRequest) -> PutReply:
         replica = self._shards.get_replica(request.shard)
         replica.require_leadership()
-        if replica.terms.is_falling_behind():
-            raise OverloadedError(f"the term index of shard={request.shard} is behind its writes")
+        await self.wait_for_term_index(replica, request.documents)
         command = await self.create_put_command(replica, request.key, request.documents)
         # A private document may replace a shared one, which must disappear as if it were deleted.
         first_row = await replica.commit_command(
             command, barrier=bool(command.private_indexes), defer_notice=len(command.ids) == 1
         )
         return PutReply(first_row + 1)
+
+    async def wait_for_term_index(self, replica: ShardReplica, documents: list[Document]) -> None:
+        """A refused request would be sent and decoded again and again, which slows the builds too."""
+        if not replica.terms.is_falling_behind():
+            return
+        with self._count_waiting_characters(sum(len(each.text) + len(each.metadata) for each in documents)):
+            while replica.terms.is_falling_behind():
+                await asyncio.sleep(BACKPRESSURE_DELAY_S)
 
     async def create_put_command(
         self, replica: ShardReplica, key: bytes, documents: list[Document]
@@ -96,15 +106,20 @@ class DocumentService:
         character_count = sum(map(len, texts))
         if character_count <= MAX_INLINE_CHARACTERS and all(encoder.is_fast for encoder in encoders.values()):
             return _embed_texts(encoders, texts)
-        if self._embedding_characters > MAX_EMBEDDING_CHARACTERS:
-            raise OverloadedError(f"{self._embedding_characters} characters are waiting to be embedded")
-        self._embedding_characters += character_count
-        try:
+        with self._count_waiting_characters(character_count):
             return await asyncio.get_running_loop().run_in_executor(
                 self._executor, _embed_texts, encoders, texts
             )
+
+    @contextmanager
+    def _count_waiting_characters(self, character_count: int) -> Iterator[None]:
+        if self._waiting_character_count > MAX_WAITING_CHARACTERS:
+            raise OverloadedError(f"{self._waiting_character_count} characters are waiting to be written")
+        self._waiting_character_count += character_count
+        try:
+            yield
         finally:
-            self._embedding_characters -= character_count
+            self._waiting_character_count -= character_count
 
     async def _delete_documents(self, caller: Identity, request: DeleteRequest) -> Empty:
         command = DeleteCommand(request.key, [document_id.encode() for document_id in request.ids])
