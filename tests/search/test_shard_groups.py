@@ -8,13 +8,15 @@ from tenbridge.config import NodeEntry, SiteEntry
 from tenbridge.errors import DeadlineExceededError, UnreachableError
 from tenbridge.index.hits import select_hits
 from tenbridge.protocol.documents import Document
+from tenbridge.protocol.method import Identity
 from tenbridge.protocol.search import SEARCH_SITE, QueryBatch, SearchOptions, SiteReply, SiteRequest
 from tenbridge.protocol.versions import Signed
 from tenbridge.search.driver import create_peer_target
 from tenbridge.search.hedging import AttemptKind
 from tenbridge.search.routing import create_hedge_policy
 from tenbridge.search.shard_groups import GroupedSite, find_shard_groups
-from tests.search.support import FakePeer
+from tenbridge.search.sites import SiteRoutes
+from tests.search.support import FakeNetwork, FakePeer
 
 
 def create_site(placement, shard_count):
@@ -124,3 +126,27 @@ def test_superseding_record_ends_the_search():
     for index, peer in enumerate(groups.peers):
         peer.handler = lambda _, index=index: superseded if index < 3 else None
     assert groups.search() == superseded
+
+
+def test_node_that_reports_catching_up_is_avoided():
+    groups = Groups()
+    reply = msgspec.structs.replace(create_reply(0, [9, 5, 1]), is_catching_up=True)
+    groups.peers[0].handler = lambda _: reply
+    for _ in range(100):
+        groups.search()
+    assert len(groups.peers[0].requests) == 1
+
+
+def test_gateway_returns_to_the_groups_after_a_disconnection():
+    network = FakeNetwork(Identity("site-00", "gateway", "site-00-gateway-0"), 1, lambda _: None)
+    site = msgspec.structs.replace(create_site([(0,)] * 3 + [(1,)] * 3, 2), name="site-00")
+    network.sites["site-00"] = peers = [FakePeer(node.name, None) for node in site.nodes]
+    consortium = msgspec.structs.replace(network.consortium, sites=(site,))
+    route = SiteRoutes(network, consortium, SearchOptions()).get_route("site-00")
+    for peer in peers[3:]:
+        peer.is_connected = False
+    assert route.select_target(1, 0).name != "site-00/groups"
+    for peer in peers[3:]:
+        peer.is_connected = True
+    route.select_target(2, 0)
+    assert route.select_target(2, 0).name == "site-00/groups"

@@ -63,6 +63,7 @@ class GroupedSite:
         self.count_attempt = count_attempt
         self.peers = peers
         self.policy = replace(policy, budget_ratio=GROUP_HEDGE_BUDGET_RATIO)
+        self.target = Target(self.name, self, self._send_pings)
         self.routes = [Route(targets, self.policy) for targets in groups]
         self.targets = [target for targets in groups for target in targets]
         self.open_call_counts = dict.fromkeys(self.targets, 0)
@@ -86,7 +87,9 @@ class GroupedSite:
         for peer in self.peers.values():
             peer.connect()
 
-    def send_pings(self) -> None:
+    def _send_pings(self) -> None:
+        # No reply would clear this flag, and the routes of the groups avoid the nodes that catch up.
+        self.target.is_catching_up = False
         for target in self.targets:
             target.send_ping()
 
@@ -171,6 +174,8 @@ class _GroupSearch:
         fanout, units, now = self._fanout, list(attempt.units), read_clock()
         if isinstance(reply, TenbridgeError):
             reply = SiteReply(0, failure=classify_error(reply))
+        else:
+            attempt.target.is_catching_up = reply.is_catching_up
         self._close_attempt(attempt, reply.failure is None)
         self._active_version = max(self._active_version, reply.active_version)
         if reply.record is not None:

@@ -94,7 +94,7 @@ class SiteRoutes:
         grouped = GroupedSite(site, groups, peers, policy, count_attempt)
         self.peers[grouped.name] = grouped
         self._routes[site.name] = Route(
-            [Target(grouped.name, grouped, grouped.send_pings), *targets.values()],
+            [grouped.target, *targets.values()],
             replace(policy, min_delay_s=policy.failover_silence_s),
         )
 
