@@ -31,7 +31,7 @@ def test_slow_peer_gets_few_requests_until_it_recovers():
             target = routes.get_routes(now)[1].targets[0]
             counts[target.name] += 1
             for _ in range(5):
-                routes.record_latency(target, latencies_s[target.name])
+                routes.ranking.record_latency(target, latencies_s[target.name])
         return counts
 
     counts = count_requests({"d": 0.03, "e": 0.01, "f": 0.01})

@@ -176,7 +176,7 @@ class SiteControl:
         models = list(record.models)
         if (replica := self._shards.replicas.get(0)) is not None:
             # An old disk does not list the newest manifests, whose weights must not be removed.
-            if not replica.log.get_status().caught_up:
+            if not replica.log.is_caught_up:
                 return
             manifests = replica.state.control.witness.manifests.values()
             models += [decode_signed(signed, Manifest).model for signed in manifests]

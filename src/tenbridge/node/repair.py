@@ -41,7 +41,7 @@ class DatabaseRepair:
     async def _check_databases(self) -> None:
         for replica in self._shards.replicas.values():
             directory = replica.state.directory
-            if directory.has_quarantined_database and replica.log.get_status().caught_up:
+            if directory.has_quarantined_database and replica.log.is_caught_up:
                 await asyncio.to_thread(directory.remove_quarantined_databases)
         # A restarted node waits for all its peers, which would take its intact shards out of service.
         if self.is_repair_needed() and all(peer.is_connected for peer in self._peers):

@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import random
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
 from functools import partial
@@ -18,6 +17,7 @@ from tenbridge.node.search_local import STALL_S, LocalSearcher, SearchPlan
 from tenbridge.protocol.search import SEARCH_SHARDS, SearchCounters, ShardRequest, ShardResult
 from tenbridge.search.driver import FanoutTimer, create_peer_target
 from tenbridge.search.hedging import Attempt, AttemptKind, Fanout, classify_error, combine_reasons
+from tenbridge.search.latency_ranking import LatencyRanking
 from tenbridge.search.routing import HedgePolicy, Route, Target
 from tenbridge.service import TaskSet
 from tenbridge.transport.network import Network
@@ -26,11 +26,7 @@ MIN_SHARD_HEDGE_DELAY_S = 0.01
 # On a node that hosts every shard, no first attempt waits for a network or for another process.
 MIN_LOCAL_HEDGE_DELAY_S = 0.003
 RANKING_INTERVAL_S = 0.1
-# A peer's share of the requests is inversely proportional to this power of its recent latency.
-LATENCY_EXPONENT = 3
 LATENCY_SMOOTHING = 0.05
-# Faster peers count as equal. An avoided peer's latency decays toward this, so that it is tried again.
-MIN_LATENCY_S = 0.002
 LATENCY_DECAY = 0.995
 # The router gives up before the gateway does, so that the site is listed as incomplete, not as timed out.
 DEADLINE_FRACTION = 0.9
@@ -59,7 +55,7 @@ class ShardRoutes:
             Route([target for target, shards in self._shards_by_target.items() if shard in shards], policy)
             for shard in range(site.shard_count)
         ]
-        self._latencies_s = dict.fromkeys(self._shards_by_target, MIN_LATENCY_S)
+        self.ranking = LatencyRanking(self._shards_by_target, LATENCY_SMOOTHING, LATENCY_DECAY)
         self._ranking_time = -math.inf
         # Queries that needed no routing. They earn hedge tokens like the others.
         self.inline_query_count = 0
@@ -75,19 +71,11 @@ class ShardRoutes:
             self.inline_query_count = 0
         return self._routes
 
-    def record_latency(self, target: Target, latency_s: float) -> None:
-        """Clipping keeps one stall or one long batch from diverting the requests."""
-        previous_s = self._latencies_s[target]
-        self._latencies_s[target] += LATENCY_SMOOTHING * (min(latency_s, 3 * previous_s) - previous_s)
-
     def _rank_targets(self) -> list[Target]:
         shards_by_target = self._shards_by_target
         ranking = [self.local_target]
         candidates = [target for target in shards_by_target if target is not self.local_target]
-        latencies_s = self._latencies_s
-        for target in candidates:
-            latencies_s[target] = max(LATENCY_DECAY * latencies_s[target], MIN_LATENCY_S)
-        candidates.sort(key=lambda target: random.expovariate(1) * latencies_s[target] ** LATENCY_EXPONENT)
+        candidates.sort(key=self.ranking.draw_rank)
         uncovered = set(range(len(self._routes))) - shards_by_target[self.local_target]
         while uncovered and candidates:
             best = max(candidates, key=lambda target: len(shards_by_target[target] & uncovered))
@@ -212,14 +200,14 @@ class SiteSearch:
         else:
             self._context.network.get_peer(attempt.target.name).cancel_call(attempt.call_id)
             if attempt.kind is AttemptKind.FIRST:
-                self._context.routes.record_latency(attempt.target, read_clock() - attempt.send_time)
+                self._context.routes.ranking.record_latency(attempt.target, read_clock() - attempt.send_time)
 
     def _handle_reply(self, attempt: Attempt, reply: list[ShardResult] | TenbridgeError) -> None:
         if isinstance(reply, TenbridgeError):
             shards = [self._request.shards[unit] for unit in attempt.units]
             reply = [ShardResult(shards, failure=classify_error(reply))]
         elif reply and reply[0].failure is None:
-            self._context.routes.record_latency(attempt.target, read_clock() - attempt.send_time)
+            self._context.routes.ranking.record_latency(attempt.target, read_clock() - attempt.send_time)
         for result in reply:
             self._handle_result(attempt, result)
 

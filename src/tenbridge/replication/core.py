@@ -83,7 +83,7 @@ class ReplicaCore:
     def propose(self, payload: bytes, is_barrier: bool, defer_notice: bool = False) -> int:
         """Append an entry and return its index. It is lost if the leadership ends before it is applied.
 
-        With `defer_notice`, followers get no message of its own for the commit, unless a barrier or a probe
+        With `defer_notice`, followers get no separate message for the commit, unless a barrier or a probe
         waits for it. They apply the entry up to one heartbeat interval later.
         """
         log, limits = self.log, self._limits

@@ -16,7 +16,7 @@ class SearchMetrics:
         self.site_requests = create_counter("site_requests", "Requests to sites: one per batch and attempt")
         self.site_hedges = create_counter("site_hedges", "Site requests that were hedges")
         self.site_failovers = create_counter("site_failovers", "Site requests that replaced a failed one")
-        self.reruns = create_counter("search_reruns", "Searches repeated under a newer model version")
+        self.reruns = create_counter("search_reruns", "Searches repeated for a newer version or revision")
         self.errors = create_counter("search_errors", "Refused searches", "code")
         # A series that first appears with the value 1 would show no increase.
         for code in ("insufficient_coverage", "overloaded"):

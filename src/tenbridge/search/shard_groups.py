@@ -4,7 +4,6 @@ Asking one node of each group saves the hop from an entry node to its peers (jou
 """
 
 import itertools
-import random
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from functools import partial
@@ -20,16 +19,13 @@ from tenbridge.protocol.method import Method
 from tenbridge.protocol.search import SEARCH_GROUP, SiteReply, SiteRequest
 from tenbridge.search.driver import FanoutTimer
 from tenbridge.search.hedging import Attempt, AttemptKind, Fanout, classify_error
+from tenbridge.search.latency_ranking import LatencyRanking
 from tenbridge.search.routing import HedgePolicy, Route, Target
 from tenbridge.transport.network import Peer
 
 # These hedges also replace those of the nodes, which hide the stalls of single shards.
 GROUP_HEDGE_BUDGET_RATIO = 0.2
-# A node's share of the requests is inversely proportional to this power of its expected latency.
-LATENCY_EXPONENT = 3
 LATENCY_SMOOTHING = 0.1
-# Faster nodes count as equal. An avoided node's latency decays toward this, so that it is tried again.
-MIN_LATENCY_S = 0.002
 LATENCY_DECAY = 0.998
 
 _decode_request = msgspec.msgpack.Decoder(SiteRequest).decode
@@ -68,7 +64,7 @@ class GroupedSite:
         self.targets = [target for targets in groups for target in targets]
         self.open_call_counts = dict.fromkeys(self.targets, 0)
         self.searches: dict[int, _GroupSearch] = {}
-        self._latencies_s = dict.fromkeys(self.targets, MIN_LATENCY_S)
+        self.ranking = LatencyRanking(self.targets, LATENCY_SMOOTHING, LATENCY_DECAY)
         self._call_ids = itertools.count(1)
 
     @property
@@ -112,14 +108,8 @@ class GroupedSite:
         if (search := self.searches.get(call_id)) is not None:
             search.cancel()
 
-    def record_latency(self, target: Target, latency_s: float) -> None:
-        """Clipping keeps one stall or one long batch from diverting the requests."""
-        previous_s = self._latencies_s[target]
-        self._latencies_s[target] += LATENCY_SMOOTHING * (min(latency_s, 3 * previous_s) - previous_s)
-
     def _draw_rank(self, target: Target) -> float:
-        latency_s = self._latencies_s[target] = max(LATENCY_DECAY * self._latencies_s[target], MIN_LATENCY_S)
-        return random.expovariate(1) * (latency_s * (1 + self.open_call_counts[target])) ** LATENCY_EXPONENT
+        return self.ranking.draw_rank(target, self.open_call_counts[target])
 
 
 class _GroupSearch:
@@ -168,7 +158,7 @@ class _GroupSearch:
     def _close_attempt(self, attempt: Attempt, shows_latency: bool) -> None:
         self._site.open_call_counts[attempt.target] -= 1
         if shows_latency and self._is_timed:
-            self._site.record_latency(attempt.target, read_clock() - attempt.send_time)
+            self._site.ranking.record_latency(attempt.target, read_clock() - attempt.send_time)
 
     def _handle_reply(self, attempt: Attempt, reply: SiteReply | TenbridgeError) -> None:
         fanout, units, now = self._fanout, list(attempt.units), read_clock()
