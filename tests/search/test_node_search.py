@@ -426,3 +426,20 @@ def test_policy_change_does_not_fail_a_waiting_own_search(run_scenario):
         node.check_reply(await call.future)
 
     run_scenario(scenario)
+
+
+def test_documents_of_a_large_node_are_not_read_in_the_event_loop(run_scenario, monkeypatch):
+    monkeypatch.setattr(search_local, "MAX_RESIDENT_ROWS", 0)
+    reading_threads = set()
+
+    def collect_documents(*arguments):
+        reading_threads.add(threading.current_thread())
+        return hit_documents.collect_documents(*arguments)
+
+    async def scenario(node):
+        reply = await node.start_search("site-00").future
+        assert {document.id for document in reply.documents} == set(node.expected_ids)
+
+    monkeypatch.setattr(search_local, "collect_documents", collect_documents)
+    run_scenario(scenario)
+    assert reading_threads and threading.current_thread() not in reading_threads
