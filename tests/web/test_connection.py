@@ -15,6 +15,7 @@ from aiohttp import web
 from tenbridge.clock import read_clock
 from tenbridge.web.connection import DelayedReader
 from tenbridge.web.server import get_connection, start_https_server
+from tests.support.async_waiting import wait_until
 from tests.web.certificates import write_certificates
 
 DELAY_S = 0.5
@@ -49,7 +50,8 @@ async def start_server(directory):
     files = write_certificates(directory)
     server = await start_https_server(application, "127.0.0.1:0", files.certificate_file, files.key_file)
     state.port = server.addresses[0][1]
-    connector = aiohttp.TCPConnector(ssl=ssl.create_default_context(cafile=files.ca_file))
+    state.client_context = ssl.create_default_context(cafile=files.ca_file)
+    connector = aiohttp.TCPConnector(ssl=state.client_context)
     try:
         async with aiohttp.ClientSession(f"https://127.0.0.1:{state.port}", connector=connector) as session:
             yield session, state
@@ -126,5 +128,28 @@ def test_a_plaintext_client_is_disconnected_without_a_response(tmp_path):
             assert b"HTTP" not in await reader.read()
             writer.close()
             assert not (await get_json(session, "/prompt"))["delayed"]
+
+    uvloop.run(run())
+
+
+@pytest.mark.parametrize("ending", ["close", "abort"])
+def test_pipelined_and_abandoned_requests_leave_no_descriptor_open(tmp_path, ending):
+    request = b"GET /delayed HTTP/1.1\r\nHost: localhost\r\n\r\n"
+
+    async def run_client(state):
+        reader, writer = await asyncio.open_connection("127.0.0.1", state.port, ssl=state.client_context)
+        for request_count in (1, 3):
+            writer.write(request * request_count)
+            for _ in range(request_count):
+                assert (await reader.readuntil(b"}")).startswith(b"HTTP/1.1 200")
+        writer.write(request)
+        getattr(writer.transport, ending)()
+
+    async def run():
+        async with start_server(tmp_path) as (_, state), asyncio.timeout(20):
+            state.delay_s = 0.02
+            descriptor_count = len(os.listdir("/proc/self/fd"))
+            await asyncio.gather(*(run_client(state) for _ in range(20)))
+            await wait_until(lambda: len(os.listdir("/proc/self/fd")) <= descriptor_count)
 
     uvloop.run(run())

@@ -1,6 +1,6 @@
 """A gateway's direct route to its own site, if the nodes form groups with equal shards.
 
-Asking one node of each group saves the hop from an entry node to its peers (journal/site-profile.md).
+Asking one node of each group saves the hop from an entry node to its peers (journal/gateway-cost.md).
 """
 
 import itertools

@@ -91,7 +91,7 @@ def open_database(directory: Path, *, read_only: bool = False) -> Rdict:
     """The shard's log is the write-ahead log: a crash returns the database to its last flush."""
     access_type = AccessType.read_only() if read_only else AccessType.read_write()
     options = _create_options()
-    # Without `column_families`, rocksdict reopens a database with its saved options and a block cache.
+    # Without `column_families`, rocksdict reopens a database with a block cache and no Bloom filter.
     database = Rdict(str(directory), options, {"default": options}, access_type)
     write_options = WriteOptions()
     write_options.disable_wal = True  # type: ignore[method-assign,assignment]

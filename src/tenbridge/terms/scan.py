@@ -35,7 +35,8 @@ _SECONDS_PER_SELECTION_ROW = 1e-9
 _SECONDS_PER_LOOKUP = 20e-6
 # A selection's cost is unknown until it is evaluated, so this keeps it out of the event loop.
 _MIN_SELECTION_S = 0.003
-# The documents and terms of more rows are partly on disk, so the event loop must not look them up.
+# The documents and terms of more rows are partly on disk, so the event loop must not look them up
+# (journal/large-node-reads.md).
 MAX_RESIDENT_ROWS = 2_000_000
 
 
