@@ -37,7 +37,7 @@ serve an empty shard as complete. Two rules prevent this:
 A block is verified before it is sent to a peer. A background scan verifies 8,192 rows per second and node, which
 took 0.37 ms of CPU time at 128 dimensions. At that rate 10 million rows take 20 minutes, during which a damaged
 row can still be scored. Verifying each hit during the search would close that window at a cost to every query;
-it was not built.
+it was not built. Smaller nodes now scan more slowly ([write-cost.md](write-cost.md#polling)).
 
 ## The rollout record
 

@@ -79,6 +79,9 @@ Not built: importing at start-up, which costs every hashed cluster that has the 
 pausing the garbage collector during the import, which leaves the stalls in PyTorch's native initialisation. The
 coordinator still imports in a thread, since no search waits for it.
 
+A child that hung blocked its server's encoding threads for ever. Calls now have a timeout, far above the times of a large
+model on a busy core, after which the child is killed and replaced. The messages are typed MessagePack instead of pickle.
+
 ## Loading
 
 `tenbridge load` of 2,500 documents of about 1,200 characters saved nothing and stopped after 124 s. A node embeds a

@@ -40,6 +40,8 @@ class Settings(Section, kw_only=True, frozen=True):
     min_round_participants: Annotated[int, Meta(ge=1)] = 1
     release_gate_tolerance: Annotated[float, Meta(ge=0, le=1)] = 0.1
     rollout_timeout_s: Seconds = 19_800
+    # Documents per second per site; 0 is no limit. It caps a backfill's load, and is off because builds pace
+    # themselves. Set it where they share hardware with other services (journal/background-work.md).
     reembed_rate_limit: Annotated[float, Meta(ge=0)] = 0
     recall_target: Annotated[float, Meta(gt=0, le=1)] = 0.95
     lease_duration_s: Annotated[float, Meta(ge=2, le=25)] = 2.5
