@@ -3,7 +3,7 @@
 import asyncio
 import random
 import time
-from contextlib import aclosing, asynccontextmanager
+from contextlib import aclosing, asynccontextmanager, suppress
 
 from tests.faults.audit import is_site_healthy, poll_until, read_everything, wait_for_recovery
 from tests.faults.client import RecordingClient
@@ -44,7 +44,8 @@ async def record_run(cluster, injector: FaultInjector, recorder, seed, duration_
 
 async def repeat_step(stopping, generator, mean_interval_s, function, arguments):
     while True:
-        await asyncio.sleep(generator.uniform(0, 2 * mean_interval_s))
+        with suppress(TimeoutError):
+            await asyncio.wait_for(stopping.wait(), generator.uniform(0, 2 * mean_interval_s))
         if stopping.is_set():
             return
         await function(*arguments)
