@@ -16,6 +16,7 @@ from tests.faults.history import Parameters, Recorder
 from tests.faults.injector import ExternalInjector
 from tests.faults.inspection import create_leak_patterns, inspect_contents, inspect_indexes
 from tests.faults.machine import Machine, enter_private_namespaces
+from tests.faults.registers import SEARCHABLE_WITHIN_S
 from tests.faults.report import check_history
 from tests.faults.runner import record_run
 from tests.faults.schedule import LocalInjector
@@ -66,7 +67,12 @@ def parse_arguments():
     command.set_defaults(function=inspect_directory)
     command = commands.add_parser("check", help="check a recorded history again")
     command.add_argument("output_directory", type=Path)
-    command.set_defaults(function=lambda arguments: check_history(arguments.output_directory))
+    command.add_argument(
+        "--staleness", type=float, default=SEARCHABLE_WITHIN_S, help="seconds that a search may miss a put"
+    )
+    command.set_defaults(
+        function=lambda arguments: check_history(arguments.output_directory, arguments.staleness)
+    )
     return parser.parse_args()
 
 

@@ -8,7 +8,7 @@ from functools import cached_property
 
 from tenbridge import load_encoder
 from tests.faults.corpus import get_owner, is_restricted
-from tests.faults.registers import build_registers
+from tests.faults.registers import SEARCHABLE_WITHIN_S, build_registers
 from tests.faults.scoring import VersionScorer, group_searches_by_version
 
 worker_state = {}
@@ -25,7 +25,8 @@ def score_version_in_worker(version):
 class Analysis:
     """Checkers add to `figures`, which show how much each of them has had to check."""
 
-    def __init__(self, history, load_weights=load_encoder, process_count=1):
+    def __init__(self, history, load_weights=load_encoder, process_count=1, staleness_s=SEARCHABLE_WITHIN_S):
+        self.staleness_s = staleness_s
         self._process_count = process_count
         self._load_weights = load_weights
         self.history = history
@@ -74,7 +75,8 @@ class Analysis:
         return self._load_weights(self.weight_files[version])
 
     def score_version(self, version):
-        scorer = VersionScorer(self.load_encoder(version), self.registers, self.searches_by_version[version])
+        searches = self.searches_by_version[version]
+        scorer = VersionScorer(self.load_encoder(version), self.registers, searches, self.staleness_s)
         return list(scorer.score_searches())
 
     def list_hits(self, *verdicts):

@@ -128,8 +128,9 @@ class ExampleHistory:
     def find(self, kind, start):
         return next(record for record in self.records if (record.kind, record.start) == (kind, start))
 
-    def list_messages(self, checker):
-        analysis = Analysis(History(self.records, self.parameters, self.weights_directory), TableEncoder)
+    def list_messages(self, checker, **options):
+        history = History(self.records, self.parameters, self.weights_directory)
+        analysis = Analysis(history, TableEncoder, **options)
         return [message for message, _ in checker(analysis)]
 
     def _save_weights(self, version, table, document_count):

@@ -8,16 +8,17 @@ from tests.faults.analysis import Analysis
 from tests.faults.checkers import CHECKERS
 from tests.faults.failover import check_failover
 from tests.faults.history import load_history
+from tests.faults.registers import SEARCHABLE_WITHIN_S
 
 SAVED_VIOLATION_COUNT = 20
 PRINTED_VIOLATION_COUNT = 3
 MAX_PROCESS_COUNT = 8
 
 
-def check_history(output_directory):
+def check_history(output_directory, staleness_s=SEARCHABLE_WITHIN_S):
     """Return whether every checker has passed."""
     process_count = min(MAX_PROCESS_COUNT, len(os.sched_getaffinity(0)))
-    analysis = Analysis(load_history(output_directory), process_count=process_count)
+    analysis = Analysis(load_history(output_directory), process_count=process_count, staleness_s=staleness_s)
     results = {}
     for name, checker in (CHECKERS | {"failover": check_failover}).items():
         violations = [{"message": message, "records": records} for message, records in checker(analysis)]

@@ -8,7 +8,6 @@ import numpy as np
 
 from tests.faults.corpus import find_identifier, get_owner
 from tests.faults.history import Record
-from tests.faults.registers import SEARCHABLE_WITHIN_S
 
 SCORE_TOLERANCE = 0.01
 IDENTICAL_SCORE = 0.999
@@ -41,13 +40,14 @@ class ScoredSearch:
 class VersionScorer:
     """Scores the searches that name one version."""
 
-    def __init__(self, encoder, registers, searches):
+    def __init__(self, encoder, registers, searches, staleness_s):
+        self._staleness_s = staleness_s
         self._encoder = encoder
         self._registers = registers
         self._searches = searches
         start, end = min(search.start for search in searches), max(search.end for search in searches)
         self._candidates = {
-            document_id: [write for write in writes if write.is_visible(start, end, SEARCHABLE_WITHIN_S)]
+            document_id: [write for write in writes if write.is_visible(start, end, staleness_s)]
             for document_id, writes in registers.items()
         }
         self._puts = [write for writes in self._candidates.values() for write in writes if write.text]
@@ -68,7 +68,7 @@ class VersionScorer:
 
     def _list_visible(self, record, document_id):
         writes = self._candidates[document_id]
-        return [write for write in writes if write.is_visible(record.start, record.end, SEARCHABLE_WITHIN_S)]
+        return [write for write in writes if write.is_visible(record.start, record.end, self._staleness_s)]
 
     def _judge_hit(self, result, hit, query, scores):
         record = result.record

@@ -224,6 +224,7 @@ VIOLATIONS = [
         lambda history: history.find("stage", 1001).response.update(is_complete=False),
     ),
     ("deadlines", "took_ms=2100", lambda history: wait_for_paused_site(history, took_ms=2100)),
+    ("deadlines", "no response", lambda history: wait_for_paused_site(history, code="TimeoutError")),
     ("deadlines", "20 of 20", lambda history: wait_for_paused_site(history, took_ms=1005)),
     ("deadlines", "20 of 20", lambda history: wait_for_paused_site(history, missing_site="a")),
     ("deadlines", "20 of 20", lambda history: wait_for_paused_site(history, status=503, code="timeout")),
@@ -284,6 +285,12 @@ def test_every_checker_has_a_violation_test():
 def test_allowed_behaviour_is_accepted(history, change_name):
     ALLOWED_CHANGES[change_name](history)
     assert [message for checker in CHECKERS.values() for message in history.list_messages(checker)] == []
+
+
+@pytest.mark.parametrize("change_name", ["old value within 30 s", "absent within 30 s"])
+def test_lower_staleness_bound_is_enforced(history, change_name):
+    ALLOWED_CHANGES[change_name](history)
+    assert history.list_messages(CHECKERS["P2"], staleness_s=2.75)
 
 
 def test_slow_or_visible_failover_is_reported(history):

@@ -16,6 +16,8 @@ def check_deadlines(analysis):
     for record in list_searches_of_intact_sites(analysis):
         if record.response.get("took_ms", 0) > get_timeout_ms(record) + SCHEDULING_MARGIN_MS:
             yield f"took_ms={record.response['took_ms']} with timeout_ms={get_timeout_ms(record)}", [record]
+        if record.response.get("code") == "TimeoutError":
+            yield f"no response in {record.end - record.start:.1f} s at an intact site", [record]
         if has_waited(record):
             waiting.append(record)
     missed = [record for record in waiting if not is_timely_answer(record)]

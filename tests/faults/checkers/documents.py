@@ -91,7 +91,7 @@ def check_searchability(analysis):
             if score > IDENTICAL_SCORE:
                 yield f"id={document_id} is not found by its own text", [search.record]
     for record, hit in analysis.list_hits("stale"):
-        yield f"id={hit['id']} has a value that was overwritten more than 30 s earlier", [record]
+        yield f"id={hit['id']} was overwritten more than {analysis.staleness_s} s earlier", [record]
 
 
 def check_deletes(analysis):
