@@ -5,6 +5,7 @@ import math
 import time
 
 from tests.faults.audit import is_site_healthy, poll_until
+from tests.faults.corpus import is_private
 from tests.faults.history import Record
 from tests.faults.registers import get_write_intervals
 from tests.faults.schedule import LocalInjector
@@ -47,6 +48,14 @@ class FailoverInjector(LocalInjector):
         await self._machine.start(names)
 
 
+def classify_write(record):
+    """A private put waits for the dead replica's lease, as a delete does."""
+    if record.kind.endswith("delete"):
+        return "delete"
+    has_private = any(is_private(document_id, text) for document_id, text in record.request["texts"].items())
+    return "private_put" if has_private else "put"
+
+
 def check_failover(analysis):
     """No search fails or loses a site, puts resume within 3 s, and a coordinator takes over within 10 s."""
     history = analysis.history
@@ -64,14 +73,15 @@ def check_failover(analysis):
                 [fault, *failures[:3]],
             )
         if fault_type == "kill_replicas":
-            for kind in ("put", "delete"):
-                figures[f"max_{kind}_delay_s"] = max(
+            for kind in ("put", "private_put", "delete"):
+                delays = [
                     round(end - max(record.start, fault.start), 2)
                     for record, end in writes
-                    if record.kind.endswith(kind) and record.start < fault.end and end > fault.start
-                )
-            if figures["max_put_delay_s"] > MAX_PUT_DELAY_S:
-                yield f"a put waited for {figures['max_put_delay_s']} s", [fault]
+                    if classify_write(record) == kind and record.start < fault.end and end > fault.start
+                ]
+                figures[f"max_{kind}_delay_s"] = max_delay_s = max(delays, default=0)
+                if kind != "delete" and max_delay_s > MAX_PUT_DELAY_S:
+                    yield f"a {kind} waited for {max_delay_s} s", [fault]
         else:
             answer_times = [
                 record.end
