@@ -39,6 +39,24 @@ The local machine had 32 cores and a load average of 30 to 80 from other work, e
 | 15 | 40 s on one core, as a rehearsal of the extended check | **Failed** `progress`: one site answered 105 searches of the required 119 (below). P1 to P10 held. |
 | 17 | `run --seed 5 --duration 600 --min-cutovers 5 --sites 12 --nodes-per-site 3 --shards 2 --documents 3000 --writers 1 --searchers 4` at e843eb3 | No violation; 115 faults, 23 cutovers, 152,775 searches answered of 155,369, 2,409,503 scores, 12,939 private hits at their own site. A double count would have shown in 17 of 26 committed rounds. All cores were busy, and profiles of four nodes and a gateway showed paced reads. |
 | 18 | `run --seed 6 --duration 360 --min-cutovers 3 --sites 3 --nodes-per-site 3 --shards 2 --documents 25000` at e64cf54 | No violation; 65 faults, 11 cutovers, 20,489 searches answered of 21,085. The logs show 73 copied segments. A double count would have shown in all 34 committed rounds. |
+| 19 | `run --seed 3` at e843eb3 | Interrupted, without a result |
+| 20 | `run --seed 4 --duration 900` at df324b5 | No violation; 70 cutovers |
+| 21 | `run --seed 5 --duration 420` at 122d258 | No violation; 48 cutovers |
+
+Runs 22 to 28 each had a virtual machine to itself. None had a violation, nor one of P2 or P8 with a staleness bound
+of 2.75 s. Searches include the bursts, of which a gateway refuses a part.
+
+| | Options | Commit | Cores | Faults | Cutovers | Searches answered |
+|---|---|---|---|---|---|---|
+| 22 | `run --seed 11 --duration 600` | b5800c2 | 5 | 104 | 42 | 57,359 of 59,342 |
+| 23 | `run --seed 12 --duration 600 --sites 3 --nodes-per-site 6` | b5800c2 | 6 | 131 | 54 | 49,939 of 54,539 |
+| 24 | `run --seed 13 --duration 600 --sites 7 --nodes-per-site 3 --shards 2 --documents 3000 --writers 1 --searchers 5` | b5800c2 | 8 | 123 | 45 | 138,532 of 142,560 |
+| 25 | `failover --sites 3 --shards 8 --duration 140` | e0a5424 | 5 | 10 | 26 | 11,790 of 11,792 |
+| 26 | `run --seed 14 --duration 330 --sites 3 --nodes-per-site 3 --shards 2 --documents 25000` | e0a5424 | 5 | 70 | 12 | 25,636 of 28,146 |
+| 27 | `run --seed 15 --duration 600 --sites 3 --nodes-per-site 6 --shards 8 --searchers 8` | e0a5424 | 8 | 102 | 58 | 104,415 of 111,992 |
+| 28 | `run --seed 16 --duration 540 --sites 6 --nodes-per-site 6 --shards 2 --documents 3000 --writers 1 --searchers 9` | e0a5424 | 8 | 86 | 43 | 172,506 of 181,706 |
+
+Run 23 predates d02d501, so its gateways may have stopped asking shard groups after the first disconnection.
 
 ## Review after merged batches, shared segments and the new step
 
@@ -78,6 +96,27 @@ coordinator is down", so `docs/guarantees.md` now states it. The test accepted a
 requires a 503, no older version in the status, working gets and deletes, and answers from the other gateways that
 list the site as missing.
 
+## Review after late document reads, delayed sockets and shard groups
+
+| Promise in the documentation | Gap in the check | Change |
+|---|---|---|
+| Own hits carry the text of the revision that was scored, though it is read after the merge | A write rarely fell between the scan and the read. | A quarter of the overwrites and deletes race with a search for the old text. Some searches have `timeout_ms=300`, which returns the documents with the hits. |
+| A private put is acknowledged when no replica can return the shared revision | No document changed its flag. | 40 ids per site switch. Another site's hit must match a shared write that no acknowledged private put has hidden. |
+| Own searches join other sites' scans unless the site has private documents | Every site had some, so no run reached that path. | Every second site gets its first private document during the run, or never. |
+| `identifier_hits` | No query had an identifier. | 15% of the texts have one. That list is scored like `hits`, and may omit nothing. |
+| The answer is sent before `timeout_ms`, though requests and replies wait in sockets | Not checked | At a site without a fault, every search is answered and `took_ms` is within 1 s of the timeout. At least half of those that wait for another site are on time. |
+| A 429 has no effect; 429 and 503 carry `Retry-After` | No run overloaded a gateway. | Bursts of 832 searches, and both are checked. |
+| A lease read sees entries older than 2.75 s, though commits are announced later | P2 allows 30 s. | `check --staleness 2.75` |
+| Gateways ask shard groups directly | Four nodes form no groups. | Runs 27 and 28 |
+| Nodes that catch up are avoided, and idle processes poll less | None: the scores, the minimum rates and the recovery stage cover them. | |
+
+**The bursts weakened two checks at first.** Their answers alone would have met the minimum search rate, so batch
+entries no longer count towards it. And the recovery stage waited for the next burst's timer: runs 22 to 24 report 39 to
+72 s of recovery, against 5 to 14 s in runs 26 to 28.
+
+**Run 25** showed puts of up to 2.62 s, against 0.24 s in run 5. Those were private puts, which wait for the dead
+replica's lease; the others took at most 0.18 s. They are now reported separately, under the same limit.
+
 ## What went wrong
 
 **Run 4.** A node exits when its disk is full, as `docs/replication.md` says, and the harness restarts it on healing.
@@ -99,7 +138,11 @@ an arbitrary moment. The harness now reads that phase from the leader's log.
 **Run 15.** All 16 server processes and the client shared one core. A killed site took until 20 s after the fault to
 start, of a run of 45 s, and 131 of its 133 failed searches found no gateway to connect to. The checker is unchanged.
 
+**Run 28, a closed descriptor.** One node logged `EBADF` in its vector scan, 59 ms after a cutover: the retired index
+had been closed while a thread still read it. No response was affected. Only the logs showed it, so read their
+tracebacks after a run. The others came from full or corrupt disks, and from jobs whose index or round directory was gone.
+
 ## Not covered
 
 Drifting or frozen clocks on real processes (only steps were injected), network traffic for P9, and corpora beyond
-30,000 documents per site.
+30,000 documents per site. Terms, filters, grouping, released fields and access requests are not sent.
