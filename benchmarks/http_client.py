@@ -15,6 +15,8 @@ NO_RESPONSE = 0
 _CONTENT_LENGTH = re.compile(rb"\r\ncontent-length: *(\d+)", re.IGNORECASE)
 _MAX_CONCURRENT_HANDSHAKES = 8
 _RECONNECT_DELAY_S = 0.1
+_HANDSHAKE_TIMEOUT_S = 60
+_RECORD_BYTES = 16 * 1024
 
 
 class Request(NamedTuple):
@@ -36,19 +38,35 @@ def format_request(method: str, path: str, headers: bytes, body: bytes = b"") ->
 
 
 class _Connection(asyncio.Protocol):
+    """TLS runs on memory buffers, which costs less than the event loop's TLS transport."""
+
     transport: asyncio.Transport
 
-    def __init__(self, pool: "ConnectionPool") -> None:
+    def __init__(self, pool: "ConnectionPool", context: ssl.SSLContext | None) -> None:
+        self.established: asyncio.Future[None] = asyncio.Future()
         self.request: Request | None = None
+        # How long `request` waited for a connection.
+        self.queue_time_s = 0.0
         self._pool = pool
         self._buffer = b""
+        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self._tls = context and context.wrap_bio(
+            self._incoming, self._outgoing, server_hostname=pool.address.hostname
+        )
 
     def connection_made(self, transport: asyncio.Transport) -> None:
         self.transport = transport
-        self._pool.connections.add(self)
-        self._pool.release_connection(self)
+        self._continue_handshake()
+
+    def send_message(self, message: bytes) -> None:
+        if self._tls is not None:
+            self._tls.write(message)
+            message = self._outgoing.read()
+        self.transport.write(message)
 
     def data_received(self, data: bytes) -> None:
+        if self._tls is not None:
+            data = self._decrypt_bytes(self._tls, data)
         data = self._buffer = self._buffer + data
         header_end = data.find(b"\r\n\r\n")
         if header_end < 0:
@@ -62,10 +80,44 @@ class _Connection(asyncio.Protocol):
             request.callback(int(data[9:12]), data[header_end + 4 :])
 
     def connection_lost(self, exc: Exception | None) -> None:
+        if not self.established.done():
+            self.established.set_exception(exc or ConnectionResetError("closed during the TLS handshake"))
         self._pool.connections.discard(self)
         request, self.request = self.request, None
         if request is not None:
             request.callback(NO_RESPONSE, b"")
+
+    def _continue_handshake(self) -> None:
+        try:
+            if self._tls is not None:
+                self._tls.do_handshake()
+        except ssl.SSLWantReadError:
+            return
+        except ssl.SSLError as error:
+            self.established.set_exception(error)
+            return
+        finally:
+            self.transport.write(self._outgoing.read())
+        self.established.set_result(None)
+        self._pool.connections.add(self)
+        self._pool.release_connection(self)
+
+    def _decrypt_bytes(self, tls: ssl.SSLObject, data: bytes) -> bytes:
+        self._incoming.write(data)
+        if not self.established.done():
+            self._continue_handshake()
+        plaintext = b""
+        try:
+            while self._incoming.pending:
+                if not (record := tls.read(_RECORD_BYTES)):
+                    self.transport.abort()
+                    break
+                plaintext += record
+        except ssl.SSLWantReadError:
+            pass
+        except ssl.SSLError:
+            self.transport.abort()
+        return plaintext
 
 
 class ConnectionPool:
@@ -77,41 +129,57 @@ class ConnectionPool:
         self._context = context
         self._max_size = max_size
         self._idle: list[_Connection] = []
-        self._waiting: deque[Request] = deque()
+        self._waiting: deque[tuple[Request, float]] = deque()
         self._handshakes: set[asyncio.Task[None]] = set()
 
     async def open_connections(self, count: int) -> None:
         for _ in range(count):
-            await asyncio.get_running_loop().create_connection(
-                lambda: _Connection(self), self.address.hostname, self.address.port, ssl=self._context
+            transport, connection = await asyncio.get_running_loop().create_connection(
+                lambda: _Connection(self, self._context), self.address.hostname, self.address.port
             )
+            try:
+                await asyncio.wait_for(connection.established, _HANDSHAKE_TIMEOUT_S)
+            except BaseException:
+                transport.abort()
+                raise
 
-    def send_request(self, request: Request) -> None:
+    def send_request(self, request: Request, queue_time_s: float = 0.0) -> None:
         while self._idle:
             connection = self._idle.pop()
             if not connection.transport.is_closing():
-                connection.request = request
-                connection.transport.write(request.message)
+                connection.request, connection.queue_time_s = request, queue_time_s
+                connection.send_message(request.message)
                 return
-        self._waiting.append(request)
+        self._waiting.append((request, time.monotonic()))
         self._grow_pool()
 
     def release_connection(self, connection: _Connection) -> None:
         self._idle.append(connection)
         if self._waiting:
-            self.send_request(self._waiting.popleft())
+            request, start_time = self._waiting.popleft()
+            self.send_request(request, time.monotonic() - start_time)
 
     def expire_requests(self) -> None:
-        """Fail the requests that are past their deadline. The owner calls this periodically."""
+        """Fail the requests that are past their deadline. The owner calls this periodically.
+
+        A connection is closed only after a whole timeout without a response. Otherwise a backlog in this pool
+        would close each new connection before its first response, and never clear.
+        """
         now = time.monotonic()
         for connection in list(self.connections):
-            if connection.request is not None and connection.request.deadline < now:
+            if (request := connection.request) is None or request.deadline >= now:
+                continue
+            if (close_time := request.deadline + connection.queue_time_s) < now:
                 connection.transport.abort()
-        expired = [request for request in self._waiting if request.deadline < now]
-        if expired:
-            self._waiting = deque(request for request in self._waiting if request.deadline >= now)
-            for request in expired:
+            else:
+                connection.request, connection.queue_time_s = Request(b"", close_time, lambda *_: None), 0.0
                 request.callback(NO_RESPONSE, b"")
+        if not self._waiting:
+            return
+        expired = [request for request, _ in self._waiting if request.deadline < now]
+        self._waiting = deque(each for each in self._waiting if each[0].deadline >= now)
+        for request in expired:
+            request.callback(NO_RESPONSE, b"")
         if self._waiting:
             self._grow_pool()
 

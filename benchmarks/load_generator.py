@@ -27,7 +27,7 @@ from benchmarks.http_client import ConnectionPool, Request, format_request
 from benchmarks.parallel import PROCESS_CONTEXT
 from benchmarks.profiles import P99_LIMIT_S, Dataset, RunOptions
 from benchmarks.records import NEVER, SearchRecord, WriteRecord, decode_search_response, write_records
-from benchmarks.workload import SLOT_S, Arrival, Workload, Write
+from benchmarks.workload import PUTS_PER_QUERY, SLOT_S, Arrival, Workload, Write
 
 WARM_UP_S = 2
 
@@ -68,9 +68,12 @@ class SharedState:
 
 
 class _Gateway:
+    """Searches and writes come from different clients, with their own tokens and connections."""
+
     def __init__(self, url: str, site: Site, context: ssl.SSLContext, rate: float) -> None:
         self.pool = ConnectionPool(url, context, max_size=32 + math.ceil(rate * _SEARCH_TIMEOUT_S))
-        self.initial_size = 3 + math.ceil(rate * _PREOPENED_LATENCY_S)
+        self.write_pool = ConnectionPool(url, context, max_size=32 + math.ceil(rate * _SEARCH_TIMEOUT_S))
+        self._rate = rate
         self.headers = {
             role: (
                 f"Host: {self.pool.address.netloc}\r\nAuthorization: Bearer {token}\r\n"
@@ -78,6 +81,12 @@ class _Gateway:
             ).encode()
             for role, token in site.tokens.items()
         }
+
+    async def open_connections(self) -> None:
+        await self.pool.open_connections(3 + math.ceil(self._rate * _PREOPENED_LATENCY_S))
+        await self.write_pool.open_connections(
+            1 + math.ceil(self._rate * PUTS_PER_QUERY * _PREOPENED_LATENCY_S)
+        )
 
 
 class LoadGenerator:
@@ -95,6 +104,7 @@ class LoadGenerator:
             for site, rate in zip(plan.cluster.sites, site_rates, strict=True)
         ]
         self._gateways = list(itertools.chain.from_iterable(site_gateways))
+        self._pools = [pool for each in self._gateways for pool in (each.pool, each.write_pool)]
         self._rotations = [itertools.cycle(gateways) for gateways in site_gateways]
         self._arrivals: deque[Arrival] = deque()
         self._timer: asyncio.Handle | None = None
@@ -104,7 +114,7 @@ class LoadGenerator:
 
     async def run(self) -> None:
         shared = self._shared
-        await asyncio.gather(*(each.pool.open_connections(each.initial_size) for each in self._gateways))
+        await asyncio.gather(*(each.open_connections() for each in self._gateways))
         shared.is_ready[self._partition] = True
         while shared.start_time.value == NEVER and not self._is_stopped():
             await asyncio.sleep(0.01)
@@ -116,16 +126,16 @@ class LoadGenerator:
                 slot += 1
             if self._timer is None:
                 self._send_due_arrivals()
-            for gateway in self._gateways:
-                gateway.pool.expire_requests()
+            for pool in self._pools:
+                pool.expire_requests()
             for task in [task for task in self._tasks if task.done()]:
                 self._tasks.remove(task)
                 task.result()
             if self._is_stopped() and not (self._arrivals or self._outstanding_count or self._tasks):
                 break
             await asyncio.sleep(SLOT_S)
-        for gateway in self._gateways:
-            gateway.pool.close()
+        for pool in self._pools:
+            pool.close()
 
     def _is_stopped(self) -> bool:
         if not multiprocessing.parent_process().is_alive():
@@ -189,7 +199,7 @@ class LoadGenerator:
             gateway = next(self._rotations[site])
             headers = gateway.headers["loader"] + key_header
             message = format_request(method, f"/v1/documents/{write.id}", headers, body)
-            if await _request_status(gateway.pool, message) == 200:
+            if await _request_status(gateway.write_pool, message) == 200:
                 break
             await asyncio.sleep(_WRITE_RETRY_DELAY_S)
         else:

@@ -1,6 +1,7 @@
 """The schedule, the HTTP client, the pauses and the resource monitor."""
 
 import asyncio
+import contextlib
 import subprocess
 import sys
 import time
@@ -104,3 +105,28 @@ def test_monitor_counts_the_cpu_of_a_worker_that_has_exited():
         process.stdin.write(b"\n")
     assert monitor.get_usage().cpu_s["worker"] >= 0.25
     assert monitor.get_usage().peak_resident_bytes > 0
+
+
+def test_a_request_that_expires_after_queueing_keeps_its_connection():
+    async def answer_slowly(reader, writer):
+        with contextlib.closing(writer), contextlib.suppress(asyncio.IncompleteReadError):
+            while await reader.readuntil(b"\r\n\r\n"):
+                await asyncio.sleep(1)
+                writer.write(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
+
+    async def send_requests():
+        async with await asyncio.start_server(answer_slowly, "127.0.0.1", 0) as server:
+            pool = ConnectionPool(f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}", None, max_size=1)
+            await pool.open_connections(1)
+            connections, statuses = set(pool.connections), []
+            for timeout_s in (60, 1.6, 60):
+                message, deadline = format_request("GET", "/", b""), time.monotonic() + timeout_s
+                pool.send_request(Request(message, deadline, lambda status, _: statuses.append(status)))
+            while len(statuses) < 3:
+                pool.expire_requests()
+                await asyncio.sleep(0.01)
+            assert pool.connections == connections
+            pool.close()
+            return statuses
+
+    assert asyncio.run(send_requests()) == [200, NO_RESPONSE, 200]
