@@ -91,6 +91,7 @@ class FakeNetwork:
         """Return the call; its `future` gets the reply."""
         future = asyncio.get_running_loop().create_future()
         call = FakeCall(Identity(caller_site, "gateway", "gateway"), read_clock() + timeout_s, future)
+        call.reply = lambda reply: future.set_result(method.decode_reply(msgspec.msgpack.encode(reply)))
         self.handlers[method](call, method.decode_request(msgspec.msgpack.encode(request)))
         return call
 

@@ -5,6 +5,7 @@ import threading
 from dataclasses import replace
 from types import SimpleNamespace
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -65,7 +66,8 @@ class FakeReplica:
         await self.confirmation.wait()
 
     def open_reader(self):
-        return SimpleNamespace(read_documents=lambda rows: [Document(self._ids[row], "text") for row in rows])
+        records = [msgspec.msgpack.encode(Document(each, "text")) for each in self._ids]
+        return SimpleNamespace(read_records=lambda rows: [records[row] for row in rows])
 
 
 class Node:

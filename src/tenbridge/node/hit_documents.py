@@ -5,10 +5,12 @@ import math
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
 
+import msgspec
+
 from tenbridge.clock import read_clock
 from tenbridge.index.hits import list_hit_rows, merge_hit_blocks
 from tenbridge.node.shards import LocalShards
-from tenbridge.protocol.documents import Document
+from tenbridge.protocol.documents import EncodedDocument, decode_document
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.terms.release import release_document
 from tenbridge.transport.network import IncomingCall
@@ -20,6 +22,8 @@ MAX_REPLY_DOCUMENT_BYTES = 8 * 1024 * 1024
 NO_FIELDS: frozenset[str] = frozenset()
 # About one list in 4,000 has more of its hits in some shards than this many deviations above their share.
 DEPTH_DEVIATIONS = 3.5
+
+_encode = msgspec.msgpack.Encoder().encode
 
 
 def select_probable_hits(block: bytes, limits: Sequence[int], shard_share: float) -> bytes:
@@ -35,29 +39,34 @@ def select_probable_hits(block: bytes, limits: Sequence[int], shard_share: float
     return block if depths == list(limits) else merge_hit_blocks([block], depths)
 
 
-def limit_documents(documents: Iterable[Document]) -> list[Document]:
-    """Return the leading documents that fit in one reply."""
-    selected = []
+def limit_documents(parts: Iterable[list[EncodedDocument]]) -> list[EncodedDocument]:
+    """Join `parts`, and return the leading documents that fit in one reply."""
+    selected: list[EncodedDocument] = []
     total_bytes = 0
-    for document in documents:
-        text = document.text
-        total_bytes += len(text if text.isascii() else text.encode()) + len(document.metadata)
+    for part in parts:
+        selected += part
+        total_bytes += sum(map(len, part))
         if total_bytes > MAX_REPLY_DOCUMENT_BYTES:
+            while total_bytes > MAX_REPLY_DOCUMENT_BYTES:
+                total_bytes -= len(selected.pop())
             break
-        selected.append(document)
     return selected
 
 
 def collect_documents(
     block: bytes, readers: dict[int, DocumentReader], released_fields: frozenset[str] | None
-) -> list[Document]:
+) -> list[EncodedDocument]:
     """`released_fields` is None for the own site."""
     if released_fields == NO_FIELDS:
         return []
-    documents = _read_hit_documents(block, readers)
+    rows_by_shard: dict[int, list[int]] = {}
+    for shard, row in list_hit_rows(block):
+        rows_by_shard.setdefault(shard, []).append(row)
+    parts = _read_in_steps(rows_by_shard, {shard: readers[shard].read_records for shard in rows_by_shard})
     if released_fields is None:
-        return limit_documents(documents)
-    return [release_document(document, released_fields) for document in documents]
+        return limit_documents(parts)
+    released = (release_document(decode_document(each), released_fields) for part in parts for each in part)
+    return [EncodedDocument(_encode(document)) for document in released]
 
 
 def answer_row_read(shards: LocalShards, call: IncomingCall, rows_by_shard: dict[int, list[int]]) -> None:
@@ -65,7 +74,7 @@ def answer_row_read(shards: LocalShards, call: IncomingCall, rows_by_shard: dict
     now, readers = read_clock(), {}
     for shard in rows_by_shard:
         if now < (replica := shards.get_replica(shard)).log.lease.granted_expiry:
-            readers[shard] = replica.state.store.read_live_documents
+            readers[shard] = replica.state.store.read_live_records
     documents = _read_in_steps(rows_by_shard, readers)
     if sum(map(len, rows_by_shard.values())) <= DOCUMENTS_PER_READ:
         call.reply(limit_documents(documents))
@@ -73,17 +82,10 @@ def answer_row_read(shards: LocalShards, call: IncomingCall, rows_by_shard: dict
         call.answer_in_task(partial(asyncio.to_thread, limit_documents, documents))
 
 
-def _read_hit_documents(block: bytes, readers: dict[int, DocumentReader]) -> Iterable[Document]:
-    rows_by_shard: dict[int, list[int]] = {}
-    for shard, row in list_hit_rows(block):
-        rows_by_shard.setdefault(shard, []).append(row)
-    return _read_in_steps(rows_by_shard, {shard: readers[shard].read_documents for shard in rows_by_shard})
-
-
 def _read_in_steps(
-    rows_by_shard: dict[int, list[int]], readers: Mapping[int, Callable[[list[int]], list[Document]]]
-) -> Iterable[Document]:
-    for shard, read_documents in readers.items():
+    rows_by_shard: dict[int, list[int]], readers: Mapping[int, Callable[[list[int]], list[bytes]]]
+) -> Iterable[list[EncodedDocument]]:
+    for shard, read_records in readers.items():
         rows = rows_by_shard[shard]
         for start in range(0, len(rows), DOCUMENTS_PER_READ):
-            yield from read_documents(rows[start : start + DOCUMENTS_PER_READ])
+            yield list(map(EncodedDocument, read_records(rows[start : start + DOCUMENTS_PER_READ])))

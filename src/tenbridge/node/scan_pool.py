@@ -5,7 +5,7 @@ import math
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future, InvalidStateError, ThreadPoolExecutor
-from itertools import pairwise
+from itertools import chain, pairwise
 
 from msgspec.structs import replace
 
@@ -16,6 +16,8 @@ from tenbridge.protocol.search import QueryBatch, ShardRequest, ShardResult
 
 # A longer scan is divided among the threads, so that a large batch takes no longer than a small one.
 PART_S = 0.004
+# Each part waits for the GIL once per shard, so parts are longer while others run (journal/site-profile.md).
+BUSY_PART_FACTOR = 3
 
 
 class ScanPool:
@@ -34,7 +36,8 @@ class ScanPool:
         """`scan` must not raise. Cancellation skips the parts that have not started."""
         if self._queued_s > self._max_queued_s:
             raise OverloadedError(f"queued_s={self._queued_s:.3g} exceeds {self._max_queued_s:.3g}")
-        parts = _divide_batch(request.batch, min(math.ceil(estimated_s / PART_S), self._thread_count))
+        part_s = PART_S * (BUSY_PART_FACTOR if self._queued_s > PART_S else 1)
+        parts = _divide_batch(request.batch, min(math.ceil(estimated_s / part_s), self._thread_count))
         future: Future[ShardResult] = Future()
         results: dict[int, ShardResult | None] = {}
 
@@ -81,8 +84,8 @@ def _join_results(results: list[ShardResult], is_own_site: bool) -> ShardResult:
         return results[0]
     if failed_result := next((result for result in results if result.failure is not None), None):
         return failed_result
-    documents = list({document.id: document for result in results for document in result.documents}.values())
-    block = join_hit_blocks([result.block for result in results])
+    parts = [result.documents for result in results]
+    documents = limit_documents(parts) if is_own_site else list(chain(*parts))
     return replace(
-        results[0], block=block, documents=limit_documents(documents) if is_own_site else documents
+        results[0], block=join_hit_blocks([result.block for result in results]), documents=documents
     )

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from tenbridge.errors import TenbridgeError
 from tenbridge.index.hits import clear_hit_rows, encode_query_count, list_query_offsets, select_hits
-from tenbridge.protocol.documents import Document
+from tenbridge.protocol.documents import EncodedDocument, read_document_id
 from tenbridge.protocol.search import MAX_BATCH_ROWS, QueryBatch, ShardRequest
 from tenbridge.transport.network import IncomingCall
 
@@ -63,8 +63,8 @@ class MergedSearch:
                 call.on_cancel = count_cancellation
 
     def split_result(
-        self, block: bytes, documents: list[Document], own_site: str
-    ) -> Iterator[tuple[Member, bytes, list[Document]]]:
+        self, block: bytes, documents: list[EncodedDocument], own_site: str
+    ) -> Iterator[tuple[Member, bytes, list[EncodedDocument]]]:
         """Yield each member's hits and the documents of those hits. Only `own_site` gets row numbers."""
         cleared_block = block if self.request.is_own_site or not block else clear_hit_rows(block)
         if len(self.members) == 1 or not block:
@@ -72,7 +72,7 @@ class MergedSearch:
                 yield member, block if member.call.caller.site == own_site else cleared_block, documents
             return
         offsets = list_query_offsets(block)
-        documents_by_id = {document.id: document for document in documents}
+        documents_by_id = {read_document_id(document): document for document in documents}
         query_start, identifier_start = 0, self.request.batch.query_count
         for member in self.members:
             batch = member.request.batch

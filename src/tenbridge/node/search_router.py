@@ -14,6 +14,7 @@ from tenbridge.errors import TenbridgeError
 from tenbridge.index.hits import merge_hit_blocks, select_hits
 from tenbridge.node.hit_documents import limit_documents
 from tenbridge.node.search_local import STALL_S, LocalSearcher, SearchPlan
+from tenbridge.protocol.documents import read_document_id
 from tenbridge.protocol.search import SEARCH_SHARDS, SearchCounters, ShardRequest, ShardResult
 from tenbridge.search.driver import FanoutTimer, create_peer_target
 from tenbridge.search.hedging import Attempt, AttemptKind, Fanout, classify_error, combine_reasons
@@ -253,9 +254,9 @@ class SiteSearch:
         documents = [document for result in results for document in result.documents]
         if documents:
             hit_ids = {hit[1] for hits in select_hits([block], limits) for hit in hits}
-            documents = [document for document in documents if document.id in hit_ids]
+            documents = [document for document in documents if read_document_id(document) in hit_ids]
         if self._request.is_own_site:
-            documents = limit_documents(documents)
+            documents = limit_documents([documents])
         return ShardResult(
             self._request.shards,
             block,

@@ -3,6 +3,7 @@
 import time
 from collections import Counter
 from functools import partial
+from typing import cast
 
 import numpy as np
 from msgspec.structs import replace
@@ -28,6 +29,7 @@ from tenbridge.node.search_router import (
 from tenbridge.node.shards import LocalShards
 from tenbridge.node.utilization import UtilizationMeter
 from tenbridge.protocol.audit import ServedBatch
+from tenbridge.protocol.documents import Document
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.search import (
     GET_SEARCH_COUNTERS,
@@ -264,7 +266,7 @@ class SearchService:
                     SiteReply(
                         version,
                         block,
-                        documents,
+                        cast(list[Document], documents),
                         failure,
                         result.record,
                         result.is_withheld,

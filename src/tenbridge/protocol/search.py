@@ -6,7 +6,7 @@ from msgspec import Meta, Struct
 
 from tenbridge.limits import MAX_FILTER_FIELDS, MAX_K, MAX_QUERY_BYTES, MAX_TERM_WORDS
 from tenbridge.protocol.api import MissingReason
-from tenbridge.protocol.documents import Document
+from tenbridge.protocol.documents import Document, EncodedDocument
 from tenbridge.protocol.method import Caller, Empty, Method
 from tenbridge.protocol.versions import Signed
 
@@ -121,7 +121,7 @@ class ShardResult(Struct, frozen=True, array_like=True, gc=False):
 
     shards: list[int]
     block: bytes = b""
-    documents: list[Document] = []
+    documents: list[EncodedDocument] = []
     failure: MissingReason | None = None
     record: Signed | None = None
     needs_lease: bool = False

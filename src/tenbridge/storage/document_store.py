@@ -13,7 +13,7 @@ import msgspec
 from rocksdict import Rdict, WriteBatch
 
 from tenbridge.errors import ConfigurationError
-from tenbridge.protocol.documents import Document, TrainingPair
+from tenbridge.protocol.documents import Document, TrainingPair, decode_document
 from tenbridge.storage.compaction import Compaction
 from tenbridge.storage.database import (
     copy_database,
@@ -42,7 +42,6 @@ CONTROL_KEY = _VALUE + b"control"
 
 _pack_number = struct.Struct(">Q").pack
 _encode = msgspec.msgpack.Encoder().encode
-_decode_document = msgspec.msgpack.Decoder(Document).decode
 _decode_pair = msgspec.msgpack.Decoder(TrainingPair).decode
 
 
@@ -82,7 +81,7 @@ class DocumentReader:
             return [record or self._snapshot[key] for key, record in zip(keys, records, strict=True)]
 
     def read_documents(self, rows: Sequence[int]) -> list[Document]:
-        return list(map(_decode_document, self.read_records(rows)))
+        return list(map(decode_document, self.read_records(rows)))
 
 
 class DocumentStore:
@@ -189,11 +188,11 @@ class DocumentStore:
     def open_reader(self) -> DocumentReader:
         return DocumentReader(self._database, self._directory)
 
-    def read_live_documents(self, rows: Sequence[int]) -> list[Document]:
-        """Return the documents of those `rows` that are live now. Thread-safe."""
+    def read_live_records(self, rows: Sequence[int]) -> list[bytes]:
+        """Return the records of those `rows` that are live now. Thread-safe."""
         with translate_errors(self._directory):
             records = _get_values(self._database, [_RECORD + _pack_number(row) for row in rows])
-        return [_decode_document(record) for record in records if record is not None]
+        return [record for record in records if record is not None]
 
     def read_result(self, key_epoch: int, key: bytes) -> list[Any] | None:
         """Return `[result]` if `key` was applied in this epoch or the previous one."""
