@@ -142,6 +142,24 @@ def test_damage_after_opening_is_found_in_present_rows_only(tmp_path):
     assert index.find_corrupt_rows(0, 2, 3).tolist() == [2]
     assert index.find_corrupt_rows(0, 3, 8).tolist() == []
     assert index.find_corrupt_rows(0, 1 << 20, 1 << 21).tolist() == []
+    # A scrubbing thread may still hold an index that a cutover has closed.
+    index.close()
+    assert index.find_corrupt_rows(0, 2, 3).tolist() == []
+
+
+@pytest.mark.parametrize("ending", ["written", "deleted"])
+def test_large_backfill_is_complete_only_with_its_last_missing_row(tmp_path, ending):
+    row_count = 40_003
+    index, ids = VersionIndex(tmp_path, 4, [0], 0.95), [str(row) for row in range(row_count)]
+    is_live, vectors = np.ones(row_count, bool), np.ones((row_count, 4), np.float16)
+    index.write_vectors(0, np.array([0]), vectors[:1])
+    for rows in (np.arange(30_000, row_count), np.arange(8, 30_000), np.arange(1, 8)):
+        assert not index.is_complete(0, create_snapshot(ids, is_live))
+        if ending == "written":
+            index.write_vectors(0, rows, vectors[rows])
+        else:
+            is_live[rows] = False
+    assert index.is_complete(0, create_snapshot(ids, is_live))
 
 
 def test_row_keeps_its_first_vector_and_zero_vector_is_present(tmp_path):

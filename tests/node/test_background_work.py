@@ -84,8 +84,8 @@ def test_backfill_rate_settles_at_the_share_of_the_loop_that_searches_leave(monk
             clock.now += 1
         return limit.update_rate()
 
-    assert settle_rate(0.0) == pytest.approx(35_000, rel=0.01)
-    assert settle_rate(0.15) == pytest.approx(20_000, rel=0.01)
+    assert settle_rate(0.0) == pytest.approx(20_000, rel=0.01)
+    assert settle_rate(0.05) == pytest.approx(15_000, rel=0.01)
     assert settle_rate(0.6) == loop_rate.MIN_RATE
 
 

@@ -5,6 +5,7 @@ does not match at open is absent, and the node obtains it again from a peer or t
 """
 
 import os
+import threading
 from collections.abc import Iterator
 from itertools import pairwise
 from pathlib import Path
@@ -19,6 +20,7 @@ from tenbridge.index.bitmaps import (
     Bitmap,
     clear_bits,
     count_set_bits,
+    find_set_bits,
     get_bits,
     read_bits,
     set_bit_range,
@@ -54,10 +56,12 @@ class VectorColumn:
         checksum_path = self._path.with_suffix(".checksums")
         self._vector_file = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600)
         self._checksum_file = os.open(checksum_path, os.O_RDWR | os.O_CREAT, 0o600)
+        self._close_lock = threading.Lock()
         self._presence: Bitmap = np.zeros(0, np.uint8)
         # A running search may still read a bitmap that growth has replaced, so erasure clears them all.
         self._presence_history: list[Bitmap] = []
         self._complete_snapshot: RowSnapshot | None = None
+        self._late_missing_row = 0
         self._cached_view: tuple[RowSnapshot, NDArray[np.float16], scan.ShardView] | None = None
         self._reserve_rows(max(-(-self._path.stat().st_size // self._row_bytes), 1))
         self._verify_rows(np.fromfile(checksum_path, np.uint32)[: len(self._vectors)])
@@ -115,10 +119,13 @@ class VectorColumn:
         self._zero_rows(rows)
 
     def find_corrupt_rows(self, start: int, stop: int) -> NDArray[np.int64]:
-        """Return the present rows in [start, stop) that do not match their checksums."""
+        """Return the present rows in [start, stop) that do not match their checksums; none once closed."""
         vectors = self._vectors[start:stop]
         size = len(vectors) * _CHECKSUM_BYTES
-        stored = os.pread(self._checksum_file, size, start * _CHECKSUM_BYTES).ljust(size, b"\0")
+        with self._close_lock:
+            if self._checksum_file < 0:
+                return np.zeros(0, np.int64)
+            stored = os.pread(self._checksum_file, size, start * _CHECKSUM_BYTES).ljust(size, b"\0")
         computed = scan.compute_checksums(vectors, self._row_bytes, start)
         differs = np.frombuffer(stored, np.uint32) != np.frombuffer(computed, np.uint32)
         return self._select_present_rows(np.flatnonzero(differs) + start)
@@ -146,9 +153,19 @@ class VectorColumn:
         return count_set_bits(self._compute_missing_bitmap(snapshot, start), 0, stop - start)
 
     def is_complete(self, snapshot: RowSnapshot) -> bool:
-        if snapshot is not self._complete_snapshot and self.count_missing_rows(snapshot) == 0:
+        if snapshot is self._complete_snapshot:
+            return True
+        # A backfill is asked about often, and leaves this row missing almost until its end.
+        row = self._late_missing_row
+        if snapshot.is_live(row) and not read_bits(self._presence, row, row + 1):
+            return False
+        if (missing_count := self.count_missing_rows(snapshot)) == 0:
             self._complete_snapshot = snapshot
-        return snapshot is self._complete_snapshot
+        elif missing_count > MAX_INTEGER_BITS:
+            missing = self._compute_missing_bitmap(snapshot, 0)[: snapshot.row_count >> 3]
+            start = 8 * int(np.flatnonzero(missing)[-1])
+            self._late_missing_row = int(find_set_bits(missing, start, start + 8)[0])
+        return missing_count == 0
 
     def get_view(self, snapshot: RowSnapshot) -> scan.ShardView:
         """Return the native view of this column under `snapshot`."""
@@ -173,10 +190,11 @@ class VectorColumn:
 
     def close(self) -> None:
         """Close the files. Running searches keep their mappings."""
-        for descriptor in (self._vector_file, self._checksum_file):
-            if descriptor >= 0:
-                os.close(descriptor)
-        self._vector_file = self._checksum_file = -1
+        with self._close_lock:
+            for descriptor in (self._vector_file, self._checksum_file):
+                if descriptor >= 0:
+                    os.close(descriptor)
+            self._vector_file = self._checksum_file = -1
 
     def _reserve_rows(self, row_count: int) -> None:
         if row_count <= 8 * len(self._presence):

@@ -10,6 +10,7 @@ so on disk, long after the version has been retired.
 """
 
 import asyncio
+import itertools
 from collections import defaultdict
 from collections.abc import Mapping
 from contextlib import suppress
@@ -29,7 +30,8 @@ from tenbridge.protocol.versions import ModelReference
 from tenbridge.service import TaskSet
 from tenbridge.transport.network import Network
 
-BLOCK_ROWS = 1_024
+# Most of a block's cost in the event loop is per block, so a large shard continues with larger ones.
+SMALL_BLOCK_ROWS, SMALL_BLOCK_COUNT, LARGE_BLOCK_ROWS = 1_024, 48, 8_192
 # The blocks awaited from one owner at a time. More only help a large backfill, and each is polled.
 MIN_BLOCKS_PER_OWNER, ROWS_PER_FURTHER_BLOCK = 2, 500_000
 # The owner answers within this time, if only to say that it is still embedding.
@@ -40,6 +42,11 @@ OWNER_GRACE_S = 3.0
 FAILED_PEER_SKIP_S = 10.0
 # Search structures and row checksums, besides the float16 vector.
 OVERHEAD_BYTES_PER_ROW = 128
+
+
+def compute_block_start(block: int) -> int:
+    small_count = min(block, SMALL_BLOCK_COUNT)
+    return small_count * SMALL_BLOCK_ROWS + (block - small_count) * LARGE_BLOCK_ROWS
 
 
 class Backfill:
@@ -118,7 +125,10 @@ class Backfill:
         owner_index = (first_block + replica.shard) % len(replica.members)
         rotation = replica.members[owner_index:] + replica.members[:owner_index]
         async with owner_slots[rotation[0]]:
-            for block in range(first_block, -(-replica.rows.row_count // BLOCK_ROWS), len(rotation)):
+            row_count = replica.rows.row_count
+            for block in itertools.count(first_block, len(rotation)):
+                if compute_block_start(block) >= row_count:
+                    break
                 request = VectorRequest(
                     replica.shard, sha256, block, embed=True, generation=self._shards.generation.number
                 )
@@ -133,9 +143,9 @@ class Backfill:
 
     def _find_missing_rows(self, request: VectorRequest) -> NDArray[np.int64]:
         rows = self._shards.get_replica(request.shard).rows
-        start = request.block * BLOCK_ROWS
+        start, stop = compute_block_start(request.block), compute_block_start(request.block + 1)
         index = self._embedder.require_index(request.sha256)
-        return index.find_missing_rows(request.shard, rows, start, min(start + BLOCK_ROWS, rows.row_count))
+        return index.find_missing_rows(request.shard, rows, start, min(stop, rows.row_count))
 
     async def _copy_block(self, peer_name: str, request: VectorRequest) -> None:
         """Store what the peer delivers. A peer that fails is skipped for a while."""
@@ -187,7 +197,7 @@ class Backfill:
         replica = self._shards.get_replica(request.shard)
         if request.generation != self._shards.generation.number:
             raise VersionNotReadyError(f"this node's rows are not those of generation={request.generation}")
-        start = request.block * BLOCK_ROWS
+        start, stop = compute_block_start(request.block), compute_block_start(request.block + 1)
         if request.embed and not replica.log.get_status().caught_up:
             raise VersionNotReadyError(f"this replica of shard={request.shard} is catching up")
         if request.embed and len(self._find_missing_rows(request)):
@@ -197,7 +207,7 @@ class Backfill:
             if not task.done():
                 return VectorReply(is_pending=True)
         # The receiver computes new checksums, so a damaged vector must not leave.
-        self._shards.discard_corrupt_vectors(request.sha256, request.shard, start, start + BLOCK_ROWS)
-        live_rows = replica.rows.find_live_rows(start, start + BLOCK_ROWS)
+        self._shards.discard_corrupt_vectors(request.sha256, request.shard, start, stop)
+        live_rows = replica.rows.find_live_rows(start, stop)
         rows, vectors = self._embedder.require_index(request.sha256).read_vectors(request.shard, live_rows)
         return VectorReply(rows.tobytes(), vectors.tobytes())

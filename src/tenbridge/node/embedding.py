@@ -22,7 +22,8 @@ from tenbridge.node.shards import LocalShards, ShardReplica
 from tenbridge.node.worker_client import WorkerClient
 from tenbridge.transport.network import Network
 
-MAX_JOB_ROWS = 256
+# A job has an eighth of its block, and at least this many rows.
+JOBS_PER_BLOCK, MIN_JOB_ROWS = 8, 256
 MAX_THROTTLED_JOB_S = 0.15
 BUSY_RATE_INTERVAL_S = 2.0
 MAX_BUSY_DELAY_S = 3.0
@@ -77,9 +78,10 @@ class RowEmbedder:
     async def embed_rows(self, replica: ShardReplica, sha256: str, rows: NDArray[np.int64]) -> None:
         """Embed and store those of `rows` that are still live when their turn comes."""
         model_path = str(await self._models.fetch(sha256))
+        job_row_count = max(len(rows) // JOBS_PER_BLOCK, MIN_JOB_ROWS)
         while len(rows):
             async with self._job_slots:
-                row_count = await self._wait_for_quota(sha256, len(rows))
+                row_count = await self._wait_for_quota(sha256, min(len(rows), job_row_count))
                 job_rows, rows = rows[:row_count], rows[row_count:]
                 job_rows = job_rows[get_bits(replica.rows.liveness, job_rows)]
                 self.require_index(sha256)
@@ -98,7 +100,6 @@ class RowEmbedder:
 
     async def _wait_for_quota(self, sha256: str, row_count: int) -> int:
         """Return how many of `row_count` rows may be embedded now. Live nodes share the site's limit."""
-        row_count = min(row_count, MAX_JOB_ROWS)
         rate = (self._site_rate_limit or math.inf) / (
             1 + sum(peer.is_connected for peer in self._other_peers)
         )

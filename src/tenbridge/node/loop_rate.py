@@ -8,7 +8,7 @@ import time
 from tenbridge.clock import read_clock
 
 # Above this, the loop's queueing delay shows in the latency of searches (journal/site-profile.md).
-TARGET_UTILIZATION = 0.35
+TARGET_UTILIZATION = 0.2
 SAMPLE_INTERVAL_S = 0.5
 # Rows per second that one node embeds. The minimum takes about a tenth of the loop, copies included.
 MIN_RATE, MAX_RATE = 8_000.0, 200_000.0

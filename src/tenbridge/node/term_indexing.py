@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
+from tenbridge.clock import read_clock
 from tenbridge.node.shards import LocalShards, ShardReplica
 from tenbridge.service import TaskSet
 from tenbridge.storage.rows import RowSnapshot
@@ -25,6 +26,7 @@ class TermMaintenance:
         self._directory = directory
         self._executor = ThreadPoolExecutor(THREAD_COUNT, "terms")
         self._locks = {shard: asyncio.Lock() for shard in shards.replicas}
+        self._next_compaction_times = dict.fromkeys(shards.replicas, 0.0)
 
     async def start(self, tasks: TaskSet) -> None:
         """Sets each replica's `terms`. Call it before the log is replayed."""
@@ -58,9 +60,14 @@ class TermMaintenance:
     async def _maintain_shard(self, replica: ShardReplica, wake_event: asyncio.Event) -> None:
         await asyncio.sleep(BUILD_DELAY_S)
         while await self._run_job(replica):
-            if replica.terms.get_view().pending_row_count < MIN_URGENT_ROWS and replica.terms.is_build_due():
+            if not replica.terms.is_build_due():
+                # The search for stale segments counts the bits of the whole shard.
+                if read_clock() < self._next_compaction_times[replica.shard]:
+                    return
+            elif replica.terms.get_view().pending_row_count < MIN_URGENT_ROWS:
                 wake_event.set()
                 return
+        self._next_compaction_times[replica.shard] = read_clock() + COMPACTION_INTERVAL_S
 
     async def _run_job(self, replica: ShardReplica, purged_rows: RowSnapshot | None = None) -> bool:
         """Return whether there was a job. It ends even if the caller is cancelled, so no file is orphaned."""

@@ -33,6 +33,11 @@ def _set_bit_range(bitmap: NDArray[np.uint8], start: int, stop: int) -> NDArray[
     return bitmap
 
 
+def _copy_bitmap(bitmap: NDArray[np.uint8]) -> NDArray[np.uint8]:
+    """NumPy's own copy releases the GIL, and waiting for it again takes longer than the copy."""
+    return np.frombuffer(bytearray(bitmap.data), np.uint8)
+
+
 def _clear_bits(bitmap: NDArray[np.uint8], rows: Sequence[int]) -> int:
     """Return how many of the bits were set."""
     content, count = bitmap.data, 0
@@ -97,10 +102,10 @@ class RowTable:
         """`rows` must be live and distinct."""
         if not rows:
             return
-        self._liveness = self._liveness.copy()
+        self._liveness = _copy_bitmap(self._liveness)
         self._live_count -= _clear_bits(self._liveness, rows)
         if self._shared is not None:
-            self._shared = self._shared.copy()
+            self._shared = _copy_bitmap(self._shared)
             self._shared_count -= _clear_bits(self._shared, rows)
             if self._shared_count == self._live_count:
                 self._shared = None
