@@ -78,3 +78,8 @@ def test_window_follows_the_latency_up_to_its_limit():
 def test_window_limit_grows_with_sites_and_shrinks_with_distance():
     cases = [(1, 0), (10, 0), (40, 0), (40, 0.03), (40, 0.2)]
     assert [round(compute_window_limit(*case), 4) for case in cases] == [0.003, 0.0135, 0.054, 0.009, 0.003]
+
+
+def test_window_limit_grows_with_the_latency_of_slow_sites():
+    cases = [(1, 0, 0.01), (1, 0.002, 0.05), (40, 0.03, 0.02), (40, 0.03, 0.05)]
+    assert [round(compute_window_limit(*case), 4) for case in cases] == [0.01, 0.016, 0.01, 0.012]

@@ -16,6 +16,8 @@ WINDOW_LIMIT_PER_SITE_S = 0.00135
 ROUND_TRIP_FACTOR = 1.5
 # However few the sites are, a window may take half of their latency, up to this (journal/site-profile.md).
 SLOW_SITE_WINDOW_LIMIT_S = 0.012
+# Nearby sites leave room for a window as long as their latency, up to this less the round trip.
+NEARBY_SITE_WINDOW_LIMIT_S = 0.018
 # The window follows the latency of the sites, as far as it exceeds that of an idle consortium.
 IDLE_LATENCY_S = 0.002
 WINDOW_PER_LATENCY = 2.5
@@ -28,10 +30,12 @@ _LATENCY_SMOOTHING = 0.1
 _MIN_TIMER_S = 0.001
 
 
-def compute_window_limit(site_count: int, round_trip_s: float) -> float:
+def compute_window_limit(site_count: int, round_trip_s: float, latency_s: float = 0.0) -> float:
     """Waiting saves more with more sites, and the round trip to the farthest takes from the same latency."""
     limit_s = min(site_count * WINDOW_LIMIT_PER_SITE_S, MAX_WINDOW_LIMIT_S - ROUND_TRIP_FACTOR * round_trip_s)
-    return max(limit_s, MIN_WINDOW_LIMIT_S)
+    slow_limit_s = min(latency_s / 2, SLOW_SITE_WINDOW_LIMIT_S)
+    nearby_limit_s = min(latency_s, NEARBY_SITE_WINDOW_LIMIT_S - round_trip_s)
+    return max(limit_s, slow_limit_s, nearby_limit_s, MIN_WINDOW_LIMIT_S)
 
 
 class Batcher(Generic[ItemT]):
@@ -77,7 +81,6 @@ class Batcher(Generic[ItemT]):
 
     def record_latency(self, latency_s: float, window_limit_s: float) -> None:
         """`latency_s` runs from a dispatch to its replies, so it includes this process's own load."""
-        window_limit_s = max(window_limit_s, min(latency_s / 2, SLOW_SITE_WINDOW_LIMIT_S))
         window_s = min(WINDOW_PER_LATENCY * max(latency_s - IDLE_LATENCY_S, 0), window_limit_s)
         self.window_s += _LATENCY_SMOOTHING * (window_s - self.window_s)
 

@@ -358,13 +358,14 @@ class SearchEngine:
             for index, each in enumerate(queries)
         ]
 
-        window_limit_s = compute_window_limit(len(record.members), self.routes.get_longest_round_trip_s())
-
         def report_covered(covered_time: float) -> None:
+            latency_s = covered_time - dispatch_time
             if scope is _PLAIN_SCOPES[options.exact]:
-                self._batchers[scope].record_latency(covered_time - dispatch_time, window_limit_s)
+                round_trip_s = self.routes.get_longest_round_trip_s()
+                window_limit_s = compute_window_limit(len(record.members), round_trip_s, latency_s)
+                self._batchers[scope].record_latency(latency_s, window_limit_s)
             if not options.exact:
-                self._admission.record_delay(covered_time - dispatch_time)
+                self._admission.record_delay(latency_s)
 
         origins = msgspec.msgpack.encode([query.origin for query in queries])
         Scatter(self._contexts[options.exact], record, batch, waiters, report_covered, origins, sites).start()
