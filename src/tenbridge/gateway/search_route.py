@@ -21,6 +21,7 @@ from tenbridge.protocol.api import (
 from tenbridge.protocol.audit import QueryOrigin
 from tenbridge.search.engine import SearchEngine, SearchResult, is_batched
 from tenbridge.search.metrics import SearchMetrics
+from tenbridge.search.surges import SurgeLimiter
 from tenbridge.transport.network import SiteClient
 from tenbridge.web.connection import DelayedReader
 from tenbridge.web.json import create_json_response, decode_json
@@ -41,6 +42,7 @@ class SearchRoute:
         self._engine = engine
         self._site = site
         self._metrics = metrics
+        self._surge_limiter = SurgeLimiter()
         self._reader = DelayedReader(engine.get_batch_window)
 
     def list_routes(self) -> list[Route]:
@@ -68,14 +70,17 @@ class SearchRoute:
             check_query(search.query)
             origin = self._create_origin(request, search)
             annotate_request(request, **self._auditor.describe_query(origin, search.query))
-            if is_batched(search):
+            if is_ordinary := is_batched(search):
                 connection.next_reader = self._reader
+                self._surge_limiter.admit_query(read_clock())
                 if not was_delayed and self._engine.get_batch_window() > 2 * READ_ADVANCE_S:
                     self._reader.schedule_read(READ_ADVANCE_S)
             response = await self._create_response(search, origin, arrival_time, was_delayed)
         except TenbridgeError as error:
             self._metrics.errors.labels(error.code).inc()
             raise
+        if is_ordinary:
+            self._surge_limiter.record_latency(response.took_ms / 1000)
         annotate_request(request, **_describe_response(response))
         return create_json_response(response)
 
