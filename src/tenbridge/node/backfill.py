@@ -31,7 +31,7 @@ from tenbridge.service import TaskSet
 from tenbridge.transport.network import Network
 
 # Most of a block's cost in the event loop is per block, so a large shard continues with larger ones.
-SMALL_BLOCK_ROWS, SMALL_BLOCK_COUNT, LARGE_BLOCK_ROWS = 1_024, 48, 8_192
+SMALL_BLOCK_ROWS, SMALL_BLOCK_COUNT, LARGE_BLOCK_ROWS = 1_024, 48, 4_096
 # The blocks awaited from one owner at a time. More only help a large backfill, and each is polled.
 MIN_BLOCKS_PER_OWNER, ROWS_PER_FURTHER_BLOCK = 2, 500_000
 # The owner answers within this time, if only to say that it is still embedding.

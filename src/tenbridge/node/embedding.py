@@ -22,8 +22,8 @@ from tenbridge.node.shards import LocalShards, ShardReplica
 from tenbridge.node.worker_client import WorkerClient
 from tenbridge.transport.network import Network
 
-# A job has an eighth of its block, and at least this many rows.
-JOBS_PER_BLOCK, MIN_JOB_ROWS = 8, 256
+# A job has a quarter of its block, and at least this many rows.
+JOBS_PER_BLOCK, MIN_JOB_ROWS = 4, 256
 MAX_THROTTLED_JOB_S = 0.15
 BUSY_RATE_INTERVAL_S = 2.0
 MAX_BUSY_DELAY_S = 3.0

@@ -24,7 +24,7 @@ from tenbridge.search.routing import HedgePolicy, Route, Target
 from tenbridge.transport.network import Peer
 
 # These hedges also replace those of the nodes, which hide the stalls of single shards.
-GROUP_HEDGE_BUDGET_RATIO = 0.2
+GROUP_HEDGE_BUDGET_RATIO, GROUP_HEDGE_BUDGET_DEPTH = 0.2, 1_024
 LATENCY_SMOOTHING = 0.1
 LATENCY_DECAY = 0.998
 
@@ -58,7 +58,9 @@ class GroupedSite:
         self.shard_count = site.shard_count
         self.count_attempt = count_attempt
         self.peers = peers
-        self.policy = replace(policy, budget_ratio=GROUP_HEDGE_BUDGET_RATIO)
+        self.policy = replace(
+            policy, budget_ratio=GROUP_HEDGE_BUDGET_RATIO, budget_depth=GROUP_HEDGE_BUDGET_DEPTH
+        )
         self.target = Target(self.name, self, self._send_pings)
         self.routes = [Route(targets, self.policy) for targets in groups]
         self.targets = [target for targets in groups for target in targets]

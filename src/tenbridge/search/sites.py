@@ -18,7 +18,7 @@ from tenbridge.transport.network import Network, Peer
 MIN_SITE_HEDGE_DELAY_S = 0.02
 MIN_ROW_HEDGE_DELAY_S = 0.01
 # With less, a burst on a large site uses up the budget that stalls need (journal/site-profile.md).
-MIN_GROUP_HEDGE_DELAY_S = 0.03
+MIN_GROUP_HEDGE_DELAY_S = 0.025
 # With 1% of the nodes paused, one batch in 20,000 finds more of 40 sites late than this.
 MIN_LATE_SITE_COUNT, LATE_SITE_SHARE = 4, 0.1
 # A first attempt and two hedges. More connections to every foreign site would gain nothing.
