@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
+from benchmarks.cluster import BenchmarkError
 from benchmarks.corpus import parse_document_id
 from benchmarks.records import NEVER, WriteRecord, read_records
 
@@ -53,6 +54,16 @@ class WriteHistory:
             if write.send_time < receive_time and write.acknowledge_time >= cutoff
         }
         return contents | {loaded} if cutoff == -NEVER else contents
+
+
+def check_history_is_complete(directory: Path) -> None:
+    """A killed run leaves documents that later runs would report as broken promises."""
+    for run_directory in sorted(directory.glob("runs/[0-9]*")):
+        if not any(run_directory.glob("writes-*")):
+            raise BenchmarkError(
+                f"{run_directory} has no record of its writes, so answers cannot be checked; prepare a new "
+                "directory, or remove that run if it sent no request"
+            )
 
 
 def read_history(run_directory: Path, site_sizes: Sequence[int]) -> WriteHistory:

@@ -16,7 +16,7 @@ from benchmarks.api import ClusterApi, wait_until
 from benchmarks.cluster import BenchmarkError, Process
 from benchmarks.corpus import get_corpus
 from benchmarks.faults import pause_at_random, send_signal
-from benchmarks.history import read_history
+from benchmarks.history import check_history_is_complete, read_history
 from benchmarks.load_generator import WARM_UP_S, LoadPlan, SharedState, run_load_process
 from benchmarks.migration import Migration, MigrationDriver
 from benchmarks.parallel import PROCESS_CONTEXT, limit_blas_threads
@@ -70,6 +70,7 @@ class Measurement:
         dataset: Dataset,
         options: RunOptions,
     ) -> None:
+        check_history_is_complete(directory)
         run_number = 1 + max((int(path.name) for path in directory.glob("runs/[0-9]*")), default=0)
         self.run_directory = directory / "runs" / f"{run_number:04d}"
         self._api = api

@@ -2,6 +2,74 @@
 
 Current figures are in [performance-site.md](../docs/performance-site.md). Every run was made once.
 
+## 30M documents on one machine
+
+The 32-core Zen 5 machine, CPython 3.13 from conda-forge, seed 3 for tuning and for the report, eight gateways. The disk held
+only the documents, so each node's `indexes` directory was a link into a tmpfs. The kernel evicts idle page cache, and the documents
+were read once before the runs. The host took 1% to 8% of the CPU time.
+
+### Bulk load
+
+| Nodes | Change | Documents/s |
+|---|---|---|
+| 3 | None | About 48,000; stopped early |
+| 3 | A large request waits longer before it goes to the followers too | 56,000 after 77%, and 52,000 after 33% under a profiler; both stopped early |
+| 3 | A put waits in the node while the term index is behind | 71,894 |
+| 6 | The same | 100,165 |
+
+Both changes remove the same waste. A node had received 8.3 GB from gateways for 1.5 GB of documents, and spent 35% of its
+event loop on decoding and freeing requests that it then refused. We took the first change for the whole cause, but a
+refusal for a term merge was also repeated every 50 ms. What remains on three nodes is flat: `malloc` 18%, copies 12%, wake-ups 10%.
+On six nodes the machine is 95% busy, half of it with index builds.
+
+### Searches
+
+Runs of 7 to 36 s with writes and both stall models. Each row keeps the changes above it, unless it says otherwise.
+The runs are short and the host is noisy, so a p99 is uncertain by about 30%.
+
+| Nodes | Backfill | Change | Queries/s | p50 / p99, ms |
+|---|---|---|---|---|
+| 3 | No | None; documents partly evicted | 1,000 | 35 / 147 |
+| 3 | No | Documents in memory | 1,000; 2,000; 3,000 | 26 / 115; 143 / -, 4% refused; 298 / -, 45% refused |
+| 3 | No | Parts of 16 ms instead of 4 | 2,000 | 48 / 143 |
+| 3 | No | A window of 25 ms | 2,000; 3,000 | 65 / 186; 103 / 304 |
+| 6 | No | Original window. Parts of 12 ms while busy, documents passed on undecoded, fewer GIL releases in writes, and a restart | 1,000; 2,000; 3,000 | 12 / 29; 21 / 75; 26 / 88 |
+| 6 | No | Group hedges after 35 ms instead of 10: 10% extra requests instead of 23% | 3,000 | 24 / 76 |
+| 6 | No | A window of 18 ms, not kept for the next row: 4.3 ms of CPU per query instead of 5.0 | 3,000 | 30 / 91 |
+| 6 | Yes | Hedges after 28 ms | 2,400; 3,000 | 71 / 264; 137 / -, 9% refused |
+| 6 | Yes | `is_complete` remembers a missing row; blocks still small | 3,000 | 71 / 216 |
+| 6 | Yes | Blocks of 8,192 rows, jobs of 1,024 | 3,000 | 33 / 142 |
+| 6 | Yes | The backfill yields above 20% of the loop instead of 35% | 3,000 | 33 / 183 |
+| 6 | Yes | A window of 16 ms | 3,000 | 34 / 89 |
+| 6 | Yes | The same as defaults, for 121 s; stopped | 3,000 | 10% over 100 ms, and 5% in the large blocks |
+| 6 | Yes | For 151 s; stopped | 2,200 | 1.5% over 100 ms |
+| 6 | Yes | Hedges after 25 ms, with twice the budget and 1,024 queries saved up | 2,200 | 29 / 84 |
+
+The defaults keep the budget of 20%, and have blocks of 4,096 rows: replies of 2 MiB held a loop for 40 to 90 ms. The gains of the
+changes in the fifth row were not measured separately. Decoding, limiting and encoding documents had been 10 of the 55% of the
+time for which the GIL was held, and copying or counting bitmaps 17% of the loop's time.
+
+**The limit is the number of GIL hand-offs, not CPU.** Three nodes saturated with 7 of 32 cores busy. The loop waited 40% of
+its time in TLS calls, which release the GIL, and scan threads waited four times as long in RocksDB calls as those computed. Each
+hand-off wakes a virtual CPU. NumPy releases the GIL for any operation on more than 500 elements, so a backfill block of 1,024 rows caused
+dozens. Every change above removes hand-offs, and six nodes halve those for shards, writes and the backfill.
+
+At 3,000 queries/s with a backfill, the GIL is held 53% of the time, and no line has more than 6%. A burst of twice the rate, or a paused
+node, then saturates it. By arithmetic, twelve nodes would need about 29 cores, because each node reads its likely survivors. The next step would
+be a document store that C reads for all shards in one call. It was not tried.
+
+### The complete migration
+
+Commit 3264edf, 2,200 queries/s for 968 s: p50 30 ms, **p99 121 ms**, 1,099 refusals (0.05%), all in the 2 s of the cutover. Most
+intervals of 12 s had under 0.5% of their queries above 100 ms, and one period of 25 s had a third of all such queries. In an earlier
+minute, all six loops had stalled together while getting a third of a core each, which suggests the host. We did not find the cause of the
+refusals. Unmapping the old index and first faults in the new one, which has no huge pages in a tmpfs, are guesses.
+
+**The driver declared the run void,** with 57,744 hits of documents "deleted or never written" and 14 wrong scores. We had killed
+two earlier runs on that cluster, and a run saves its writes only at its end. The schedule is a function of the seed and the
+run's number, so we generated those two runs' writes again. They explain all 17,402 ids, and with them the largest score error is
+0.0001 and recall@10 is 0.976. The driver now refuses a directory with such a run. No lower rate was tried.
+
 ## 30M documents on separate machines
 
 Two sets, A and B, of six 5-vCPU machines and a coordinator ran side by side, and possibly shared hosts. A's model came
@@ -80,7 +148,7 @@ CPU under load, a third of it for reads from disk. With the centered index, scan
 | Blob files, no cache | 7 to 8 | No: 25% more disk, and erasure would need another mechanism |
 | Mapped and uncompressed | 5 to 6 | No: 17% more disk on this corpus, which hardly compresses |
 
-**Reading after the merge was not built.** It would halve the reads, but needs a second call to the peer. In run 5 such a
+**Reading after the merge was not built for a single site** (for many, see [exchange-cost.md](exchange-cost.md)). It would halve the reads, but needs a second call to the peer. In run 5 such a
 call took 21 to 36 ms at the median, of which its work was 6 to 22 ms. Instead a node reads the likely survivors,
 which by arithmetic saves 17% of the reads at no latency, and more for a hedge on one shard.
 
@@ -111,8 +179,6 @@ compares the segment's row counts with its own and with those of its last erasur
 
 ### Open
 
-- 3,000 queries/s needs a cheaper path for documents and fewer hops: gateways that ask one node of each group directly,
-  and a store that is read in C without the GIL. Neither was tried.
 - The p99 around the cutover was 144 ms at 400 queries/s, and the worst 10 s had 161 ms. Neither was examined.
 - An identifier adds about 3 ms to a query, perhaps for pages of the term index that were on disk.
 
