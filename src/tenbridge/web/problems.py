@@ -1,5 +1,6 @@
 """Errors as RFC 9457 problem details."""
 
+import errno
 import logging
 from http import HTTPStatus
 
@@ -13,6 +14,7 @@ from tenbridge.errors import (
     NotFoundError,
     RequestTooLargeError,
     TenbridgeError,
+    UnavailableError,
 )
 from tenbridge.web.request_ids import get_request_id
 
@@ -75,10 +77,12 @@ async def problem_middleware(request: web.Request, handler: Handler) -> web.Stre
         return create_problem_response(InvalidRequestError(detail))
     except (web.HTTPException, ConnectionResetError):
         raise
-    except Exception:
+    except Exception as error:
         logger.exception(
             "handler failed: route=%s",
             request.match_info.route.resource,
             extra={"request_id": get_request_id(request)},
         )
+        if isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT):
+            return create_problem_response(UnavailableError("the server's disk is full"))
         return create_problem_response(TenbridgeError("unexpected error; the server log has the details"))
