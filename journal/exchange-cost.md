@@ -53,6 +53,23 @@ Considered and not built:
 | Also the write and backfill rows, with the polling gate | 2,800 | 56 / 170 | 314 | 8.1 |
 | Also the 54 ms window and CPython 3.13 | 3,000 | 57 / 106 | 106 | 6.5 |
 
+Those runs used seed 1. The reported ones used seed 3 and commit 3264edf, with CPython 3.13, in this order:
+
+| Queries/s | Migration | p50 / p99, ms | Around the cutover | CPU ms per query |
+|---|---|---|---|---|
+| 1,500; 3,000, directly after the load | No | 61 / 81; 64 / 278 | | 8.7; 6.7 |
+| 3,000; 2,400 | No | 60 / 144; 56 / 81 | | 6.2; 5.9 |
+| 3,000 at ef55b79, the commit of the last row above, after a restart | No | 58 / 97 | | 6.2 |
+| 3,000, after a restart | No | 62 / 118 | | 6.2 |
+| 3,000 | Yes | 65 / 230 | 177 | 7.9 |
+| 2,500 | Yes | 62 / 132 | 334 | 8.9 |
+| 2,200 | Yes | 59 / 87 | 95 | 9.4 |
+
+The p99 of 106 ms at 3,000 queries/s did not recur. The same commit had needed 5.3 ms per query without a migration two hours earlier,
+and now 6.2, so the host or the seed explains the higher cost. **The later commits may also be slower:** in the one pair of runs, they
+had the same cost and a median 5 ms higher. The delayed HTTP reads ([gateway-cost.md](gateway-cost.md)) are the first suspect,
+because they parse a whole batch after its window. We did not isolate that.
+
 ## Bulk loads repeated their chunks
 
 While a leader had a chunk queued for over 0.5 s, the gateway offered it to the followers, again and again. They decoded and

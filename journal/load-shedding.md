@@ -35,3 +35,19 @@ changes were made together, so their separate gains are not known.
 - A batch that missed the minimum coverage gave no sample, so a collapse could look like idleness and reset the
   limit. Such a batch now reports its deadline, if a node that it waited for was still sending. A paused site is
   silent, so its queries still get 503 `insufficient_coverage` and not 429.
+
+## Forty gateways
+
+On the `machine` profile, a step from 1,800 to 3,600 queries/s shed nothing. Each gateway had far fewer than 256 searches in progress, and
+the shared nodes queued instead: 820 answers per second came within 100 ms, the slowest took 2 s, and 87 queries timed out.
+
+A limit on latency alone would refuse searches whenever sites are slow or distant, which shedding cannot cure. So `search/surges.py` needs
+both late searches and a rise of the gateway's own rate, and it admits or refuses the searches of 10 ms together, because their cost is per batch.
+
+| Step, queries/s | Refused | Complete answers per second | Within 100 ms | Recovery |
+|---|---|---|---|---|
+| 2,200 to 4,400 | 11,245 | 3,367 | 2,654 | 3 s |
+| 3,000 to 6,000 | 28,953 | 3,155 | 1,732 | 4 s |
+
+The earlier figure is from another commit and an earlier driver, which closed a connection whenever a queued request expired, so the limiter's
+own gain is not isolated. It does nothing against an overload that builds up slowly, or in a gateway's first 4 s; the concurrency limit remains for those.

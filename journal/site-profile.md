@@ -13,7 +13,7 @@ were read once before the runs. The host took 1% to 8% of the CPU time.
 | Nodes | Change | Documents/s |
 |---|---|---|
 | 3 | None | About 48,000; stopped early |
-| 3 | A large request waits longer before it goes to the followers too | 56,000 after 77%, and 52,000 after 33% under a profiler; both stopped early |
+| 3 | A large request waits longer before it goes to the followers too | 63,000 when patched into that load; 52,000 in a new one, under a profiler and stopped after a third |
 | 3 | A put waits in the node while the term index is behind | 71,894 |
 | 6 | The same | 100,165 |
 
