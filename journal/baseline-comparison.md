@@ -101,3 +101,20 @@ the virtual CPUs waited 49 s for the host, against 2 to 9 s in the other runs, s
 No lower rate was tried with e843eb3. The highest rate with a valid run on this processor therefore remains 875
 queries/s, of 3d67b72. The CPU per query of the two commits is not a like-for-like ratio, because the baseline divides
 its migration by far fewer queries.
+
+## Fifth series: alternated with 3264edf
+
+The procedure and the processor model of the fourth series, with CPython 3.11.7 and `--load-processes 3`. The builds now have deadlines
+([write-cost.md](write-cost.md)). **All six runs are valid,** with no miss and no broken promise. No other rate was tried, so 1,500 is a lower bound.
+
+| Commit | Queries/s | Window, s | p50 / p99, ms | p99 around the cutover | Warm-up p99 | CPU ms per query (workers) | Re-embedded documents/s | Recall@10 |
+|---|---|---|---|---|---|---|---|---|
+| Baseline | 25 | 92 | 78 / 267 | 95 | 160 | 1,099 (763) | 3,981 | 0.997 |
+| 3264edf | 1,500 | 175 | 61 / 81 | 129 | 81 | 10.3 (2.2) | 1,962 | 0.996 |
+| Baseline | 25 | 94 | 76 / 364 | 65 | 133 | 1,033 (717) | 3,884 | 0.997 |
+| 3264edf | 1,500 | 178 | 61 / 82 | 79 | 83 | 10.5 (2.3) | 1,999 | 0.996 |
+| Baseline | 25 | 90 | 73 / 257 | 58 | 48 | 1,052 (739) | 4,055 | 0.998 |
+| 3264edf | 1,500 | 183 | 61 / 83 | 85 | 82 | 10.9 (2.4) | 1,984 | 0.998 |
+
+The worst 10 s of 3264edf had a p99 of 123, 103 and 89 ms. Its puts had a p99 of 36, 61 and 254 ms; we did not examine the last. The baseline
+loaded 35,900 documents/s, and 3264edf 152,500.
