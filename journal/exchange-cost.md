@@ -67,8 +67,8 @@ Those runs used seed 1. The reported ones used seed 3 and commit 3264edf, with C
 
 The p99 of 106 ms at 3,000 queries/s did not recur. The same commit had needed 5.3 ms per query without a migration two hours earlier,
 and now 6.2, so the host or the seed explains the higher cost. **The later commits may also be slower:** in the one pair of runs, they
-had the same cost and a median 5 ms higher. The delayed HTTP reads ([gateway-cost.md](gateway-cost.md)) are the first suspect,
-because they parse a whole batch after its window. We did not isolate that.
+had the same cost and a median 5 ms higher. We suspected the delayed HTTP reads, but those add under 1 ms
+([gateway-cost.md](gateway-cost.md)). The difference is unexplained, and may be noise.
 
 ## Bulk loads repeated their chunks
 

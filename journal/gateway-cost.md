@@ -1,7 +1,6 @@
 # The gateway's cost per search
 
-This continues [exchange-cost.md](exchange-cost.md). **Neither change below has a recorded gain of its own.** The figures in
-`docs/performance*.md` include them only where their commit is later.
+This continues [exchange-cost.md](exchange-cost.md). The gain of shard groups was not measured by itself.
 
 ## Reading HTTP requests together
 
@@ -23,7 +22,12 @@ is delayed, while queries overlap. Its batch leaves at once, because the window 
 that an undelayed connection opened reads the delayed ones 2 ms before its end. The kernel's receive timestamp keeps
 `took_ms` and `timeout_ms` counted from the arrival.
 
-Both variants were run side by side, on the gateways of one 8-site cluster, but those numbers were not kept.
+The delay was switched off and on three times in the running gateways of the `machine` profile, at 2,600 queries/s for 14 s each:
+
+| Delayed reads | Gateway CPU ms per query | p50, ms | p99, ms |
+|---|---|---|---|
+| Off | 2.41, 2.37, 2.34 | 57.2, 57.7, 58.0 | 90, 87, 85 |
+| On | 2.08, 2.01, 2.00 | 57.9, 57.8, 58.1 | 83, 87, 85 |
 
 ### Costs
 
