@@ -43,8 +43,8 @@ The local machine had 32 cores and a load average of 30 to 80 from other work, e
 | 20 | `run --seed 4 --duration 900` at df324b5 | No violation; 70 cutovers |
 | 21 | `run --seed 5 --duration 420` at 122d258 | No violation; 48 cutovers |
 
-Runs 22 to 28 each had a virtual machine to itself. None had a violation, nor one of P2 or P8 with a staleness bound
-of 2.75 s. Searches include the bursts, of which a gateway refuses a part.
+Runs 22 to 34 each had a virtual machine to itself. **Runs 31 and 32 failed** `progress`, and **run 34 failed** `recovery` (below).
+No run had another violation, and runs 22 to 33 had none of P2 or P8 with a staleness bound of 2.75 s. Searches include the bursts, of which a gateway refuses a part.
 
 | | Options | Commit | Cores | Faults | Cutovers | Searches answered |
 |---|---|---|---|---|---|---|
@@ -55,8 +55,16 @@ of 2.75 s. Searches include the bursts, of which a gateway refuses a part.
 | 26 | `run --seed 14 --duration 330 --sites 3 --nodes-per-site 3 --shards 2 --documents 25000` | e0a5424 | 5 | 70 | 12 | 25,636 of 28,146 |
 | 27 | `run --seed 15 --duration 600 --sites 3 --nodes-per-site 6 --shards 8 --searchers 8` | e0a5424 | 8 | 102 | 58 | 104,415 of 111,992 |
 | 28 | `run --seed 16 --duration 540 --sites 6 --nodes-per-site 6 --shards 2 --documents 3000 --writers 1 --searchers 9` | e0a5424 | 8 | 86 | 43 | 172,506 of 181,706 |
+| 29 | `run --seed 17 --duration 600 --sites 3 --nodes-per-site 6 --searchers 6` | 3264edf | 8 | 116 | 51 | 87,844 of 90,851 |
+| 30 | `run --seed 18 --duration 540 --sites 8 --nodes-per-site 3 --shards 2 --documents 3000 --writers 1 --searchers 6` | 3264edf | 8 | 110 | 32 | 166,368 of 170,282 |
+| 31 | `run --seed 7 --duration 1800 --min-cutovers 20` | 3264edf | 8 | 339 | 154 | 178,473 of 191,880 |
+| 32 | `run --seed 8 --duration 600 --sites 12 --nodes-per-site 3 --shards 2 --documents 3000 --writers 1 --searchers 4` | 3264edf | 8 | 110 | 33 | 183,120 of 187,862 |
+| 33 | `failover --sites 3 --shards 8 --duration 140` | 3264edf | 8 | 10 | 14 | 11,712 of 11,714 |
+| 34 | As run 32, after the fix | 10ee5fa | 8 | 103 | 30 | 171,053 of 174,519 |
 
-Run 23 predates d02d501, so its gateways may have stopped asking shard groups after the first disconnection.
+Run 23 predates d02d501, so its gateways may have stopped asking shard groups after the first disconnection. In
+run 29, a gateway's profile showed replies from shard groups and late document reads. Nothing outside a node shows
+whether own searches joined other sites' scans; the runs with many sites only meet the documented conditions.
 
 ## Review after merged batches, shared segments and the new step
 
@@ -107,7 +115,7 @@ list the site as missing.
 | The answer is sent before `timeout_ms`, though requests and replies wait in sockets | Not checked | At a site without a fault, every search is answered and `took_ms` is within 1 s of the timeout. At least half of those that wait for another site are on time. |
 | A 429 has no effect; 429 and 503 carry `Retry-After` | No run overloaded a gateway. | Bursts of 832 searches, and both are checked. |
 | A lease read sees entries older than 2.75 s, though commits are announced later | P2 allows 30 s. | `check --staleness 2.75` |
-| Gateways ask shard groups directly | Four nodes form no groups. | Runs 27 and 28 |
+| Gateways ask shard groups directly | Four nodes form no groups. | Runs 27 to 29 |
 | Nodes that catch up are avoided, and idle processes poll less | None: the scores, the minimum rates and the recovery stage cover them. | |
 
 **The bursts weakened two checks at first.** Their answers alone would have met the minimum search rate, so batch
@@ -139,8 +147,20 @@ an arbitrary moment. The harness now reads that phase from the leader's log.
 start, of a run of 45 s, and 131 of its 133 failed searches found no gateway to connect to. The checker is unchanged.
 
 **Run 28, a closed descriptor.** One node logged `EBADF` in its vector scan, 59 ms after a cutover: the retired index
-had been closed while a thread still read it. No response was affected. Only the logs showed it, so read their
-tracebacks after a run. The others came from full or corrupt disks, and from jobs whose index or round directory was gone.
+had been closed while a thread still read it. No response was affected, and e64f039 fixed it. Only the logs showed
+it, so read their tracebacks after a run. The others came from full or corrupt disks, and from jobs whose index or round directory was gone.
+
+**Runs 31 and 32, a full disk at the coordinator.** Two uploads and one download of weights got 500 `internal_error`,
+each with `ENOSPC` in the leader's log. Earlier runs had not shown it: the request must need the disk during the few
+seconds in which a full coordinator leads. Filling the standbys' disks and killing the leader reproduced it at once, for
+rollbacks too. At 10ee5fa the same steps give 503 `unavailable` with `Retry-After` on all three routes, which work again
+once space is freed. That is the evidence for the fix, since a seed does not fix the timing of run 34. Run 31 was not repeated.
+
+**Run 34, an exit without a fault.** The harness found a node stopped 8 ms after it had logged `restarting to replace a
+corrupt database`, 9 s after a fault had corrupted that database. The node listened again 1.4 s later, as it did after its
+next restart. The harness recognises a process by `/proc/PID/cmdline`, which was empty for 14 ms during `execv` in a
+separate test. So this is very probably the documented restart and an error of the harness, though the pid was not recorded.
+The harness is unchanged: it should also compare the process's start time, and no run was left to test that.
 
 ## Not covered
 
