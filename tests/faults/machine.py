@@ -28,6 +28,20 @@ def enter_private_namespaces():
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
+def is_process_running(pid, argument):
+    """The command line is compared, because the pid of an exited process may have been reused.
+
+    It is empty during `execv`, and also in an exiting process and a kernel thread, which have these flags.
+    """
+    exiting_flag, kernel_thread_flag = 0x4, 0x200000
+    with suppress(FileNotFoundError, ProcessLookupError):
+        if command_line := Path(f"/proc/{pid}/cmdline").read_bytes():
+            return argument in command_line
+        flags = int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[6])
+        return not flags & (exiting_flag | kernel_thread_flag)
+    return False
+
+
 class Machine:
     """With `is_privileged`, each process gets its own group id, and its own file system unless it is etcd."""
 
@@ -89,12 +103,7 @@ class Machine:
         return [name for name in names if not self._is_running(cluster, name)]
 
     def _is_running(self, cluster, name):
-        """The command line is compared, because the pid of an exited process may have been reused."""
-        with suppress(FileNotFoundError, ProcessLookupError):
-            return (
-                bytes(self.directory) in Path(f"/proc/{cluster.get_process(name).pid}/cmdline").read_bytes()
-            )
-        return False
+        return is_process_running(cluster.get_process(name).pid, bytes(self.directory))
 
     async def _run_cluster_command(self, action, *arguments, group_id=None):
         command = [*COMMAND, "cluster", action, "--directory", self.directory, *arguments]
