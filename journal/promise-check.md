@@ -160,7 +160,8 @@ once space is freed. That is the evidence for the fix, since a seed does not fix
 corrupt database`, 9 s after a fault had corrupted that database. The node listened again 1.4 s later, as it did after its
 next restart. The harness recognises a process by `/proc/PID/cmdline`, which was empty for 14 ms during `execv` in a
 separate test. So this is very probably the documented restart and an error of the harness, though the pid was not recorded.
-The harness is unchanged: it should also compare the process's start time, and no run was left to test that.
+The harness now counts an empty command line as running, unless the process is exiting or a kernel thread. A separate review found that
+as strict: killed, zombie and reaped processes count as stopped, and the new test fails with the earlier logic.
 
 ## Not covered
 
