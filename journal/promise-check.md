@@ -161,7 +161,8 @@ corrupt database`, 9 s after a fault had corrupted that database. The node liste
 next restart. The harness recognises a process by `/proc/PID/cmdline`, which was empty for 14 ms during `execv` in a
 separate test. So this is very probably the documented restart and an error of the harness, though the pid was not recorded.
 The harness now counts an empty command line as running, unless the process is exiting or a kernel thread. A separate review found that
-as strict: killed, zombie and reaped processes count as stopped, and the new test fails with the earlier logic.
+as strict: killed, zombie and reaped processes count as stopped, and the new test fails with the earlier logic. Run 34 was repeated with it,
+but a time limit ended the check after P1, which held, so that run has no verdict.
 
 ## Not covered
 
