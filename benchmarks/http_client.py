@@ -9,6 +9,8 @@ from collections.abc import Callable
 from typing import NamedTuple
 from urllib.parse import urlsplit
 
+from tenbridge.security.tls_session import TlsSession
+
 # The status that a callback receives after a timeout or a lost connection.
 NO_RESPONSE = 0
 
@@ -16,7 +18,6 @@ _CONTENT_LENGTH = re.compile(rb"\r\ncontent-length: *(\d+)", re.IGNORECASE)
 _MAX_CONCURRENT_HANDSHAKES = 8
 _RECONNECT_DELAY_S = 0.1
 _HANDSHAKE_TIMEOUT_S = 60
-_RECORD_BYTES = 16 * 1024
 
 
 class Request(NamedTuple):
@@ -38,8 +39,6 @@ def format_request(method: str, path: str, headers: bytes, body: bytes = b"") ->
 
 
 class _Connection(asyncio.Protocol):
-    """TLS runs on memory buffers, which costs less than the event loop's TLS transport."""
-
     transport: asyncio.Transport
 
     def __init__(self, pool: "ConnectionPool", context: ssl.SSLContext | None) -> None:
@@ -49,24 +48,26 @@ class _Connection(asyncio.Protocol):
         self.queue_time_s = 0.0
         self._pool = pool
         self._buffer = b""
-        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
-        self._tls = context and context.wrap_bio(
-            self._incoming, self._outgoing, server_hostname=pool.address.hostname
-        )
+        self._context = context
 
     def connection_made(self, transport: asyncio.Transport) -> None:
         self.transport = transport
+        self._tls = self._context and TlsSession(
+            self._context, transport.write, server_side=False, server_hostname=self._pool.address.hostname
+        )
         self._continue_handshake()
 
     def send_message(self, message: bytes) -> None:
-        if self._tls is not None:
-            self._tls.write(message)
-            message = self._outgoing.read()
-        self.transport.write(message)
+        self.transport.write(message if self._tls is None else self._tls.encrypt_bytes(message))
 
     def data_received(self, data: bytes) -> None:
         if self._tls is not None:
-            data = self._decrypt_bytes(self._tls, data)
+            self._tls.store_bytes(data)
+            if not self.established.done():
+                self._continue_handshake()
+            data = self._tls.decrypt_bytes()
+            if self._tls.is_ended:
+                self.transport.abort()
         data = self._buffer = self._buffer + data
         header_end = data.find(b"\r\n\r\n")
         if header_end < 0:
@@ -89,35 +90,14 @@ class _Connection(asyncio.Protocol):
 
     def _continue_handshake(self) -> None:
         try:
-            if self._tls is not None:
-                self._tls.do_handshake()
-        except ssl.SSLWantReadError:
-            return
+            if self._tls is not None and not self._tls.continue_handshake():
+                return
         except ssl.SSLError as error:
             self.established.set_exception(error)
             return
-        finally:
-            self.transport.write(self._outgoing.read())
         self.established.set_result(None)
         self._pool.connections.add(self)
         self._pool.release_connection(self)
-
-    def _decrypt_bytes(self, tls: ssl.SSLObject, data: bytes) -> bytes:
-        self._incoming.write(data)
-        if not self.established.done():
-            self._continue_handshake()
-        plaintext = b""
-        try:
-            while self._incoming.pending:
-                if not (record := tls.read(_RECORD_BYTES)):
-                    self.transport.abort()
-                    break
-                plaintext += record
-        except ssl.SSLWantReadError:
-            pass
-        except ssl.SSLError:
-            self.transport.abort()
-        return plaintext
 
 
 class ConnectionPool:

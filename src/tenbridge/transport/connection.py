@@ -1,8 +1,4 @@
-"""One authenticated TLS connection. Frames queued in one event-loop turn leave in one write.
-
-TLS runs on memory buffers over a plain transport: the event loop's own TLS layer costs half as much again
-per exchange (journal/transport-cost.md).
-"""
+"""One authenticated TLS connection. Frames queued in one event-loop turn leave in one write."""
 
 import asyncio
 import logging
@@ -16,6 +12,7 @@ import msgspec
 from tenbridge.errors import AuthenticationError, TenbridgeError
 from tenbridge.protocol.method import Identity
 from tenbridge.security.tls import TrustStore
+from tenbridge.security.tls_session import TlsSession
 from tenbridge.transport.flushing import Flusher
 from tenbridge.transport.frames import WIRE_PROTOCOL, FrameParser
 from tenbridge.transport.paced_reader import PacedReader
@@ -24,10 +21,6 @@ logger = logging.getLogger(__name__)
 
 MAX_QUEUED_BYTES = 32 * 1024 * 1024
 HANDSHAKE_TIMEOUT_S = 20.0
-# A read of this size returns a whole TLS record.
-_RECORD_BYTES = 16 * 1024
-# A memory buffer never shrinks, so large writes pass through it in pieces.
-_WRITE_PIECE_BYTES = 256 * 1024
 
 # Without these, a connection across a partition would stay in retransmission backoff long after it heals.
 _SOCKET_OPTIONS = (
@@ -47,14 +40,10 @@ class Connection(asyncio.Protocol):
         self.close_reason = "the connection was closed"
         self._trust_store = trust_store
         self._loop = asyncio.get_running_loop()
-        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
-        self._tls = context.wrap_bio(
-            self._incoming, self._outgoing, server_side=context.protocol == ssl.PROTOCOL_TLS_SERVER
-        )
+        self._context = context
         self._parser = FrameParser(self.handle_frame)
         self._queue: list[bytes] = []
         self._flusher = flusher
-        self.store_bytes: Callable[[bytes | memoryview], object] = self._incoming.write
         self.unhandled_frames: list[Any] = []
         self._paced_reader: PacedReader | None = None
 
@@ -73,6 +62,9 @@ class Connection(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self.write_bytes: Callable[[bytes], None] = self._transport.write
+        is_server = self._context.protocol == ssl.PROTOCOL_TLS_SERVER
+        self._tls = TlsSession(self._context, self.write_bytes, server_side=is_server)
+        self.store_bytes = self._tls.store_bytes
         self._transport.set_write_buffer_limits(MAX_QUEUED_BYTES, MAX_QUEUED_BYTES // 2)
         self._handshake_timer = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self.close)
         for option in _SOCKET_OPTIONS:
@@ -97,24 +89,14 @@ class Connection(asyncio.Protocol):
 
     def decrypt_bytes(self, byte_count: int) -> bytes:
         """Return the plaintext of all complete records, of which `byte_count` bytes were just stored."""
-        parts = []
-        # OpenSSL allocates the requested size, and most messages are much smaller than a full record.
-        size = min(byte_count, _RECORD_BYTES) or 1
-        try:
-            if not self.is_open:
-                self._continue_handshake()
-            while self.is_open:
-                parts.append(part := self._tls.read(size))
-                if not part:
-                    self.close()
-                elif len(part) < size and not self._incoming.pending:
-                    break
-                size = _RECORD_BYTES
-        except ssl.SSLWantReadError:
-            pass
-        except (ssl.SSLError, TenbridgeError) as error:
-            self._close_with_error(error)
-        return b"".join(parts)
+        if not self.is_open and not self._continue_handshake():
+            return b""
+        plaintext = self._tls.decrypt_bytes(byte_count)
+        if self._tls.error is not None:
+            self._close_with_error(self._tls.error)
+        elif self._tls.is_ended:
+            self.close()
+        return plaintext
 
     def handle_plaintext(self, plaintext: bytes) -> None:
         try:
@@ -133,15 +115,7 @@ class Connection(asyncio.Protocol):
         """Empty the queue, and return the records that remain to be written."""
         plaintext = b"".join(self._queue)
         self._queue.clear()
-        if not self.is_open:
-            return b""
-        if len(plaintext) <= _WRITE_PIECE_BYTES:
-            self._tls.write(plaintext)
-            return self._outgoing.read()
-        for offset in range(0, len(plaintext), _WRITE_PIECE_BYTES):
-            self._tls.write(plaintext[offset : offset + _WRITE_PIECE_BYTES])
-            self.write_bytes(self._outgoing.read())
-        return b""
+        return self._tls.encrypt_bytes(plaintext) if self.is_open else b""
 
     def close(self) -> None:
         self.is_open = False
@@ -159,17 +133,20 @@ class Connection(asyncio.Protocol):
             self._paced_reader.remove_socket(self._descriptor)
             self._paced_reader = None
 
-    def _continue_handshake(self) -> None:
+    def _continue_handshake(self) -> bool:
+        """Return whether the connection is now open."""
         try:
-            self._tls.do_handshake()
-        finally:
-            # Also after a failure: the alert tells the other end why.
-            if self._outgoing.pending:
-                self._transport.write(self._outgoing.read())
+            if self._tls.continue_handshake():
+                self._authenticate_peer()
+        except (ssl.SSLError, TenbridgeError) as error:
+            self._close_with_error(error)
+        return self.is_open
+
+    def _authenticate_peer(self) -> None:
         self._handshake_timer.cancel()
-        if self._tls.selected_alpn_protocol() != WIRE_PROTOCOL:
+        if self._tls.ssl_object.selected_alpn_protocol() != WIRE_PROTOCOL:
             raise AuthenticationError(f"the other end does not speak protocol={WIRE_PROTOCOL!r}")
-        self.certificate = self._tls.getpeercert(binary_form=True) or b""
+        self.certificate = self._tls.ssl_object.getpeercert(binary_form=True) or b""
         self.remote_identity = self._trust_store.verify_certificate(self.certificate)
         self.accept_identity(self.remote_identity)
         self.is_open = True

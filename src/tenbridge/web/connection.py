@@ -15,6 +15,7 @@ from collections.abc import Callable, Iterable
 from typing import Any, cast
 
 from tenbridge.clock import read_clock
+from tenbridge.security.tls_session import TlsSession
 from tenbridge.transport.socket_set import SocketSet
 
 logger = logging.getLogger(__name__)
@@ -24,9 +25,6 @@ HANDSHAKE_TIMEOUT_S = 60.0
 CLOSE_TIMEOUT_S = 30.0
 
 _READ_BYTES = 64 * 1024
-_RECORD_BYTES = 16 * 1024
-# A memory buffer never shrinks, so large writes pass through it in pieces.
-_WRITE_PIECE_BYTES = 256 * 1024
 # The event loop's timers count whole milliseconds.
 _MIN_DELAY_S = 0.001
 # Linux's option and control message for receive timestamps, which the socket module does not name.
@@ -95,8 +93,7 @@ class ClientConnection(asyncio.Protocol, asyncio.Transport):
         self.next_reader: DelayedReader | None = None
         self._context = context
         self._protocol = http_protocol
-        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
-        self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=True)
+        self._tls = TlsSession(context, self._write_records, server_side=True)
         self._reader: DelayedReader | None = None
         self._is_established = False
         self._is_closing = False
@@ -115,7 +112,7 @@ class ClientConnection(asyncio.Protocol, asyncio.Transport):
 
     def data_received(self, data: bytes) -> None:
         self.arrival_time, self.was_delayed = read_clock(), False
-        self._incoming.write(data)
+        self._tls.store_bytes(data)
         self.deliver_plaintext()
 
     def eof_received(self) -> None:
@@ -173,44 +170,30 @@ class ClientConnection(asyncio.Protocol, asyncio.Transport):
             if 0 < age_s < arrival_time - self.arrival_time:
                 arrival_time -= age_s
         self.arrival_time, self.was_delayed = arrival_time, is_delayed
-        self._incoming.write(buffer[:byte_count])
+        self._tls.store_bytes(buffer[:byte_count])
 
     def deliver_plaintext(self) -> None:
-        if self._is_closing:
+        if self._is_closing or not (self._is_established or self._continue_handshake()):
             return
-        parts, is_ended = [], False
-        try:
-            if not self._is_established:
-                self._tls.do_handshake()
-                self._abort_timer.cancel()
-                self._is_established = True
-                self._protocol.connection_made(self)
-            while self._incoming.pending and not is_ended:
-                parts.append(part := self._tls.read(_RECORD_BYTES))
-                is_ended = not part
-        except ssl.SSLWantReadError:
+        plaintext = self._tls.decrypt_bytes()
+        if self._tls.needs_bytes:
             # The rest of an incomplete record must not wait for another delay.
             self.set_reader(None)
-        except ssl.SSLError:
-            is_ended = True
-        if self._outgoing.pending:
-            self._write_records()
+        if self._tls.outgoing.pending:
+            self._write_records(self._tls.outgoing.read())
         try:
-            if plaintext := b"".join(parts):
+            if plaintext:
                 self._protocol.data_received(plaintext)
         except Exception:
             # As an asyncio transport does. Raising here would lose the other connections' requests.
             logger.exception("closing a connection whose request could not be parsed")
             self.abort()
-        if is_ended:
+        if self._tls.is_ended:
             self.close()
 
     def write(self, data: "bytes | bytearray | memoryview[Any]") -> None:
-        if self._is_closing:
-            return
-        for offset in range(0, len(data), _WRITE_PIECE_BYTES):
-            self._tls.write(data[offset : offset + _WRITE_PIECE_BYTES])
-            self._write_records()
+        if data and not self._is_closing:
+            self._write_records(self._tls.encrypt_bytes(data))
 
     def writelines(self, list_of_data: "Iterable[bytes | bytearray | memoryview[Any]]") -> None:
         self.write(b"".join(list_of_data))
@@ -241,9 +224,7 @@ class ClientConnection(asyncio.Protocol, asyncio.Transport):
             return
         self._is_closing = True
         self.set_reader(None)
-        with contextlib.suppress(ssl.SSLError):
-            self._tls.unwrap()
-        self._write_records()
+        self._tls.send_close_notify()
         self._abort_timer.cancel()
         self._abort_timer = asyncio.get_running_loop().call_later(CLOSE_TIMEOUT_S, self.abort)
         self._transport.close()
@@ -253,7 +234,17 @@ class ClientConnection(asyncio.Protocol, asyncio.Transport):
         self.set_reader(None)
         self._transport.abort()
 
-    def _write_records(self) -> None:
-        records = self._outgoing.read()
+    def _continue_handshake(self) -> bool:
+        """Return whether the connection is now established."""
+        try:
+            self._is_established = self._tls.continue_handshake()
+        except ssl.SSLError:
+            self.close()
+        if self._is_established:
+            self._abort_timer.cancel()
+            self._protocol.connection_made(self)
+        return self._is_established
+
+    def _write_records(self, records: bytes) -> None:
         if not self._transport.is_closing():
             self._transport.write(records)

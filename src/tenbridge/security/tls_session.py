@@ -1,0 +1,87 @@
+"""TLS on memory buffers, for a protocol that runs over a plain TCP transport.
+
+The event loop's own TLS layer costs half as much again per exchange (journal/transport-cost.md), and it
+cannot be read on demand.
+"""
+
+import contextlib
+import ssl
+from collections.abc import Callable
+from typing import Any
+
+# A read of this size returns a whole TLS record.
+RECORD_BYTES = 16 * 1024
+# A memory buffer never shrinks, so large writes pass through it in pieces.
+WRITE_PIECE_BYTES = 256 * 1024
+
+
+class TlsSession:
+    """One end of a connection. Its owner passes received bytes to `store_bytes`.
+
+    After `decrypt_bytes`, `needs_bytes` says whether it stopped inside a record. `is_ended` says whether the
+    other end has closed the session, or the session has failed with `error`.
+    """
+
+    def __init__(
+        self,
+        context: ssl.SSLContext,
+        write_records: Callable[[bytes], None],
+        *,
+        server_side: bool,
+        server_hostname: str | None = None,
+    ) -> None:
+        self._incoming, self.outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self.ssl_object = context.wrap_bio(self._incoming, self.outgoing, server_side, server_hostname)
+        self.store_bytes: Callable[[bytes | memoryview], object] = self._incoming.write
+        self.needs_bytes = False
+        self.is_ended = False
+        self.error: ssl.SSLError | None = None
+        self._write_records = write_records
+
+    def continue_handshake(self) -> bool:
+        """Return whether the handshake is complete. Raises `ssl.SSLError` if it has failed."""
+        try:
+            self.ssl_object.do_handshake()
+        except ssl.SSLWantReadError:
+            return False
+        finally:
+            # Also after a failure: the alert tells the other end why.
+            if self.outgoing.pending:
+                self._write_records(self.outgoing.read())
+        return True
+
+    def decrypt_bytes(self, expected_bytes: int = RECORD_BYTES) -> bytes:
+        """Return the plaintext of all complete records, up to the end or the failure of the session."""
+        parts = []
+        # OpenSSL allocates the requested size, and most messages are much smaller than a full record.
+        size = min(expected_bytes, RECORD_BYTES) or 1
+        has_unread_plaintext = self.needs_bytes = False
+        try:
+            while has_unread_plaintext or self._incoming.pending:
+                if not (part := self.ssl_object.read(size)):
+                    self.is_ended = True
+                    break
+                parts.append(part)
+                has_unread_plaintext = len(part) == size < RECORD_BYTES
+                size = RECORD_BYTES
+        except ssl.SSLWantReadError:
+            self.needs_bytes = True
+        except ssl.SSLError as error:
+            self.is_ended, self.error = True, error
+        return b"".join(parts)
+
+    def encrypt_bytes(self, plaintext: "bytes | bytearray | memoryview[Any]") -> bytes:
+        """Return the records that remain to be written. Those of a large `plaintext` are written at once."""
+        if len(plaintext) <= WRITE_PIECE_BYTES:
+            self.ssl_object.write(plaintext)
+            return self.outgoing.read()
+        for offset in range(0, len(plaintext), WRITE_PIECE_BYTES):
+            self.ssl_object.write(plaintext[offset : offset + WRITE_PIECE_BYTES])
+            self._write_records(self.outgoing.read())
+        return b""
+
+    def send_close_notify(self) -> None:
+        """Does not wait for the other end's alert."""
+        with contextlib.suppress(ssl.SSLError):
+            self.ssl_object.unwrap()
+        self._write_records(self.outgoing.read())
