@@ -15,12 +15,6 @@ def read_bits(bitmap: Bitmap, start: int, stop: int) -> int:
     return int.from_bytes(content, "little") >> (start & 7) & (1 << stop - start) - 1
 
 
-def set_bit_range(bitmap: Bitmap, start: int, stop: int) -> None:
-    content = bitmap.data[start >> 3 : (stop + 7) >> 3]
-    bits = int.from_bytes(content, "little") | ((1 << stop - start) - 1) << (start & 7)
-    content[:] = bits.to_bytes(len(content), "little")
-
-
 def count_set_bits(bitmap: Bitmap, start: int, stop: int) -> int:
     """Count the set bits in [start, stop)."""
     if start >= stop:

@@ -20,13 +20,11 @@ from tenbridge.index.bitmaps import (
     Bitmap,
     clear_bits,
     count_set_bits,
-    find_set_bits,
     get_bits,
     read_bits,
-    set_bit_range,
 )
 from tenbridge.index.mapping import HUGE_PAGE_BYTES, map_file
-from tenbridge.storage.rows import RowSnapshot
+from tenbridge.storage.rows import RowSnapshot, set_bit_range
 
 MAX_ROW_COUNT = 1 << 31
 _MIN_CAPACITY = 1 << 10
@@ -150,7 +148,10 @@ class VectorColumn:
                 read_bits(snapshot.liveness, start, stop) & ~read_bits(self._presence, start, stop)
             ).bit_count()
         start &= ~7
-        return count_set_bits(self._compute_missing_bitmap(snapshot, start), 0, stop - start)
+        missing = self._compute_missing_bitmap(snapshot, start)
+        if content := missing[: (stop - start) >> 3].tobytes().rstrip(b"\0"):
+            self._late_missing_row = start + 8 * (len(content) - 1) + content[-1].bit_length() - 1
+        return count_set_bits(missing, 0, stop - start)
 
     def is_complete(self, snapshot: RowSnapshot) -> bool:
         if snapshot is self._complete_snapshot:
@@ -159,13 +160,10 @@ class VectorColumn:
         row = self._late_missing_row
         if snapshot.is_live(row) and not read_bits(self._presence, row, row + 1):
             return False
-        if (missing_count := self.count_missing_rows(snapshot)) == 0:
-            self._complete_snapshot = snapshot
-        elif missing_count > MAX_INTEGER_BITS:
-            missing = self._compute_missing_bitmap(snapshot, 0)[: snapshot.row_count >> 3]
-            start = 8 * int(np.flatnonzero(missing)[-1])
-            self._late_missing_row = int(find_set_bits(missing, start, start + 8)[0])
-        return missing_count == 0
+        if self.count_missing_rows(snapshot):
+            return False
+        self._complete_snapshot = snapshot
+        return True
 
     def get_view(self, snapshot: RowSnapshot) -> scan.ShardView:
         """Return the native view of this column under `snapshot`."""

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tenbridge._native import row_ids
-from tenbridge.storage.rows import RowSnapshot
+from tenbridge.storage.rows import RowSnapshot, set_bit_range
 
 ScalarT = TypeVar("ScalarT", bound=np.generic)
 
@@ -22,15 +22,6 @@ def _reserve_capacity(array: NDArray[ScalarT], size: int) -> NDArray[ScalarT]:
     larger = np.zeros(2 * size, array.dtype)
     larger[: len(array)] = array
     return larger
-
-
-def _set_bit_range(bitmap: NDArray[np.uint8], start: int, stop: int) -> NDArray[np.uint8]:
-    """Return `bitmap`, or a larger copy, with [start, stop) set. No later bit may be set yet."""
-    first_byte, stop_byte = start >> 3, (stop >> 3) + 1
-    bitmap = _reserve_capacity(bitmap, stop_byte)
-    bits = int(bitmap[first_byte]) | ((1 << stop - start) - 1) << (start & 7)
-    bitmap.data[first_byte:stop_byte] = bits.to_bytes(stop_byte - first_byte, "little")
-    return bitmap
 
 
 def _copy_bitmap(bitmap: NDArray[np.uint8]) -> NDArray[np.uint8]:
@@ -83,11 +74,14 @@ class RowTable:
             self._slots, self._id_offsets, self._id_bytes, ids, start
         )
 
-        self._liveness = _set_bit_range(self._liveness, start, stop)
+        bitmap_size = (stop >> 3) + 1
+        self._liveness = _reserve_capacity(self._liveness, bitmap_size)
+        set_bit_range(self._liveness, start, stop)
         self.row_count = stop
         self._live_count += len(ids)
         if self._shared is not None:
-            self._shared = _set_bit_range(self._shared, start, stop)
+            self._shared = _reserve_capacity(self._shared, bitmap_size)
+            set_bit_range(self._shared, start, stop)
             self._shared_count += len(ids)
 
     def mark_private(self, rows: Sequence[int]) -> None:

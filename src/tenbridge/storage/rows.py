@@ -6,6 +6,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 
+def set_bit_range(bitmap: NDArray[np.uint8], start: int, stop: int) -> None:
+    """Set the bits of the rows in [start, stop), which `bitmap` must cover."""
+    content = bitmap.data[start >> 3 : (stop + 7) >> 3]
+    bits = int.from_bytes(content, "little") | ((1 << stop - start) - 1) << (start & 7)
+    content[:] = bits.to_bytes(len(content), "little")
+
+
 @dataclass(frozen=True, slots=True)
 class RowSnapshot:
     """The rows below `row_count` at one log position. Safe to read from any thread.
