@@ -410,10 +410,10 @@ def start_joined_search(node):
     return node.network.start_incoming_call(SEARCH_SITE, SiteRequest(BATCH, omits_documents=True), "site-00")
 
 
-def test_own_search_is_repeated_if_an_older_peer_does_not_report_its_private_rows(run_scenario):
+def test_own_search_is_repeated_if_a_peer_skips_private_rows(run_scenario):
     async def scenario(node):
         node.replicas[1].is_leased = False
-        # The fake peers' results lack `skips_private_rows`, like those of the previous release.
+        # The fake peers' results leave `skips_private_rows` set.
         node.check_reply(await start_joined_search(node).future)
         assert [request.is_own_site for request in node.list_peer_requests()] == [False, True]
 

@@ -126,7 +126,7 @@ class ShardResult(Struct, frozen=True, array_like=True, gc=False):
     record: Signed | None = None
     needs_lease: bool = False
     is_withheld: bool = False
-    # Only a scan that saw every live row clears it. A failure or a result of an older release does not.
+    # Only a scan that saw every live row clears it, so it is set in a failure.
     skips_private_rows: bool = True
 
 
