@@ -9,6 +9,7 @@ from types import NoneType
 import msgspec
 
 from tenbridge.clock import read_clock
+from tenbridge.errors import UnavailableError
 from tenbridge.node.build_deadlines import compute_slot_timeout
 from tenbridge.node.jobs import BUILD_JOB_THREAD_COUNT, BuildJob
 from tenbridge.node.models import NodeModels
@@ -94,7 +95,12 @@ class IndexMaintenance:
                     row_count = sum(rows.live_count for rows in snapshots.values())
                     slot_timeout_s = compute_slot_timeout(row_count, read_clock() - index.open_time)
                 build_job = BuildJob(str(model_path), msgspec.msgpack.encode(job), sample_queries)
-                await self._worker.run(build_job, NoneType, slot_timeout_s)
+                try:
+                    await self._worker.run(build_job, NoneType, slot_timeout_s)
+                except UnavailableError:
+                    # Closing an index cancels its build, whose files may be removed at any time.
+                    if self._shards.get_index(sha256) is index:
+                        raise
         if self._shards.get_index(sha256) is index:
             index.install_job(job)
             self._shards.search_cache.clear()

@@ -62,7 +62,12 @@ def _answer_job(job_id: int, job: Job, output: BinaryIO, output_lock: threading.
     except TenbridgeError as error:
         reply = JobReply(error=encode_error(error))
     except Exception as error:
-        logger.exception("job=%s failed", type(job).__name__)
+        if isinstance(error, FileNotFoundError):
+            # The node removes the files of a retired version or an ended round without waiting for its jobs.
+            # It logs the failure if it still needs the result.
+            logger.info("job=%s stopped: %s", type(job).__name__, error)
+        else:
+            logger.exception("job=%s failed", type(job).__name__)
         failure = UnavailableError(f"job={type(job).__name__} failed with {type(error).__name__}")
         reply = JobReply(error=encode_error(failure))
     body = msgspec.msgpack.encode(reply)

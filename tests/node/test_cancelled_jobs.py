@@ -1,0 +1,69 @@
+"""Jobs whose files are removed while they wait or run in the worker process."""
+
+import asyncio
+import contextlib
+import json
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from tenbridge.errors import UnavailableError
+from tenbridge.index.jobs import IndexJob, ShardRange
+from tenbridge.node.indexing import IndexMaintenance
+from tenbridge.node.worker_client import WorkerClient
+from tenbridge.service import TaskSet
+from tenbridge.training.jobs import TrainJob, TrainResult
+
+
+@contextlib.asynccontextmanager
+async def start_worker():
+    tasks = TaskSet()
+    try:
+        yield WorkerClient("node", tasks)
+    finally:
+        await tasks.close()
+
+
+def read_log_levels(capfd):
+    return [json.loads(line)["level"] for line in capfd.readouterr().err.splitlines()]
+
+
+@pytest.mark.parametrize("is_retired", [True, False])
+def test_build_without_its_files_fails_only_if_its_index_is_still_open(tmp_path, capfd, is_retired):
+    job = IndexJob(str(tmp_path / "index"), 8, 0.95, 0, (ShardRange(0, 0, 1, b"\x01"),))
+    index = Mock(plan_job=Mock(return_value=job))
+    indexes = {"sha256": index}
+    shards = Mock(replicas={}, get_index=indexes.get)
+    sharing = Mock(announce_build=lambda sha256: contextlib.nullcontext())
+    sampler = Mock(collect_calibration_queries=AsyncMock(return_value=[]))
+
+    async def fetch_model(sha256):
+        if is_retired:
+            indexes.clear()
+        return tmp_path / "model"
+
+    async def run_build():
+        async with start_worker() as worker:
+            maintenance = IndexMaintenance(shards, Mock(fetch=fetch_model), sampler, worker, sharing, Mock())
+            await maintenance.purge_segments("sha256")
+
+    with contextlib.nullcontext() if is_retired else pytest.raises(UnavailableError, match="FileNotFound"):
+        asyncio.run(run_build())
+    index.install_job.assert_not_called()
+    assert read_log_levels(capfd) == ["info"]
+
+
+@pytest.mark.parametrize(("is_removed", "expected_level"), [(True, "info"), (False, "error")])
+def test_training_logs_an_error_unless_its_round_was_removed(tmp_path, capfd, is_removed, expected_level):
+    directory = tmp_path / "round-1"
+    if not is_removed:
+        directory.mkdir()
+        (directory / "sample.jsonl").write_text("invalid")
+
+    async def run_training():
+        async with start_worker() as worker:
+            await worker.run(TrainJob(str(directory), str(tmp_path / "model"), 1, (), seed=0), TrainResult)
+
+    with pytest.raises(UnavailableError):
+        asyncio.run(run_training())
+    assert read_log_levels(capfd) == [expected_level]
