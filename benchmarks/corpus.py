@@ -97,7 +97,7 @@ def _create_zipf_table(count: int, offset: float, bits: int) -> NDArray[np.int32
     return np.repeat(np.arange(count, dtype=np.int32), np.diff(bounds, prepend=0))
 
 
-def _hash(keys: Hashes, counters: ArrayLike) -> Hashes:
+def _compute_hashes(keys: Hashes, counters: ArrayLike) -> Hashes:
     """Element `counter` of the SplitMix64 sequence that starts at `key`."""
     values = keys + np.atleast_1d(counters).astype(np.uint64) * np.uint64(0x9E3779B97F4A7C15)
     values ^= values >> np.uint64(30)
@@ -122,7 +122,7 @@ def _create_word_cells(hashes: Hashes, lengths: ArrayLike) -> NDArray[np.uint8]:
 
 
 def _create_account_cells(keys: Hashes) -> NDArray[np.uint8]:
-    numbers = _extract_bits(_hash(keys, -3), 0, 62) % (9 * 10**9) + 10**9
+    numbers = _extract_bits(_compute_hashes(keys, -3), 0, 62) % (9 * 10**9) + 10**9
     cells = np.zeros((len(keys), _CELL_BYTES), np.uint8)
     cells[:, 0] = ord(" ")
     cells[:, 1:11] = numbers[:, None] // 10 ** np.arange(9, -1, -1) % 10 + ord("0")
@@ -140,13 +140,13 @@ class Corpus:
 
     def __init__(self, seed: int) -> None:
         self.seed = seed
-        self._key = _hash(np.array([seed], np.uint64), 1)
+        self._key = _compute_hashes(np.array([seed], np.uint64), 1)
         self._cells = self._create_vocabulary()
         self._background_words = _create_zipf_table(VOCABULARY_SIZE, 2.7, 21)
         self._topic_ranks = _create_zipf_table(TOPIC_COUNT, 20, 16)
         self._topic_word_ranks = _create_zipf_table(WORDS_PER_TOPIC, 3, 10)
         # Topics draw from all but the 1,024 most frequent words, so some words belong to several topics.
-        draws = _hash(_hash(self._key, -2), np.arange(TOPIC_COUNT * WORDS_PER_TOPIC))
+        draws = _compute_hashes(_compute_hashes(self._key, -2), np.arange(TOPIC_COUNT * WORDS_PER_TOPIC))
         self._topic_words = 1024 + _extract_bits(draws, 0, 32) % (VOCABULARY_SIZE - 1024)
 
     def generate_texts(self, site: ArrayLike, indices: ArrayLike) -> list[str]:
@@ -155,12 +155,12 @@ class Corpus:
         texts: list[str] = []
         for start in range(0, len(indices), _CHUNK_DOCUMENTS):
             chunk = slice(start, start + _CHUNK_DOCUMENTS)
-            texts += self._render_documents(self._describe(sites[chunk], indices[chunk]))
+            texts += self._render_documents(self._describe_documents(sites[chunk], indices[chunk]))
         return texts
 
     def compute_topics(self, sites: ArrayLike, indices: ArrayLike) -> Integers:
         """The primary topic of each document."""
-        return self._describe(sites, indices).primary_topic
+        return self._describe_documents(sites, indices).primary_topic
 
     def generate_metadata(self, site: int, indices: Sequence[int]) -> list[dict[str, int]]:
         """Fields for filters: `share` is uniform and independent of the text, and `topic` determines it."""
@@ -171,7 +171,7 @@ class Corpus:
 
     def find_accounts(self, sites: ArrayLike, indices: ArrayLike) -> NDArray[np.bool_]:
         """Whether each document holds an account number."""
-        return self._describe(sites, indices).has_account
+        return self._describe_documents(sites, indices).has_account
 
     def generate_training_pairs(
         self, site: int, document_count: int, pair_count: int
@@ -191,7 +191,7 @@ class Corpus:
         last_word: int = 0,
     ) -> list[str]:
         """One query for each source document. Each ends with the word of frequency rank `last_word`."""
-        documents = self._describe(sites, indices)
+        documents = self._describe_documents(sites, indices)
         lengths = random.integers(np.array([5, 50, 2])[kinds], np.array([11, 201, 6])[kinds])
         owners = np.repeat(np.arange(len(lengths)), lengths)
         is_long = kinds[owners] == QueryKind.LONG
@@ -217,16 +217,16 @@ class Corpus:
         """Distinct words in order of frequency, then the synonyms. Frequent words are short."""
         word_count = VOCABULARY_SIZE + TOPIC_COUNT * SYNONYMS_PER_TOPIC
         ranks = np.arange(word_count + word_count // 4)
-        hashes = _hash(_hash(self._key, -1), ranks)
+        hashes = _compute_hashes(_compute_hashes(self._key, -1), ranks)
         lengths = 2 + np.searchsorted([16, 256, 4096], ranks) + _extract_bits(hashes, 60, 2)
         cells = _create_word_cells(hashes, lengths)
         _, first_occurrences = np.unique(cells[:, 1:9].copy().view(np.uint64), return_index=True)
         return cells[np.sort(first_occurrences)[:word_count]]
 
-    def _describe(self, sites: ArrayLike, indices: ArrayLike) -> _Documents:
-        site_keys = _hash(self._key, sites)
-        keys = _hash(site_keys, indices)
-        draws, topic_draws = _hash(keys, -1), _hash(keys, -2)
+    def _describe_documents(self, sites: ArrayLike, indices: ArrayLike) -> _Documents:
+        site_keys = _compute_hashes(self._key, sites)
+        keys = _compute_hashes(site_keys, indices)
+        draws, topic_draws = _compute_hashes(keys, -1), _compute_hashes(keys, -2)
 
         def choose_topics(shift: int) -> Integers:
             # A quarter of the draws follow the common ranking, the rest the site's own permutation of it.
@@ -253,7 +253,7 @@ class Corpus:
 
         Of 16 words, 5 come from the primary topic, 3 from the secondary topic and 8 from the background.
         """
-        draws = _hash(documents.key[owners], positions)
+        draws = _compute_hashes(documents.key[owners], positions)
         sources = _extract_bits(draws, 0, 4)
         topics = np.where(sources < 5, documents.primary_topic[owners], documents.secondary_topic[owners])
         slots = topics * WORDS_PER_TOPIC + self._topic_word_ranks[_extract_bits(draws, 4, 10)]
@@ -270,13 +270,15 @@ class Corpus:
 
         has_boilerplate = documents.boilerplate >= 0
         offsets = np.arange(BOILERPLATE_WORD_COUNT)
-        template_keys = _hash(_hash(self._key, -3), documents.boilerplate[has_boilerplate])
-        template_draws = _extract_bits(_hash(template_keys[:, None], offsets), 0, 21)
+        template_keys = _compute_hashes(
+            _compute_hashes(self._key, -3), documents.boilerplate[has_boilerplate]
+        )
+        template_draws = _extract_bits(_compute_hashes(template_keys[:, None], offsets), 0, 21)
         words[starts[has_boilerplate, None] + offsets] = self._background_words[template_draws]
 
         cells = self._cells.take(words, axis=0)
-        names = _extract_bits(_hash(documents.key[documents.has_name], -4), 0, 32) % NAME_COUNT
-        name_cells = _create_word_cells(_hash(_hash(self._key, -4), names), 9)
+        names = _extract_bits(_compute_hashes(documents.key[documents.has_name], -4), 0, 32) % NAME_COUNT
+        name_cells = _create_word_cells(_compute_hashes(_compute_hashes(self._key, -4), names), 9)
         name_cells[:, 1] -= ord("a") - ord("A")
         cells[ends[documents.has_name] - 2] = name_cells
         cells[ends[documents.has_account] - 1] = _create_account_cells(documents.key[documents.has_account])

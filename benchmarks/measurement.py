@@ -157,7 +157,7 @@ class Measurement:
             poll_count += 1
             self._check_load_processes()
             if options.migration:
-                driver.advance()
+                driver.poll_progress()
             if not window.killed_nodes and self._read_offset() >= options.scenario_start_s:
                 window.killed_nodes = self._kill_nodes()
             if poll_count % _POLLS_PER_SAMPLE == 0:

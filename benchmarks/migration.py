@@ -36,8 +36,7 @@ class MigrationDriver:
     def has_failed(self) -> bool:
         return len(self.migration.discarded_rounds) >= _MAX_ROUNDS
 
-    def advance(self) -> None:
-        """Poll once."""
+    def poll_progress(self) -> None:
         if self.migration.activation_s is not None or self.has_failed:
             return
         if self._round_number is None:

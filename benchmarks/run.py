@@ -40,7 +40,7 @@ class Driver:
 
     def run(self) -> None:
         arguments = self._arguments
-        with self._connect() as api:
+        with self._connect_cluster() as api:
             prepare_cluster(api, self._directory, self._dataset, arguments.jobs, not arguments.at_sites)
         if arguments.prepare_only:
             return
@@ -74,7 +74,7 @@ class Driver:
             f"--gateways-per-site={gateway_count}",
         ]
 
-    def _connect(self) -> ClusterApi:
+    def _connect_cluster(self) -> ClusterApi:
         if self._local is None:
             return ClusterApi(read_cluster(self._arguments.cluster_file))
         delays_requests = self._options.stalls in ("requests", "both")
@@ -83,7 +83,7 @@ class Driver:
         )
 
     def _measure_rate(self, rate: float) -> Evaluation:
-        with self._connect() as api:
+        with self._connect_cluster() as api:
             processes = api.cluster.processes if self._local else []
             settings = self._local.read_settings() if self._local else {}
             options = replace(self._options, rate=rate, settings=settings)

@@ -94,36 +94,36 @@ class Process:
 
         return SimpleNamespace(peers=[], call_any=call_any, call_leader=lambda _, *rest: call_any(*rest))
 
-    async def transmit(self):
+    async def simulate_transmission(self):
         await asyncio.sleep(self.world.random.uniform(0.001, 0.03))
         await self.is_running.wait()
 
     async def call_site(self, site, method, request, timeout_s):
         world = self.world
-        await self.transmit()
+        await self.simulate_transmission()
         outcome = world.random.random() / world.loss_rate if world.loss_rate else 1
         if site.is_reachable and not self.is_isolated and outcome >= 0.5:
             reply = world.handle_call(site, method.name, request)
             if outcome >= 1:
-                await self.transmit()
+                await self.simulate_transmission()
                 return reply
         await asyncio.sleep(min(timeout_s, 5))
         raise DeadlineExceededError(f"site={site.name} did not answer")
 
     async def read_prefix(self, prefix):
-        await self.transmit()
+        await self.simulate_transmission()
         self.world.check_registry_available()
         entries = {key: value for key, value in self.world.registry.items() if key.startswith(prefix)}
-        await self.transmit()
+        await self.simulate_transmission()
         return entries
 
     async def compare_and_swap(self, key, expected, writes):
-        await self.transmit()
+        await self.simulate_transmission()
         self.world.check_registry_available()
         if self.world.registry.get(key) == expected:
             self.world.registry.update(writes)
         is_written = self.world.registry.get(key) == writes[key]
-        await self.transmit()
+        await self.simulate_transmission()
         self.world.check_registry_available()
         return is_written
 

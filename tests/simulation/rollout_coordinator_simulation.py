@@ -12,7 +12,7 @@ from collections import Counter
 from tenbridge.errors import TenbridgeError
 from tenbridge.rollout.state import select_newest_model
 from tests.simulation.rollout_consortium import read_time, run_in_virtual_time, start_consortium
-from tests.simulation.rollout_simulation import run_seeds
+from tests.simulation.seeds import run_seeds
 
 FAULT_DURATION_S = 60
 HEALING_TIMEOUT_S = 180

@@ -3,9 +3,7 @@
 Run many seeds with `python -m tests.simulation.rollout_simulation --seeds 100000 --processes 4`.
 """
 
-import argparse
 import contextlib
-import multiprocessing
 import random
 from collections import Counter
 from dataclasses import dataclass, field, replace
@@ -20,6 +18,7 @@ from tenbridge.rollout.recovery import recover_checkpoint, select_newest_record,
 from tenbridge.rollout.signing import decode_signed
 from tenbridge.rollout.state import RolloutState, SiteReport, get_epoch, select_newest_model
 from tests.simulation.rollout_sites import PromiseChecker, SimulatedSite
+from tests.simulation.seeds import run_seeds
 
 FAULT_TICKS = 70
 HEALING_TICKS = 200
@@ -314,18 +313,6 @@ def simulate_rollouts(seed):
         raise AssertionError(f"seed={seed}: {error!r}") from error
     states = world.leader.state.get_model_states(world.leader.state.record.active.version)
     return world.counts + Counter(states.values())
-
-
-def run_seeds(simulate, description):
-    parser = argparse.ArgumentParser(description=description)
-    parser.add_argument("--first-seed", type=int, default=0)
-    parser.add_argument("--seeds", type=int, default=1000)
-    parser.add_argument("--processes", type=int, default=1)
-    arguments = parser.parse_args()
-    seeds = range(arguments.first_seed, arguments.first_seed + arguments.seeds)
-    with multiprocessing.Pool(arguments.processes) as pool:
-        totals = sum(pool.imap_unordered(simulate, seeds, chunksize=20), Counter())
-    print(f"{arguments.seeds} seeds passed: {dict(sorted(totals.items()))}")
 
 
 if __name__ == "__main__":

@@ -76,7 +76,7 @@ class RoundSimulation:
 
     def _run_phase(self, phase):
         self._coordinator.start_phase(phase, self.now)
-        while not self._coordinator.poll(self.now):
+        while not self._coordinator.check_phase(self.now):
             assert self.now < self._coordinator.get_deadline(phase)
             for site in self._coordinator.awaited_sites:
                 self._send(partial(self._receive_step, phase, site, self._coordinator.create_step(site)))

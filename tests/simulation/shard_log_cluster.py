@@ -63,9 +63,9 @@ class SimulatedCluster:
                 self.counters["campaign_requests"] += isinstance(message, CampaignRequest)
         for recipient, messages in payloads.items():
             self.counters["payloads"] += 1
-            self.transmit(sender, recipient, self.nodes[recipient].receive_messages, sender, messages)
+            self.send_message(sender, recipient, self.nodes[recipient].receive_messages, sender, messages)
 
-    def transmit(self, sender, recipient, handler, *arguments):
+    def send_message(self, sender, recipient, handler, *arguments):
         draw = self.random.random
         if (sender, recipient) in self.blocked_links or draw() < self.loss_rate:
             return
@@ -81,7 +81,7 @@ class SimulatedCluster:
         """Crash the process, so that its peers see their connections close."""
         node.crash()
         for peer in self.nodes.values():
-            self.transmit(node.name, peer.name, peer.report_disconnect, node.name)
+            self.send_message(node.name, peer.name, peer.report_disconnect, node.name)
 
     # Clients
 
@@ -99,7 +99,7 @@ class SimulatedCluster:
         expected = self.history.get_read_expectation(self.time)
         self.schedule(1e-5, node.deliver_event, node.serve_read, client, client_clock, expected, is_confirmed)
 
-    def acknowledge(self, index, is_barrier):
+    def record_acknowledgement(self, index, is_barrier):
         self.counters["barriers" if is_barrier else "writes"] += 1
         self.history.check_durability(index, list(self.nodes.values()))
         self.history.record_acknowledgement(index, is_barrier, self.time)

@@ -53,7 +53,7 @@ def disable_follower_reset(monkeypatch):
 
 
 def disable_abstention(monkeypatch):
-    monkeypatch.setattr(Election, "abstain", lambda self: None)
+    monkeypatch.setattr(Election, "abstain_from_voting", lambda self: None)
 
 
 def disable_probe_reports(monkeypatch):

@@ -228,7 +228,7 @@ class SimulatedNode:
             self.history.check_agreement(self.name, index, entry)
             leadership, is_barrier = self._proposals.pop(index, (None, False))
             if leadership is not None and leadership is core.leadership and not is_barrier:
-                self.cluster.acknowledge(index, is_barrier=False)
+                self.cluster.record_acknowledgement(index, is_barrier=False)
 
     # The work of the host after each event
 
@@ -241,7 +241,7 @@ class SimulatedNode:
             else:
                 self._apply_entries(now)
         for index in core.take_completed_barriers(now):
-            self.cluster.acknowledge(index, is_barrier=True)
+            self.cluster.record_acknowledgement(index, is_barrier=True)
         if outbox := core.take_messages(now):
             self.cluster.send_messages(self.name, outbox)
         while self._reads and self._reads[0][0] <= core.lease.satisfied_id:
@@ -271,4 +271,6 @@ class SimulatedNode:
             if self.core.is_snapshot_needed_by(peer, now) and now > self._snapshot_times.get(peer, -NEVER):
                 self._snapshot_times[peer] = now + 0.5
                 handler = self.cluster.nodes[peer].install_snapshot
-                self.cluster.transmit(self.name, peer, handler, self.core.term, tuple(self.applied_entries))
+                self.cluster.send_message(
+                    self.name, peer, handler, self.core.term, tuple(self.applied_entries)
+                )

@@ -4,14 +4,10 @@ python -m tests.simulation.shard_log_simulation --seeds 100000 --processes 10
 python -m tests.simulation.shard_log_simulation --first-seed 1234 --seeds 1
 """
 
-import argparse
-import multiprocessing
-import sys
-import time
-import traceback
 from collections import Counter
 from dataclasses import replace
 
+from tests.simulation.seeds import run_seeds
 from tests.simulation.shard_log_cluster import SimulatedCluster
 from tests.simulation.shard_log_node import Disk
 
@@ -157,7 +153,7 @@ class RandomWorkload:
         if not self.is_healed:
             self.inject_fault()
 
-    def heal(self):
+    def clear_faults(self):
         self.is_healed = True
         cluster = self.cluster
         cluster.run_for(0.01)
@@ -188,7 +184,7 @@ def run_seed(seed):
         cluster = SimulatedCluster(seed, MEMBER_COUNTS[seed % len(MEMBER_COUNTS)])
         workload = RandomWorkload(cluster)
         cluster.run_for(FAULT_PERIOD_S)
-        workload.heal()
+        workload.clear_faults()
         check_progress(cluster)
     except Exception as error:
         error.add_note(f"failing seed: {seed}")
@@ -196,29 +192,5 @@ def run_seed(seed):
     return cluster.counters + Counter(elections=len(cluster.history.leaders))
 
 
-def report_seed(seed):
-    try:
-        return run_seed(seed)
-    except Exception:
-        traceback.print_exc()
-        return Counter(failed_seeds=1)
-
-
-def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--first-seed", type=int, default=0)
-    parser.add_argument("--seeds", type=int, default=1000)
-    parser.add_argument("--processes", type=int, default=1)
-    arguments = parser.parse_args()
-    seeds = range(arguments.first_seed, arguments.first_seed + arguments.seeds)
-    start_time = time.monotonic()
-    with multiprocessing.Pool(arguments.processes) as pool:
-        totals = sum(pool.imap_unordered(report_seed, seeds, chunksize=50), Counter())
-    for name, count in sorted(totals.items()):
-        print(f"{name:24} {count:12,}")
-    print(f"{len(seeds):,} seeds, {totals['failed_seeds']} failed, {time.monotonic() - start_time:.0f} s")
-    sys.exit(1 if totals["failed_seeds"] else 0)
-
-
 if __name__ == "__main__":
-    main()
+    run_seeds(run_seed, __doc__)

@@ -81,7 +81,7 @@ class ModelSite:
             case TrainStep():
                 self.state.accept_step(step)
                 if self.abstention_reason:
-                    return self.state.abstain(self.abstention_reason)
+                    return self.state.sign_abstention(self.abstention_reason)
                 return self.state.advertise_keys()
             case ShareStep():
                 return self.state.share_seeds(step)
@@ -134,7 +134,7 @@ class ModelRound:
             for _ in range(0 if site in silent_sites else send_count):
                 results[site] = self.sites[site].run_step(self.coordinator.create_step(site))
                 self.deliver_result(site, results[site])
-        assert self.coordinator.poll(self.coordinator.silence_timeout_s)
+        assert self.coordinator.check_phase(self.coordinator.silence_timeout_s)
         return results
 
     def run_phases(self, last_phase=Phase.UNMASK, dropouts=None, send_count=1):

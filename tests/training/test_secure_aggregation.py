@@ -124,10 +124,10 @@ def test_busy_site_is_awaited_until_the_deadline_and_a_silent_one_is_not():
         for site in SITES[1:5]:
             coordinator.record_progress(site, now)
         coordinator.record_failure(SITES[0], UnreachableError("refused"))
-        assert not coordinator.poll(now)
+        assert not coordinator.check_phase(now)
         assert (SITES[0] in coordinator.awaited_sites) == (now < 10)
     with pytest.raises(RoundFailedError, match="missed the deadline of phase=train"):
-        coordinator.poll(500)
+        coordinator.check_phase(500)
 
 
 def test_site_whose_step_keeps_failing_is_dropped():

@@ -93,19 +93,21 @@ class Demo:
                 loader.put_training_pairs(data.training_pairs).acknowledged,
             )
             expected_counts = (len(data.documents), len(data.training_pairs))
-            _check(
+            _check_condition(
                 saved_counts == expected_counts, f"saved_counts={saved_counts}, expected {expected_counts}"
             )
             self._documents |= {(site.name, document.id): document for document in data.documents}
             print_text(f"{site.name}: {saved_counts[0]} case files, {saved_counts[1]} training pairs")
 
     def _search_across_sites(self) -> None:
-        response = self._search(_QUERY)
+        response = self._run_search(_QUERY)
         print_search_response(response)
         sites = {hit.site for hit in response.hits}
-        _check(len(sites) > 1 and not response.missing_sites, f"the hits come only from sites={sites}")
+        _check_condition(
+            len(sites) > 1 and not response.missing_sites, f"the hits come only from sites={sites}"
+        )
         sites_with_text = {hit.site for hit in response.hits if hit.text is not None}
-        _check(sites_with_text <= {"site-00"}, f"hits of sites={sites_with_text} carry text")
+        _check_condition(sites_with_text <= {"site-00"}, f"hits of sites={sites_with_text} carry text")
         print_text("Other banks return only ids and scores. Their text and vectors stay with them.")
 
     def _train_under_load(self) -> None:
@@ -118,10 +120,10 @@ class Demo:
                 time.sleep(_LOAD_AFTER_CUTOVER_S)
             finally:
                 stop_event.set()
-        responses = [*load.result(), self._search(_QUERY)]
+        responses = [*load.result(), self._run_search(_QUERY)]
         versions = [response.model_version for response in responses]
-        _check(versions == sorted(versions), "the model version went backward")
-        _check(versions[0] < versions[-1] == version, f"the searches saw versions={set(versions)}")
+        _check_condition(versions == sorted(versions), "the model version went backward")
+        _check_condition(versions[0] < versions[-1] == version, f"the searches saw versions={set(versions)}")
         self._check_scores(responses)
         counts = ", ".join(f"{count} under version {number}" for number, count in Counter(versions).items())
         print_text(f"{len(responses)} searches and no error: {counts}. The version never went backward.")
@@ -131,7 +133,7 @@ class Demo:
             f"Precision@10 for analysts' terms, such as {PATTERNS[0].analyst_query!r}, which no case file "
             f"contains: {precision_before:.2f} before the round, {precision_after:.2f} after it."
         )
-        _check(precision_after > precision_before, "the round did not improve the precision")
+        _check_condition(precision_after > precision_before, "the round did not improve the precision")
 
     def _run_round(self) -> int:
         info = self._coordinator.wait_for_round(self._coordinator.start_round(), _STAGE_TIMEOUT_S)
@@ -145,29 +147,31 @@ class Demo:
         return info.model_version
 
     def _kill_replica(self) -> None:
-        expected = self._search(_QUERY, k=50)
+        expected = self._run_search(_QUERY, k=50)
         self._launcher.stop_processes(["site-01-node-0"], grace_period_s=0)
         for _ in range(20):
-            response = self._search(_QUERY, k=50)
-            _check(not response.missing_sites, f"missing_sites={response.missing_sites}")
-            _check(_list_hits(response) == _list_hits(expected), "the hits changed after the kill")
+            response = self._run_search(_QUERY, k=50)
+            _check_condition(not response.missing_sites, f"missing_sites={response.missing_sites}")
+            _check_condition(_list_hits(response) == _list_hits(expected), "the hits changed after the kill")
         print_text("site-01-node-0 got SIGKILL. 20 searches returned the same 50 hits, from all banks.")
         text = "counterfeit gold certificates pledged as collateral"
         self._loaders[1].put_document("case-new", text)
         self._loaders[1].get_document("case-new")
         self._loaders[1].delete_document("case-new")
-        _check(("site-01", "case-new") not in _list_hits(self._search(text)), "a deleted case was returned")
+        _check_condition(
+            ("site-01", "case-new") not in _list_hits(self._run_search(text)), "a deleted case was returned"
+        )
         print_text("site-01 still saves and deletes case files.")
 
     def _stop_site(self) -> None:
         names = [process.name for process in self._state.processes if process.site == "site-03"]
         self._launcher.stop_processes(names, grace_period_s=0)
-        response = self._search(_QUERY, k=5)
+        response = self._run_search(_QUERY, k=5)
         print_search_response(response)
         missing_sites = [missing.site for missing in response.missing_sites]
-        _check(missing_sites == ["site-03"], f"missing_sites={missing_sites}, expected site-03")
+        _check_condition(missing_sites == ["site-03"], f"missing_sites={missing_sites}, expected site-03")
 
-    def _search(self, query: str, k: int = 8) -> SearchResponse:
+    def _run_search(self, query: str, k: int = 8) -> SearchResponse:
         return self._analysts[0].search(query, k, timeout_ms=_SEARCH_TIMEOUT_MS)
 
     def _search_continuously(self, stop_event: threading.Event) -> list[SearchResponse]:
@@ -182,7 +186,7 @@ class Demo:
         relevance = [
             self._documents[hit.site, hit.id].metadata == {"pattern": pattern.name}
             for pattern in PATTERNS
-            for hit in self._search(pattern.analyst_query, k=10).hits
+            for hit in self._run_search(pattern.analyst_query, k=10).hits
         ]
         return sum(relevance) / (10 * len(PATTERNS))
 
@@ -197,7 +201,7 @@ class Demo:
             vectors = encoder.encode_documents([self._documents[hit.site, hit.id].text for hit in hits])
             for hit, score in zip(hits, vectors @ encoder.encode_queries([_QUERY])[0], strict=True):
                 is_close = abs(hit.score - score) <= _SCORE_TOLERANCE
-                _check(
+                _check_condition(
                     is_close, f"id={hit.id} has score={hit.score}, expected {score} under version={version}"
                 )
 
@@ -206,6 +210,6 @@ def _list_hits(response: SearchResponse) -> list[tuple[str, str]]:
     return [(hit.site, hit.id) for hit in response.hits]
 
 
-def _check(condition: bool, failure: str) -> None:
+def _check_condition(condition: bool, failure: str) -> None:
     if not condition:
         raise DemoCheckError(f"check failed: {failure}")

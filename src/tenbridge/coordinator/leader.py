@@ -51,7 +51,7 @@ class Leader:
         self._checked_interruption_count = 0
 
     async def start(self) -> None:
-        await self.rollout.advance()
+        await self.rollout.advance_rollout()
         self.rollout.start(self._tasks)
         self._tasks.repeat(self._start_scheduled_round, SCHEDULE_CHECK_INTERVAL_S, "schedule rounds")
         self._tasks.repeat(self._remove_unused_weights, CLEANUP_INTERVAL_S, "remove unused weights")
@@ -89,7 +89,7 @@ class Leader:
             signed = sign_message(self._context.signing_key, manifest)
             await self._witnesses.store_at_quorum(signed)
             await self.history.commit(manifests=[signed], request_key=request_key, request_result=version)
-            await self.rollout.advance()
+            await self.rollout.advance_rollout()
             return version
 
         return await self._run_command(publish, request_key)

@@ -147,7 +147,7 @@ class _PhaseDriver:
         state.start_phase(phase, start_time)
         tasks = {site: asyncio.create_task(self._collect_result(site)) for site in state.awaited_sites}
         try:
-            while not state.poll(read_clock()):
+            while not state.check_phase(read_clock()):
                 for site in tasks.keys() - state.awaited_sites:
                     tasks.pop(site).cancel()
                 finished_tasks, _ = await asyncio.wait(

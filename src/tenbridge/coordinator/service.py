@@ -41,7 +41,7 @@ class CoordinatorService:
             lease = await self.election.acquire_lease(delay_s)
             tasks = TaskSet()
             renewal = tasks.spawn(lease.renew_until_lost(), "renew the lease")
-            term = tasks.spawn(self._lead(lease, tasks), "lead")
+            term = tasks.spawn(self._run_term(lease, tasks), "lead")
             try:
                 await asyncio.wait([renewal, term], return_when=asyncio.FIRST_COMPLETED)
                 has_resigned = term.done() and term.exception() is None
@@ -76,7 +76,7 @@ class CoordinatorService:
         """Serve a site that is being restored from nothing."""
         return (await self.get_leader()).describe_history()
 
-    async def _lead(self, lease: Lease, tasks: TaskSet) -> None:
+    async def _run_term(self, lease: Lease, tasks: TaskSet) -> None:
         """Lead, and return only to resign."""
         loop = asyncio.get_running_loop()
         history = History(lease, await lease.read_entries())

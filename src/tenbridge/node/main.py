@@ -101,7 +101,7 @@ async def _run_services(
     StatusService(network, shards, slots, backfill, embedder, ProcessMonitor(directory, network, reloader))
     network.register(READ_AUDIT, lambda _, query: audit.read_chunk(query))
     training = TrainingService(network, reloader.config, network.consortium, sampler, worker, models)
-    reloader.callbacks.append(training.configure)
+    reloader.callbacks.append(training.apply_config)
     leadership = LeadershipBalancer(shards, slots, tasks)
     VectorScrubber(shards, tasks)
     repair = DatabaseRepair(network, shards, tasks, stop_requested.set)

@@ -69,7 +69,7 @@ class TrainingService:
         worker: WorkerClient,
         models: NodeModels,
     ) -> None:
-        self.configure(config, consortium)
+        self.apply_config(config, consortium)
         self._sampler = sampler
         self._worker = worker
         self._models = models
@@ -83,7 +83,7 @@ class TrainingService:
         network.register(READ_MASKED_UPDATE, self._handle_read)
         network.register(END_ROUND, self._handle_end)
 
-    def configure(self, config: NodeConfig, consortium: Consortium) -> None:
+    def apply_config(self, config: NodeConfig, consortium: Consortium) -> None:
         """A round in progress keeps its signer and its members."""
         self._config = config
         self._signer = load_signer(config.certificate_file, config.key_file)
@@ -169,10 +169,10 @@ class TrainingService:
 
     async def _train_update(self, active: _ActiveRound, step: TrainStep) -> SignedStatement:
         if not self._config.train:
-            return active.state.abstain("opted out of training")
+            return active.state.sign_abstention("opted out of training")
         pairs = await self._sampler.collect_pairs(MAX_SAMPLE_PAIRS)
         if not pairs:
-            return active.state.abstain("no training pairs")
+            return active.state.sign_abstention("no training pairs")
         sample = SiteSample(pairs, await self._sampler.collect_texts(MAX_SAMPLE_TEXTS))
         await asyncio.to_thread(jobs.write_sample, active.directory, sample)
         job = jobs.TrainJob(
@@ -183,7 +183,7 @@ class TrainingService:
             seed=secrets.randbits(63),
         )
         reason = (await self._worker.run(job, jobs.TrainResult)).abstention_reason
-        return active.state.advertise_keys() if reason is None else active.state.abstain(reason)
+        return active.state.advertise_keys() if reason is None else active.state.sign_abstention(reason)
 
     async def _mask_update(self, active: _ActiveRound, step: MaskStep) -> SignedStatement:
         masks = await asyncio.to_thread(active.state.derive_masks, step)

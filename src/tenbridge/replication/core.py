@@ -126,7 +126,7 @@ class ReplicaCore:
 
     def report_disconnect(self, peer: str, now: float) -> None:
         if peer == self.leader:
-            self._election.expedite(now)
+            self._election.expedite_campaign(now)
 
     # Timers
 
@@ -228,8 +228,8 @@ class ReplicaCore:
         was_complete = self.recovery.is_complete
         if self.recovery.finish_round(self._get_durable_position()) and not was_complete:
             self.term = max(self.term, self.recovery.highest_term)
-            self._election.abstain()
-            self._election.expedite(now)
+            self._election.abstain_from_voting()
+            self._election.expedite_campaign(now)
 
     def _get_durable_position(self) -> Position:
         return self.log.get_position(self.log.durable_index)
@@ -255,7 +255,7 @@ class ReplicaCore:
         if self.leadership is not None:
             self.leadership = self._transfer = None
             self.barriers.discard_unapplied()
-            self._election.postpone(now)
+            self._election.postpone_campaign(now)
         self._election.campaign = None
         self.leader = None
 

@@ -1,4 +1,4 @@
-"""When to campaign, whom to vote for, and the tally of a campaign."""
+"""When to campaign, whom to vote for, and the vote count of a campaign."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -35,20 +35,20 @@ class Election:
         self.campaign: Campaign | None = None
         self.deadline = NEVER
 
-    def abstain(self) -> None:
+    def abstain_from_voting(self) -> None:
         """Cast no vote in the current term."""
         self.voted_for = self._name
 
-    def postpone(self, now: float) -> None:
+    def postpone_campaign(self, now: float) -> None:
         self.campaign = None
         self.deadline = now + self._timing.election_timeout_s + self._stagger_s
 
     def record_leader_contact(self, now: float) -> None:
         self._leader_contact_time = now
         self._retry_s = self._timing.initial_retry_s
-        self.postpone(now)
+        self.postpone_campaign(now)
 
-    def expedite(self, now: float) -> None:
+    def expedite_campaign(self, now: float) -> None:
         """Campaign soon, because there is probably no leader."""
         self._leader_contact_time = -NEVER
         self.deadline = min(self.deadline, now + self._stagger_s)
@@ -86,15 +86,15 @@ class Election:
             if now - self._leader_contact_time < self._timing.leader_stickiness_s:
                 return False
             if request.position > own_position or self._ranks[candidate] < self._ranks[self._name]:
-                self._yield_to_candidate(now)
+                self._yield_to_candidate()
             return True
         if self.voted_for not in (None, candidate):
             return False
         self.voted_for = candidate
-        self.postpone(now)
+        self.postpone_campaign(now)
         return True
 
-    def _yield_to_candidate(self, now: float) -> None:
+    def _yield_to_candidate(self) -> None:
         """Abandon an own pre-vote, so that two simultaneous ones do not end in a split vote."""
         if self.campaign is not None and self.campaign.request.is_pre_vote:
             self.campaign = None

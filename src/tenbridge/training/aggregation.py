@@ -66,7 +66,7 @@ class MaskedSum:
             self._is_closed = True
             return dict(sorted(self._headers.items()))
 
-    def unmask(self, masks: list[Mask]) -> tuple[NDArray[np.float32], NDArray[np.uint32]]:
+    def remove_masks(self, masks: list[Mask]) -> tuple[NDArray[np.float32], NDArray[np.uint32]]:
         """Return the mean update and the summed statistics. Consumes the sum."""
         apply_masks(self._total, self.layout, masks)
         return self.layout.decode_sum(self._total, len(self._headers))

@@ -1,7 +1,7 @@
 """The coordinator's side of a round, without I/O: phases, deadlines, dropouts and quorums.
 
 For each `Phase` in order, the driver calls `start_phase`, sends `create_step(site)` to the `awaited_sites`,
-records what happens, and calls `poll` until that returns True.
+records what happens, and calls `check_phase` until that returns True.
 """
 
 import enum
@@ -155,7 +155,7 @@ class CoordinatorRound:
             self._results[phase][site] = result
             del self._progress_times[site]
 
-    def poll(self, now: float) -> bool:
+    def check_phase(self, now: float) -> bool:
         """Drop silent and late sites, and return whether the phase is complete.
 
         Raises RoundFailedError as soon as too few sites remain.
@@ -181,7 +181,7 @@ class CoordinatorRound:
         revealed = dict(islice(self._get_results(Phase.UNMASK, RevealedShares).items(), self.threshold))
         try:
             masks = recover_masks(self._participants, self._results[Phase.SHARE], self.contributors, revealed)
-            return self.masked_sum.unmask(masks)
+            return self.masked_sum.remove_masks(masks)
         except CorruptionError as error:
             raise RoundFailedError(f"round={self.number} could not be unmasked: {error.detail}") from error
 

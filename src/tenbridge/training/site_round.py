@@ -80,7 +80,7 @@ class SiteRound:
                 f"round={self.number} already received a different {type(step).__name__}"
             )
 
-    def abstain(self, reason: AbstentionReason) -> SignedStatement:
+    def sign_abstention(self, reason: AbstentionReason) -> SignedStatement:
         return self._sign_once(Abstention(self.number, self._site, reason))
 
     def advertise_keys(self) -> SignedStatement:
