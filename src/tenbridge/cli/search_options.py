@@ -11,7 +11,8 @@ from tenbridge.errors import InvalidRequestError
 from tenbridge.loading.options import normalize_name
 
 _QUOTED_PHRASE = re.compile('["\u201c\u201e]([^"\u201c\u201d]*\\w[^"\u201c\u201d]*)["\u201c\u201d]')
-_CONDITION = re.compile(r"([^<>=!]+)(>=|<=|>|<|=)(.+)", re.DOTALL)
+# An unknown operator, such as `==` or `=>`, must not become the start of the value.
+_CONDITION = re.compile(r"([^<>=!]+)(>=|<=|>|<|=)([^<>=].*)", re.DOTALL)
 _BOUND_OPERATORS = {">=": "gte", ">": "gt", "<=": "lte", "<": "lt"}
 
 
@@ -26,11 +27,16 @@ def parse_filter(conditions: Sequence[str], sites: Sequence[str]) -> dict[str, A
         match = _CONDITION.fullmatch(condition)
         if match is None:
             raise InvalidRequestError(
-                f"filter={condition!r}: expected FIELD=VALUE, or one of > >= < <= for ="
+                f"filter={condition!r}: expected FIELD=VALUE, or one of > >= < <= for =. "
+                "Put a value that starts with one of those characters in double quotes"
             )
         name, operator, text = (part.strip() for part in match.groups())
         operators, value = fields.setdefault(name, {}), _parse_value(text)
         if operator != "=":
+            if _BOUND_OPERATORS[operator] in operators:
+                raise InvalidRequestError(
+                    f"filter={condition!r}: field={name!r} already has a {operator} bound"
+                )
             operators[_BOUND_OPERATORS[operator]] = value
         else:
             # A command line does not tell the number 81 from the string "81", so both match.
