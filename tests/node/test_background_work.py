@@ -90,7 +90,7 @@ def test_backfill_rate_settles_at_the_share_of_the_loop_that_searches_leave(monk
 
 
 @pytest.mark.parametrize(
-    ("start_s", "efficiency", "earliest_end_s"), [(0, 1.0, 84), (40, 1.0, 93), (10, 0.7, 93)]
+    ("start_s", "efficiency", "earliest_end_s"), [(0, 1.0, 104), (40, 1.0, 113), (10, 0.7, 113)]
 )
 def test_late_or_slow_backfill_ends_by_its_deadline_and_no_sooner(start_s, efficiency, earliest_end_s):
     missing_count, elapsed_s = 100_000, start_s
@@ -101,11 +101,11 @@ def test_late_or_slow_backfill_ends_by_its_deadline_and_no_sooner(start_s, effic
 
 
 def test_overdue_backfill_is_still_paced():
-    assert build_deadlines.compute_busy_rate(85_000, 50_000, 500) == 3_000
+    assert build_deadlines.compute_busy_rate(105_000, 50_000, 500) == 3_000
 
 
 def test_larger_first_segment_stops_waiting_for_a_slot_sooner():
-    timeouts = [build_deadlines.compute_slot_timeout(count, 95) for count in (100_000, 300_000, 3_000_000)]
+    timeouts = [build_deadlines.compute_slot_timeout(count, 110) for count in (100_000, 300_000, 3_000_000)]
     assert timeouts == pytest.approx([30, 10, 0])
 
 

@@ -44,9 +44,11 @@ FAILED_PEER_SKIP_S = 10.0
 OVERHEAD_BYTES_PER_ROW = 128
 
 
-def compute_block_start(block: int) -> int:
+def compute_block_range(block: int) -> tuple[int, int]:
+    """Return the block's first row, and the row after its last."""
     small_count = min(block, SMALL_BLOCK_COUNT)
-    return small_count * SMALL_BLOCK_ROWS + (block - small_count) * LARGE_BLOCK_ROWS
+    start = small_count * SMALL_BLOCK_ROWS + (block - small_count) * LARGE_BLOCK_ROWS
+    return start, start + (SMALL_BLOCK_ROWS if block < SMALL_BLOCK_COUNT else LARGE_BLOCK_ROWS)
 
 
 class Backfill:
@@ -127,7 +129,7 @@ class Backfill:
         async with owner_slots[rotation[0]]:
             row_count = replica.rows.row_count
             for block in itertools.count(first_block, len(rotation)):
-                if compute_block_start(block) >= row_count:
+                if compute_block_range(block)[0] >= row_count:
                     break
                 request = VectorRequest(
                     replica.shard, sha256, block, embed=True, generation=self._shards.generation.number
@@ -143,7 +145,7 @@ class Backfill:
 
     def _find_missing_rows(self, request: VectorRequest) -> NDArray[np.int64]:
         rows = self._shards.get_replica(request.shard).rows
-        start, stop = compute_block_start(request.block), compute_block_start(request.block + 1)
+        start, stop = compute_block_range(request.block)
         index = self._embedder.require_index(request.sha256)
         return index.find_missing_rows(request.shard, rows, start, min(stop, rows.row_count))
 
@@ -197,7 +199,7 @@ class Backfill:
         replica = self._shards.get_replica(request.shard)
         if request.generation != self._shards.generation.number:
             raise VersionNotReadyError(f"this node's rows are not those of generation={request.generation}")
-        start, stop = compute_block_start(request.block), compute_block_start(request.block + 1)
+        start, stop = compute_block_range(request.block)
         if request.embed and not replica.log.get_status().caught_up:
             raise VersionNotReadyError(f"this replica of shard={request.shard} is catching up")
         if request.embed and len(self._find_missing_rows(request)):

@@ -4,13 +4,13 @@ Pacing spreads the work, and these deadlines bound the delay that it adds (journ
 """
 
 # A backfill is spread over this time, unless it would then be slower than this rate.
-BUSY_BACKFILL_S = 85.0
+BUSY_BACKFILL_S = 105.0
 MIN_BUSY_RATE = 300.0
 # One that started late or fell behind speeds up to end by this deadline, by this factor at most.
-BACKFILL_DEADLINE_S = 95.0
+BACKFILL_DEADLINE_S = 115.0
 MAX_CATCH_UP_FACTOR = 3.0
 # The first segment waits for a job slot only while a build at this cost would end by this deadline.
-SEGMENT_DEADLINE_S = 135.0
+SEGMENT_DEADLINE_S = 150.0
 SEGMENT_S_PER_ROW = 100e-6
 
 

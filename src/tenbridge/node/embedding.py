@@ -23,7 +23,7 @@ from tenbridge.node.worker_client import WorkerClient
 from tenbridge.transport.network import Network
 
 # A job has a quarter of its block, and at least this many rows.
-JOBS_PER_BLOCK, MIN_JOB_ROWS = 4, 256
+JOBS_PER_BLOCK, MIN_JOB_ROWS = 4, 512
 MAX_THROTTLED_JOB_S = 0.15
 BUSY_RATE_INTERVAL_S = 2.0
 MAX_BUSY_DELAY_S = 3.0
@@ -106,17 +106,14 @@ class RowEmbedder:
         row_count = max(int(min(row_count, rate * MAX_THROTTLED_JOB_S)), 1)
         # Jobs keep their size here: most of the cost of a small one is its wake-ups.
         rate = min(rate, self._loop_rate_limit.update_rate())
-        if not machine_load.is_busy():
-            self._next_start_time = max(self._next_start_time, read_clock()) + row_count / rate
-            await asyncio.sleep(self._next_start_time - read_clock())
-            return row_count
-        busy_rate = self._update_busy_rate(sha256)
+        busy_rate = self._update_busy_rate(sha256) if machine_load.is_busy() else math.inf
         # Only this pace is made up for after a delay. The other limits hold at every moment.
-        earliest_time = read_clock() - (MAX_BUSY_DELAY_S if 2 * busy_rate < rate else 0)
+        is_paced = 2 * busy_rate < rate
+        earliest_time = read_clock() - (MAX_BUSY_DELAY_S if is_paced else 0)
         self._next_start_time = max(self._next_start_time, earliest_time) + row_count / min(rate, busy_rate)
         start_time = self._next_start_time
         await asyncio.sleep(start_time - read_clock())
-        if 2 * busy_rate < rate:
+        if is_paced:
             async with self._burst_lock:
                 await machine_load.wait_for_free_core(start_time + MAX_BUSY_DELAY_S / 2 - read_clock())
         return row_count
