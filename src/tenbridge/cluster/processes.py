@@ -8,6 +8,7 @@ import os
 import resource
 import signal
 import subprocess
+import sys
 import time
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
@@ -22,6 +23,10 @@ _KILL_TIMEOUT_S = 30
 _EXEC_TIMEOUT_S = 2
 _MAX_ENVIRONMENT_BYTES = 2 << 20
 _POLL_INTERVAL_S = 0.05
+# Many processes on one machine wake with cold TLBs, so their heaps use huge pages (journal/burst-cost.md).
+_HEAP_ENVIRONMENT = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
+if sys.version_info >= (3, 13):
+    _HEAP_ENVIRONMENT |= {"PYTHONMALLOC": "mimalloc", "MIMALLOC_ALLOW_LARGE_OS_PAGES": "1"}
 
 
 class ProcessGroup(NamedTuple):
@@ -54,7 +59,7 @@ def spawn_process(command: Sequence[str], marker: str, log_file: Path) -> subpro
     with log_file.open("ab") as log:
         process = subprocess.Popen(
             command,
-            env={**os.environ, **PROCESS_ENVIRONMENT, _MARKER_VARIABLE: marker},
+            env={**os.environ, **PROCESS_ENVIRONMENT, **_HEAP_ENVIRONMENT, _MARKER_VARIABLE: marker},
             stdin=subprocess.DEVNULL,
             stdout=log,
             stderr=log,
