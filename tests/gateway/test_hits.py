@@ -27,9 +27,7 @@ class Batch:
         queries, limits = create_vectors(2, 16, seed=2), [30, 30]
         block = self.shards.index.search(self.shards.get_snapshots(), queries, limits, True)
         self.hits = select_hits([block], limits)
-        self.outcome = Outcome(
-            None, limits, self.hits, [SITE], {}, block, None, [], [], [], read_clock() + 60
-        )
+        self.outcome = Outcome(None, self.hits, [SITE], {}, block, None, [], [], [], read_clock() + 60)
         network = FakeNetwork(Identity(SITE, "gateway", "gateway"), 1, lambda _: self.read_rows)
         self.peers = network.sites[SITE]
         self.routes = SiteRoutes(network, network.consortium, SearchOptions())

@@ -14,7 +14,9 @@ from tenbridge.errors import (
     UnreachableError,
     VersionNotReadyError,
 )
+from tenbridge.gateway.hits import fetch_own_documents
 from tenbridge.protocol.api import MissingSite, SearchRequest
+from tenbridge.protocol.documents import Document
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.search import SiteReply
 from tenbridge.protocol.versions import Signed
@@ -44,17 +46,18 @@ class FakeEncoder:
 class Gateway:
     """Four sites with equal documents, of which three are required, so two retirements release a version."""
 
-    def __init__(self, shards):
+    def __init__(self, shards, site_count=4):
         self.shards = shards
-        self.site_versions = dict.fromkeys(create_record(1).members, 1)
+        record = create_record(1, site_count, site_count - 1)
+        self.site_versions = dict.fromkeys(record.members, 1)
         self.scripted_replies = {}
         self.network = FakeNetwork(
             Identity("site-00", "gateway", "gateway"),
-            4,
+            site_count,
             lambda site: lambda request: self.answer(site, request),
         )
         self.versions = VersionTracker(Verifier(PUBLIC_KEY))
-        self.versions.adopt_record(sign_message(KEY, create_record(1)))
+        self.versions.adopt_record(sign_message(KEY, record))
         self.versions.set_encoders({f"digest-{version}": FakeEncoder(version) for version in (1, 2)})
         metrics = SearchMetrics(CollectorRegistry())
         self.engine = SearchEngine(self.network, self.network.consortium, self.versions, metrics, TaskSet())
@@ -231,5 +234,28 @@ def test_a_site_filter_cannot_keep_a_gateway_on_a_retired_version(run_scenario):
         gateway.site_versions |= {"site-02": 2, "site-03": 2}
         result = await gateway.search(filter={"site": "site-01"})
         assert result.outcome.record.active.version == 2
+
+    run_scenario(scenario)
+
+
+def test_own_documents_are_read_once_while_the_last_site_answers(run_scenario):
+    async def scenario(gateway):
+        answer_search, ids, read_rows = gateway.answer, gateway.shards.ids, []
+
+        def answer(site, request):
+            if isinstance(request, dict):
+                read_rows.append(request)
+                return [Document(ids[shard][row], "text") for shard, rows in request.items() for row in rows]
+            return answer_search(site, request) if site != "site-03" or read_rows else None
+
+        gateway.answer = answer
+        gateway.engine._ordinary_batcher.get_read_interval = lambda now: 0.001
+        result = await gateway.search(k=8)
+        assert result.outcome.missing_sites == []
+        assert await fetch_own_documents(gateway.engine.routes, "site-00", result)
+        own_ids = {hit_id for site, hit_id, _ in result.hits if site == 0}
+        assert len(own_ids) == 2
+        assert own_ids < result.outcome.documents["site-00"].keys()
+        assert all(rows == read_rows[0] for rows in read_rows)
 
     run_scenario(scenario)

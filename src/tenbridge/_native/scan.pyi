@@ -38,11 +38,13 @@ def search(
     queries: bytes | memoryview | NDArray[np.float32],
     dimension: int,
     limits: tuple[int, ...],
+    floors: bytes = b"",
     /,
 ) -> tuple[bytes, int, int]:
     """Return the hit block, and the numbers of postings scanned and rows reranked.
 
-    The rows after the last segment are scanned exactly.
+    The rows after the last segment are scanned exactly. `floors` is empty, or holds each query's lowest
+    score as float32.
     """
 
 def assign_lists(

@@ -2,16 +2,12 @@
 
 import msgspec
 
-from tenbridge.index.hits import list_hit_rows, select_hits
 from tenbridge.protocol.api import Hit, SearchRequest
-from tenbridge.search.document_fetch import DocumentFetch
+from tenbridge.search.document_fetch import FETCH_GRACE_S
 from tenbridge.search.engine import SearchResult
 from tenbridge.search.scatter import Outcome, RankedId
 from tenbridge.search.sites import SiteRoutes
 from tenbridge.terms.conditions import get_case_id
-
-# The part of the engine's deadline margin that a partial answer may spend on its documents.
-FETCH_GRACE_S = 0.035
 
 _decode_metadata = msgspec.json.Decoder(dict).decode
 
@@ -28,18 +24,8 @@ async def fetch_own_documents(routes: SiteRoutes, own_site: str, result: SearchR
     own_index = outcome.covered_sites.index(own_site)
     documents = outcome.documents.setdefault(own_site, {})
     omitted_ids = {hit[1] for hit in hits if hit[0] == own_index and hit[1] not in documents}
-    if not omitted_ids:
-        return True
-    if outcome.document_fetch is None:
-        # Both lists follow the block, in which an id and its row first appear together.
-        scanned_ids = [hit[1] for each in select_hits([outcome.own_block], outcome.limits) for hit in each]
-        rows = dict(zip(dict.fromkeys(scanned_ids), list_hit_rows(outcome.own_block), strict=True))
-        ids = {hit[1] for each in outcome.hits for hit in each if hit[0] == own_index}
-        omitted_rows = {each: rows[each] for each in ids - documents.keys()}
-        outcome.document_fetch = DocumentFetch(
-            routes, omitted_rows, documents, outcome.deadline + FETCH_GRACE_S
-        )
-    await outcome.document_fetch.wait(result.deadline + FETCH_GRACE_S)
+    if omitted_ids and (fetch := outcome.start_document_fetch(routes, own_site)) is not None:
+        await fetch.wait(result.deadline + FETCH_GRACE_S)
     return omitted_ids <= documents.keys()
 
 

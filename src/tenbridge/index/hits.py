@@ -1,7 +1,8 @@
 """Hit blocks: per query, hits of (score, shard, row, id) ordered by score descending, then by id.
 
 The format is defined in `_native/hit_block.h`. Every function that parses a block raises
-CorruptionError if it is malformed or holds a non-finite score.
+CorruptionError if it is malformed. Those that merge, select or check hits also verify their scores,
+order and ids.
 """
 
 import struct
@@ -33,6 +34,16 @@ def select_hits(blocks: Sequence[bytes], limits: Sequence[int]) -> list[list[tup
 def list_hit_rows(block: bytes) -> list[tuple[int, int]]:
     """Return the distinct (shard, row) pairs in order of first appearance."""
     return list(dict.fromkeys(_call_parser(hits.list_rows, block)))
+
+
+def find_hit_rows(block: bytes, ids: set[str]) -> dict[str, tuple[int, int]]:
+    """Return the shard and row of each of `ids` that is a hit."""
+    return _call_parser(hits.find_rows, block, ids)
+
+
+def compute_score_floors(block: bytes, limits: Sequence[int]) -> bytes:
+    """Return one float32 per query: the score that a further hit must reach to be within its limit."""
+    return _call_parser(hits.compute_floors, block, tuple(limits))
 
 
 def list_query_offsets(block: bytes) -> list[int]:

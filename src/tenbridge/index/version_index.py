@@ -57,10 +57,10 @@ class PreparedScan(NamedTuple):
     seconds_per_query: float
     dimension: int
 
-    def search(self, queries: bytes | memoryview, limits: tuple[int, ...]) -> bytes:
-        """`queries` holds float32 rows. See `VersionIndex.search`."""
+    def search(self, queries: bytes | memoryview, limits: tuple[int, ...], floors: bytes = b"") -> bytes:
+        """Like `VersionIndex.search` for float32 `queries`, whose lowest scores `floors` may hold."""
         try:
-            return scan.search(self.shards, self.segments, queries, self.dimension, limits)[0]
+            return scan.search(self.shards, self.segments, queries, self.dimension, limits, floors)[0]
         except ValueError as error:
             raise InvalidRequestError(str(error)) from error
 

@@ -73,6 +73,7 @@ def _divide_batch(batch: QueryBatch, part_count: int) -> list[QueryBatch]:
             vectors=batch.vectors[start * row_size : stop * row_size],
             limits=batch.limits[start:stop],
             identifiers=batch.identifiers if stop == row_count else (),
+            floors=batch.slice_floors(start, stop),
         )
         for start, stop in pairwise([*sorted(starts), row_count])
     ]

@@ -7,15 +7,16 @@ from dataclasses import dataclass
 from functools import partial
 
 import msgspec
+from msgspec.structs import replace
 
 from tenbridge.clock import read_clock
 from tenbridge.config import SiteEntry
 from tenbridge.errors import TenbridgeError
-from tenbridge.index.hits import merge_hit_blocks, select_hits
+from tenbridge.index.hits import compute_score_floors, merge_hit_blocks, select_hits
 from tenbridge.node.hit_documents import limit_documents
 from tenbridge.node.search_local import STALL_S, LocalSearcher, SearchPlan
 from tenbridge.protocol.documents import read_document_id
-from tenbridge.protocol.search import SEARCH_SHARDS, SearchCounters, ShardRequest, ShardResult
+from tenbridge.protocol.search import SEARCH_SHARDS, QueryBatch, SearchCounters, ShardRequest, ShardResult
 from tenbridge.search.driver import FanoutTimer, create_peer_target
 from tenbridge.search.hedging import Attempt, AttemptKind, Fanout, classify_error, combine_reasons
 from tenbridge.search.latency_ranking import LatencyRanking
@@ -161,7 +162,7 @@ class SiteSearch:
         elif kind is not AttemptKind.FIRST:
             context.counters.shard_failovers += len(attempt.units)
         request = ShardRequest(
-            self._request.batch,
+            self._create_batch(),
             [self._request.shards[unit] for unit in attempt.units],
             self._request.is_own_site,
             is_hedge=kind is AttemptKind.HEDGE,
@@ -188,6 +189,13 @@ class SiteSearch:
                 self._deadline - attempt.send_time,
                 partial(self._handle_reply, attempt),
             )
+
+    def _create_batch(self) -> QueryBatch:
+        """The hits of the shards that have answered spare the others most of their work."""
+        batch = self._request.batch
+        if not (self._results and self._results[0].block) or batch.options.selection is not None:
+            return batch
+        return replace(batch, floors=compute_score_floors(self._results[0].block, batch.limits))
 
     def _start_local_search(
         self, attempt: Attempt, request: ShardRequest, stalled_shards: Collection[int]

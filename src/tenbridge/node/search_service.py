@@ -105,6 +105,8 @@ class SearchService:
 
     def _search_site(self, call: IncomingCall, site_request: SiteRequest, is_group: bool = False) -> None:
         batch = site_request.batch
+        if batch.floors:
+            raise InvalidRequestError("floors must be empty in a gateway's batch")
         if site_request.record is not None:
             self._control.offer_record(site_request.record)
         # Shard 0 alone decides whether the site has retired a version, so a version probe asks only it.
@@ -266,7 +268,7 @@ class SearchService:
                     SiteReply(
                         version,
                         block,
-                        cast(list[Document], documents),
+                        cast("list[Document]", documents),
                         failure,
                         result.record,
                         result.is_withheld,

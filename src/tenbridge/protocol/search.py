@@ -47,6 +47,8 @@ class QueryBatch(Struct, frozen=True, array_like=True, gc=False):
 
     The last `len(identifiers)` rows repeat the queries that hold identifiers. Their hits contain one of them.
 
+    Between a site's nodes, `floors` may hold a float32 per row, below which a hit cannot survive the merge.
+
     A batch without queries is a version probe. It succeeds at a site that has not retired `version`.
     """
 
@@ -56,10 +58,14 @@ class QueryBatch(Struct, frozen=True, array_like=True, gc=False):
     limits: Annotated[tuple[Annotated[int, Meta(ge=1, le=MAX_K)], ...], Meta(max_length=MAX_BATCH_ROWS)]
     options: SearchOptions
     identifiers: tuple[_Hashes, ...] = ()
+    floors: bytes = b""
 
     @property
     def query_count(self) -> int:
         return len(self.limits) - len(self.identifiers)
+
+    def slice_floors(self, start: int, stop: int) -> bytes:
+        return self.floors[4 * start : 4 * stop]
 
 
 class SiteRequest(Struct, frozen=True, array_like=True, gc=False):

@@ -18,6 +18,8 @@ from tenbridge.search.sites import SiteRoutes
 
 # A row that most replicas lack was probably removed, so a silent replica is awaited only for this long.
 MINORITY_TIMEOUT_S = 0.03
+# The part of the engine's deadline margin that a partial answer may spend on its documents.
+FETCH_GRACE_S = 0.035
 
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -38,7 +40,7 @@ class DocumentFetch:
     ) -> None:
         self._finished = asyncio.Event()
         self._routes = routes
-        self._documents = documents
+        self.documents = documents
         self._deadline = deadline
         self._missing_rows: defaultdict[int, dict[str, int]] = defaultdict(dict)
         for document_id, (shard, row) in rows.items():
@@ -56,7 +58,7 @@ class DocumentFetch:
 
     def _start_fanout(self, now: float) -> None:
         self._shards = [shard for shard, rows in self._missing_rows.items() if rows]
-        self._initial_count = len(self._documents)
+        self._initial_count = len(self.documents)
         self._incomplete_reply_counts = [0] * len(self._shards)
         self._minority_deadline = math.inf
         routes = [self._routes.row_routes[shard] for shard in self._shards]
@@ -82,7 +84,7 @@ class DocumentFetch:
         for unit in attempt.units:
             rows = self._missing_rows[self._shards[unit]]
             for document_id in rows.keys() & received.keys():
-                self._documents[document_id] = received[document_id]
+                self.documents[document_id] = received[document_id]
                 del rows[document_id]
             if not rows:
                 complete_units.append(unit)
@@ -101,7 +103,7 @@ class DocumentFetch:
 
     def _end_fanout(self, now: float) -> None:
         self._fanout.cancel()
-        if any(self._missing_rows.values()) and len(self._documents) > self._initial_count:
+        if any(self._missing_rows.values()) and len(self.documents) > self._initial_count:
             # The replies may have been at their size limit.
             self._start_fanout(now)
         if not self._fanout.pending:

@@ -26,6 +26,7 @@ from tenbridge.protocol.versions import RolloutRecord
 from tenbridge.rollout.quorums import compute_required
 from tenbridge.search.admission import AdmissionController
 from tenbridge.search.batching import Batcher, compute_window_limit
+from tenbridge.search.depths import DepthPolicy
 from tenbridge.search.metrics import SearchMetrics
 from tenbridge.search.scatter import Outcome, RankedId, Scatter, ScatterContext, Waiter, create_probe
 from tenbridge.search.sites import SiteRoutes
@@ -60,9 +61,13 @@ _PLAIN_SCOPES = (_Scope(SearchOptions(exact=False)), _Scope(SearchOptions(exact=
 
 @dataclass(slots=True)
 class _Query:
-    """`identifier_index` is the position in the batch of the query's search for its `identifiers`."""
+    """`depth` is the number of hits asked of each site.
+
+    `identifier_index` is the position in the batch of the query's search for its `identifiers`.
+    """
 
     request: SearchRequest
+    depth: int
     origin: QueryOrigin | None
     deadline: float
     identifiers: tuple[int, ...]
@@ -126,6 +131,7 @@ class SearchEngine:
         self.create_routes(network, consortium)
         tasks.repeat(lambda: self.routes.ping_entry_nodes(), 0.1, "ping entry nodes")
         self._admission = AdmissionController()
+        self._depths = DepthPolicy()
         self._exact_slots = asyncio.Semaphore(MAX_RUNNING_EXACT_QUERIES)
         self._exact_query_count = 0
         self._version_waiter_count = 0
@@ -206,23 +212,27 @@ class SearchEngine:
         has_waited: bool = False,
     ) -> SearchResult:
         scope, identifiers = _create_scope(request), hash_identifiers(request.query)
+        depth, may_halve = request.k, scope is _PLAIN_SCOPES[False] and request.timeout_ms is None
+        if may_halve and (record := self._versions.record) is not None:
+            depth = self._depths.choose_depth(request.k, len(record.members))
         while True:
             await self._wait_for_model(request.min_version or 0, deadline)
             future = asyncio.get_running_loop().create_future()
-            query = _Query(request, origin, deadline, identifiers, future, needs_documents)
+            query = _Query(request, depth, origin, deadline, identifiers, future, needs_documents)
             if (batcher := self._batchers.get(scope)) is None:
                 batcher = self._batchers[scope] = Batcher(partial(self._dispatch_transient_batch, scope))
             batcher.add_item(
-                query, 2 * request.k if identifiers else request.k, self._admission.in_flight_count > 1
+                query, depth + request.k if identifiers else depth, self._admission.in_flight_count > 1
             )
             if has_waited:
                 batcher.end_window()
             if (answer := await query.future) is not None:
-                break
+                outcome, index = answer
+                self._check_coverage(outcome, scope.sites, request.min_coverage)
+                if not may_halve or self._depths.check_hits(outcome.hits[index], request.k, depth):
+                    break
             self._metrics.reruns.inc()
-            has_waited = True
-        outcome, index = answer
-        self._check_coverage(outcome, scope.sites, request.min_coverage)
+            depth, may_halve, has_waited = request.k, False, True
         version = outcome.record.active.version
         if not await self._wait_for_release(version, deadline):
             raise VersionNotReadyError(
@@ -304,7 +314,7 @@ class SearchEngine:
     def _probe_sites(
         self, record: RolloutRecord, deadline: float
     ) -> "asyncio.Future[tuple[Outcome, int] | None]":
-        waiter = Waiter(0, record.required, deadline, asyncio.get_running_loop().create_future())
+        waiter = Waiter(0, 0, record.required, deadline, asyncio.get_running_loop().create_future())
         Scatter(self._contexts[False], record, create_probe(record), [waiter]).start()
         return waiter.future
 
@@ -350,6 +360,7 @@ class SearchEngine:
         waiters = [
             Waiter(
                 index,
+                each.request.k,
                 probe_count + self._count_required_sites(record, sites, each.request.min_coverage),
                 each.deadline,
                 each.future,
@@ -375,7 +386,7 @@ def _create_batch(
     record: RolloutRecord, options: SearchOptions, queries: list[_Query], vectors: NDArray[np.float32]
 ) -> QueryBatch:
     """A query with identifiers is in the batch twice, so that one fan-out yields both of its lists."""
-    content, limits, identifiers = vectors.tobytes(), [query.request.k for query in queries], []
+    content, limits, identifiers = vectors.tobytes(), [query.depth for query in queries], []
     for index, query in enumerate(queries):
         if query.identifiers:
             query.identifier_index = len(limits)

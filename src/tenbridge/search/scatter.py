@@ -1,6 +1,7 @@
 """The gateway's level of the scatter-gather: one batch, the same bytes to one node of every member site."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -11,12 +12,12 @@ from msgspec.structs import replace
 
 from tenbridge.clock import read_clock
 from tenbridge.errors import CorruptionError, TenbridgeError
-from tenbridge.index.hits import check_hit_block, select_hits
+from tenbridge.index.hits import check_hit_block, find_hit_rows, select_hits
 from tenbridge.protocol.api import Coverage, MissingReason, MissingSite
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.search import SEARCH_SITE, QueryBatch, SearchOptions, SiteReply, SiteRequest
 from tenbridge.protocol.versions import RolloutRecord, Signed
-from tenbridge.search.document_fetch import DocumentFetch
+from tenbridge.search.document_fetch import FETCH_GRACE_S, DocumentFetch
 from tenbridge.search.driver import FanoutTimer
 from tenbridge.search.hedging import Attempt, AttemptKind, Fanout, classify_error, combine_reasons
 from tenbridge.search.metrics import SearchMetrics
@@ -35,6 +36,8 @@ GRACE_FRACTION = 0.1
 MIN_SITES_FOR_LATE_DOCUMENTS = 3
 # With less time, the margin between a partial answer and the client's deadline is too short for that request.
 MIN_LATE_DOCUMENTS_TIMEOUT_S = 0.8
+# A query that asked for part of its list is then repeated in full, while it has the time for that.
+MAX_PARTIAL_DEPTH_WAIT_S = 0.4
 
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -44,14 +47,13 @@ RankedId = tuple[int, str, float]
 
 @dataclass(slots=True)
 class Outcome:
-    """`hits` holds up to `limits[i]` hits for query i of the batch. `documents` is keyed by site and id.
+    """`hits` holds a list for each query of the batch. `documents` is keyed by site and id.
 
     `missing_probes` are the sites outside a site filter that have not confirmed the version. All other
     fields describe the searched sites. `deadline` is the batch's latest.
     """
 
     record: RolloutRecord
-    limits: Sequence[int]
     hits: list[list[RankedId]]
     covered_sites: list[str]
     documents: dict[str, dict[str, Document]]
@@ -64,12 +66,28 @@ class Outcome:
     # Shared by the batch's queries that lack a document of the own site.
     document_fetch: DocumentFetch | None = None
 
+    def start_document_fetch(self, routes: SiteRoutes, own_site: str) -> DocumentFetch | None:
+        """Start reading the documents that the own site's hits lack, unless none does."""
+        if self.document_fetch is None and self.own_block:
+            own_index, documents = self.covered_sites.index(own_site), self.documents.setdefault(own_site, {})
+            if (
+                ids := {hit[1] for hits in self.hits for hit in hits if hit[0] == own_index}
+                - documents.keys()
+            ):
+                rows = find_hit_rows(self.own_block, ids)
+                self.document_fetch = DocumentFetch(routes, rows, documents, self.deadline + FETCH_GRACE_S)
+        return self.document_fetch
+
 
 @dataclass(frozen=True, slots=True)
 class Waiter:
-    """One query of a batch. `future` gets the outcome and `index`, or None if the version is superseded."""
+    """One query of a batch. `future` gets the outcome and `index`, or None if it must run again.
+
+    `limit` is the length of its merged list, which may exceed the batch's limit for each site.
+    """
 
     index: int
+    limit: int
     required_site_count: int
     deadline: float
     future: "asyncio.Future[tuple[Outcome, int] | None]"
@@ -117,6 +135,10 @@ class Scatter:
         self._record = record
         self._batch = batch
         self._waiters = waiters
+        self._limits = list(batch.limits)
+        for waiter in waiters if batch.limits else ():
+            self._limits[waiter.index] = waiter.limit
+        self._document_fetch: DocumentFetch | None = None
         self._report_covered = report_covered
         self._sites = sorted(record.members)
         self._probed_units: frozenset[int] = frozenset(
@@ -260,6 +282,16 @@ class Scatter:
             self._report_covered(now)
         if self._is_timed and self._is_ordinary:
             self._context.routes.pacer.record_latency(now - self._start_time)
+        if self._request.omits_documents and self._context.routes.pacer.reader.interval_s:
+            asyncio.get_running_loop().call_soon(self._fetch_documents_early)
+
+    def _fetch_documents_early(self) -> None:
+        """Read them while the last sites answer, whose hits can only displace those of the own site."""
+        if not self._is_stopped:
+            with contextlib.suppress(CorruptionError):
+                self._document_fetch = self._merge_replies().start_document_fetch(
+                    self._context.routes, self._context.own_site
+                )
 
     def _needs_no_pending_site(self) -> bool:
         return len(self._replies) >= self._record.required and self._probed_units.issuperset(
@@ -283,6 +315,8 @@ class Scatter:
             for site in pending_sites:
                 if routes.get_route(site).last_success_time < self._start_time:
                     routes.overdue_times[site] = now
+        if elapsed_s >= MAX_PARTIAL_DEPTH_WAIT_S and (limits := self._batch.limits):
+            self._resolve_waiters([each for each in self._waiters if each.limit > limits[each.index]], None)
         is_stalled = all(map(routes.is_unresponsive, pending_sites))
         self._answer_waiters([waiter for waiter in self._waiters if self._is_due(waiter, now, is_stalled)])
         self._waiters = [waiter for waiter in self._waiters if not waiter.future.done()]
@@ -338,10 +372,10 @@ class Scatter:
 
     def _merge_replies(self) -> Outcome:
         sites, replies, probed_units = self._sites, self._replies, self._probed_units
-        limits, selection = self._batch.limits, self._batch.options.selection
+        limits, selection = self._limits, self._batch.options.selection
         if selection is not None and selection.group_by_case:
             # A site lists a case at most once per shard, so this many hits hold the best k cases.
-            limits = tuple(limit * self._context.max_shard_count for limit in limits)
+            limits = [limit * self._context.max_shard_count for limit in limits]
         units = sorted(replies.keys() - probed_units if probed_units else replies)
         covered_sites = [sites[unit] for unit in units]
         hits = select_hits([replies[unit].block for unit in units], limits) if units and limits else []
@@ -354,6 +388,8 @@ class Scatter:
                 withheld_sites.append(sites[unit])
         if self._context.own_site in covered_sites:
             own_block = replies[sites.index(self._context.own_site)].block
+        if self._document_fetch is not None:
+            documents[self._context.own_site] = self._document_fetch.documents
         reasons = dict(self._fanout.failures)
         for unit in self._fanout.pending:
             reasons[unit] = combine_reasons("timeout", reasons.get(unit, "timeout"))
@@ -366,7 +402,6 @@ class Scatter:
         searched_count = len(sites) - len(probed_units)
         return Outcome(
             self._record,
-            limits,
             hits,
             covered_sites,
             documents,
@@ -376,6 +411,7 @@ class Scatter:
             missing_probes,
             withheld_sites,
             self._start_time + self._timeout_s,
+            self._document_fetch,
         )
 
     def _drop_corrupt_replies(self) -> None:

@@ -97,7 +97,11 @@ class TermScan:
         vectors = batch.vectors
         if self.selection is None:
             snapshots = self.snapshots
-            blocks = [self.ordinary_scan.search(vectors[: count * size], limits[:count])]
+            blocks = [
+                self.ordinary_scan.search(
+                    vectors[: count * size], limits[:count], batch.slice_floors(0, count)
+                )
+            ]
         else:
             snapshots = self._apply_selection(self.selection)
             rows = [vectors[start : start + size] for start in range(0, count * size, size)]

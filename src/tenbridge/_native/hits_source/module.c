@@ -59,7 +59,8 @@ static bool has_valid_id(const Hit *hit) {
 }
 
 /* Returns the first defect, or NULL. A negative `expected_query_count` accepts any count. */
-static const char *find_defect(const char *position, const char *end, Py_ssize_t expected_query_count) {
+static inline const char *find_defect(const char *position, const char *end, Py_ssize_t expected_query_count,
+                                      bool checks_hits) {
     if (end - position < 4) return "query_count is truncated";
     uint32_t query_count = read_count(&position);
     if (expected_query_count >= 0 && query_count != expected_query_count) return "query_count differs";
@@ -73,6 +74,7 @@ static const char *find_defect(const char *position, const char *end, Py_ssize_t
             memcpy(&header, position, sizeof header);
             if ((size_t)(end - position) < sizeof header + header.id_length) return "an id is truncated";
             Hit hit = read_hit(&position);
+            if (!checks_hits) continue;
             if (!isfinite(header.score)) return "a score is not finite";
             if (is_ranked_before(&hit, &previous)) return "hits are out of order";
             if (!has_valid_id(&hit)) return "an id is not UTF-8";
@@ -82,11 +84,12 @@ static const char *find_defect(const char *position, const char *end, Py_ssize_t
     return position == end ? NULL : "bytes follow the last query";
 }
 
-static bool validate_block(PyObject *block, Py_ssize_t query_count) {
+/* Without `checks_hits`, only the counts and lengths are verified, which suffices to iterate safely. */
+static bool validate_block(PyObject *block, Py_ssize_t query_count, bool checks_hits) {
     char *content;
     Py_ssize_t size;
     if (PyBytes_AsStringAndSize(block, &content, &size) < 0) return false;
-    const char *defect = find_defect(content, content + size, query_count);
+    const char *defect = find_defect(content, content + size, query_count, checks_hits);
     if (defect) PyErr_Format(PyExc_ValueError, "hit block with size=%zd is malformed: %s", size, defect);
     return !defect;
 }
@@ -115,7 +118,7 @@ static bool open_merge(Merge *merge, PyObject *arguments) {
     }
     for (Py_ssize_t i = 0; i < merge->block_count; i++) {
         PyObject *block = PyTuple_GET_ITEM(merge->blocks, i);
-        if (!validate_block(block, merge->query_count)) return false;
+        if (!validate_block(block, merge->query_count, true)) return false;
         merge->cursors[i].position = PyBytes_AS_STRING(block) + sizeof(uint32_t);
         merge->total_size += PyBytes_GET_SIZE(block);
     }
@@ -168,13 +171,23 @@ static PyObject *write_merged_block(Merge *merge) {
     return block;
 }
 
+static PyObject *create_hit_tuple(Py_ssize_t block_index, const Hit *hit) {
+    PyObject *index = PyLong_FromSsize_t(block_index);
+    PyObject *id = index ? PyUnicode_DecodeUTF8(hit->id, hit->header.id_length, NULL) : NULL;
+    PyObject *score = id ? PyFloat_FromDouble(hit->header.score) : NULL;
+    PyObject *tuple = score ? PyTuple_Pack(3, index, id, score) : NULL;
+    Py_XDECREF(index);
+    Py_XDECREF(id);
+    Py_XDECREF(score);
+    return tuple;
+}
+
 static PyObject *select_query_hits(Merge *merge, Py_ssize_t query) {
     Py_ssize_t hit_count = start_query(merge, query);
     PyObject *hits = hit_count < 0 ? NULL : PyList_New(hit_count);
     for (Py_ssize_t i = 0; hits && i < hit_count; i++) {
         Cursor *best = find_best_cursor(merge, false);
-        PyObject *hit = Py_BuildValue("ns#f", best - merge->cursors, best->hit.id,
-                                      (Py_ssize_t)best->hit.header.id_length, best->hit.header.score);
+        PyObject *hit = create_hit_tuple(best - merge->cursors, &best->hit);
         if (hit) PyList_SET_ITEM(hits, i, hit);
         else Py_CLEAR(hits);
         advance_cursor(best);
@@ -202,7 +215,7 @@ static PyObject *select_hits(PyObject *Py_UNUSED(module), PyObject *arguments) {
 }
 
 static PyObject *list_rows(PyObject *Py_UNUSED(module), PyObject *block) {
-    if (!validate_block(block, -1)) return NULL;
+    if (!validate_block(block, -1, false)) return NULL;
     PyObject *rows = PyList_New(0);
     const char *position = PyBytes_AS_STRING(block);
     for (uint32_t query_count = read_count(&position); rows && query_count; query_count--) {
@@ -216,8 +229,54 @@ static PyObject *list_rows(PyObject *Py_UNUSED(module), PyObject *block) {
     return rows;
 }
 
+/* Returns false with an exception set. */
+static bool add_row_if_listed(PyObject *rows, PyObject *ids, Hit hit) {
+    PyObject *id = PyUnicode_DecodeUTF8(hit.id, hit.header.id_length, NULL), *row = NULL;
+    int status = id ? PySet_Contains(ids, id) : -1;
+    if (status == 1) {
+        row = Py_BuildValue("HI", hit.header.shard, hit.header.row);
+        status = row ? PyDict_SetItem(rows, id, row) : -1;
+    }
+    Py_XDECREF(id);
+    Py_XDECREF(row);
+    return status == 0;
+}
+
+static PyObject *find_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    PyObject *block, *ids;
+    if (!PyArg_ParseTuple(arguments, "OO!", &block, &PySet_Type, &ids) || !validate_block(block, -1, false))
+        return NULL;
+    PyObject *rows = PyDict_New();
+    const char *position = PyBytes_AS_STRING(block);
+    for (uint32_t query_count = read_count(&position); rows && query_count; query_count--)
+        for (uint32_t hit_count = read_count(&position); rows && hit_count; hit_count--)
+            if (!add_row_if_listed(rows, ids, read_hit(&position))) Py_CLEAR(rows);
+    return rows;
+}
+
+static PyObject *compute_floors(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    PyObject *block, *limits;
+    if (!PyArg_ParseTuple(arguments, "OO!", &block, &PyTuple_Type, &limits) ||
+        !validate_block(block, PyTuple_GET_SIZE(limits), false))
+        return NULL;
+    const char *position = PyBytes_AS_STRING(block);
+    uint32_t query_count = read_count(&position);
+    PyObject *floors = PyBytes_FromStringAndSize(NULL, query_count * sizeof(float));
+    for (uint32_t query = 0; floors && query < query_count; query++) {
+        size_t limit = PyLong_AsSize_t(PyTuple_GET_ITEM(limits, query));
+        float floor = -INFINITY;
+        for (size_t rank = 1, hit_count = read_count(&position); rank <= hit_count; rank++) {
+            float score = read_hit(&position).header.score;
+            if (rank == limit) floor = score;
+        }
+        memcpy(PyBytes_AS_STRING(floors) + query * sizeof floor, &floor, sizeof floor);
+        if (PyErr_Occurred()) Py_CLEAR(floors);
+    }
+    return floors;
+}
+
 static PyObject *list_offsets(PyObject *Py_UNUSED(module), PyObject *block) {
-    if (!validate_block(block, -1)) return NULL;
+    if (!validate_block(block, -1, false)) return NULL;
     const char *start = PyBytes_AS_STRING(block), *position = start;
     Py_ssize_t query_count = read_count(&position);
     PyObject *offsets = PyList_New(query_count + 1);
@@ -232,7 +291,7 @@ static PyObject *list_offsets(PyObject *Py_UNUSED(module), PyObject *block) {
 }
 
 static PyObject *clear_rows(PyObject *Py_UNUSED(module), PyObject *block) {
-    if (!validate_block(block, -1)) return NULL;
+    if (!validate_block(block, -1, false)) return NULL;
     PyObject *result = PyBytes_FromStringAndSize(NULL, PyBytes_GET_SIZE(block));
     if (!result) return NULL;
     const char *position = PyBytes_AS_STRING(block);
@@ -251,7 +310,7 @@ static PyObject *clear_rows(PyObject *Py_UNUSED(module), PyObject *block) {
 static PyObject *check_block(PyObject *Py_UNUSED(module), PyObject *arguments) {
     PyObject *block;
     Py_ssize_t query_count;
-    if (!PyArg_ParseTuple(arguments, "On", &block, &query_count) || !validate_block(block, query_count))
+    if (!PyArg_ParseTuple(arguments, "On", &block, &query_count) || !validate_block(block, query_count, true))
         return NULL;
     Py_RETURN_NONE;
 }
@@ -260,6 +319,8 @@ static PyMethodDef methods[] = {
     {"merge_blocks", merge_blocks, METH_VARARGS, NULL},
     {"select_hits", select_hits, METH_VARARGS, NULL},
     {"list_rows", list_rows, METH_O, NULL},
+    {"find_rows", find_rows, METH_VARARGS, NULL},
+    {"compute_floors", compute_floors, METH_VARARGS, NULL},
     {"list_offsets", list_offsets, METH_O, NULL},
     {"clear_rows", clear_rows, METH_O, NULL},
     {"check_block", check_block, METH_VARARGS, NULL},

@@ -115,8 +115,7 @@ static void start_probe(Probe *probe, Ranking *ranking, const Segment *segment,
 /* The score that a centered vector must reach. Under a zero query all rows tie, so any k of them suffice. */
 static float get_threshold(const Probe *probe) {
     const Ranking *ranking = probe->ranking;
-    if (ranking->count < ranking->limit) return -INFINITY;
-    if (probe->inverse_norm == 0) return INFINITY;
+    if (probe->inverse_norm == 0) return ranking->count < ranking->limit ? -INFINITY : INFINITY;
     return ranking->threshold * probe->inverse_norm - probe->mean_score;
 }
 
