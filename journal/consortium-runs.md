@@ -3,6 +3,77 @@
 Every run is listed, and each was made once. Current figures are in
 [performance-consortium.md](../docs/performance-consortium.md).
 
+## Third series: faults with ten sites on commit b2d9a5c
+
+In run 32, sites were listed as missing while a node caught up. The [fix](catching-up.md) had run on one machine only.
+
+32 virtual machines with 51 vCPUs (AMD EPYC; 4 GiB per vCPU), seed 2, and 4M documents in ten sites of 1,093,327 to 72,888.
+Each site has three nodes, on machines of 2 vCPUs at sites 0-4 and 1 at sites 5-9. Site 0 has gateways with nodes 1 and 2, and
+the others one with node 1. The coordinator has 2 vCPUs and the driver 4. Sites `i` and `i + 5` share one of five zones, with round
+trips of 5 ms (two pairs of zones), 18 ms (three) and 30 ms (five). The driver has no added delay. Tunnels and shared hosts are as in
+the first series. Ten sites are the fewest with which the default `min_coverage` tolerates a missing one.
+
+**There was one coordinator on SQLite, not the planned three on etcd**, because the machines had no etcd binary. So this series
+tests a coordinator's crash and restart, and no failover. A first set of machines was released unused, because the prepared files
+had not reached it. The series took 11.2 core-hours, 1.0 of them for that attempt.
+
+```sh
+DATASET="--profile consortium --sites 10 --documents 4000000"
+python -m benchmarks.provision $DATASET --hosts hosts.txt --directory p --nodes-per-site 3 \
+    --max-gateway-share 0.2 --coordinators 1 --data-directory DATA_DIRECTORY
+DATASET="$DATASET --seed 2 --rounds 5 --cluster-file p/cluster.json"
+RUN="python -m benchmarks.run $DATASET --directory d --at-sites"
+$RUN --prepare-only
+python -m benchmarks.remote load $DATASET --site SITE --part PART --jobs 2      # each node's host
+$RUN --rate 800 --no-migration --min-duration 20                               # run 33
+$RUN --rate 1000 --min-duration 230 --migration-timeout 330 --load-processes 2  # run 34
+$RUN --rate 1000 --migration-timeout 200 --load-processes 2                     # run 35
+python -m benchmarks.remote report --run-directory COPY/runs/NNNN --jobs 4
+```
+
+The servers had the environment of their systemd units and `TENBRIDGE_STALL_FRACTION=0.01`, and `monitor` ran beside them. The five
+rounds took 8 to 10 s each, and the load about 42 s. `d` was copied after each run, so that the driver could compute each ground
+truth with that run's write history after the servers' machines were released. CPU is the sum of the usage files over each window;
+run 34 lacks the 5 s of the destroyed machine.
+
+| Run | Window | Queries/s | Responses | p50 / p99 / p99.9, ms | Misses | Recall@10 / @100 | CPU ms per query: nodes + gateways + workers | Busy vCPUs in the servers | Extra site requests |
+|---|---|---|---|---|---|---|---|---|---|
+| 33 | 20 s, no migration | 800 | 18,473 | 64 / 107 / 127 | 0 | 0.989 / 0.999 | 3.5 + 2.6 + 0 | 5.0 | 1.7% |
+| 34 | 230 s, migration and faults | 1,000 | 235,455 | 67 / - / - | 20,586 of 230,194 | 0.991 / 0.999 | 4.1 + 2.5 + 1.2 | 7.8 | 2.0% |
+| 35 | 99 s, migration | 1,000 | 101,528 | 66 / 121 / 182 | 0 | 0.987 / 0.997 | 4.5 + 2.5 + 2.8 | 9.8 | 2.0% |
+
+Responses include the warm-up and the probes. **No run broke a promise** or had a failed write, and the largest score error was 0.0001.
+All miss the p99 limit. Run 35 committed at 11.6 s and cut over at 93 s: 13,400 documents/s at site 0. Its p99 was 170 ms in the
+10 s with the commit, and 114 ms around the cutover.
+
+### Run 34: faults during a migration
+
+The data directories were on a volume that drops unsynced writes at a power loss. No fault hit a gateway's machine, except the partition.
+
+| Time | Event | Effect | p50 / p99 until the next event, ms |
+|---|---|---|---|
+| 4.6 s | The machine of site 0's node 0, its entry node, is destroyed during the round. | No site was listed. The mask phase waited 10 s for site 0, and the round committed version 7 without it at 17.8 s. A gateway of site 0 failed once to load the new weights. | 66 / 118 |
+| 48 s | An empty machine serves in its place, with the same kit. | No site was listed. It had eight snapshots at 65 s, the active index at 68 s and the new one at 132.6 s. | 68 / 218 up to 60 s, then 66 / 118 |
+| 88-90 s | Power loss on node 0 of sites 1, 2 and 3, and node 2 of site 4 | No site was listed. | 67 / 119 |
+| 120-121 s | Those four start again. | No site was listed. | 66 / 113 |
+| 132.9 s | The cutover. The coordinator gets SIGKILL within 0.1 s, just after it has recorded the retirement. | No site was listed. It was restarted at 143 s and led at 146 s. | 64 / 104 |
+| 141-161 s | Site 7 is cut off from the other sites and the coordinator. | **It was listed from 140.8 to 161.6 s**: 5,683 `timeout`, 14,387 `unreachable`. Its own users got 903 responses with status 503 up to 162.9 s, and three with 429 at 163.8 s. | See below |
+| 170-230 s | No fault | | 66 / 113 |
+
+Site 7 is the only site that a response with status 200 listed. Its own gateway's refusals list the other nine. No query was a
+miss before 140.7 s, and p50 / p99 was 66 / 124 ms up to then.
+
+For the other sites' users, the partition raised p50 to 317 ms in its first full second, with a maximum of 806 ms, and to about 115 ms
+for five more. It returned to 67 ms when the reason changed from `timeout` to `unreachable`. The three responses with status 429 name
+an admission limit of 29 searches at site 7's gateway. The slowest 0.1% of the puts took 7.5 s or more.
+
+The report's activation time of 146 s is when the driver could ask the coordinator again. The cutover followed the replaced node's
+index by 0.3 s, and came 40 s later than in run 35.
+
+**The run does not repeat the load of run 32.** While the replacement copied its snapshots, its peers' machines were 65% to 71% busy,
+against 99% for one of them there. One peer reached 97% between 100 and 120 s, without a listing. The code before the fix was not run
+in this topology; at the same rate, run 15 had one listing of 2 s.
+
 ## Second series: 4M and 40M on the present scan and model
 
 124 virtual machines with 290 vCPUs (AMD EPYC; 4 GiB per vCPU), seed 2, the same zones and tunnels as in the first series.
@@ -256,9 +327,8 @@ cut off from the other sites and the coordinators for 12 s.
 
 ## Open
 
-- A busy site can be listed as missing while its first node catches up after a replacement or a restart (run 32). The
-  `version_not_ready` listings suggest that searches reach that node before it has an index.
-- `benchmarks.remote report` does not check that the truth files answer its own run's request.
+- Run 32's listings of sites with a node that was catching up did not recur in run 34. The present code has not run that scenario
+  with saturated peers, with 40 sites, or with three coordinators on separate machines.
 - No run met the p99 limit of 100 ms. A paused entry node 30 ms away costs two round trips and the 20 ms allowance before
   the driver's hop, the batch window and the scan. Only duplicate first requests to distant sites would avoid that.
 - Hedges grow with the load, to 9% more site requests at 3,000 queries/s. The allowance ignores what a batch asks for, so
