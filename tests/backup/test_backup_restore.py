@@ -6,7 +6,8 @@ from pathlib import Path
 
 import pytest
 
-from tenbridge.errors import CorruptionError, InvalidRequestError, PermissionDeniedError
+from tenbridge.errors import ConflictError, CorruptionError, InvalidRequestError, PermissionDeniedError
+from tenbridge.protocol.backup import BackupSummary
 from tenbridge.storage.shard_state import ShardState
 from tests.process.support import get_data_directory
 from tests.support import LocalCluster
@@ -180,3 +181,12 @@ def test_policy_survives_the_loss_of_shard_0_on_the_other_nodes(start_cluster):
     assert cluster.wait_until(lambda: analyst.search("a file").hits)
     admin.change_policy(block_sites=["site-01"])
     assert analyst.search("a file").hits == []
+
+
+def test_a_file_created_during_the_backup_is_kept(cluster, tmp_path, monkeypatch):
+    path = tmp_path / "backup"
+    monkeypatch.setattr(BackupSummary, "add_page", lambda *_: path.write_text("another file"))
+    with pytest.raises(ConflictError, match="already exists"):
+        cluster.create_client("site-00", "admin").create_backup(path)
+    assert path.read_text() == "another file"
+    assert not list(tmp_path.glob("*.partial"))

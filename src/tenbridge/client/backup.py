@@ -13,11 +13,15 @@ from tenbridge.protocol import backup
 from tenbridge.protocol.backup import BackupSummary, ModelPart, RestoreResponse, ShardEntries
 
 
+def _require_new_path(path: Path) -> None:
+    if path.exists():
+        raise ConflictError(f"path={path} already exists")
+
+
 def create_backup(session: Session, /, path: str | os.PathLike[str]) -> Operation[BackupSummary]:
     """Write a backup of the client's site. `path` must be new, and appears only once it is complete."""
     destination = Path(path).absolute()
-    if destination.exists():
-        raise ConflictError(f"path={destination} already exists")
+    _require_new_path(destination)
     summary = BackupSummary()
     descriptor, temporary_name = tempfile.mkstemp(".partial", f"{destination.name}.", destination.parent)
     try:
@@ -31,6 +35,7 @@ def create_backup(session: Session, /, path: str | os.PathLike[str]) -> Operatio
                 query = page.next_cursor and urlencode({"cursor": page.next_cursor})
             file.flush()
             os.fsync(descriptor)
+        _require_new_path(destination)
         Path(temporary_name).rename(destination)
         sync_path(destination.parent)
     finally:
