@@ -94,8 +94,11 @@ class VersionSlots:
         if not dimensions:
             return
         for sha256 in indexes.keys() - dimensions.keys():
-            indexes.pop(sha256).close()
+            retired = [indexes.pop(sha256)]
+            retired[0].close()
             self._shards.report_change()
+            # Dropping the last reference unmaps the files, which takes up to seconds for a large index.
+            await asyncio.to_thread(retired.clear)
         retired_paths = [path for path in self.directory.iterdir() if path.name not in dimensions]
         retired_paths.sort(key=lambda path: path.stat().st_mtime, reverse=True)
         for path in retired_paths[max(kept_count - len(dimensions), 0) :]:
