@@ -81,5 +81,5 @@ def test_window_limit_grows_with_sites_and_shrinks_with_distance():
 
 
 def test_window_limit_grows_with_the_latency_of_slow_sites():
-    cases = [(1, 0, 0.01), (1, 0.002, 0.05), (40, 0.03, 0.02), (40, 0.03, 0.05)]
-    assert [round(compute_window_limit(*case), 4) for case in cases] == [0.01, 0.016, 0.01, 0.012]
+    cases = [(1, 0, 0.01), (1, 0.002, 0.05), (40, 0.03, 0.01), (40, 0.03, 0.05)]
+    assert [round(compute_window_limit(*case), 4) for case in cases] == [0.01, 0.024, 0.01, 0.012]

@@ -11,6 +11,7 @@ from tenbridge.protocol.documents import Document
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.search import SEARCH_SITE, QueryBatch, SearchOptions, SiteReply, SiteRequest
 from tenbridge.protocol.versions import Signed
+from tenbridge.search import shard_groups
 from tenbridge.search.driver import create_peer_target
 from tenbridge.search.hedging import AttemptKind
 from tenbridge.search.routing import create_hedge_policy
@@ -103,6 +104,24 @@ def test_one_healthy_node_per_group_is_enough(result):
     for _ in range(10):
         assert list_hit_ids(groups.search()) == ["09", "18", "17"]
     assert (AttemptKind.HEDGE if result is None else AttemptKind.FAILOVER) in groups.attempt_kinds
+
+
+def test_no_group_is_hedged_while_all_are_slow(monkeypatch):
+    monkeypatch.setattr(shard_groups, "NO_REPLY_FACTOR", 1_000)
+    groups = Groups()
+    for peer in groups.peers:
+        peer.handler = lambda _: None
+    assert isinstance(groups.search(timeout_s=0.2), DeadlineExceededError)
+    assert groups.count_requests() == [1, 1]
+
+
+def test_hedge_follows_the_reply_of_another_group(monkeypatch):
+    monkeypatch.setattr(shard_groups, "NO_REPLY_FACTOR", 1_000_000)
+    groups = Groups()
+    for peer in groups.peers[3:]:
+        peer.handler = lambda _: create_reply(1, [8]) if groups.count_requests()[1] > 1 else None
+    assert list_hit_ids(groups.search()) == ["09", "18", "05"]
+    assert AttemptKind.HEDGE in groups.attempt_kinds
 
 
 def test_failed_group_fails_the_site():

@@ -27,6 +27,8 @@ JOBS_PER_BLOCK, MIN_JOB_ROWS = 4, 512
 MAX_THROTTLED_JOB_S = 0.15
 BUSY_RATE_INTERVAL_S = 2.0
 MAX_BUSY_DELAY_S = 3.0
+# A backfill that cannot make up for a delay waits only this long for a burst to pass.
+MAX_BURST_S = 0.1
 # Further jobs are read and transferred while the worker's threads are busy.
 JOBS_IN_FLIGHT = EMBED_JOB_THREAD_COUNT + 2
 # A build never takes the last of the disk from the log and the document store.
@@ -113,9 +115,10 @@ class RowEmbedder:
         self._next_start_time = max(self._next_start_time, earliest_time) + row_count / min(rate, busy_rate)
         start_time = self._next_start_time
         await asyncio.sleep(start_time - read_clock())
-        if is_paced:
+        if busy_rate < math.inf:
+            max_wait_s = start_time + MAX_BUSY_DELAY_S / 2 - read_clock() if is_paced else MAX_BURST_S
             async with self._burst_lock:
-                await machine_load.wait_for_free_core(start_time + MAX_BUSY_DELAY_S / 2 - read_clock())
+                await machine_load.wait_for_free_core(max_wait_s)
         return row_count
 
     def _update_busy_rate(self, sha256: str) -> float:

@@ -13,6 +13,7 @@ from tenbridge.node.shards import LocalShards
 from tenbridge.protocol.documents import EncodedDocument, decode_document
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.terms.release import release_document
+from tenbridge.terms.scan import MAX_RESIDENT_ROWS
 from tenbridge.transport.network import IncomingCall
 
 DOCUMENT_READ_S = 20e-6
@@ -76,7 +77,8 @@ def answer_row_read(shards: LocalShards, call: IncomingCall, rows_by_shard: dict
         if now < (replica := shards.get_replica(shard)).log.lease.granted_expiry:
             readers[shard] = replica.state.store.read_live_records
     documents = _read_in_steps(rows_by_shard, readers)
-    if sum(map(len, rows_by_shard.values())) <= DOCUMENTS_PER_READ:
+    is_resident = sum([replica.rows.row_count for replica in shards.replicas.values()]) <= MAX_RESIDENT_ROWS
+    if is_resident and sum(map(len, rows_by_shard.values())) <= DOCUMENTS_PER_READ:
         call.reply(limit_documents(documents))
     else:
         call.answer_in_task(partial(asyncio.to_thread, limit_documents, documents))

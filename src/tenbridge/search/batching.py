@@ -14,10 +14,9 @@ MAX_WINDOW_LIMIT_S = 0.054
 WINDOW_LIMIT_PER_SITE_S = 0.00135
 # A hedge at the farthest site costs more than one round trip.
 ROUND_TRIP_FACTOR = 1.5
-# However few the sites are, a window may take half of their latency, up to this (journal/site-profile.md).
-SLOW_SITE_WINDOW_LIMIT_S = 0.012
-# Nearby sites leave room for a window as long as their latency, up to this less the round trip.
-NEARBY_SITE_WINDOW_LIMIT_S = 0.018
+# However few the sites are, a window may be as long as their latency, up to the first value less the round
+# trip, or to the second (journal/site-profile.md).
+NEARBY_SITE_WINDOW_LIMIT_S, DISTANT_SITE_WINDOW_LIMIT_S = 0.026, 0.012
 # The window follows the latency of the sites, as far as it exceeds that of an idle consortium.
 IDLE_LATENCY_S = 0.002
 WINDOW_PER_LATENCY = 2.5
@@ -33,9 +32,8 @@ _MIN_TIMER_S = 0.001
 def compute_window_limit(site_count: int, round_trip_s: float, latency_s: float = 0.0) -> float:
     """Waiting saves more with more sites, and the round trip to the farthest takes from the same latency."""
     limit_s = min(site_count * WINDOW_LIMIT_PER_SITE_S, MAX_WINDOW_LIMIT_S - ROUND_TRIP_FACTOR * round_trip_s)
-    slow_limit_s = min(latency_s / 2, SLOW_SITE_WINDOW_LIMIT_S)
-    nearby_limit_s = min(latency_s, NEARBY_SITE_WINDOW_LIMIT_S - round_trip_s)
-    return max(limit_s, slow_limit_s, nearby_limit_s, MIN_WINDOW_LIMIT_S)
+    latency_limit_s = max(NEARBY_SITE_WINDOW_LIMIT_S - round_trip_s, DISTANT_SITE_WINDOW_LIMIT_S)
+    return max(limit_s, min(latency_s, latency_limit_s), MIN_WINDOW_LIMIT_S)
 
 
 class Batcher(Generic[ItemT]):

@@ -18,13 +18,16 @@ from tenbridge.index.hits import merge_hit_blocks
 from tenbridge.protocol.method import Method
 from tenbridge.protocol.search import SEARCH_GROUP, SiteReply, SiteRequest
 from tenbridge.search.driver import FanoutTimer
-from tenbridge.search.hedging import Attempt, AttemptKind, Fanout, classify_error
+from tenbridge.search.hedging import LATE_POLL_INTERVAL_S, Attempt, AttemptKind, Fanout, classify_error
 from tenbridge.search.latency_ranking import LatencyRanking
 from tenbridge.search.routing import HedgePolicy, Route, Target
 from tenbridge.transport.network import Peer
 
 # These hedges also replace those of the nodes, which hide the stalls of single shards.
 GROUP_HEDGE_BUDGET_RATIO, GROUP_HEDGE_BUDGET_DEPTH = 0.2, 1_024
+# The groups of a batch have equal work. While all are slow, the cause is load, which a hedge would double.
+# So a hedge waits for this multiple of the first reply's latency, or without a reply of the minimum delay.
+FIRST_REPLY_FACTOR, NO_REPLY_FACTOR = 1.6, 3
 LATENCY_SMOOTHING = 0.1
 LATENCY_DECAY = 0.998
 
@@ -124,13 +127,15 @@ class _GroupSearch:
         self._call_id = call_id
         self._body = body
         self._batch = batch = _decode_request(body).batch
-        self._deadline = read_clock() + timeout_s
+        self._start_time = read_clock()
+        self._deadline = self._start_time + timeout_s
         self._callback = callback
         self._replies: list[SiteReply] = []
         self._active_version = 0
         self._timer = FanoutTimer(self._handle_timer)
         # Shard 0 alone answers a version probe.
         routes = site.routes if batch.limits else site.routes[:1]
+        self._min_hedge_delay_s = NO_REPLY_FACTOR * site.policy.min_delay_s if len(routes) > 1 else 0.0
         self._is_timed = bool(batch.limits) and batch.options.selection is None
         self._fanout = Fanout(routes, site.policy, self, len(batch.limits), is_timed=self._is_timed)
 
@@ -178,6 +183,9 @@ class _GroupSearch:
             fanout.record_failure(attempt, units, reply.failure, now)
         elif fanout.record_success(attempt, units, now):
             self._replies.append(reply)
+            self._min_hedge_delay_s = min(
+                self._min_hedge_delay_s, FIRST_REPLY_FACTOR * (now - self._start_time)
+            )
         if failed_units := fanout.failures.keys() - fanout.pending.keys():
             self._finish(SiteReply(self._active_version, failure=fanout.failures[min(failed_units)]))
         elif not fanout.pending:
@@ -186,6 +194,8 @@ class _GroupSearch:
     def _handle_timer(self, now: float) -> None:
         if now >= self._deadline:
             self._finish(DeadlineExceededError(f"no node of a group answered: target={self._site.name}"))
+        elif now < (hedge_time := self._start_time + self._min_hedge_delay_s):
+            self._timer.schedule(min(hedge_time, now + LATE_POLL_INTERVAL_S, self._deadline), now)
         else:
             self._timer.schedule(min(self._fanout.send_hedges(now), self._deadline), now)
 

@@ -51,6 +51,7 @@ class SiteRoutes:
         )
         self.pacer = ReplyPacer(network.paced_reader)
         self.peers: dict[str, Peer | GroupedSite] = {}
+        self.has_groups = False
         # The latest time at which each site left a batch unanswered for long.
         self.overdue_times: dict[str, float] = {}
         self._routes: dict[str, Route] = {}
@@ -93,7 +94,7 @@ class SiteRoutes:
         peers = {name: network.get_peer(name) for name in targets}
         policy = replace(self.policy, min_delay_s=MIN_GROUP_HEDGE_DELAY_S)
         grouped = GroupedSite(site, groups, peers, policy, count_attempt)
-        self.peers[grouped.name] = grouped
+        self.peers[grouped.name], self.has_groups = grouped, True
         self._routes[site.name] = Route(
             [grouped.target, *targets.values()],
             replace(policy, min_delay_s=policy.failover_silence_s),
