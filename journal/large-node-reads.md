@@ -8,10 +8,11 @@ loop, and with it every other search and the node's leases. An identifier added 
 
 ## Changes
 
-None of these was measured by itself.
+Only the later read was measured by itself.
 
 - Above 2M rows, a search that needs terms or documents runs in the scan pool, however cheap its estimate. Above 1M rows,
-  a lookup releases the GIL. A gateway's later read of up to 128 rows still runs in the event loop.
+  a lookup releases the GIL. A gateway's later read of rows runs in a thread too: at 3,900 queries/s, 4.6% of the queries were slow
+  with that and 5.3% without, which is within the noise.
 - Word hashes are uniform, so a segment with 65,536 keys or more is searched by interpolation. That reads two or three pages
   where a binary search reads ten.
 - A reopened database had not kept its options. rocksdict substitutes the saved ones unless the column family is named, and

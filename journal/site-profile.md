@@ -2,6 +2,45 @@
 
 Current figures are in [performance-site.md](../docs/performance-site.md). Every run was made once.
 
+## Bursts with 30M documents
+
+Six nodes, eight gateways and seed 3, with the method of [burst-cost.md](burst-cost.md): variants take turns each second, with one burst per second.
+Cells are the share of queries above 100 ms, and the cores of nodes and gateways. Only cells of one column are comparable. The indexes
+were in a tmpfs that gave huge pages to the vectors.
+
+With the heaps and vectors in huge pages, 3,000 queries/s without a migration had a p99 of 62 and 78 ms on 14 cores: scans 3.8, documents
+about 3.6, the nodes' loops 2.2, gateways 2.7. The GIL was held 36% of the time. **So our diagnosis below was incomplete.** Nearly all of that cost is per
+query, a burst doubles it to more than the machine delivers, and hedges then doubled it again: with a backfill, 22% of the batches had one, and
+p99 was 131 ms.
+
+| Variant, during a backfill | 3,000/s | 3,900/s | 3,900/s | 3,900/s |
+|---|---|---|---|---|
+| A: hedges wait for another group's reply, the backfill lets bursts pass, window 18 ms | 0.2%, 12.8 | 4.7%, 15.4 | | |
+| A with the earlier hedges | 0.3%, 13.0 | **17.4%**, 15.9 | | |
+| A with a backfill that does not yield | 0.5%, 12.8 | 6.7%, 15.7 | | |
+| A with a window of 26 ms (kept) | 0.7%, 12.0 | 2.6%, 15.0 | 8.2%, 15.2 | |
+| A with a window of 34 ms | | | 9.4%, 14.7 | |
+| A with documents read after the merge | 0.6%, 11.4 | 4.0%, 13.8 | | 1.0%, 13.3 |
+| B: that with a window of 26 ms | | | 4.6%, 13.4 | 1.1%, 13.2 |
+| B with inline scans of at most 1 ms | | | | 1.3%, 13.1 |
+| B with parts of 4 ms also while busy | | | | 0.7%, 12.5 |
+
+We adopted B, and it then had a p99 of 103 ms over 330 s of a build and a cutover at 3,000 queries/s, and 107 ms without a migration, while the host
+took 1.2 cores. One node did three times its share of the reads, because each gateway always asked the same one.
+
+| Variant, without a migration | 3,200/s | 3,500/s |
+|---|---|---|
+| B | 4.3%, 13.3; p50 41 ms | |
+| C: B with reads that follow the searches' ranking of the nodes (kept for consortia) | 2.3%, 13.1; p50 35 ms | 1.4%, 13.2; p50 33 ms |
+| C with a window of 18 ms; of 12 ms | 3.8%, 13.0; 4.7%, 14.0 | |
+| A | 2.1%, 13.6; p50 29 ms | 0.7%, 13.8; p50 26 ms |
+| A with a window of 26 ms (kept) | | 0.9%, 13.3; p50 28 ms |
+
+So the second request wins only when the machine is saturated, and costs 5 to 10 ms otherwise. A site alone keeps reading documents with its scan.
+Commit c5b1175 has variant B. The window's two special cases became one rule, which differs for round trips of 14 to 24 ms too; that was not measured.
+
+That cutover refused no query. The retired index is now unmapped in a thread, and has huge pages; we did not separate the two.
+
 ## 30M documents on one machine
 
 The 32-core Zen 5 machine, CPython 3.13 from conda-forge, seed 3 for tuning and for the report, eight gateways. The disk held

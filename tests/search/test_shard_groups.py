@@ -169,3 +169,13 @@ def test_gateway_returns_to_the_groups_after_a_disconnection():
         peer.is_connected = True
     route.select_target(2, 0)
     assert route.select_target(2, 0).name == "site-00/groups"
+
+
+def test_row_reads_follow_the_ranking_of_their_group():
+    network = FakeNetwork(Identity("site-00", "gateway", "site-00-gateway-0"), 1, lambda _: None)
+    site = msgspec.structs.replace(create_site([(0, 2)] * 3 + [(1, 3)] * 3, 4), name="site-00")
+    network.sites["site-00"] = [FakePeer(node.name, None) for node in site.nodes]
+    routes = SiteRoutes(network, msgspec.structs.replace(network.consortium, sites=(site,)), SearchOptions())
+    for route in routes.peers["site-00/groups"].routes:
+        route.targets.sort(key=lambda target: target.name, reverse=True)
+    assert [route.select_target(0, 0).name for route in routes.row_routes] == ["n2", "n5", "n2", "n5"]

@@ -32,8 +32,7 @@ logger = logging.getLogger(__name__)
 OVERDUE_FACTOR = 2
 # The share of its timeout that a query spends on unresponsive sites, if they cannot change its success.
 GRACE_FRACTION = 0.1
-# Among fewer sites, so many own hits survive the merge that a second request would save little reading,
-# unless shard groups each read their own hits. It is then sent only while queries overlap.
+# Among fewer sites, so many own hits survive the merge that a second request would save little reading.
 MIN_SITES_FOR_LATE_DOCUMENTS = 3
 # With less time, the margin between a partial answer and the client's deadline is too short for that request.
 MIN_LATE_DOCUMENTS_TIMEOUT_S = 0.8
@@ -147,13 +146,9 @@ class Scatter:
             if searched_sites is None
             else (unit for unit, site in enumerate(self._sites) if site not in searched_sites)
         )
-        routes = context.routes
-        discards_many_hits = len(self._sites) - len(self._probed_units) >= MIN_SITES_FOR_LATE_DOCUMENTS or (
-            routes.has_groups and routes.pacer.reader.interval_s > 0
-        )
         omits_documents = (
             batch.options.selection is None
-            and discards_many_hits
+            and len(self._sites) - len(self._probed_units) >= MIN_SITES_FOR_LATE_DOCUMENTS
             and min(waiter.deadline for waiter in waiters) - self._start_time >= MIN_LATE_DOCUMENTS_TIMEOUT_S
             and not any(waiter.needs_documents for waiter in waiters)
         )
@@ -162,6 +157,7 @@ class Scatter:
         self._body_with_record: bytes | None = None
         self._replies: dict[int, SiteReply] = {}
         self._timeout_s = max(waiter.deadline for waiter in waiters) - self._start_time
+        routes = context.routes
         self._timer = FanoutTimer(self._handle_timer, routes.pacer.reader.read_sockets)
         self._is_ordinary = bool(batch.limits) and batch.options == SearchOptions() and searched_sites is None
         self._is_timed = routes.pacer.open_batch(self._is_ordinary)

@@ -51,7 +51,6 @@ class SiteRoutes:
         )
         self.pacer = ReplyPacer(network.paced_reader)
         self.peers: dict[str, Peer | GroupedSite] = {}
-        self.has_groups = False
         # The latest time at which each site left a batch unanswered for long.
         self.overdue_times: dict[str, float] = {}
         self._routes: dict[str, Route] = {}
@@ -94,7 +93,12 @@ class SiteRoutes:
         peers = {name: network.get_peer(name) for name in targets}
         policy = replace(self.policy, min_delay_s=MIN_GROUP_HEDGE_DELAY_S)
         grouped = GroupedSite(site, groups, peers, policy, count_attempt)
-        self.peers[grouped.name], self.has_groups = grouped, True
+        self.peers[grouped.name] = grouped
+        # The lists are shared, so that reads follow the searches' ranking of the nodes.
+        for row_route in self.row_routes:
+            row_route.targets = next(
+                each.targets for each in grouped.routes if row_route.targets[0] in each.targets
+            )
         self._routes[site.name] = Route(
             [grouped.target, *targets.values()],
             replace(policy, min_delay_s=policy.failover_silence_s),
