@@ -46,6 +46,10 @@ Each row switches one change off, with the others on.
 - **Half a list.** The site with the most hits in a top 100 had a median of 12, and 43 and 52 at the 97th and 99th percentiles. So about 1.3% of the
   long queries are repeated. Where cases cluster at one bank, the gateway sees that and asks for whole lists.
 
+The first version repeated every halved query after 0.4 s without an answer. A review showed that sites which take 0.6 s then missed both attempts,
+and that neither attempt lasted long enough to mark a silent site as unresponsive. Now only an exhausted query is repeated early. A site also probes
+less for a shorter list; recall@100 was 0.9988 before and 0.9983 after.
+
 Heaps were compared between thirds of the sites, each relative to its CPU time before the change:
 
 | Heap | Gateways | First nodes | Other nodes | Memory of a node |

@@ -42,6 +42,16 @@ def test_floors_shorten_the_lists_and_keep_the_recall(shards):
     assert sum(map(len, select_hits([floored_block], LIMITS))) < 0.6 * sum(LIMITS)
 
 
+def test_floors_do_not_lower_the_estimate_for_unindexed_rows(shards):
+    prepared = shards.index.prepare_scan(shards.get_snapshots(), False)
+    assert (
+        0
+        < prepared.exact_seconds_per_query
+        == prepared.estimate_seconds((10,), 0)
+        < prepared.seconds_per_query
+    )
+
+
 @pytest.mark.parametrize("floors", [[np.nan], [np.inf], [0, 0]])
 def test_malformed_floors_are_refused(shards, floors):
     prepared = shards.index.prepare_scan(shards.get_snapshots(), False)

@@ -34,8 +34,7 @@ class RankedGateway(Gateway):
 
 @pytest.fixture(autouse=True)
 def allow_slow_machine(monkeypatch):
-    monkeypatch.setattr("tenbridge.search.engine.DEFAULT_TIMEOUT_MS", 60_000)
-    monkeypatch.setattr(scatter, "MAX_PARTIAL_DEPTH_WAIT_S", 60)
+    monkeypatch.setattr("tenbridge.search.engine.DEFAULT_TIMEOUT_MS", 20_000)
 
 
 @pytest.mark.parametrize(
@@ -66,7 +65,6 @@ def test_other_searches_ask_for_whole_lists(options):
 
 def test_a_silent_site_leaves_time_for_a_partial_answer_of_whole_lists(monkeypatch):
     monkeypatch.setattr("tenbridge.search.engine.DEFAULT_TIMEOUT_MS", 4_000)
-    monkeypatch.setattr(scatter, "MAX_PARTIAL_DEPTH_WAIT_S", 0.1)
     monkeypatch.setattr(scatter, "OVERDUE_FACTOR", 1_000)
 
     async def run_search():
@@ -75,6 +73,18 @@ def test_a_silent_site_leaves_time_for_a_partial_answer_of_whole_lists(monkeypat
         result = await gateway.search(k=LIMIT, timeout_ms=None)
         assert result.hits == gateway.ranking[:LIMIT]
         assert result.outcome.missing_sites == [MissingSite("site-15", "timeout")]
+
+    asyncio.run(run_search())
+
+
+def test_late_sites_do_not_repeat_a_query_and_a_silent_one_becomes_unresponsive():
+    async def run_search():
+        gateway = RankedGateway(0)
+        gateway.silent_site = "site-15"
+        result = await gateway.search(k=LIMIT, timeout_ms=None)
+        assert result.hits == [hit for hit in gateway.ranking if hit[0] != 15][:LIMIT]
+        assert set(gateway.list_depths()) == {(50,)}
+        assert gateway.engine.routes.is_unresponsive("site-15")
 
     asyncio.run(run_search())
 

@@ -55,6 +55,8 @@ class PreparedScan(NamedTuple):
     shards: tuple[scan.ShardView, ...]
     segments: tuple[scan.SegmentView, ...]
     seconds_per_query: float
+    # The part of that for the rows that are scanned exactly.
+    exact_seconds_per_query: float
     dimension: int
 
     def search(self, queries: bytes | memoryview, limits: tuple[int, ...], floors: bytes = b"") -> bytes:
@@ -64,10 +66,13 @@ class PreparedScan(NamedTuple):
         except ValueError as error:
             raise InvalidRequestError(str(error)) from error
 
-    def estimate_seconds(self, limits: Sequence[int]) -> float:
+    def estimate_seconds(self, limits: Sequence[int], segment_factor: float = 1.0) -> float:
         """`seconds_per_query` applies to limits up to CALIBRATED_RANK, and to any limit of an exact scan."""
         extra_hit_count = max(sum(limits) - CALIBRATED_RANK * len(limits), 0) if self.segments else 0
-        return self.seconds_per_query * (len(limits) + extra_hit_count / _HITS_PER_QUERY_COST)
+        segment_seconds = segment_factor * (self.seconds_per_query - self.exact_seconds_per_query)
+        return (segment_seconds + self.exact_seconds_per_query) * (
+            len(limits) + extra_hit_count / _HITS_PER_QUERY_COST
+        )
 
 
 class VersionIndex:
@@ -219,8 +224,8 @@ class VersionIndex:
 
     def _choose_segments(
         self, snapshots: Mapping[int, RowSnapshot], exact: bool
-    ) -> tuple[tuple[scan.SegmentView, ...], float]:
-        """Return the segments to search, or none if an exact scan is cheaper, and the seconds per query."""
+    ) -> tuple[tuple[scan.SegmentView, ...], float, float]:
+        """Return the segments to search, or none if an exact scan is cheaper, and `PreparedScan`'s costs."""
         chain = self._chain
         live_count = stored_count = tail_count = 0
         for shard, snapshot in snapshots.items():
@@ -229,11 +234,13 @@ class VersionIndex:
             tail_count += snapshot.row_count - chain.stops[shard]
         exact_seconds = live_count * self._seconds_per_row
         if exact or self._recall_target == 1 or not stored_count or not live_count:
-            return (), exact_seconds
+            return (), exact_seconds, exact_seconds
         live_share = live_count / (stored_count + max(tail_count, 0))
         seconds: float = chain.search_seconds * live_share**_LIVE_SHARE_EXPONENT
-        seconds += tail_count * live_share * self._seconds_per_row
-        return (chain.views, seconds) if seconds < exact_seconds else ((), exact_seconds)
+        tail_seconds = tail_count * live_share * self._seconds_per_row
+        if seconds + tail_seconds < exact_seconds:
+            return chain.views, seconds + tail_seconds, tail_seconds
+        return (), exact_seconds, exact_seconds
 
     def _count_tail_rows(self, snapshots: Mapping[int, RowSnapshot]) -> int:
         return sum(

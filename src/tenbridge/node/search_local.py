@@ -274,10 +274,9 @@ class LocalSearcher:
 
 
 def _estimate_seconds(batch: QueryBatch, plan: SearchPlan) -> float:
-    scan_s = 0.0 if plan.scan is None else plan.scan.estimate_seconds(batch.limits)
-    if batch.floors and plan.scan is not None and plan.scan.segments:
-        # The estimate allows for the low k-th score of a few shards, which the floors replace.
-        scan_s *= len(plan.snapshots) / plan.shard_count
+    # The estimate for segments allows for the low k-th score of a few shards, which floors replace.
+    segment_factor = len(plan.snapshots) / plan.shard_count if batch.floors else 1.0
+    scan_s = 0.0 if plan.scan is None else plan.scan.estimate_seconds(batch.limits, segment_factor)
     if plan.terms is not None:
         scan_s += plan.terms.estimate_seconds(batch)
     return scan_s + DOCUMENT_READ_S * sum(batch.limits) if plan.readers else scan_s

@@ -1,13 +1,11 @@
 """Asks each of many sites for only half of a long list, which nearly always holds all of its survivors.
 
-A query whose merged list exhausts a site's half is repeated with its whole `k`, so no hit is lost
+A query whose merged list exhausts a site's half is repeated with its whole `k`, so none is truncated
 (journal/burst-cost.md).
 """
 
 from collections import Counter
 from collections.abc import Sequence
-
-from tenbridge.search.scatter import RankedId
 
 # With a smaller k or fewer sites, one site would too often supply half of the hits.
 MIN_HALVED_LIMIT = 64
@@ -21,6 +19,11 @@ def _halve_limit(limit: int) -> int:
     return (limit + 1) // 2
 
 
+def exhausts_depth(hits: Sequence[tuple[int, str, float]], depth: int) -> bool:
+    """Return whether one site supplied `depth` of the merged `hits`, which begin with their site's index."""
+    return max(Counter([hit[0] for hit in hits]).values(), default=0) >= depth
+
+
 class DepthPolicy:
     """Lists of full depth also show whether half would have sufficed, so halving resumes without trials."""
 
@@ -32,11 +35,10 @@ class DepthPolicy:
             return limit
         return limit if self._repetition_share > MAX_REPETITION_SHARE else _halve_limit(limit)
 
-    def check_hits(self, hits: Sequence[RankedId], limit: int, depth: int) -> bool:
+    def check_hits(self, hits: Sequence[tuple[int, str, float]], limit: int, depth: int) -> bool:
         """Return whether `hits`, merged from lists of `depth`, are those that lists of `limit` would give."""
         if limit < MIN_HALVED_LIMIT:
             return True
-        largest_count = max(Counter([hit[0] for hit in hits]).values(), default=0)
-        is_concentrated = largest_count >= _halve_limit(limit)
+        is_concentrated = exhausts_depth(hits, _halve_limit(limit))
         self._repetition_share += _SMOOTHING * (is_concentrated - self._repetition_share)
         return depth == limit or not is_concentrated

@@ -228,11 +228,13 @@ class SearchEngine:
                 batcher.end_window()
             if (answer := await query.future) is not None:
                 outcome, index = answer
-                self._check_coverage(outcome, scope.sites, request.min_coverage)
+                # Below the minimum coverage, the query fails whatever its depth.
+                may_halve &= outcome.coverage.covered_site_count >= outcome.record.required
                 if not may_halve or self._depths.check_hits(outcome.hits[index], request.k, depth):
                     break
             self._metrics.reruns.inc()
             depth, may_halve, has_waited = request.k, False, True
+        self._check_coverage(outcome, scope.sites, request.min_coverage)
         version = outcome.record.active.version
         if not await self._wait_for_release(version, deadline):
             raise VersionNotReadyError(

@@ -17,6 +17,7 @@ from tenbridge.protocol.api import Coverage, MissingReason, MissingSite
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.search import SEARCH_SITE, QueryBatch, SearchOptions, SiteReply, SiteRequest
 from tenbridge.protocol.versions import RolloutRecord, Signed
+from tenbridge.search.depths import exhausts_depth
 from tenbridge.search.document_fetch import FETCH_GRACE_S, DocumentFetch
 from tenbridge.search.driver import FanoutTimer
 from tenbridge.search.hedging import Attempt, AttemptKind, Fanout, classify_error, combine_reasons
@@ -36,8 +37,8 @@ GRACE_FRACTION = 0.1
 MIN_SITES_FOR_LATE_DOCUMENTS = 3
 # With less time, the margin between a partial answer and the client's deadline is too short for that request.
 MIN_LATE_DOCUMENTS_TIMEOUT_S = 0.8
-# A query that asked for part of its list is then repeated in full, while it has the time for that.
-MAX_PARTIAL_DEPTH_WAIT_S = 0.4
+# From then on, a query that has exhausted a site's part of its list does not wait for the other sites.
+DEPTH_CHECK_DELAY_S = 0.1
 
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -81,7 +82,7 @@ class Outcome:
 
 @dataclass(frozen=True, slots=True)
 class Waiter:
-    """One query of a batch. `future` gets the outcome and `index`, or None if it must run again.
+    """One query of a batch. `future` gets the outcome and `index`, or None if the version is superseded.
 
     `limit` is the length of its merged list, which may exceed the batch's limit for each site.
     """
@@ -138,6 +139,7 @@ class Scatter:
         self._limits = list(batch.limits)
         for waiter in waiters if batch.limits else ():
             self._limits[waiter.index] = waiter.limit
+        self._depth_check_reply_count = record.required - 1
         self._document_fetch: DocumentFetch | None = None
         self._report_covered = report_covered
         self._sites = sorted(record.members)
@@ -315,8 +317,8 @@ class Scatter:
             for site in pending_sites:
                 if routes.get_route(site).last_success_time < self._start_time:
                     routes.overdue_times[site] = now
-        if elapsed_s >= MAX_PARTIAL_DEPTH_WAIT_S and (limits := self._batch.limits):
-            self._resolve_waiters([each for each in self._waiters if each.limit > limits[each.index]], None)
+        if elapsed_s >= DEPTH_CHECK_DELAY_S and len(self._replies) > self._depth_check_reply_count:
+            self._release_exhausted_waiters()
         is_stalled = all(map(routes.is_unresponsive, pending_sites))
         self._answer_waiters([waiter for waiter in self._waiters if self._is_due(waiter, now, is_stalled)])
         self._waiters = [waiter for waiter in self._waiters if not waiter.future.done()]
@@ -326,6 +328,17 @@ class Scatter:
             self._schedule_timer(fanout.send_hedges(now), now)
         else:
             self._stop()
+
+    def _release_exhausted_waiters(self) -> None:
+        """The engine repeats these with their whole limit, for which the deadline would be too late."""
+        self._depth_check_reply_count, depths = len(self._replies), self._batch.limits
+        if waiters := [each for each in self._waiters if depths and each.limit > depths[each.index]]:
+            with contextlib.suppress(CorruptionError):
+                outcome = self._merge_replies()
+                exhausted = [
+                    each for each in waiters if exhausts_depth(outcome.hits[each.index], depths[each.index])
+                ]
+                self._resolve_waiters(exhausted, outcome)
 
     def _is_due(self, waiter: Waiter, now: float, is_stalled: bool) -> bool:
         if now >= waiter.deadline or not self._fanout.pending:

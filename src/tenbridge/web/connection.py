@@ -12,6 +12,7 @@ import ssl
 import struct
 import time
 from collections.abc import Callable, Iterable
+from functools import partial
 from typing import Any, cast
 
 from tenbridge.clock import read_clock
@@ -93,7 +94,6 @@ class ClientConnection(asyncio.Protocol, asyncio.Transport):
         self.next_reader: DelayedReader | None = None
         self._context = context
         self._protocol = http_protocol
-        self._tls = TlsSession(context, self._write_records, server_side=True)
         self._reader: DelayedReader | None = None
         self._is_established = False
         self._is_closing = False
@@ -101,6 +101,9 @@ class ClientConnection(asyncio.Protocol, asyncio.Transport):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        # A bound method would form a cycle, which keeps a closed connection's buffers.
+        self._write_records = partial(_write_unless_closing, self._transport)
+        self._tls = TlsSession(self._context, self._write_records, server_side=True)
         self._abort_timer = asyncio.get_running_loop().call_later(HANDSHAKE_TIMEOUT_S, self.abort)
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -245,6 +248,7 @@ class ClientConnection(asyncio.Protocol, asyncio.Transport):
             self._protocol.connection_made(self)
         return self._is_established
 
-    def _write_records(self, records: bytes) -> None:
-        if not self._transport.is_closing():
-            self._transport.write(records)
+
+def _write_unless_closing(transport: asyncio.Transport, records: bytes) -> None:
+    if not transport.is_closing():
+        transport.write(records)
