@@ -125,6 +125,34 @@ entries no longer count towards it. And the recovery stage waited for the next b
 **Run 25** showed puts of up to 2.62 s, against 0.24 s in run 5. Those were private puts, which wait for the dead
 replica's lease; the others took at most 0.18 s. They are now reported separately, under the same limit.
 
+## Review after halved requests and score floors
+
+P1 to P10 still match the specification. `docs/search.md` had new promises that no run reached.
+
+| Promise in the documentation | Gap in the check | Change |
+|---|---|---|
+| Among 16 or more sites, a search with `k` of 64 or more asks each for half, and no list is truncated | No run had 16 sites, and every topic was spread evenly over the sites. | `--large-k`: groups of four overlapping searches with `k` of 64 to 128 and no `timeout_ms`. Each site has 36 to 150 similar documents, which 2.5% of these queries match. Above 4%, the gateway would stop halving. |
+| The same, and a shard's hedge skips only rows below the k-th score | `exact` turns halving off, and other searches needed only a mean recall of 0.95. | `--full-recall` sets `recall_target=1`, and one omission fails the run. Such a run searches no segments. |
+| The own site's documents are read after the merge | Few own hits per list | 40% of those queries match the own site's documents, and 30% race with a write to them. |
+
+Each run had a virtual machine of 8 cores to itself. Every history was also checked with `--staleness 2.75`.
+
+| | Options | Commit | Faults | Cutovers | Searches answered | Result |
+|---|---|---|---|---|---|---|
+| 35 | As run 32, with `--min-cutovers 5` | 0ed6074 | 113 | 33 | 182,922 of 187,591 | No violation |
+| 36 | `run --seed 19 --duration 480 --min-cutovers 5 --sites 16 --nodes-per-site 3 --shards 2 --documents 1000 --writers 1 --searchers 1 --large-k --full-recall` | 0ed6074 | 72 | 20 | 111,478 of 113,249 | No violation; **a defect in a log** (below) |
+| 37 | `run --seed 20 --duration 360 --min-cutovers 5 --sites 4 --nodes-per-site 6 --shards 8 --large-k --full-recall` | 0ed6074 | 64 | 24 | 53,552 of 56,535 | No violation |
+
+Run 36 had 957 lists in which one site held more than half of `k`. Two controls show what that is worth:
+
+- **Halving was on.** One site's audit log had a second attempt for 323 of 326 such searches, against 6% of the other
+  searches with a large `k`.
+- **Truncation would show.** In 645 recorded `hits` lists, each site was cut to half of `k` and the list was refilled with the next best
+  documents. The checker found omissions in 586. It cannot see one within the score tolerance or with a concurrent write.
+
+Only 5 of that run's 35 rounds committed, so it says little about P7. With 80 servers on 8 cores, training took up to
+14 s, and a rollback, an upload or a coordinator's crash usually came first.
+
 ## What went wrong
 
 **Run 4.** A node exits when its disk is full, as `docs/replication.md` says, and the harness restarts it on healing.
@@ -164,7 +192,16 @@ The harness now counts an empty command line as running, unless the process is e
 as strict: killed, zombie and reaped processes count as stopped, and the new test fails with the earlier logic. Run 34 was repeated with it,
 but a time limit ended the check after P1, which held, so that run has no verdict.
 
+**Run 36, a build that outlived its index.** One worker logged `IndexError: index 4098 is out of bounds for axis 0 with
+size 4096` in a `BuildJob`. A rollback had recreated the directory of a digest 5 s earlier, within 15 s of its removal. The
+node logged no failure, so the job belonged to the removed index, and had mapped the new, half-filled vector file by its path.
+No response was affected. But if that file's capacity already covers the rows, the job succeeds and writes a segment from zero vectors. The new
+index's first build overwrites it, unless the node restarts first. A direct test of `VersionIndex` with 40,000 rows, the old job at 70% of the
+backfill and then a restart gave a recall@10 of 0.71, against 0.993, and no rebuild was planned. None of the last 200
+documents was found by its own vector, which would violate P2. That sequence was not reproduced with processes.
+
 ## Not covered
 
 Drifting or frozen clocks on real processes (only steps were injected), network traffic for P9, and corpora beyond
-30,000 documents per site. Terms, filters, grouping, released fields and access requests are not sent.
+30,000 documents per site. Terms, filters, grouping, released fields and access requests are not sent. Erasure, backups, quotas
+and the completeness of audit logs have only their own tests.

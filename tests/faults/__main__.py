@@ -35,6 +35,8 @@ def parse_arguments():
     workload.add_argument(
         "--searchers", type=int, default=2, help="per gateway; each sends up to 3 searches/s"
     )
+    workload.add_argument("--large-k", action="store_true", help="add overlapping searches with k >= 64")
+    workload.add_argument("--full-recall", action="store_true", help="the consortium has recall_target=1")
     workload.add_argument("--min-cutovers", type=int, default=1)
     workload.add_argument("--min-coverage", type=float, default=0.6, help="the consortium's setting")
     workload.add_argument("--round-timeout", type=float, default=30, help="the consortium's round_timeout_s")
@@ -79,16 +81,24 @@ def parse_arguments():
 async def record_history(arguments, cluster, injector):
     site_names = [site.name for site in cluster.sites]
     parameters = Parameters(
-        site_names, arguments.min_coverage, arguments.round_timeout, arguments.min_cutovers
+        site_names,
+        arguments.min_coverage,
+        arguments.round_timeout,
+        arguments.min_cutovers,
+        arguments.full_recall,
     )
     has_overload = not isinstance(injector, FailoverInjector)
-    size = WorkloadSize(arguments.documents, arguments.writers, arguments.searchers, has_overload)
+    size = WorkloadSize(
+        arguments.documents, arguments.writers, arguments.searchers, has_overload, arguments.large_k
+    )
     with Recorder(arguments.output_directory, parameters) as recorder:
         await record_run(cluster, injector, recorder, arguments.seed, arguments.duration, size)
 
 
 def list_cluster_options(arguments):
     settings = SETTINGS | {"min_coverage": arguments.min_coverage, "round_timeout_s": arguments.round_timeout}
+    if arguments.full_recall:
+        settings["recall_target"] = 1.0
     return [
         f"--sites={arguments.sites}",
         f"--shards={arguments.shards}",

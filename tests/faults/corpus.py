@@ -59,21 +59,25 @@ def create_private_text(site_name):
 class Corpus:
     def __init__(self, generator):
         self._generator = generator
-        self._topics = [self._create_words(8) for _ in range(TOPIC_COUNT)]
-        self._query_words = [self._create_words(2) for _ in range(TOPIC_COUNT)]
+        self._topics = [self.create_words(8) for _ in range(TOPIC_COUNT)]
+        self._query_words = [self.create_words(2) for _ in range(TOPIC_COUNT)]
 
     def create_text(self, site_name, topic=None):
         topic_words = self._generator.choice(self._topics) if topic is None else self._topics[topic]
-        words = self._generator.sample(topic_words, 4) + self._create_words(5)
+        words = self._generator.sample(topic_words, 4) + self.create_words(5)
         if self._generator.random() < IDENTIFIER_FRACTION:
             words.insert(4, self._generator.choice(IDENTIFIERS))
         if self._generator.random() < LONG_TEXT_FRACTION:
-            words += ['"Zürich"\n\\', "東京", *self._create_words(200)]
+            words += ['"Zürich"\n\\', "東京", *self.create_words(200)]
         return " ".join([*words, get_site_marker(site_name)])
+
+    def extend_words(self, site_name, words):
+        """Return a unique text that consists mostly of `words`."""
+        return " ".join([*words, *self.create_words(3), get_site_marker(site_name)])
 
     def create_training_query(self, topic):
         words = [*self._query_words[topic], self._generator.choice(self._topics[topic])]
-        return " ".join(words + self._create_words(1))
+        return " ".join(words + self.create_words(1))
 
-    def _create_words(self, count):
+    def create_words(self, count):
         return ["".join(self._generator.choices(string.ascii_lowercase, k=6)) for _ in range(count)]

@@ -41,6 +41,7 @@ class WorkloadSize:
     searchers_per_gateway: int
     # Adds bursts and short timeouts, under which searches may fail without a fault.
     has_overload: bool
+    has_large_k: bool
 
 
 class DocumentWorkload:

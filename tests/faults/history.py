@@ -32,6 +32,8 @@ class Parameters(msgspec.Struct):
     min_coverage: float
     round_timeout_s: float
     min_cutovers: int
+    # The consortium has `recall_target = 1`, so no search may omit a document.
+    has_full_recall: bool = False
 
 
 class Recorder:

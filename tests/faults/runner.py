@@ -10,6 +10,7 @@ from tests.faults.client import RecordingClient
 from tests.faults.document_workload import DocumentWorkload
 from tests.faults.history import Record
 from tests.faults.injector import FaultInjector
+from tests.faults.large_k_workload import LargeKWorkload
 from tests.faults.model_workload import ModelWorkload
 
 STAGE_TIMEOUT_S = 180
@@ -18,7 +19,8 @@ STAGE_TIMEOUT_S = 180
 async def record_run(cluster, injector: FaultInjector, recorder, seed, duration_s, workload_size):
     generator = random.Random(f"{seed}/workload")
     async with aclosing(RecordingClient(cluster, recorder, generator)) as client:
-        documents = DocumentWorkload(client, generator, workload_size)
+        workload_type = LargeKWorkload if workload_size.has_large_k else DocumentWorkload
+        documents = workload_type(client, generator, workload_size)
         models = ModelWorkload(client, generator)
         async with asyncio.timeout(STAGE_TIMEOUT_S):
             await poll_until(models.list_models)

@@ -63,6 +63,14 @@ def disclose(history, **fields):
     history.add_search(50, "second").response["hits"][0].update(fields)
 
 
+def truncate_list_with_full_recall(history):
+    """The list has k hits, and the worst document replaces the second best."""
+    history.parameters.has_full_recall = True
+    record = history.add_search(50, "first")
+    record.request |= {"exact": False, "k": len(LIVE_TEXTS) - 1}
+    del record.response["hits"][1]
+
+
 def omit_from_approximate_search(history):
     history.add_search(50, "other", texts=LIVE_TEXTS[:2]).request["exact"] = False
 
@@ -192,6 +200,7 @@ VIOLATIONS = [
         lambda history: add_private_document(history, "a/restricted-0", False),
     ),
     ("P8", "exact search omits", lambda history: history.add_search(50, "other", texts=LIVE_TEXTS[:3])),
+    ("P8", "exact search omits", truncate_list_with_full_recall),
     ("P8", "fewer than k hits", omit_from_approximate_search),
     ("P8", "omits ids=['a/2']", lambda history: search_identifier(history, [])),
     ("P8", "does not contain", lambda history: search_identifier(history, ["a/2", "b/1"])),

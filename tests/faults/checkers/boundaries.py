@@ -1,6 +1,7 @@
 """P8 and P9: what a response says about other sites, and what crosses a site boundary."""
 
 import math
+from collections import Counter
 from fractions import Fraction
 
 from tests.faults.client import format_content
@@ -9,6 +10,7 @@ from tests.faults.corpus import find_identifier, get_owner, is_private, is_restr
 MISSING_REASONS = {"unreachable", "timeout", "incomplete", "version_not_ready", "overloaded", "refused"}
 FOREIGN_HIT_FIELDS = {"site", "id", "score", "metadata"}
 MIN_RECALL = 0.95
+MIN_HALVED_K = 64
 
 
 def check_coverage(analysis):
@@ -24,18 +26,31 @@ def check_coverage(analysis):
     for search in analysis.scored_searches:
         if search.omissions and len(search.hits) < search.record.request["k"]:
             yield f"a list of fewer than k hits omits ids={list(search.omissions)[:5]}", [search.record]
-        if not search.record.request.get("exact") and not search.identifier:
+        is_exact = analysis.parameters.has_full_recall or search.record.request.get("exact")
+        if not is_exact and not search.identifier:
             hit_count += len(search.verdicts)
             omission_count += min(len(search.omissions), search.record.request["k"])
         elif search.omissions:
             yield f"an exact search omits ids={list(search.omissions)[:5]} of covered sites", [search.record]
     recall = 1 - omission_count / max(1, hit_count)
     analysis.figures["recall_of_covered_sites"] = round(recall, 5)
+    analysis.figures["lists_that_halving_would_truncate"] = sum(
+        map(exceeds_half_of_k, analysis.scored_searches)
+    )
     analysis.figures["partial_responses"] = sum(
         bool(record.response["missing_sites"]) for record in analysis.history.select_successes("search")
     )
     if recall < MIN_RECALL:
         yield f"recall={recall:.3f} of the covered sites is below {MIN_RECALL}", []
+
+
+def exceeds_half_of_k(search):
+    """Whether the request is eligible for halving, and one site has more than half of `k` hits."""
+    request = search.record.request
+    if request["k"] < MIN_HALVED_K or "timeout_ms" in request or request.get("exact"):
+        return False
+    hit_counts = Counter(hit["site"] for hit in search.hits)
+    return max(hit_counts.values(), default=0) > math.ceil(request["k"] / 2)
 
 
 def list_coverage_errors(parameters, record):
