@@ -4,8 +4,8 @@ The baseline is commit 9c5441c45c4b8ee1c563f74b165ed8a72d1c9f25, which is the `b
 and an unpaced migration.
 
 **Its main number on the `machine` profile is 0.** No rate tried, from 10 to 200 queries/s, gave a valid run with a p99
-of at most 100 ms. The highest rate with a valid run was 25 queries/s, where p99 was 201 to 311 ms in six valid runs.
-A seventh run at that rate was invalid, with a p99 of 455 ms.
+of at most 100 ms. The highest rate with a valid run was 25 queries/s, where p99 was 201 to 364 ms in twelve valid runs.
+One more run at that rate was invalid, with a p99 of 455 ms.
 
 ## Hardware and commands
 
@@ -118,3 +118,39 @@ The procedure and the processor model of the fourth series, with CPython 3.11.7 
 
 The worst 10 s of 3264edf had a p99 of 123, 103 and 89 ms. Its puts had a p99 of 36, 61 and 254 ms; we did not examine the last. The baseline
 loaded 35,900 documents/s, and 3264edf 152,500.
+
+## Sixth series: alternated with 0ed6074
+
+The candidate is 0ed607489f0bc428d974177fd7078396ee053711; the fixes up to 10bbd08 came later and were not measured. The procedure,
+the processor model and the interpreter of both commits are those of the fifth series. The driver now imports `TlsSession`, which the
+baseline lacks, so that module was copied into the baseline's checkout. The baseline's servers do not import it.
+
+```sh
+cp src/tenbridge/security/tls_session.py ../baseline/src/tenbridge/security/
+# For the candidate: .venv/bin/python, another directory, --rate 1800 and no --gateways-per-site.
+run="../baseline/.venv/bin/python -m benchmarks.run --profile machine --directory data/baseline --seed 2"
+$run --gateways-per-site 1 --prepare-only --stop
+$run --load-processes 3 --rate 25 --no-migration --min-duration 10 --samples 50
+$run --load-processes 3 --rate 25 --migration-timeout 300 --stop
+```
+
+**All six runs are valid,** with no miss and no broken promise. No other rate was tried, so 1,800 is a lower bound.
+
+| Commit | Queries/s | Window, s | p50 / p99, ms | p99 around the cutover | Warm-up p99 | CPU ms per query (workers) | Re-embedded documents/s | Recall@10 |
+|---|---|---|---|---|---|---|---|---|
+| Baseline | 25 | 85 | 68 / 266 | 70 | 49 | 1,064 (750) | 4,372 | 0.997 |
+| 0ed6074 | 1,800 | 190 | 58 / 80 | 84 | 78 | 8.9 (1.7) | 1,789 | 0.997 |
+| Baseline | 25 | 86 | 68 / 214 | 68 | 92 | 1,059 (755) | 4,303 | 0.994 |
+| 0ed6074 | 1,800 | 194 | 58 / 79 | 91 | 157 | 8.7 (1.8) | 1,796 | 0.996 |
+| Baseline | 25 | 85 | 69 / 334 | 55 | 49 | 1,078 (768) | 4,362 | 0.998 |
+| 0ed6074 | 1,800 | 199 | 58 / 80 | 87 | 77 | 8.9 (1.8) | 1,757 | 0.997 |
+
+The worst 10 s of 0ed6074 had a p99 of 86, 91 and 92 ms, and its puts a p99 of 50, 49 and 75 ms. The baseline loaded 36,400
+documents/s, and 0ed6074 137,500, which is 10% below the single load of 3264edf.
+
+- **Re-embedding is only 5 to 8% above the required 1,667 documents/s,** against 18 to 20% in the fifth series. The candidate spreads
+  its migration over more time, so this rule may invalidate a higher rate before the latency limit does.
+- The CPU per query is 16% below that of the fifth series, but the series do not isolate the effect of the code. The cost per query
+  also falls as the rate rises, and the unchanged baseline re-embedded 9% faster on this virtual machine.
+- The second warm-up of 0ed6074, directly after a restart, had a p99 of 157 ms. Its first repetition, with the restart, warm-up and
+  evaluation, used 6,137 s of CPU against 4,251 and 4,458 s, although the measured windows cost the same. We examined neither.
