@@ -135,13 +135,19 @@ P1 to P10 still match the specification. `docs/search.md` had new promises that 
 | The same, and a shard's hedge skips only rows below the k-th score | `exact` turns halving off, and other searches needed only a mean recall of 0.95. | `--full-recall` sets `recall_target=1`, and one omission fails the run. Such a run searches no segments. |
 | The own site's documents are read after the merge | Few own hits per list | 40% of those queries match the own site's documents, and 30% race with a write to them. |
 
-Each run had a virtual machine of 8 cores to itself. Every history was also checked with `--staleness 2.75`.
+Each run had a virtual machine of 8 cores to itself. Runs 35 to 37 also passed with `--staleness 2.75`.
 
 | | Options | Commit | Faults | Cutovers | Searches answered | Result |
 |---|---|---|---|---|---|---|
 | 35 | As run 32, with `--min-cutovers 5` | 0ed6074 | 113 | 33 | 182,922 of 187,591 | No violation |
 | 36 | `run --seed 19 --duration 480 --min-cutovers 5 --sites 16 --nodes-per-site 3 --shards 2 --documents 1000 --writers 1 --searchers 1 --large-k --full-recall` | 0ed6074 | 72 | 20 | 111,478 of 113,249 | No violation; **a defect in a log** (below) |
 | 37 | `run --seed 20 --duration 360 --min-cutovers 5 --sites 4 --nodes-per-site 6 --shards 8 --large-k --full-recall` | 0ed6074 | 64 | 24 | 53,552 of 56,535 | No violation |
+| 38 | As run 31 | 0ed6074 | 342 | 141 | 172,455 of 184,415 | No violation |
+| 39 | As run 35 | 10bbd08 | 113 | 30 | 185,231 of 189,599 | No violation |
+| 40 | As run 36 | 10bbd08 | 73 | 22 | 112,536 of 113,787 | No violation |
+
+Runs 39 and 40 repeat the check because a review had changed the repetition of halved searches. Apart from that defect in run 36, the
+logged errors all name a full disk or a corrupt database.
 
 Run 36 had 957 lists in which one site held more than half of `k`. Two controls show what that is worth:
 
@@ -150,8 +156,10 @@ Run 36 had 957 lists in which one site held more than half of `k`. Two controls 
 - **Truncation would show.** In 645 recorded `hits` lists, each site was cut to half of `k` and the list was refilled with the next best
   documents. The checker found omissions in 586. It cannot see one within the score tolerance or with a concurrent write.
 
-Only 5 of that run's 35 rounds committed, so it says little about P7. With 80 servers on 8 cores, training took up to
-14 s, and a rollback, an upload or a coordinator's crash usually came first.
+Run 40 had 1,010 such lists, and a second attempt for 339 of 341 against 0.8%.
+
+Only 5 of run 36's 35 rounds committed, and 3 of run 40's 31, so they say little about P7. With 80 servers on 8 cores, training in run 36 took
+up to 14 s, and a rollback, an upload or a coordinator's crash usually came first.
 
 ## What went wrong
 
@@ -182,7 +190,7 @@ it, so read their tracebacks after a run. The others came from full or corrupt d
 each with `ENOSPC` in the leader's log. Earlier runs had not shown it: the request must need the disk during the few
 seconds in which a full coordinator leads. Filling the standbys' disks and killing the leader reproduced it at once, for
 rollbacks too. At 10ee5fa the same steps give 503 `unavailable` with `Retry-After` on all three routes, which work again
-once space is freed. That is the evidence for the fix, since a seed does not fix the timing of run 34. Run 31 was not repeated.
+once space is freed. That is the evidence for the fix, since a seed does not fix the timing of run 34. Run 38 repeats run 31.
 
 **Run 34, an exit without a fault.** The harness found a node stopped 8 ms after it had logged `restarting to replace a
 corrupt database`, 9 s after a fault had corrupted that database. The node listened again 1.4 s later, as it did after its
