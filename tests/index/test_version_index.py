@@ -223,7 +223,8 @@ def test_snapshot_older_than_the_segment_hides_the_newer_rows(tmp_path):
     assert not node.run_jobs(purge=True)
 
 
-def test_crash_before_install_leaves_no_overlapping_segment(tmp_path):
+@pytest.mark.parametrize(("is_renamed", "expected_segment_count"), [(False, 2), (True, 1)])
+def test_crash_during_install_leaves_no_overlapping_segment(tmp_path, is_renamed, expected_segment_count):
     node = IndexedShards(tmp_path, 64)
     for count in (6000, 600):
         node.add_vectors(create_vectors(count, 64, count))
@@ -232,8 +233,11 @@ def test_crash_before_install_leaves_no_overlapping_segment(tmp_path):
     job = node.index.plan_job(node.get_snapshots())
     run_index_job(job, create_vectors(300, 64, 2))
     assert (job.level, len(list(tmp_path.glob("*.segment")))) == (0, 2)
+    if is_renamed:
+        job.output_path.replace(tmp_path / "level-0.segment")
     node.reopen_index()
-    assert len(list(tmp_path.glob("*.segment"))) == 1
+    assert len(list(tmp_path.glob("*.segment"))) == expected_segment_count
+    assert not job.output_path.exists()
     assert node.measure_recall(create_vectors(50, 64, 3)) >= 0.95
 
 

@@ -30,7 +30,7 @@ def read_log_levels(capfd):
 
 @pytest.mark.parametrize("is_retired", [True, False])
 def test_build_without_its_files_fails_only_if_its_index_is_still_open(tmp_path, capfd, is_retired):
-    job = IndexJob(str(tmp_path / "index"), 8, 0.95, 0, (ShardRange(0, 0, 1, b"\x01"),))
+    job = IndexJob(str(tmp_path / "index"), 8, 0.95, 0, (ShardRange(0, 0, 1, b"\x01"),), "build.tmp")
     index = Mock(plan_job=Mock(return_value=job))
     indexes = {"sha256": index}
     shards = Mock(replicas={}, get_index=indexes.get)

@@ -24,7 +24,6 @@ from tenbridge.index.segment import (
     SegmentArrays,
     SegmentHeader,
     create_segment,
-    get_segment_path,
     write_segment,
 )
 
@@ -44,13 +43,22 @@ class ShardRange(msgspec.Struct, frozen=True):
 
 
 class IndexJob(msgspec.Struct, frozen=True, tag=True):
-    """Build the segment at `level`, which replaces those at that level and above."""
+    """Build the segment at `level`, which replaces those at that level and above.
+
+    Only the index that planned the job creates and installs `output_name`. A job that outlives that index may
+    read another one's incomplete vectors in the same directory, but its output is never searched.
+    """
 
     directory: str
     dimension: int
     recall_target: float
     level: int
     ranges: tuple[ShardRange, ...]
+    output_name: str
+
+    @property
+    def output_path(self) -> Path:
+        return Path(self.directory, self.output_name)
 
 
 class _ShardRows:
@@ -79,6 +87,11 @@ class _ShardRows:
 
 def run_index_job(job: IndexJob, sample_queries: NDArray[np.float32]) -> None:
     """Write the job's segment file. `sample_queries`, which may be empty, calibrate its search effort."""
+    with job.output_path.open("r+b") as file:
+        write_segment(file, *_build_segment(job, sample_queries))
+
+
+def _build_segment(job: IndexJob, sample_queries: NDArray[np.float32]) -> tuple[SegmentHeader, SegmentArrays]:
     shards = [_ShardRows(job, shard_range) for shard_range in job.ranges]
     row_count = sum(len(shard.rows) for shard in shards)
     random = np.random.default_rng(row_count)
@@ -107,7 +120,7 @@ def run_index_job(job: IndexJob, sample_queries: NDArray[np.float32]) -> None:
         views = tuple(shard.create_view() for shard in shards)
         calibrator = Calibrator(views, create_view, codebook, documents, sample_queries, random)
         calibration = calibrator.choose_effort(job.recall_target)
-    write_segment(get_segment_path(Path(job.directory), job.level), create_header(calibration), arrays)
+    return create_header(calibration), arrays
 
 
 def _sample_vectors(

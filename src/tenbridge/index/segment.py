@@ -3,11 +3,12 @@
 A file holds a CRC-32 of the rest, the header's length, the msgpack header, and five aligned arrays.
 """
 
+import os
 import struct
 import zlib
 from dataclasses import dataclass
 from pathlib import Path
-from typing import NamedTuple
+from typing import BinaryIO, NamedTuple
 
 import msgspec
 import numpy as np
@@ -15,7 +16,6 @@ from numpy.typing import NDArray
 
 from tenbridge._native import scan
 from tenbridge.errors import CorruptionError
-from tenbridge.files import write_atomically
 from tenbridge.index.mapping import map_file
 
 _FORMAT_VERSION = 1
@@ -68,14 +68,16 @@ def create_segment(header: SegmentHeader, arrays: SegmentArrays) -> Segment:
     return Segment(header, arrays, view)
 
 
-def write_segment(path: Path, header: SegmentHeader, arrays: SegmentArrays) -> None:
+def write_segment(file: BinaryIO, header: SegmentHeader, arrays: SegmentArrays) -> None:
     encoded_header = msgspec.msgpack.encode((_FORMAT_VERSION, header, [array.nbytes for array in arrays]))
     content = bytearray(_PREFIX.pack(0, len(encoded_header)) + encoded_header)
     for array in arrays:
         content += bytes(-len(content) % _ALIGNMENT)
         content += array.data
     _PREFIX.pack_into(content, 0, zlib.crc32(memoryview(content)[_CHECKSUM_BYTES:]), len(encoded_header))
-    write_atomically(path, content)
+    file.write(content)
+    file.flush()
+    os.fsync(file.fileno())
 
 
 def open_segment(path: Path, verify_checksum: bool) -> Segment:

@@ -2,6 +2,7 @@
 
 import logging
 import math
+import secrets
 import threading
 from collections.abc import Mapping, Sequence
 from itertools import takewhile
@@ -148,7 +149,7 @@ class VersionIndex:
         """Return the next build, or None. `purge` drops every dead row from the segments.
 
         The new segment leaves out any shard that is absent from `snapshots` or incomplete; the rows that it
-        replaces return to that shard's tail.
+        replaces return to that shard's tail. The caller must install the job, or remove its `output_path`.
         """
         snapshots = {
             shard: snapshot for shard, snapshot in snapshots.items() if self.is_complete(shard, snapshot)
@@ -166,7 +167,11 @@ class VersionIndex:
             else:
                 liveness = snapshot.liveness[start >> 3 : (snapshot.row_count + 7) >> 3].tobytes()
                 ranges.append(ShardRange(shard, start, snapshot.row_count, liveness))
-        return IndexJob(str(self._directory), self._dimension, self._recall_target, level, tuple(ranges))
+        output_name = f"build-{secrets.token_hex(8)}.tmp"
+        (self._directory / output_name).touch(0o600)
+        return IndexJob(
+            str(self._directory), self._dimension, self._recall_target, level, tuple(ranges), output_name
+        )
 
     def holds_dead_rows(self, snapshots: Mapping[int, RowSnapshot]) -> bool:
         """Return whether a segment may hold the code of a row that is dead in `snapshots`."""
@@ -185,6 +190,7 @@ class VersionIndex:
 
     def install_job(self, job: IndexJob) -> None:
         """Start searching the segment that `run_index_job` wrote."""
+        job.output_path.replace(get_segment_path(self._directory, job.level))
         replaced = list(self._chain.segments[job.level :])
         arrays: list[NDArray[Any]] = []
         if self._load_segment(job.level, verify_checksum=False):

@@ -10,6 +10,8 @@ import msgspec
 
 from tenbridge.clock import read_clock
 from tenbridge.errors import UnavailableError
+from tenbridge.index.jobs import IndexJob
+from tenbridge.index.version_index import VersionIndex
 from tenbridge.node.build_deadlines import compute_slot_timeout
 from tenbridge.node.jobs import BUILD_JOB_THREAD_COUNT, BuildJob
 from tenbridge.node.models import NodeModels
@@ -86,22 +88,29 @@ class IndexMaintenance:
         job = index.plan_job(snapshots, purge)
         if job is None:
             return False
-        with self._sharing.announce_build(sha256):
-            if purge or not await self._sharing.copy_segment(sha256, job):
-                model_path = await self._models.fetch(sha256)
-                sample_queries = await self._sampler.collect_calibration_queries()
-                slot_timeout_s = math.inf
-                if not index.indexed_row_count:
-                    row_count = sum(rows.live_count for rows in snapshots.values())
-                    slot_timeout_s = compute_slot_timeout(row_count, read_clock() - index.open_time)
-                build_job = BuildJob(str(model_path), msgspec.msgpack.encode(job), sample_queries)
-                try:
-                    await self._worker.run(build_job, NoneType, slot_timeout_s)
-                except UnavailableError:
-                    # Closing an index cancels its build, whose files may be removed at any time.
-                    if self._shards.get_index(sha256) is index:
-                        raise
-        if self._shards.get_index(sha256) is index:
-            index.install_job(job)
-            self._shards.search_cache.clear()
+        try:
+            with self._sharing.announce_build(sha256):
+                if purge or not await self._sharing.copy_segment(sha256, job):
+                    await self._build_segment(
+                        sha256, index, job, sum(rows.live_count for rows in snapshots.values())
+                    )
+            if self._shards.get_index(sha256) is index:
+                index.install_job(job)
+                self._shards.search_cache.clear()
+        finally:
+            job.output_path.unlink(missing_ok=True)
         return True
+
+    async def _build_segment(self, sha256: str, index: VersionIndex, job: IndexJob, row_count: int) -> None:
+        model_path = await self._models.fetch(sha256)
+        sample_queries = await self._sampler.collect_calibration_queries()
+        slot_timeout_s = math.inf
+        if not index.indexed_row_count:
+            slot_timeout_s = compute_slot_timeout(row_count, read_clock() - index.open_time)
+        build_job = BuildJob(str(model_path), msgspec.msgpack.encode(job), sample_queries)
+        try:
+            await self._worker.run(build_job, NoneType, slot_timeout_s)
+        except UnavailableError:
+            # Closing an index cancels its build, whose files may be removed at any time.
+            if self._shards.get_index(sha256) is index:
+                raise

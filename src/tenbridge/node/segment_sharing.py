@@ -62,7 +62,7 @@ class SegmentSharing:
             self._building_digests.discard(sha256)
 
     async def copy_segment(self, sha256: str, job: IndexJob) -> bool:
-        """Return whether a peer's file is now in place of the one that `job` would write."""
+        """Return whether a peer's file is now the output of `job`."""
         path = get_segment_path(self._directory / sha256, 0)
         row_count = sum(item.stop for item in job.ranges)
         if job.level or row_count < MIN_SHARED_ROWS or path.exists():
@@ -74,8 +74,7 @@ class SegmentSharing:
                 if await self._wait_for_segment(peer, request, MIN_WAIT_S + row_count * MAX_WAIT_S_PER_ROW):
                     header = await self._download_segment(peer, request, temporary_path)
                     if await self._check_header(header, job):
-                        temporary_path.replace(path)
-                        await asyncio.to_thread(sync_path, path.parent)
+                        temporary_path.replace(job.output_path)
                         logger.info("copied the first segment of sha256=%s from %s", sha256, peer.name)
                         return True
                     logger.info(
