@@ -145,9 +145,12 @@ Each run had a virtual machine of 8 cores to itself. Runs 35 to 37 also passed w
 | 38 | As run 31 | 0ed6074 | 342 | 141 | 172,455 of 184,415 | No violation |
 | 39 | As run 35 | 10bbd08 | 113 | 30 | 185,231 of 189,599 | No violation |
 | 40 | As run 36 | 10bbd08 | 73 | 22 | 112,536 of 113,787 | No violation |
+| 41 | As run 31 | 10bbd08 | 356 | 151 | 174,596 of 186,377 | No violation |
+| 42 | As run 36 | 8f43377 | 71 | 14 | 96,838 of 99,250 | No violation |
+| 43 | As run 26 | 8f43377 | 71 | 13 | 25,137 of 27,479 | No violation; 68 copied segments |
 
-Runs 39 and 40 repeat the check because a review had changed the repetition of halved searches. Apart from that defect in run 36, the
-logged errors all name a full disk or a corrupt database.
+Runs 39 to 41 repeat the check because a review had changed the repetition of halved searches, and the later ones because
+8f43377 fixed the defect of run 36. Apart from that defect, the logged errors all name a full disk or a corrupt database.
 
 Run 36 had 957 lists in which one site held more than half of `k`. Two controls show what that is worth:
 
@@ -156,10 +159,11 @@ Run 36 had 957 lists in which one site held more than half of `k`. Two controls 
 - **Truncation would show.** In 645 recorded `hits` lists, each site was cut to half of `k` and the list was refilled with the next best
   documents. The checker found omissions in 586. It cannot see one within the score tolerance or with a concurrent write.
 
-Run 40 had 1,010 such lists, and a second attempt for 339 of 341 against 0.8%.
+Run 40 had 1,010 such lists, and a second attempt for 339 of 341 against 0.8%. Run 42 had 866; the controls were not repeated.
 
 Only 5 of run 36's 35 rounds committed, and 3 of run 40's 31, so they say little about P7. With 80 servers on 8 cores, training in run 36 took
-up to 14 s, and a rollback, an upload or a coordinator's crash usually came first.
+up to 14 s, and a rollback, an upload or a coordinator's crash usually came first. In run 42 only the round after healing committed, and
+its training took 0.34 s. Under load, the logs show 10 rounds that lacked sites in `train`, and 2 that needed 13.5 s for it and then lacked sites in `mask`.
 
 ## What went wrong
 
@@ -207,6 +211,19 @@ No response was affected. But if that file's capacity already covers the rows, t
 index's first build overwrites it, unless the node restarts first. A direct test of `VersionIndex` with 40,000 rows, the old job at 70% of the
 backfill and then a restart gave a recall@10 of 0.71, against 0.993, and no rebuild was planned. None of the last 200
 documents was found by its own vector, which would violate P2. That sequence was not reproduced with processes.
+
+Since 8f43377, the index creates an empty output file with a random name when it plans a build. The job opens that file without
+creating it, and only the same index renames it to a segment. A copy from a peer goes through the same name. The evidence for the fix:
+
+- In the direct test, the old job now fails with `FileNotFoundError`, and no segment exists after the restart. After one build,
+  recall@10 is 0.993 and all 200 documents are found. A job that opened its file before the removal writes to an unlinked file.
+- In run 43, three late builds stopped because their output file was gone. The 3 segments that were discarded were those that faults had
+  corrupted. Runs 42 and 43 left no output file behind.
+- The test of a crash before installation became `test_crash_during_install_leaves_no_overlapping_segment`. Its case after the rename has
+  the earlier files and assertions, and the case before it is new. It fails without the check that levels are consecutive, or
+  without the removal of unused segments or of temporary files. `test_stale_jobs.py` fails if the job creates its output or writes the segment's path.
+- The directory is no longer fsynced after the rename. A power loss may therefore restore the previous segment, which
+  costs a rebuild. Erasure fsyncs the directory itself before it issues a receipt. This was read in the code, and not tested with a power loss.
 
 ## Not covered
 
