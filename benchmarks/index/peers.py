@@ -15,6 +15,7 @@ from functools import partial
 from itertools import chain
 from pathlib import Path
 
+import faiss
 import numpy as np
 
 from benchmarks.alternatives.faiss_indexes import FaissShard, FastScanShard, HnswShard
@@ -142,6 +143,8 @@ def main() -> None:
     pgvector_names = [name for name in options.peers if name in PGVECTOR_PEERS]
     if pgvector_names and options.postgres is None:
         parser.error(f"--peers {pgvector_names[0]} needs --postgres")
+    # Only this thread's CPU time is measured. The builds' threads still follow OMP_NUM_THREADS.
+    faiss.omp_set_num_threads(1)
     dataset = Dataset(options.dataset)
     sites = open_sites(dataset, options.index_directory)
     # pgvector rounds queries to float16. Rounding them for all keeps the scores comparable.
