@@ -77,3 +77,25 @@ blocks, whose full validation had taken 0.13 cores.
 |---|---|---|---|---|---|
 | Before, beside up to four cores of tests and 12 s of profiling | 3,000 | 61 / 489 | 105 | 984 | 7.1 |
 | All changes | 3,000 | 53 / 81 | 78 | 0 | 6.1 |
+
+The reported runs used seed 5, in this order. The host was quiet: it took under 0.3 cores when sampled that morning, and the commit before these changes had
+a p99 of 90 ms at 3,000 queries/s without a migration, against 113 two days earlier. So part of the rise from 2,200 queries/s is the host's; the two
+commits were not alternated on this machine.
+
+| Commit | Queries/s | p50 / p99, ms | Around the cutover | CPU ms per query | Heap, GB |
+|---|---|---|---|---|---|
+| 10bbd08 | 3,000 | 52 / 76 | 222 | 5.1 | 38 |
+| 10bbd08 | 3,500 | 52 / 75 | 84 | 4.7 | 37 |
+| 10bbd08, partly beside three cores of niced tests | 4,000 | 52 / 76 | 112 | 4.4 | 37 |
+| 8f43377, after a restart | 3,000 | 53 / 76 | 77 | 5.7 | 25 |
+| 8f43377 | 4,500 | 54 / 101 | 141 | 4.6 | |
+
+The runs without a migration in [performance.md](../docs/performance.md) are from 10bbd08, except that of 100 s with pauses. A warm-up at 1,500 queries/s had 55 / 74 ms.
+
+## Still open
+
+- **The cutover.** Its second had a p99 of 354 ms in the first run and about 100 ms in the second. That is one second of the ten, so it decides their p99. In it,
+  every gateway repeats its open batches and all sites start on a cold index. We did not profile it.
+- **A node's first search.** With pauses alone and 20 s shortly after a restart, p99 was 131 ms, and two thirds of the seconds were slow. Over 100 s it was 89 ms, and
+  the slow seconds thinned out. Without delayed requests, a follower's first search is a hedge. We suspect the scan's 19 MB workspace, which now faults in as huge
+  pages that the host must supply first. Before the huge pages the same run had 77 ms. Touching the workspace at the start was not tried.

@@ -41,6 +41,10 @@ Commit c5b1175 has variant B. The window's two special cases became one rule, wh
 
 That cutover refused no query. The retired index is now unmapped in a thread, and has huge pages; we did not separate the two.
 
+The reported run used commit 10bbd08, a new load of seed 4 (126,491 documents/s; seed 3 had 107,528) and a tmpfs with huge pages for the segments too:
+3,000 queries/s for 928 s, p50 22 ms, **p99 87 ms**, no miss, valid. Before it, a warm-up at that rate had 38% refusals. We had restarted the nodes
+during the last build after the load and skipped the driver's wait for it, so one group probably scanned a large tail exactly.
+
 ## 30M documents on one machine
 
 The 32-core Zen 5 machine, CPython 3.13 from conda-forge, seed 3 for tuning and for the report, eight gateways. The disk held
