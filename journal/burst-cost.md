@@ -78,7 +78,7 @@ blocks, whose full validation had taken 0.13 cores.
 | Before, beside up to four cores of tests and 12 s of profiling | 3,000 | 61 / 489 | 105 | 984 | 7.1 |
 | All changes | 3,000 | 53 / 81 | 78 | 0 | 6.1 |
 
-The reported runs used seed 5, in this order. The host was quiet: it took under 0.3 cores when sampled that morning, and the commit before these changes had
+The reported runs used seed 5, in this order. The host was faster than before: the commit before these changes had
 a p99 of 90 ms at 3,000 queries/s without a migration, against 113 two days earlier. So part of the rise from 2,200 queries/s is the host's; the two
 commits were not alternated on this machine.
 
