@@ -148,6 +148,7 @@ Each run had a virtual machine of 8 cores to itself. Runs 35 to 37 also passed w
 | 41 | As run 31 | 10bbd08 | 356 | 151 | 174,596 of 186,377 | No violation |
 | 42 | As run 36 | 8f43377 | 71 | 14 | 96,838 of 99,250 | No violation |
 | 43 | As run 26 | 8f43377 | 71 | 13 | 25,137 of 27,479 | No violation; 68 copied segments |
+| 44 | As run 31 | 8f43377 | 339 | 144 | 176,872 of 190,516 | No violation; 119 of 184 rounds committed |
 
 Runs 39 to 41 repeat the check because a review had changed the repetition of halved searches, and the later ones because
 8f43377 fixed the defect of run 36. Apart from that defect, the logged errors all name a full disk or a corrupt database.
@@ -217,8 +218,8 @@ creating it, and only the same index renames it to a segment. A copy from a peer
 
 - In the direct test, the old job now fails with `FileNotFoundError`, and no segment exists after the restart. After one build,
   recall@10 is 0.993 and all 200 documents are found. A job that opened its file before the removal writes to an unlinked file.
-- In run 43, three late builds stopped because their output file was gone. The 3 segments that were discarded were those that faults had
-  corrupted. Runs 42 and 43 left no output file behind.
+- In run 43, 3 late builds stopped because their output file was gone, and in run 44, 34. The 3 segments that run 43 discarded were
+  those that faults had corrupted. Runs 42 to 44 left no output file behind.
 - The test of a crash before installation became `test_crash_during_install_leaves_no_overlapping_segment`. Its case after the rename has
   the earlier files and assertions, and the case before it is new. It fails without the check that levels are consecutive, or
   without the removal of unused segments or of temporary files. `test_stale_jobs.py` fails if the job creates its output or writes the segment's path.
