@@ -150,3 +150,13 @@ not measured again.
 Fast-scan with √n lists needed 151 probes for the native index's recall of 0.999, most of a shard's lists, so equal
 recall favours the native index. [index.md](../docs/index.md#peers) therefore also has that peer at 0.972. Tuning HNSW
 to 0.999 was stopped after six minutes.
+
+At 30M rows in a tmpfs (seed 4), native / peer ms per query in three alternations:
+
+| Fast-scan | Probes, depth | Batch 1 | Batch 8 |
+|---|---|---|---|
+| 2√n lists | 233, 320 | 3.47 / 13.6, 0.95 / 14.3, 0.93 / 14.0 | 1.04 / 11.8, 1.05 / 11.8, 1.05 / 11.7 |
+| 4√n lists | 304, 320 | 3.26 / 11.3, 0.90 / 11.4, 0.89 / 11.6 | 0.99 / 9.8, 0.99 / 9.8, 0.99 / 8.8 |
+
+Each first native run followed the peer's build of several minutes, so its pages were probably cold. The HNSW build was stopped for lack of time. At commit 0a2dbc9, 2√n
+lists had taken 11.2 and 7.3 ms at batch 1 and 16, against 0.88 and 0.89.
