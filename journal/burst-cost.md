@@ -92,10 +92,4 @@ commits were not alternated on this machine.
 
 The runs without a migration in [performance.md](../docs/performance.md) are from 10bbd08, except that of 100 s with pauses. A warm-up at 1,500 queries/s had 55 / 74 ms.
 
-## Still open
-
-- **The cutover.** Its second had a p99 of 354 ms in the first run and about 100 ms in the second. That is one second of the ten, so it decides their p99. In it,
-  every gateway repeats its open batches and all sites start on a cold index. We did not profile it.
-- **A node's first search.** With pauses alone and 20 s shortly after a restart, p99 was 131 ms, and two thirds of the seconds were slow. Over 100 s it was 89 ms, and
-  the slow seconds thinned out. Without delayed requests, a follower's first search is a hedge. We suspect the scan's 19 MB workspace, which now faults in as huge
-  pages that the host must supply first. Before the huge pages the same run had 77 ms. Touching the workspace at the start was not tried.
+The spikes at the cutover and after a restart are explained in [cutover-latency.md](cutover-latency.md).

@@ -16,7 +16,7 @@ static Workspace *acquire_workspace(void) {
 
 static void release_workspace(Workspace *workspace) {
     if (idle_workspace_count < MAX_IDLE_WORKSPACES) idle_workspaces[idle_workspace_count++] = workspace;
-    else free(workspace);
+    else destroy_workspace(workspace);
 }
 
 static const Segment *get_segment(PyObject *segments, Py_ssize_t index) {

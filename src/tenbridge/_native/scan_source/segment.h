@@ -24,9 +24,10 @@ typedef struct {
     uint64_t scanned_count, reranked_count;
 } Counters;
 
-/* Scratch memory for one search at a time. Only the pages in use become resident. Release it with free(). */
+/* Scratch memory for one search at a time. Only the pages in use become resident. */
 typedef struct Workspace Workspace;
 Workspace *create_workspace(void);
+void destroy_workspace(Workspace *workspace);
 
 /* Offers the promising rows of `shards` in `segment` to every ranking. */
 void search_segment(const Segment *segment, const Shard *const *shards, size_t shard_count, Ranking *rankings,

@@ -5,9 +5,10 @@
  * in a bucket queue and are reranked, best bound first, until no bound reaches the k-th exact score. So dead
  * rows and filters never shorten a result. All scores here are those of the query scaled to unit length.
  */
+#define _DEFAULT_SOURCE
 #include <math.h>
-#include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 
 #include "segment.h"
 
@@ -70,14 +71,16 @@ struct Workspace {
     Probe probes[GROUP_SIZE];
 };
 
+/* A search touches only the start of each queue. Huge pages would make the first one allocate all 19 MB, which
+ * can take 0.1 s in a virtual machine (journal/cutover-latency.md). */
 Workspace *create_workspace(void) {
-    Workspace *workspace = aligned_alloc(_Alignof(Workspace), sizeof(Workspace));
-    if (workspace) {
-        memset(workspace->marks, 0, sizeof workspace->marks);
-        memset(workspace->mark_bitmap, 0, sizeof workspace->mark_bitmap);
-    }
-    return workspace;
+    void *pages = mmap(NULL, sizeof(Workspace), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (pages == MAP_FAILED) return NULL;
+    madvise(pages, sizeof(Workspace), MADV_NOHUGEPAGE); /* Fails only in a kernel without huge pages. */
+    return pages;
 }
+
+void destroy_workspace(Workspace *workspace) { munmap(workspace, sizeof(Workspace)); }
 
 static inline const uint32_t *get_offsets(const Segment *segment, size_t list) {
     return segment->offsets + list * segment->shard_count;
