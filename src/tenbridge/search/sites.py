@@ -30,7 +30,7 @@ QUERIES_PER_ROTATION = 16
 SPREAD_UTILIZATION = 0.7
 CONCENTRATE_UTILIZATION = 0.55
 PING_CYCLE_S = 15.0
-PINGS_PER_STEP = 8
+PING_STEP_COUNT = 15
 
 
 class SiteRoutes:
@@ -55,6 +55,7 @@ class SiteRoutes:
         self.overdue_times: dict[str, float] = {}
         self._routes: dict[str, Route] = {}
         self._mirrored_sites: set[str] = set()
+        self._pinged_targets: set[Target] = set()
         gateway = network.identity
         self._query_count = zlib.crc32(gateway.name.encode())
         for site in consortium.sites:
@@ -131,18 +132,21 @@ class SiteRoutes:
             self.peers[target.name].connect()
 
     async def ping_entry_nodes(self) -> None:
-        """Ping each entry node once per `PING_CYCLE_S`, so that it keeps a reference for this clock.
+        """Ping each new entry node, and then once per `PING_CYCLE_S`, so it has a reference for this clock.
 
         Without one, a hedge makes it drop its leases, just when its peers may be too slow to renew them.
         """
         targets = self._list_entry_targets()
-        for start in range(0, len(targets), PINGS_PER_STEP):
-            await asyncio.sleep(PING_CYCLE_S * PINGS_PER_STEP / max(len(targets), PINGS_PER_STEP))
-            for target in targets[start : start + PINGS_PER_STEP]:
-                if (
-                    target.link.is_connected
-                    and read_clock() - target.link.last_receive_time > PING_CYCLE_S / 2
+        for step in range(PING_STEP_COUNT):
+            await asyncio.sleep(PING_CYCLE_S / PING_STEP_COUNT)
+            stale_time = read_clock() - PING_CYCLE_S / 2
+            for index, target in enumerate(targets):
+                if not target.link.is_connected:
+                    self._pinged_targets.discard(target)
+                elif target not in self._pinged_targets or (
+                    index % PING_STEP_COUNT == step and target.link.last_receive_time < stale_time
                 ):
+                    self._pinged_targets.add(target)
                     target.send_ping()
 
     def _list_entry_targets(self) -> list[Target]:
