@@ -8,8 +8,10 @@ from pathlib import Path
 
 from tenbridge.encoder.loading import load_encoder
 from tenbridge.errors import UnavailableError
+from tenbridge.machine_load import machine_load
 from tenbridge.protocol.status import SEND_GATEWAY_HEARTBEAT, GatewayHeartbeat
 from tenbridge.protocol.versions import READ_MODEL
+from tenbridge.rollout.adoption import CLEANUP_DELAY_S
 from tenbridge.search.versions import VersionTracker
 from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
 from tenbridge.storage.models import ModelStore
@@ -62,6 +64,8 @@ class ModelSlots:
 
     async def _load_models(self) -> None:
         versions = self._versions
+        if versions.get_active_encoder() is not None:
+            await machine_load.pause_if_busy(CLEANUP_DELAY_S)
         record, signed = versions.record, versions.signed_record
         if record is None:
             return

@@ -117,11 +117,13 @@ class SiteControl:
         return Empty()
 
     async def _spread_record(self) -> None:
-        leaders = [replica for replica in self._shards.replicas.values() if replica.log.is_leader]
-        if self._shards.signed_record is not None and any(replica.shard == 0 for replica in leaders):
+        replicas, signed = self._shards.replicas, self._shards.signed_record
+        if signed is not None and 0 in replicas and replicas[0].log.is_leader:
             for peer in self._other_peers:
-                peer.notify(ANNOUNCE_RECORD, self._shards.signed_record)
+                peer.notify(ANNOUNCE_RECORD, signed)
+        await self._shards.wait_for_cleanup_time()
         record = self._shards.record
+        leaders = [replica for replica in replicas.values() if replica.log.is_leader]
         if outdated := [replica for replica in leaders if record and record.supersedes(replica.record)]:
             await asyncio.gather(*map(self.update_shard_record, outdated))
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import random
 from collections.abc import Hashable
 from functools import partial
 from pathlib import Path
@@ -9,14 +10,17 @@ from typing import Any
 
 import numpy as np
 
+from tenbridge.clock import read_clock
 from tenbridge.config import SiteEntry
 from tenbridge.errors import InvalidRequestError, NotLeaderError, TenbridgeError, UnavailableError
 from tenbridge.index.version_index import VersionIndex
+from tenbridge.machine_load import machine_load
 from tenbridge.node.generation import SiteGeneration
 from tenbridge.protocol.policy import SitePolicy
 from tenbridge.protocol.site import REPLICATE
 from tenbridge.protocol.versions import RolloutRecord, Signed
 from tenbridge.replication.host import Replica, ReplicationHost
+from tenbridge.rollout.adoption import CLEANUP_DELAY_S
 from tenbridge.storage.commands import Command, encode_command
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.rows import RowSnapshot
@@ -84,6 +88,7 @@ class LocalShards:
         # Holds what searches derive from the state of the shards and indexes. Every change clears it.
         self.search_cache: dict[Hashable, Any] = {}
         self._change_events: list[asyncio.Event] = []
+        self._cleanup_time = 0.0
 
         self.generation = SiteGeneration(
             directory, lambda: any(replica.log.core.log.last_index for replica in self.replicas.values())
@@ -153,8 +158,15 @@ class LocalShards:
     def learn_record(self, signed: Signed, record: RolloutRecord) -> None:
         """Take note of a record that the site's shard 0 has committed."""
         if record.supersedes(self.record):
+            if self.record is not None and record.active == self.record.building and machine_load.is_busy():
+                self._cleanup_time = read_clock() + CLEANUP_DELAY_S * random.uniform(0.5, 1.5)
             self.signed_record, self.record = signed, record
             self.report_change()
+
+    async def wait_for_cleanup_time(self) -> None:
+        """Wait briefly after a cutover on a busy machine. Searches need only the new `record`."""
+        if (delay_s := self._cleanup_time - read_clock()) > 0:
+            await asyncio.sleep(delay_s)
 
     def learn_policy(self, policy: SitePolicy) -> None:
         """Take note of a policy that the site's shard 0 has committed."""

@@ -76,6 +76,7 @@ class VersionSlots:
                 await asyncio.to_thread(sync_path, path)
 
     async def _save_record(self) -> None:
+        await self._shards.wait_for_cleanup_time()
         await self._record_file.save_record(self._shards.signed_record)
 
     def _get_dimensions(self) -> dict[str, int]:
@@ -84,6 +85,7 @@ class VersionSlots:
         return {} if record is None else {model.sha256: model.dimension for model in record.models}
 
     async def _update_indexes(self) -> None:
+        await self._shards.wait_for_cleanup_time()
         async with self._directory_lock:
             await self._arrange_indexes(SLOT_COUNT)
 
@@ -119,6 +121,7 @@ class VersionSlots:
                 self._shards.report_change()
 
     async def _update_encoders(self) -> None:
+        await self._shards.wait_for_cleanup_time()
         digests = self._get_dimensions()
         if retired := [self.encoders.pop(sha256) for sha256 in self.encoders.keys() - digests.keys()]:
             # Dropping the last reference unmaps the weights, which takes milliseconds.

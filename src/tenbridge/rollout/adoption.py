@@ -6,6 +6,9 @@ STEP_S = 0.1
 MAX_DELAY_S = 4.0
 # A new build also starts a download and a backfill at each of the site's nodes.
 BUILD_DELAY_FACTOR = 3
+# A cutover repeats the searches in progress. On a busy machine, whatever else follows from it waits about
+# this long, so that it does not slow them (journal/cutover-latency.md).
+CLEANUP_DELAY_S = 1.0
 
 
 def compute_adoption_delay(site: str, current: RolloutRecord | None, record: RolloutRecord) -> float:
