@@ -19,14 +19,11 @@ async def fetch_own_documents(routes: SiteRoutes, own_site: str, result: SearchR
     """
     outcome = result.outcome
     hits = result.hits + result.identifier_hits if result.identifier_hits else result.hits
-    if not outcome.own_block:
+    if not outcome.find_omitted_ids(own_site, hits):
         return True
-    own_index = outcome.covered_sites.index(own_site)
-    documents = outcome.documents.setdefault(own_site, {})
-    omitted_ids = {hit[1] for hit in hits if hit[0] == own_index and hit[1] not in documents}
-    if omitted_ids and (fetch := outcome.start_document_fetch(routes, own_site)) is not None:
+    if (fetch := outcome.start_document_fetch(routes, own_site)) is not None:
         await fetch.wait(result.deadline + FETCH_GRACE_S)
-    return omitted_ids <= documents.keys()
+    return not outcome.find_omitted_ids(own_site, hits)
 
 
 def create_hits(

@@ -135,23 +135,7 @@ class VectorColumn:
         return rows[is_missing]
 
     def count_missing_rows(self, snapshot: RowSnapshot) -> int:
-        complete, start = self._complete_snapshot, 0
-        # Rows are only appended or removed, so a later snapshot can lack only the vectors of its new rows.
-        if (
-            complete
-            and 0 <= snapshot.row_count - complete.row_count >= snapshot.live_count - complete.live_count
-        ):
-            start = complete.row_count
-        stop = snapshot.row_count
-        if stop - start <= MAX_INTEGER_BITS:
-            return (
-                read_bits(snapshot.liveness, start, stop) & ~read_bits(self._presence, start, stop)
-            ).bit_count()
-        start &= ~7
-        missing = self._compute_missing_bitmap(snapshot, start)
-        if content := missing[: (stop - start) >> 3].tobytes().rstrip(b"\0"):
-            self._late_missing_row = start + 8 * (len(content) - 1) + content[-1].bit_length() - 1
-        return count_set_bits(missing, 0, stop - start)
+        return self._summarize_missing_rows(snapshot)[0]
 
     def is_complete(self, snapshot: RowSnapshot) -> bool:
         if snapshot is self._complete_snapshot:
@@ -160,7 +144,9 @@ class VectorColumn:
         row = self._late_missing_row
         if snapshot.is_live(row) and not read_bits(self._presence, row, row + 1):
             return False
-        if self.count_missing_rows(snapshot):
+        count, row = self._summarize_missing_rows(snapshot)
+        if count:
+            self._late_missing_row = row
             return False
         self._complete_snapshot = snapshot
         return True
@@ -236,6 +222,26 @@ class VectorColumn:
                 (self._checksum_file, _CHECKSUM_BYTES),
             ):
                 _write_fully(descriptor, bytes((run.stop - run.start) * size), first_row * size)
+
+    def _summarize_missing_rows(self, snapshot: RowSnapshot) -> tuple[int, int]:
+        """Return the number of live rows without a vector, and the last of them if there is any."""
+        complete, start = self._complete_snapshot, 0
+        # Rows are only appended or removed, so a later snapshot can lack only the vectors of its new rows.
+        if (
+            complete
+            and 0 <= snapshot.row_count - complete.row_count >= snapshot.live_count - complete.live_count
+        ):
+            start = complete.row_count
+        stop = snapshot.row_count
+        if stop - start <= MAX_INTEGER_BITS:
+            bits = read_bits(snapshot.liveness, start, stop) & ~read_bits(self._presence, start, stop)
+            return bits.bit_count(), start + bits.bit_length() - 1
+        start &= ~7
+        missing = self._compute_missing_bitmap(snapshot, start)
+        if not (count := count_set_bits(missing, 0, stop - start)):
+            return 0, -1
+        content = missing.tobytes().rstrip(b"\0")
+        return count, min(start + 8 * (len(content) - 1) + content[-1].bit_length(), stop) - 1
 
     def _compute_missing_bitmap(self, snapshot: RowSnapshot, start: int) -> Bitmap:
         missing = snapshot.liveness[start >> 3 : (snapshot.row_count + 7) >> 3].copy()

@@ -26,7 +26,7 @@ from tenbridge.protocol.versions import RolloutRecord
 from tenbridge.rollout.quorums import compute_required
 from tenbridge.search.admission import AdmissionController
 from tenbridge.search.batching import Batcher, compute_window_limit
-from tenbridge.search.depths import DepthPolicy
+from tenbridge.search.depths import DepthPolicy, exhausts_depth
 from tenbridge.search.metrics import SearchMetrics
 from tenbridge.search.scatter import Outcome, RankedId, Scatter, ScatterContext, Waiter, create_probe
 from tenbridge.search.sites import SiteRoutes
@@ -212,8 +212,8 @@ class SearchEngine:
         has_waited: bool = False,
     ) -> SearchResult:
         scope, identifiers = _create_scope(request), hash_identifiers(request.query)
-        depth, may_halve = request.k, scope is _PLAIN_SCOPES[False] and request.timeout_ms is None
-        if may_halve and (record := self._versions.record) is not None:
+        depth, uses_policy = request.k, scope is _PLAIN_SCOPES[False] and request.timeout_ms is None
+        if uses_policy and (record := self._versions.record) is not None:
             depth = self._depths.choose_depth(request.k, len(record.members))
         while True:
             await self._wait_for_model(request.min_version or 0, deadline)
@@ -229,11 +229,12 @@ class SearchEngine:
             if (answer := await query.future) is not None:
                 outcome, index = answer
                 # Below the minimum coverage, the query fails whatever its depth.
-                may_halve &= outcome.coverage.covered_site_count >= outcome.record.required
-                if not may_halve or self._depths.check_hits(outcome.hits[index], request.k, depth):
+                if not uses_policy or outcome.coverage.covered_site_count < outcome.record.required:
+                    break
+                if self._depths.check_hits(outcome.hits[index], request.k, depth):
                     break
             self._metrics.reruns.inc()
-            depth, may_halve, has_waited = request.k, False, True
+            depth, uses_policy, has_waited = request.k, False, True
         self._check_coverage(outcome, scope.sites, request.min_coverage)
         version = outcome.record.active.version
         if not await self._wait_for_release(version, deadline):
@@ -367,6 +368,8 @@ class SearchEngine:
                 each.deadline,
                 each.future,
                 each.needs_documents,
+                # Its repetition with the whole k could not start as late as the deadline.
+                partial(exhausts_depth, depth=each.depth) if each.depth < each.request.k else None,
             )
             for index, each in enumerate(queries)
         ]

@@ -3,9 +3,10 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from functools import partial
+from itertools import chain
 
 import msgspec
 from msgspec.structs import replace
@@ -17,7 +18,6 @@ from tenbridge.protocol.api import Coverage, MissingReason, MissingSite
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.search import SEARCH_SITE, QueryBatch, SearchOptions, SiteReply, SiteRequest
 from tenbridge.protocol.versions import RolloutRecord, Signed
-from tenbridge.search.depths import exhausts_depth
 from tenbridge.search.document_fetch import FETCH_GRACE_S, DocumentFetch
 from tenbridge.search.driver import FanoutTimer
 from tenbridge.search.hedging import Attempt, AttemptKind, Fanout, classify_error, combine_reasons
@@ -37,8 +37,8 @@ GRACE_FRACTION = 0.1
 MIN_SITES_FOR_LATE_DOCUMENTS = 3
 # With less time, the margin between a partial answer and the client's deadline is too short for that request.
 MIN_LATE_DOCUMENTS_TIMEOUT_S = 0.8
-# From then on, a query that has exhausted a site's part of its list does not wait for the other sites.
-DEPTH_CHECK_DELAY_S = 0.1
+# From then on, a waiter that `ends_early` does not wait for the sites beyond the minimum coverage.
+EARLY_END_DELAY_S = 0.1
 
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -67,16 +67,18 @@ class Outcome:
     # Shared by the batch's queries that lack a document of the own site.
     document_fetch: DocumentFetch | None = None
 
+    def find_omitted_ids(self, own_site: str, hits: Iterable[RankedId]) -> set[str]:
+        """Return the ids of those `hits` of the own site whose documents are absent."""
+        if not self.own_block:
+            return set()
+        own_index, documents = self.covered_sites.index(own_site), self.documents.get(own_site, ())
+        return {hit[1] for hit in hits if hit[0] == own_index and hit[1] not in documents}
+
     def start_document_fetch(self, routes: SiteRoutes, own_site: str) -> DocumentFetch | None:
         """Start reading the documents that the own site's hits lack, unless none does."""
-        if self.document_fetch is None and self.own_block:
-            own_index, documents = self.covered_sites.index(own_site), self.documents.setdefault(own_site, {})
-            if (
-                ids := {hit[1] for hits in self.hits for hit in hits if hit[0] == own_index}
-                - documents.keys()
-            ):
-                rows = find_hit_rows(self.own_block, ids)
-                self.document_fetch = DocumentFetch(routes, rows, documents, self.deadline + FETCH_GRACE_S)
+        if self.document_fetch is None and (ids := self.find_omitted_ids(own_site, chain(*self.hits))):
+            rows, documents = find_hit_rows(self.own_block, ids), self.documents.setdefault(own_site, {})
+            self.document_fetch = DocumentFetch(routes, rows, documents, self.deadline + FETCH_GRACE_S)
         return self.document_fetch
 
 
@@ -85,6 +87,7 @@ class Waiter:
     """One query of a batch. `future` gets the outcome and `index`, or None if the version is superseded.
 
     `limit` is the length of its merged list, which may exceed the batch's limit for each site.
+    `ends_early` tells from a preliminary list that the caller has no use for the remaining sites' hits.
     """
 
     index: int
@@ -93,6 +96,7 @@ class Waiter:
     deadline: float
     future: "asyncio.Future[tuple[Outcome, int] | None]"
     needs_documents: bool = False
+    ends_early: Callable[[list[RankedId]], bool] | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -139,7 +143,7 @@ class Scatter:
         self._limits = list(batch.limits)
         for waiter in waiters if batch.limits else ():
             self._limits[waiter.index] = waiter.limit
-        self._depth_check_reply_count = record.required - 1
+        self._checked_reply_count = record.required - 1
         self._document_fetch: DocumentFetch | None = None
         self._report_covered = report_covered
         self._sites = sorted(record.members)
@@ -317,8 +321,8 @@ class Scatter:
             for site in pending_sites:
                 if routes.get_route(site).last_success_time < self._start_time:
                     routes.overdue_times[site] = now
-        if elapsed_s >= DEPTH_CHECK_DELAY_S and len(self._replies) > self._depth_check_reply_count:
-            self._release_exhausted_waiters()
+        if elapsed_s >= EARLY_END_DELAY_S and len(self._replies) > self._checked_reply_count:
+            self._end_waiters_early()
         is_stalled = all(map(routes.is_unresponsive, pending_sites))
         self._answer_waiters([waiter for waiter in self._waiters if self._is_due(waiter, now, is_stalled)])
         self._waiters = [waiter for waiter in self._waiters if not waiter.future.done()]
@@ -329,16 +333,13 @@ class Scatter:
         else:
             self._stop()
 
-    def _release_exhausted_waiters(self) -> None:
-        """The engine repeats these with their whole limit, for which the deadline would be too late."""
-        self._depth_check_reply_count, depths = len(self._replies), self._batch.limits
-        if waiters := [each for each in self._waiters if depths and each.limit > depths[each.index]]:
+    def _end_waiters_early(self) -> None:
+        self._checked_reply_count = len(self._replies)
+        if checks := [(each, each.ends_early) for each in self._waiters if each.ends_early]:
             with contextlib.suppress(CorruptionError):
                 outcome = self._merge_replies()
-                exhausted = [
-                    each for each in waiters if exhausts_depth(outcome.hits[each.index], depths[each.index])
-                ]
-                self._resolve_waiters(exhausted, outcome)
+                ended = [each for each, ends_early in checks if ends_early(outcome.hits[each.index])]
+                self._resolve_waiters(ended, outcome)
 
     def _is_due(self, waiter: Waiter, now: float, is_stalled: bool) -> bool:
         if now >= waiter.deadline or not self._fanout.pending:

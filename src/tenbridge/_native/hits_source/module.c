@@ -171,23 +171,13 @@ static PyObject *write_merged_block(Merge *merge) {
     return block;
 }
 
-static PyObject *create_hit_tuple(Py_ssize_t block_index, const Hit *hit) {
-    PyObject *index = PyLong_FromSsize_t(block_index);
-    PyObject *id = index ? PyUnicode_DecodeUTF8(hit->id, hit->header.id_length, NULL) : NULL;
-    PyObject *score = id ? PyFloat_FromDouble(hit->header.score) : NULL;
-    PyObject *tuple = score ? PyTuple_Pack(3, index, id, score) : NULL;
-    Py_XDECREF(index);
-    Py_XDECREF(id);
-    Py_XDECREF(score);
-    return tuple;
-}
-
 static PyObject *select_query_hits(Merge *merge, Py_ssize_t query) {
     Py_ssize_t hit_count = start_query(merge, query);
     PyObject *hits = hit_count < 0 ? NULL : PyList_New(hit_count);
     for (Py_ssize_t i = 0; hits && i < hit_count; i++) {
         Cursor *best = find_best_cursor(merge, false);
-        PyObject *hit = create_hit_tuple(best - merge->cursors, &best->hit);
+        PyObject *hit = Py_BuildValue("ns#f", best - merge->cursors, best->hit.id,
+                                      (Py_ssize_t)best->hit.header.id_length, best->hit.header.score);
         if (hit) PyList_SET_ITEM(hits, i, hit);
         else Py_CLEAR(hits);
         advance_cursor(best);
