@@ -17,7 +17,7 @@ all entry nodes for that reason, but took 15 s to reach them. Now a node is ping
 
 | State | p99, ms | Slow | Refused |
 |---|---|---|---|
-| Before | 528 | about 3,400 | 651 |
+| Before | 528 | about 3,500 | 651 |
 | Workspace in small pages | 85 | about 400 | 0 |
 | And early pings | 73 | none in any second above 5 | 0 |
 
@@ -27,9 +27,9 @@ By our estimate, small pages add about 160 TLB misses to a scan of 2 ms. We did 
 ## The cutover
 
 Rollbacks under load give a cutover every 17 s. The floor is known: each gateway's next batch is refused and repeated, so 54 ms of queries, 0.5% of the
-10 s, take one more fan-out of about 25 ms. Few of those should exceed 100 ms. In fact nearly all did, with a median of 109 ms.
+10 s, take one more fan-out of about 25 ms. Few of those should exceed 100 ms. In fact about 160 did.
 
-A profile of the 450 ms around one cutover showed about 1.1 extra core-seconds outside the workers. Less than a third was repeated scans. The rest was cleanup, all
+A profile of the 450 ms around one cutover showed about 1.1 extra core-seconds outside the workers. About a fifth was at the entry nodes, which repeat the scans. Most of the rest was cleanup, all
 at the same moment: each gateway synced its record, unmapped a model and deleted its file, and the first nine sites closed an index, unmapped it and committed the
 record to seven more shards. The machine was saturated for 100 ms, just when the repeated batches needed it.
 
