@@ -50,6 +50,9 @@ The notice alone was harmful: the first response under the new version came 110 
 deletions delayed the sites' commits, while the waiting gateways sent probes. With the cleanup postponed, it halves a count that is already far below the 1% that a p99 allows.
 It also needs a second way to learn a record, and makes searches wait for a retirement that a failed replica can delay. We removed it.
 
+A review found that the first delay also held up a late node or gateway that had not loaded the new version yet. Now only a process that can serve waits, and it stops
+waiting when it no longer can.
+
 What remains is the repetition itself, and the cost of a burst, which [burst-cost.md](burst-cost.md) covers. One 100 ms slot in twenty is a burst, so some cutovers meet one.
 
 ## Also tried

@@ -1,4 +1,4 @@
-"""On a busy machine, a cutover's cleanup waits, but the record takes effect at once."""
+"""On a busy machine, a cutover's cleanup waits, but nothing that the new version needs does."""
 
 import asyncio
 from unittest.mock import AsyncMock, MagicMock
@@ -7,42 +7,103 @@ import pytest
 from msgspec.structs import replace
 
 from tenbridge.config import Settings, SiteEntry
+from tenbridge.gateway import models
 from tenbridge.machine_load import machine_load
-from tenbridge.node import shards, slots
-from tenbridge.protocol.versions import Signed
+from tenbridge.node import slots
+from tenbridge.node.shards import LocalShards
+from tenbridge.rollout import adoption
+from tenbridge.rollout.signing import Verifier, sign_message
+from tenbridge.search.versions import VersionTracker
 from tenbridge.service import TaskSet
 from tests.search.support import create_record
+from tests.search.test_engine import KEY, PUBLIC_KEY
 from tests.support.async_waiting import wait_until
 
 BUILDING = replace(create_record(1), building=create_record(2).active)
 
 
-@pytest.mark.parametrize(
-    ("is_busy", "version", "delay_s", "is_postponed"),
-    [(True, 2, 3600, True), (True, 2, 0.01, False), (False, 2, 3600, False), (True, 3, 3600, False)],
-    ids=["busy", "delay elapsed", "idle", "version not built"],
-)
-def test_retired_slot_is_freed_after_the_delay(
-    monkeypatch, tmp_path, is_busy, version, delay_s, is_postponed
-):
-    monkeypatch.setattr(machine_load, "is_busy", lambda: is_busy)
-    monkeypatch.setattr(shards, "CLEANUP_DELAY_S", delay_s)
-    monkeypatch.setattr(slots, "load_encoder", MagicMock())
+class Node:
+    async def start(self, directory, tasks):
+        site = SiteEntry(name="site-00", ca_certificate="", shard_count=1, nodes=())
+        self._shards = LocalShards(MagicMock(), site, directory, 1.0)
+        self._slots = slots.VersionSlots(self._shards, AsyncMock(), MagicMock(), directory, Settings())
+        await self._slots.start(tasks)
 
-    async def run():
-        site, tasks = SiteEntry(name="site-00", ca_certificate="", shard_count=1, nodes=()), TaskSet()
-        local = shards.LocalShards(MagicMock(), site, tmp_path, 1.0)
-        local.learn_record(Signed(b"building", b""), BUILDING)
-        version_slots = slots.VersionSlots(local, AsyncMock(), MagicMock(), tmp_path, Settings())
-        await version_slots.start(tasks)
-        await wait_until(lambda: len(version_slots.encoders) == 2)
-        local.learn_record(Signed(b"activation", b""), create_record(version))
-        assert local.record.active.version == version
-        expected_digests = {f"digest-{version}"}
-        if is_postponed:
-            await asyncio.sleep(0.2)
-            expected_digests = {"digest-1", "digest-2"}
-        await wait_until(lambda: local.indexes.keys() == version_slots.encoders.keys() == expected_digests)
+    def adopt_record(self, record):
+        self._shards.learn_record(sign_message(KEY, record), record)
+
+    def holds_only(self, digests):
+        return self._shards.indexes.keys() == self._slots.encoders.keys() == digests
+
+
+class Gateway:
+    async def start(self, directory, tasks):
+        self._versions = VersionTracker(Verifier(PUBLIC_KEY))
+        models.ModelSlots(directory, MagicMock(peers=[]), self._versions, 4).start(tasks)
+
+    def adopt_record(self, record):
+        self._versions.adopt_record(sign_message(KEY, record))
+
+    def holds_only(self, digests):
+        return self._versions.encoders.keys() == digests
+
+
+@pytest.fixture(params=[Node, Gateway])
+def run_scenario(request, monkeypatch, tmp_path):
+    monkeypatch.setattr(machine_load, "is_busy", lambda: True)
+    monkeypatch.setattr(adoption, "CLEANUP_DELAY_S", 3600)
+    monkeypatch.setattr(models.ModelStore, "fetch", AsyncMock())
+    for module in (slots, models):
+        monkeypatch.setattr(module, "load_encoder", MagicMock())
+
+    async def run(scenario):
+        process, tasks = request.param(), TaskSet()
+        await process.start(tmp_path, tasks)
+        await scenario(process)
         await tasks.close()
 
-    asyncio.run(run())
+    return lambda scenario: asyncio.run(run(scenario))
+
+
+async def wait_for_versions(process, *versions):
+    await wait_until(lambda: process.holds_only({f"digest-{version}" for version in versions}))
+
+
+async def activate_built_version(process):
+    process.adopt_record(BUILDING)
+    await wait_for_versions(process, 1, 2)
+    process.adopt_record(create_record(2))
+
+
+@pytest.mark.parametrize(("is_busy", "delay_s"), [(True, 0.01), (False, 3600)])
+def test_retired_version_is_freed_after_the_delay_or_when_idle(run_scenario, monkeypatch, is_busy, delay_s):
+    monkeypatch.setattr(machine_load, "is_busy", lambda: is_busy)
+    monkeypatch.setattr(adoption, "CLEANUP_DELAY_S", delay_s)
+
+    async def scenario(process):
+        await activate_built_version(process)
+        await wait_for_versions(process, 2)
+
+    run_scenario(scenario)
+
+
+def test_delay_ends_when_a_version_that_is_not_loaded_becomes_active(run_scenario):
+    async def scenario(process):
+        await activate_built_version(process)
+        await asyncio.sleep(0.2)
+        assert process.holds_only({"digest-1", "digest-2"})
+        process.adopt_record(create_record(3))
+        await wait_for_versions(process, 3)
+
+    run_scenario(scenario)
+
+
+def test_late_process_loads_the_active_version_at_once(run_scenario):
+    async def scenario(process):
+        process.adopt_record(create_record(1))
+        await wait_for_versions(process, 1)
+        process.adopt_record(replace(BUILDING, sequence=2))
+        process.adopt_record(create_record(2))
+        await wait_for_versions(process, 2)
+
+    run_scenario(scenario)

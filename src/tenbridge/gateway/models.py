@@ -6,12 +6,13 @@ import random
 from functools import partial
 from pathlib import Path
 
+from tenbridge.clock import read_clock
 from tenbridge.encoder.loading import load_encoder
 from tenbridge.errors import UnavailableError
 from tenbridge.machine_load import machine_load
 from tenbridge.protocol.status import SEND_GATEWAY_HEARTBEAT, GatewayHeartbeat
 from tenbridge.protocol.versions import READ_MODEL
-from tenbridge.rollout.adoption import CLEANUP_DELAY_S
+from tenbridge.rollout.adoption import draw_cleanup_delay
 from tenbridge.search.versions import VersionTracker
 from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
 from tenbridge.storage.models import ModelStore
@@ -62,15 +63,20 @@ class ModelSlots:
             record = self._versions.adopt_record(reply.record)
             self._versions.report_site_version(self._site.entry.name, record.active.version)
 
+    def _find_retired_digests(self) -> set[str]:
+        record = self._versions.record
+        return self._versions.encoders.keys() - [model.sha256 for model in (record.models if record else ())]
+
     async def _load_models(self) -> None:
         versions = self._versions
-        if versions.get_active_encoder() is not None:
-            await machine_load.pause_if_busy(CLEANUP_DELAY_S)
+        if self._find_retired_digests() and machine_load.is_busy():
+            deadline = read_clock() + draw_cleanup_delay()
+            await versions.wait_until(lambda: versions.get_active_encoder() is None, deadline)
         record, signed = versions.record, versions.signed_record
         if record is None:
             return
         digests = [model.sha256 for model in record.models]
-        if retired := [each for key, each in versions.encoders.items() if key not in digests]:
+        if retired := [versions.encoders[sha256] for sha256 in self._find_retired_digests()]:
             versions.set_encoders({key: each for key, each in versions.encoders.items() if key in digests})
             # Dropping the last reference unmaps the weights, which takes milliseconds.
             await asyncio.to_thread(retired.clear)

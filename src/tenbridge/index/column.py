@@ -224,7 +224,7 @@ class VectorColumn:
                 _write_fully(descriptor, bytes((run.stop - run.start) * size), first_row * size)
 
     def _summarize_missing_rows(self, snapshot: RowSnapshot) -> tuple[int, int]:
-        """Return the number of live rows without a vector, and the last of them if there is any."""
+        """Return the number of live rows without a vector, and a row at or after the last of them."""
         complete, start = self._complete_snapshot, 0
         # Rows are only appended or removed, so a later snapshot can lack only the vectors of its new rows.
         if (

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import random
 from collections.abc import Hashable
 from functools import partial
 from pathlib import Path
@@ -10,7 +9,6 @@ from typing import Any
 
 import numpy as np
 
-from tenbridge.clock import read_clock
 from tenbridge.config import SiteEntry
 from tenbridge.errors import InvalidRequestError, NotLeaderError, TenbridgeError, UnavailableError
 from tenbridge.index.version_index import VersionIndex
@@ -20,7 +18,7 @@ from tenbridge.protocol.policy import SitePolicy
 from tenbridge.protocol.site import REPLICATE
 from tenbridge.protocol.versions import RolloutRecord, Signed
 from tenbridge.replication.host import Replica, ReplicationHost
-from tenbridge.rollout.adoption import CLEANUP_DELAY_S
+from tenbridge.rollout.adoption import draw_cleanup_delay
 from tenbridge.storage.commands import Command, encode_command
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.rows import RowSnapshot
@@ -87,8 +85,10 @@ class LocalShards:
         self.indexes: dict[str, VersionIndex] = {}
         # Holds what searches derive from the state of the shards and indexes. Every change clears it.
         self.search_cache: dict[Hashable, Any] = {}
+        # Clear for about a second after a cutover on a busy machine. Searches need only the new `record`.
+        self.cleanup_allowed = asyncio.Event()
+        self.cleanup_allowed.set()
         self._change_events: list[asyncio.Event] = []
-        self._cleanup_time = 0.0
 
         self.generation = SiteGeneration(
             directory, lambda: any(replica.log.core.log.last_index for replica in self.replicas.values())
@@ -158,21 +158,26 @@ class LocalShards:
     def learn_record(self, signed: Signed, record: RolloutRecord) -> None:
         """Take note of a record that the site's shard 0 has committed."""
         if record.supersedes(self.record):
-            if self.record is not None and record.active == self.record.building and machine_load.is_busy():
-                self._cleanup_time = read_clock() + CLEANUP_DELAY_S * random.uniform(0.5, 1.5)
+            if self.record is not None and record.active != self.record.active:
+                self._schedule_cleanup(record)
             self.signed_record, self.record = signed, record
             self.report_change()
-
-    async def wait_for_cleanup_time(self) -> None:
-        """Wait briefly after a cutover on a busy machine. Searches need only the new `record`."""
-        if (delay_s := self._cleanup_time - read_clock()) > 0:
-            await asyncio.sleep(delay_s)
 
     def learn_policy(self, policy: SitePolicy) -> None:
         """Take note of a policy that the site's shard 0 has committed."""
         if policy.revision > self.policy.revision:
             self.policy = policy
             self.search_cache.clear()
+
+    def _schedule_cleanup(self, record: RolloutRecord) -> None:
+        can_serve = record.active.sha256 in self.indexes and all(
+            replica.record and record.active in replica.record.models for replica in self.replicas.values()
+        )
+        if can_serve and machine_load.is_busy():
+            self.cleanup_allowed.clear()
+            asyncio.get_running_loop().call_later(draw_cleanup_delay(), self.cleanup_allowed.set)
+        else:
+            self.cleanup_allowed.set()
 
     def _receive_payload(self, call: IncomingCall, message: tuple[int, bytes]) -> None:
         generation, payload = message

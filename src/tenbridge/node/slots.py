@@ -76,7 +76,7 @@ class VersionSlots:
                 await asyncio.to_thread(sync_path, path)
 
     async def _save_record(self) -> None:
-        await self._shards.wait_for_cleanup_time()
+        await self._shards.cleanup_allowed.wait()
         await self._record_file.save_record(self._shards.signed_record)
 
     def _get_dimensions(self) -> dict[str, int]:
@@ -85,7 +85,7 @@ class VersionSlots:
         return {} if record is None else {model.sha256: model.dimension for model in record.models}
 
     async def _update_indexes(self) -> None:
-        await self._shards.wait_for_cleanup_time()
+        await self._shards.cleanup_allowed.wait()
         async with self._directory_lock:
             await self._arrange_indexes(SLOT_COUNT)
 
@@ -121,7 +121,8 @@ class VersionSlots:
                 self._shards.report_change()
 
     async def _update_encoders(self) -> None:
-        await self._shards.wait_for_cleanup_time()
+        if (record := self._shards.record) is not None and record.active.sha256 in self.encoders:
+            await self._shards.cleanup_allowed.wait()
         digests = self._get_dimensions()
         if retired := [self.encoders.pop(sha256) for sha256 in self.encoders.keys() - digests.keys()]:
             # Dropping the last reference unmaps the weights, which takes milliseconds.
