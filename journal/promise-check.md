@@ -166,6 +166,44 @@ Only 5 of run 36's 35 rounds committed, and 3 of run 40's 31, so they say little
 up to 14 s, and a rollback, an upload or a coordinator's crash usually came first. In run 42 only the round after healing committed, and
 its training took 0.34 s. Under load, the logs show 10 rounds that lacked sites in `train`, and 2 that needed 13.5 s for it and then lacked sites in `mask`.
 
+## Review after the postponed cleanup of a cutover
+
+P1 to P10 still match the specification, and `tests/faults` is unchanged since 8f43377. On a busy machine, a node now saves a
+cutover's record and closes the retired index 0.5 to 1.5 s late. A crash in that interval is the new risk, for P4, P5, P8 and P10.
+
+All runs are at 86cc78b, and each was made once. Runs 45 to 49 each had a virtual machine of 8 cores to itself. The last column is
+the share of seconds in which more than 3 cores were busy, which is the condition for postponing.
+
+| | Options | Faults | Cutovers | Rounds committed | Searches answered | Result | Busy |
+|---|---|---|---|---|---|---|---|
+| 45 | As run 31 | 343 | 137 | 122 of 189 | 173,246 of 184,946 | No violation | 69% |
+| 46 | As run 35 | 112 | 36 | 27 of 55 | 188,118 of 191,775 | No violation | 100% |
+| 47 | As run 36 | 72 | 13 | 1 of 30 | 99,340 of 101,524 | No violation; 858 lists that halving would truncate | 100% |
+| 48 | As run 37 | 61 | 16 | 9 of 25 | 51,697 of 54,392 | No violation | 91% |
+| 49 | As run 26 | 75 | 9 | 24 of 37 | 24,546 of 27,170 | No violation; 70 copied segments | 8% |
+| 50 | Separate machines, `observe --seed 3 --duration 960 --min-cutovers 20` | Below | 93 | 82 of 95 | 73,811 of 79,853 | No violation | |
+
+Runs 48 and 49 had fewer cutovers than runs 37 and 43, which had 24 and 13. The cause was not examined.
+
+**The seeded faults hardly test the new interval.** Of 61 faults that killed nodes at once (`kill_process`, `kill_two_nodes`,
+`restart_site`) in runs 45 to 49, 2 began within 1 s after the first answer under a new version. Hosts of 1 or 2 cores, as in run 6,
+never postpone. So run 50 was arranged for it:
+
+- Two sites had hosts of 4 cores with three busy loops each. The third had 2 cores per host and no such load, as a control.
+- A script on the hosts searched at the site's gateway every 30 ms. It sent SIGSTOP to the host's servers 0.1 s after the version
+  had changed, and read `record.msgpack`. A power loss followed. These searches are not in the history.
+- That was done 11 times: to one host twice, to a site five times, and to all sites four times. In the 10 that included busy hosts, the
+  saved record was **older than the served version at all 38 stops of a busy host**. It was current at all 15 stops of the others.
+- Once the coordinators also lost power and stayed down for 30 s. Once the two busy sites, which suffice for the minimum coverage,
+  restarted while partitioned for 20 s from the third site and the coordinators. No version went backward.
+
+Run 50 also had 3 other power losses, 8 partitions, 3 pauses, 25 s of 3% packet loss, clock steps of 1 and 3 h in both directions, and
+3 destroyed hosts: two of sites and one with a coordinator and an etcd member. No server exited without a fault.
+
+**Logs.** Every error and traceback in runs 45 to 49 names a full disk or a corrupt database, and run 50 has none. The most frequent
+warning apart from heartbeats is `embed block` failing, because the node has no index for the digest (822 times in run 45) or no source
+delivered the weights (752). In run 47, 14 embed jobs found no weights file; all were for versions that a later one had superseded.
+
 ## What went wrong
 
 **Run 4.** A node exits when its disk is full, as `docs/replication.md` says, and the harness restarts it on healing.
@@ -178,7 +216,10 @@ said what to do. Removing and adding the member worked under load; `docs/deploym
 
 **Run 6, vectors.** The scan of the hosts' files found each site's text marker at that site and nowhere else. It
 did not find the planted document's vector even at its own site, as it does in local runs, so that run says
-nothing about vectors in files. The machines were gone before the cause was found.
+nothing about vectors in files. The machines were gone before the cause was found. Run 50 showed it again, and the cause:
+`inspect` uses the three most recently modified weights files, and a node updates the modification time of old ones as it
+verifies them. A second scan, with the patterns of all 97 weights files of one node, found each site's vector on all three of its nodes, and
+in no other process's files or logs. The history passed `check` with both scans added. `inspect` itself is unchanged.
 
 **Run 7, retirement.** The coordinator was killed once or twice in each round phase and once during a build, but
 never during a retirement: 25 attempts polled the status route for that phase, timed out, and killed the leader at
