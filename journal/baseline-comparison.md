@@ -4,8 +4,8 @@ The baseline is commit 9c5441c45c4b8ee1c563f74b165ed8a72d1c9f25, which is the `b
 and an unpaced migration.
 
 **Its main number on the `machine` profile is 0.** No rate tried, from 10 to 200 queries/s, gave a valid run with a p99
-of at most 100 ms. The highest rate with a valid run was 25 queries/s, where p99 was 201 to 364 ms in twelve valid runs.
-One more run at that rate was invalid, with a p99 of 455 ms.
+of at most 100 ms. The highest rate with a valid run was 25 queries/s, where p99 was 201 to 371 ms in sixteen valid runs.
+Three more runs at that rate were invalid, with a p99 of 415 to 455 ms.
 
 ## Hardware and commands
 
@@ -154,3 +154,53 @@ documents/s, and 0ed6074 137,500, which is 10% below the single load of 3264edf.
   also falls as the rate rises, and the unchanged baseline re-embedded 9% faster on this virtual machine.
 - The second warm-up of 0ed6074, directly after a restart, had a p99 of 157 ms. Its first repetition, with the restart, warm-up and
   evaluation, used 6,137 s of CPU against 4,251 and 4,458 s, although the measured windows cost the same. We examined neither.
+
+## Seventh series: alternated with 86cc78b
+
+The candidate is 86cc78b. The commands, the processor model (family 25, model 1) and the interpreter are those of the sixth series.
+Heap is the peak anonymous memory of all servers. CPU wait is the time that the virtual CPUs waited for the host during a whole
+repetition, with its restart, warm-up and evaluation.
+
+**All three runs at 1,800 queries/s are valid and have no miss, but the first had a p99 of 214 ms around the cutover.**
+
+| Commit | Queries/s | Window, s | p50 / p99, ms | p99 around the cutover | Warm-up p99 | Misses | CPU ms per query (workers) | Re-embedded documents/s | Recall@10 | Heap, GB | CPU wait, s | Valid |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Baseline | 25 | 94 | 90 / 415 | 93 | 164 | 7 of 2,375 | 1,086 (736) | 3,886 | 0.997 | 29.0 | 4 | No: misses |
+| 86cc78b | 1,800 | 190 | 58 / 82 | 214 | 77 | 0 of 342,721 | 8.5 (1.7) | 1,780 | 0.997 | 24.2 | 3 | Yes |
+| Baseline | 25 | 98 | 87 / 325 | 77 | 52 | 0 of 2,482 | 1,070 (724) | 3,747 | 0.996 | 27.8 | 4 | Yes |
+| 86cc78b | 1,800 | 191 | 57 / 78 | 82 | 77 | 0 of 344,567 | 8.1 (1.7) | 1,827 | 0.996 | 17.9 | 1 | Yes |
+| Baseline | 25 | 85 | 69 / 250 | 64 | 47 | 0 of 2,111 | 1,072 (766) | 4,395 | 0.998 | 28.0 | 2 | Yes |
+| 86cc78b | 1,800 | 189 | 57 / 79 | 79 | 78 | 0 of 340,963 | 8.3 (1.8) | 1,805 | 0.997 | 17.8 | 1 | Yes |
+
+No run broke a promise. The worst 10 s of 86cc78b had a p99 of 215, 82 and 83 ms, and its puts a p99 of 45, 44 and 39 ms. The baseline
+loaded 30,200 documents/s, and 86cc78b 129,700.
+
+- 86cc78b postpones a cutover's cleanup on a busy machine, and one cutover of three still exceeded 100 ms. We did not find the cause.
+- Re-embedding is 7 to 10% above the required 1,667 documents/s.
+- As in the sixth series, the candidate's first repetition, which is the first after the bulk load, used more CPU outside the measured
+  window: 6,156 s in total against 3,981 and 3,980 s. Its heap was also 6 GB larger. We examined neither.
+
+## Eighth series: 86cc78b at 2,200 queries/s
+
+The seventh series with `--rate 2200` for the candidate, on another virtual machine of the same processor model.
+
+**Two of three runs at 2,200 queries/s are valid and meet the limit. The first was overloaded:** 2.4% of its queries were misses, and it
+reached no cutover within the timeout of 300 s. 1,800 therefore remains the highest rate at which all three runs passed on this processor.
+
+| Commit | Queries/s | Window, s | p50 / p99, ms | p99 around the cutover | Warm-up p99 | Misses | CPU ms per query (workers) | Re-embedded documents/s | Recall@10 | Heap, GB | CPU wait, s | Valid |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Baseline | 25 | 129 | 116 / 445 | 106 | 70 | 10 of 3,189 | 1,128 (694) | 2,779 | 0.996 | 29.0 | 64 | No: misses |
+| 86cc78b | 2,200 | 300 | 105 / - | No cutover | 154 | 15,867 of 658,029 | 11.5 (1.3) | Unfinished | 0.996 | 24.9 | 661 | No: misses, no cutover |
+| Baseline | 25 | 126 | 105 / 371 | 80 | 89 | 1 of 3,165 | 1,098 (696) | 2,876 | 0.996 | 27.9 | 51 | Yes |
+| 86cc78b | 2,200 | 189 | 56 / 79 | 79 | 181 | 0 of 416,965 | 7.1 (1.4) | 1,781 | 0.997 | 18.2 | 18 | Yes |
+| Baseline | 25 | 82 | 67 / 257 | 65 | 47 | 0 of 2,032 | 1,080 (776) | 4,532 | 0.997 | 28.0 | 3 | Yes |
+| 86cc78b | 2,200 | 197 | 57 / 80 | 81 | 76 | 0 of 434,853 | 7.7 (1.5) | 1,753 | 0.996 | 18.2 | 4 | Yes |
+
+No run broke a promise. The worst 10 s of both valid runs of 86cc78b had a p99 of 92 ms, and their puts a p99 of 62 and 44 ms. They
+re-embedded 7 and 5% faster than required. The baseline loaded 25,200 documents/s, and 86cc78b 98,800.
+
+- The misses of the overloaded run were 9,930 refusals with status 429, 5,771 unanswered queries and 166 partial responses. The driver's
+  own send lag had a p99 of 886 ms, against 4 ms in the other two runs.
+- The host was busy during the first half of the series. The CPU wait was 661 s in the overloaded run, and the unchanged baseline
+  re-embedded 37 to 39% slower before and after that run than in its last one. This is the probable cause, but the series does not
+  isolate it: that run was also the first after the bulk load.
