@@ -21,7 +21,7 @@ all entry nodes for that reason, but took 15 s to reach them. Now a node is ping
 | Workspace in small pages | 85 | about 400 | 0 |
 | And early pings | 73 | none in any second above 5 | 0 |
 
-The first two runs carried the stack dumps. The heap under load fell from 37 GB to 20: we had blamed huge pages in general for its doubling.
+The first two runs carried the stack dumps. The heap under load fell from 25 GB to 20 after a restart, and from 37 GB to 33 after a bulk load, on different seeds.
 By our estimate, small pages add about 160 TLB misses to a scan of 2 ms. We did not measure that alone.
 
 ## The cutover

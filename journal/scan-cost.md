@@ -158,5 +158,8 @@ At 30M rows in a tmpfs (seed 4), native / peer ms per query in three alternation
 | 2√n lists | 233, 320 | 3.47 / 13.6, 0.95 / 14.3, 0.93 / 14.0 | 1.04 / 11.8, 1.05 / 11.8, 1.05 / 11.7 |
 | 4√n lists | 304, 320 | 3.26 / 11.3, 0.90 / 11.4, 0.89 / 11.6 | 0.99 / 9.8, 0.99 / 9.8, 0.99 / 8.8 |
 
-Each first native run followed the peer's build of several minutes, so its pages were probably cold. The HNSW build was stopped for lack of time. At commit 0a2dbc9, 2√n
+Each first native run followed the peer's build of several minutes, so its pages were probably cold. At commit 0a2dbc9, 2√n
 lists had taken 11.2 and 7.3 ms at batch 1 and 16, against 0.88 and 0.89.
+
+HNSW at 30M rows, in a later run on the same data, built in 427 µs per row and reached a recall@10 of only 0.893 with `efSearch` at 10,000. Native / peer at batch 1:
+3.19 / 447, 0.79 / 446, 0.82 / 429. We stopped the run before batch 8, because faiss searches a graph one query at a time.
