@@ -219,7 +219,7 @@ did not find the planted document's vector even at its own site, as it does in l
 nothing about vectors in files. The machines were gone before the cause was found. Run 50 showed it again, and the cause:
 `inspect` uses the three most recently modified weights files, and a node updates the modification time of old ones as it
 verifies them. A second scan, with the patterns of all 97 weights files of one node, found each site's vector on all three of its nodes, and
-in no other process's files or logs. The history passed `check` with both scans added. `inspect` itself is unchanged.
+in no other process's files or logs. The history passed `check` with both scans added. `inspect` now uses all weights files.
 
 **Run 7, retirement.** The coordinator was killed once or twice in each round phase and once during a build, but
 never during a retirement: 25 attempts polled the status route for that phase, timed out, and killed the leader at

@@ -139,7 +139,8 @@ def observe_cluster(arguments):
 
 def inspect_directory(arguments):
     directory = arguments.data_directory
-    patterns = create_leak_patterns(arguments.members, directory / "models")
+    # A node updates the modification times of old weights, so they do not show which versions are indexed.
+    patterns = create_leak_patterns(arguments.members, directory.glob("models/*.safetensors"))
     for record in (
         inspect_indexes(directory.name, arguments.site, directory),
         inspect_contents(directory.name, arguments.site, [directory], patterns),

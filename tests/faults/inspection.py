@@ -13,7 +13,6 @@ from tests.faults.corpus import create_private_text, get_site_marker
 from tests.faults.history import Record
 
 VECTOR_PREFIX_LENGTH = 12
-RECENT_MODEL_COUNT = 3
 
 
 def list_files(*paths):
@@ -32,11 +31,10 @@ def inspect_indexes(name, site_name, data_directory):
     return Record("indexes", now, now, site_name, request={"process": name}, response={"digests": digests})
 
 
-def create_leak_patterns(site_names, weights_directory):
+def create_leak_patterns(site_names, weight_files):
     """Return (site, "text" or "vector", bytes) for content that must stay at that site."""
     patterns = [(site, "text", get_site_marker(site).encode()) for site in site_names]
-    weight_files = sorted(list_files(weights_directory), key=os.path.getmtime)
-    for path in weight_files[-RECENT_MODEL_COUNT:]:
+    for path in weight_files:
         vectors = load_encoder(path).encode_documents([create_private_text(site) for site in site_names])
         for site, vector in zip(site_names, vectors[:, :VECTOR_PREFIX_LENGTH], strict=True):
             patterns += [

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import os
 import random
 import time
 from collections import Counter
@@ -10,8 +11,10 @@ from contextlib import suppress
 from tests.faults.fault import Episode, Fault
 from tests.faults.fault_types import PRIVILEGED_FAULTS, UNPRIVILEGED_FAULTS
 from tests.faults.history import Record
-from tests.faults.inspection import create_leak_patterns, inspect_contents, inspect_indexes
+from tests.faults.inspection import create_leak_patterns, inspect_contents, inspect_indexes, list_files
 from tests.faults.machine import StartError
+
+RECENT_MODEL_COUNT = 3
 
 
 class LocalInjector:
@@ -31,8 +34,9 @@ class LocalInjector:
     async def inspect_hosts(self, client):
         await self._restart_exited_processes(client)
         cluster = self._machine.cluster
+        weight_files = sorted(list_files(client.recorder.weights_directory), key=os.path.getmtime)
         patterns = create_leak_patterns(
-            [site.name for site in cluster.sites], client.recorder.weights_directory
+            [site.name for site in cluster.sites], weight_files[-RECENT_MODEL_COUNT:]
         )
         for process in cluster.processes:
             paths = [process.data_directory, process.log_file]
