@@ -58,3 +58,8 @@ What remains is the repetition itself, and the cost of a burst, which [burst-cos
 ## Also tried
 
 Building hit tuples by hand instead of with `Py_BuildValue` took 56 us against 50 for one block of 130 hits, and 436 against 493 for forty. That is noise, so the library call is back.
+
+## Reported runs
+
+With seed 6 at 86cc78b, the five valid runs had 72 to 94 ms around the cutover, and the run with pauses after a restart had a p99 of 74 ms. [performance.md](../docs/performance.md) lists them all.
+The commit before was not alternated with this one, so the rise of the main number from 4,000 to 4,500 says little: that rate had missed the limit by 1 ms, and now meets it by 2.

@@ -51,3 +51,18 @@ both late searches and a rise of the gateway's own rate, and it admits or refuse
 
 The earlier figure is from another commit and an earlier driver, which closed a connection whenever a queued request expired, so the limiter's
 own gain is not isolated. It does nothing against an overload that builds up slowly, or in a gateway's first 4 s; the concurrency limit remains for those.
+
+## At 4,500 queries/s
+
+The reported series (seed 6, commit 86cc78b) ended with a step from 4,500 to 9,000 queries/s, shortly after a restart, and **it did not recover**. Of 204,484 queries, 57,521 were
+misses, of which 1,050 had no response. But the run was late from its first second: its median was 260 ms after 3 s, long before the step, and it fell to 74 ms only 14 s after the step had
+ended. Without 4 s of timely searches the rate limit does not arm, so only the concurrency limit acted. Site hedges were 11% of the requests, against 1% otherwise.
+
+We suspected the restart, or an overloaded state that sustains itself, and tested both on a new cluster with seed 1. The figures are in [performance.md](../docs/performance.md#overload).
+
+- Without a restart, and directly after the same kill run and restart, the base rate had a p99 near 75 ms with 13 idle cores, and recovery took 1 s.
+- With 12 memory-copying processes from second 1 to 13, the base rate looked like the failed run: medians of 150 to 470 ms, 7% hedges, and about 4,000 answers per second early in the step.
+  The median was back at 53 ms in the first second after the step. So that state does not sustain itself once the cores are there.
+
+That leaves a shortage of CPU as the likely cause. The host is shared, and 2.7 stolen cores raised the servers' own CPU time by 15% in one of these runs. The failed run recorded no steal time, so
+this is not proven. No shedding could meet the recovery rule in such a run, because it requires the whole base rate within 100 ms.
