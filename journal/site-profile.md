@@ -317,3 +317,18 @@ The cost covers all three replicas. The last column is an **extrapolation**, lin
 | HNSW, M=16 | `ef_search` 1,000, the maximum | 0.962 | 18.4 / 0.16, 17.5 / 0.14, 17.6 / 0.10 | 94 s |
 
 IVFFlat was still improving with more lists, and HNSW with M=32 was not run, so pgvector's best may be lower.
+
+## At 86cc78b
+
+Six nodes and eight gateways on the 32-core machine, with seed 5 and the indexes in a tmpfs. [performance-site.md](../docs/performance-site.md) has the figures of the valid run and of
+the re-embedding without queries that followed it. They replace these:
+
+| | Earlier | At 86cc78b |
+|---|---|---|
+| p99 at 3,000 queries/s, and around the cutover | 87 and 77 ms (10bbd08, seed 4) | 81 and 73 ms |
+| Recall@10 | 0.984 | 0.978 |
+| Heap | 13 GB | 17 GB |
+| Re-embedding: elapsed, workers, nodes | 661 s, 32.2 and 20.1 core-minutes (six virtual machines) | 483 s, 27.8 and 8.4 |
+
+Two short warm-ups at 1,000 and 3,000 queries/s started directly after the bulk load, before any index was built, and nearly all their queries were refused. That overload may explain the
+larger heap. Of the valid run's 11,900 queries over 100 ms, 7,300 fell between 222 and 258 s. We did not examine that interval.
