@@ -15,8 +15,7 @@ from tenbridge.rollout import adoption
 from tenbridge.rollout.signing import Verifier, sign_message
 from tenbridge.search.versions import VersionTracker
 from tenbridge.service import TaskSet
-from tests.search.support import create_record
-from tests.search.test_engine import KEY, PUBLIC_KEY
+from tests.search.support import KEY, PUBLIC_KEY, create_record
 from tests.support.async_waiting import wait_until
 
 BUILDING = replace(create_record(1), building=create_record(2).active)

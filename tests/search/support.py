@@ -5,6 +5,8 @@ import itertools
 from types import SimpleNamespace
 
 import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 from tenbridge.clock import read_clock
 from tenbridge.config import Consortium, NodeEntry, SiteEntry
@@ -13,6 +15,9 @@ from tenbridge.protocol.search import PING_SEARCH
 from tenbridge.protocol.versions import ModelReference, RolloutRecord
 from tenbridge.transport.flushing import Flusher
 from tenbridge.transport.paced_reader import PacedReader
+
+KEY = Ed25519PrivateKey.generate()
+PUBLIC_KEY = KEY.public_key().public_bytes(Encoding.PEM, PublicFormat.SubjectPublicKeyInfo).decode()
 
 
 def create_record(version, site_count=4, required=3):

@@ -2,8 +2,6 @@ import asyncio
 
 import numpy as np
 import pytest
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 from prometheus_client import CollectorRegistry
 
 from tenbridge.clock import read_clock
@@ -26,10 +24,8 @@ from tenbridge.search.metrics import SearchMetrics
 from tenbridge.search.versions import VersionTracker
 from tenbridge.service import TaskSet
 from tests.index.support import create_vectors
-from tests.search.support import FakeNetwork, create_record
+from tests.search.support import KEY, PUBLIC_KEY, FakeNetwork, create_record
 
-KEY = Ed25519PrivateKey.generate()
-PUBLIC_KEY = KEY.public_key().public_bytes(Encoding.PEM, PublicFormat.SubjectPublicKeyInfo).decode()
 LONG_TIMEOUT_MS = 60_000
 
 
