@@ -204,6 +204,23 @@ Run 50 also had 3 other power losses, 8 partitions, 3 pauses, 25 s of 3% packet 
 warning apart from heartbeats is `embed block` failing, because the node has no index for the digest (822 times in run 45) or no source
 delivered the weights (752). In run 47, 14 embed jobs found no weights file; all were for versions that a later one had superseded.
 
+## Terms, filters and access requests
+
+Until here, no run sent any of these. They are added to the earlier workload, whose rates, limits and seeds are unchanged.
+
+| Question | Choice | Alternative, and why not |
+|---|---|---|
+| Which fields does a hit have? | A checksum of the text selects one of 64 sets of fields, so the score identifies them too. | Random fields: a filter would be evaluated for every row of every search, instead of 64 times. |
+| Which sites release fields? | Every fourth, before the first document. One field stays unreleased. | All: a site with released fields never shares a scan between its own and other sites' searches, so that path would go untested. |
+| May a search with conditions omit a document? | No: up to 50,000 selected rows are documented as scanned exactly. A site filter alone selects no rows and counts for the mean recall. | The mean recall for all: one lost segment of the term index would pass. |
+| Expected state of an access request | One client per request, which retries each operation until it is answered. The documented transitions then give one sequence of states, and reads at any time are compared with its intervals. | Concurrent approvers and writers: the checker would have to search their orders. |
+| How fresh must a read be? | Content must be absent as soon as a denial, change or delete is acknowledged. A state may be 30 s old, and older-than-latest reads are counted. | The latest state always: the documentation does not promise it. |
+| Minimum counts | A run of 300 s or more needs hits for terms and for a filter, and released content, all during faults. | The same in the 45 s run: it could fail by chance on a loaded machine. |
+
+The new requests count for no earlier minimum: not for the success rates, the share of timely answers, or the hits
+in the mean recall. Each access request starts with a put and a search for its text. The figure `searches_after_put`
+says how often that search missed the put, which P2 allows.
+
 ## What went wrong
 
 **Run 4.** A node exits when its disk is full, as `docs/replication.md` says, and the harness restarts it on healing.
@@ -270,5 +287,5 @@ creating it, and only the same index renames it to a segment. A copy from a peer
 ## Not covered
 
 Drifting or frozen clocks on real processes (only steps were injected), network traffic for P9, and corpora beyond
-30,000 documents per site. Terms, filters, grouping, released fields and access requests are not sent. Erasure, backups, quotas
-and the completeness of audit logs have only their own tests.
+30,000 documents per site. Grouping, case deletions and policy changes under faults are not sent. Erasure, backups, quotas,
+the limits on access requests and the completeness of audit logs have only their own tests.

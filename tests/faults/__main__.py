@@ -10,6 +10,7 @@ import msgspec
 
 from tests.faults import disks
 from tests.faults.cluster_file import load_cluster_file
+from tests.faults.conditions import RELEASED_FIELDS
 from tests.faults.document_workload import WorkloadSize
 from tests.faults.failover import FailoverInjector
 from tests.faults.history import Parameters, Recorder
@@ -86,6 +87,8 @@ async def record_history(arguments, cluster, injector):
         arguments.round_timeout,
         arguments.min_cutovers,
         arguments.full_recall,
+        # Only sites that have private documents from the start, so that the others still share scans.
+        dict.fromkeys(site_names[::4], RELEASED_FIELDS),
     )
     has_overload = not isinstance(injector, FailoverInjector)
     size = WorkloadSize(

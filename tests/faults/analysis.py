@@ -76,7 +76,9 @@ class Analysis:
 
     def score_version(self, version):
         searches = self.searches_by_version[version]
-        scorer = VersionScorer(self.load_encoder(version), self.registers, searches, self.staleness_s)
+        scorer = VersionScorer(
+            self.load_encoder(version), self.parameters, self.registers, searches, self.staleness_s
+        )
         return list(scorer.score_searches())
 
     def list_hits(self, *verdicts):

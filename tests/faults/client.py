@@ -10,10 +10,21 @@ from urllib.parse import quote
 import aiohttp
 import msgspec
 
+from tests.faults.conditions import get_fields
 from tests.faults.corpus import is_private
 from tests.faults.history import DEFAULT_TIMEOUT_MS, Record
 
 MODEL_FIELDS = ("version", "sha256", "state", "round", "contributors")
+ACCESS_ROUTES = {
+    "access_request": ("analyst", "POST", "/v1/access-requests"),
+    "access_read": ("analyst", "GET", "/v1/access-requests/{request_id}"),
+    "access_list": ("analyst", "GET", "/v1/access-requests?limit=10"),
+    "access_review": ("approver", "GET", "/v1/access-inbox/{request_id}"),
+    "access_approval": ("approver", "POST", "/v1/access-inbox/{request_id}/approval"),
+    "access_denial": ("approver", "POST", "/v1/access-inbox/{request_id}/denial"),
+}
+# Fields of a recorded request that are not part of its body.
+ACCESS_RECORD_FIELDS = ("key", "request_id", "reviewed_text")
 
 
 class RecordingClient:
@@ -75,6 +86,22 @@ class RecordingClient:
         record = self._create_gateway_record("training_pairs", site, {})
         token = site.tokens["loader"]
         return await self._send(record, "POST", "/v1/training-pairs", token, 60, data=format_lines(pairs))
+
+    async def release_fields(self, site, field_names):
+        record = self._create_gateway_record("policy", site, {"released_fields": field_names})
+        return await self._send(record, "PATCH", "/v1/policy", site.tokens["admin"], 10, json=record.request)
+
+    async def call_access_route(self, kind, site, request):
+        """`request["key"]` joins an operation's attempts. Only a request sends it, not a decision."""
+        role, method, path = ACCESS_ROUTES[kind]
+        body = {name: value for name, value in request.items() if name not in ACCESS_RECORD_FIELDS}
+        headers = {"Idempotency-Key": request["key"]} if kind == "access_request" else None
+        # Some attempts disconnect after a few milliseconds, which leaves their outcome unknown.
+        timeout_s = self._generator.uniform(0.001, 0.02) if body and self._generator.random() < 0.1 else 10
+        record, token = self._create_gateway_record(kind, site, request), site.tokens[role]
+        return await self._send(
+            record, method, path.format_map(request), token, timeout_s, headers, json=body or None
+        )
 
     async def call_coordinator(self, kind, method, path, request=None, url=None, timeout_s=5, **options):
         coordinator = self.cluster.coordinator
@@ -146,7 +173,7 @@ def format_document_path(document_id):
 
 
 def format_content(text):
-    return {"text": text, "metadata": {"copy": text}}
+    return {"text": text, "metadata": {"copy": text} | get_fields(text)}
 
 
 def format_document(document_id, text):

@@ -12,6 +12,8 @@ IDENTIFIERS = [str(4_000_000_000 + 7919 * index) for index in range(50)]
 IDENTIFIER_PATTERN = re.compile(r"\d{10}")
 IDENTIFIER_FRACTION = 0.15
 LONG_TEXT_FRACTION = 0.005
+# The documents of access requests, whose puts may be private.
+ACCESS_GROUP = "switching-access"
 
 
 def get_site_marker(site_name):

@@ -83,10 +83,10 @@ class DocumentWorkload:
         }
         texts = {name: self._corpus.create_text(site.name, topic) for name, topic in topics.items()}
         texts[format_document_id(site.name, "private", 0)] = create_private_text(site.name)
-        for group in ("cold", *(PRIVATE_GROUPS if self._may_put_private(site) else ())):
+        for group in ("cold", *(PRIVATE_GROUPS if self.may_put_private(site) else ())):
             for index in range(self._group_sizes[group]):
                 texts[format_document_id(site.name, group, index)] = self._corpus.create_text(site.name)
-        await self._write_until_acknowledged(site, "bulk_put", texts)
+        await self.write_until_acknowledged(site, "bulk_put", texts)
         pairs = [
             {"query": self._corpus.create_training_query(topic), "document_id": name}
             for name, topic in topics.items()
@@ -111,13 +111,13 @@ class DocumentWorkload:
         kind = self._choose_weighted(WRITE_WEIGHTS)
         id_count = {"bulk_put": BULK_SIZE, "bulk_delete": BULK_SIZE // 4}.get(kind, 1)
         group = self._choose_weighted(SINGLE_WRITE_GROUP_WEIGHTS) if id_count == 1 else "cold"
-        if group in PRIVATE_GROUPS and not self._may_put_private(site):
+        if group in PRIVATE_GROUPS and not self.may_put_private(site):
             group = "hot"
         ids = [self._choose_id(site, group) for _ in range(id_count)]
         is_put = kind.endswith("put")
         texts = {name: self._corpus.create_text(site.name) if is_put else None for name in ids}
         previous_text = self._last_texts.get(ids[0])
-        write = self._write_until_acknowledged(site, kind, texts)
+        write = self.write_until_acknowledged(site, kind, texts)
         if previous_text and self._generator.random() < 0.25:
             # The write can be applied between the search's scan and its read of the hits' documents.
             await asyncio.gather(self.search_text(site, previous_text), self._await_after_delay(write))
@@ -144,14 +144,14 @@ class DocumentWorkload:
         await self._client.get_document(site, self._choose_id(owner, self._generator.choice(["hot", "cold"])))
 
     async def search_documents(self, site, url):
-        await self.search_text(site, self._choose_text(site), url)
+        await self.search_text(site, self.choose_text(site), url)
 
     async def send_burst(self):
         site = self._generator.choice(self._sites)
         url = self._generator.choice(site.gateway_urls)
 
         def create_batch():
-            requests = [self._create_request(site, self._choose_text(site)) for _ in range(BURST_BATCH_SIZE)]
+            requests = [self.create_request(site, self.choose_text(site)) for _ in range(BURST_BATCH_SIZE)]
             return [request | {"k": min(request["k"], MAX_BATCH_K)} for request in requests]
 
         await asyncio.gather(
@@ -166,24 +166,24 @@ class DocumentWorkload:
             await self.search_text(self._generator.choice(self._sites), text)
 
     async def search_text(self, site, text, url=None):
-        record = await self._client.search(site, self._create_request(site, text), url)
+        record = await self._client.search(site, self.create_request(site, text), url)
         self._highest_version = max(self._highest_version, record.response.get("model_version") or 1)
 
-    def _may_put_private(self, site):
+    def may_put_private(self, site):
         return time.monotonic() >= self._private_start_times[site.name]
 
     async def _await_after_delay(self, coroutine):
         await asyncio.sleep(self._generator.uniform(0, 0.02))
         await coroutine
 
-    def _choose_text(self, site):
+    def choose_text(self, site):
         if self._deleted_texts and self._generator.random() < 0.5:
             return self._generator.choice(self._deleted_texts)
         owner = site if self._generator.random() < 0.3 else self._generator.choice(self._sites)
         document_id = self._choose_id(owner, self._choose_weighted(SEARCH_GROUP_WEIGHTS))
         return self._last_texts.get(document_id) or self._corpus.create_text(owner.name)
 
-    def _create_request(self, site, text):
+    def create_request(self, site, text):
         request = {"query": create_query(text, site.name), "k": self._choose_weighted(K_WEIGHTS)}
         if self._generator.random() < 0.25:
             request |= {"exact": True, "timeout_ms": 3000}
@@ -201,7 +201,7 @@ class DocumentWorkload:
     def _choose_id(self, site, group):
         return format_document_id(site.name, group, self._generator.randrange(self._group_sizes[group]))
 
-    async def _write_until_acknowledged(self, site, kind, texts):
+    async def write_until_acknowledged(self, site, kind, texts):
         write = {"key": f"{self._generator.getrandbits(64):x}-{next(self._key_numbers)}", "texts": texts}
         self.written_ids[site.name].update(texts)
         # Some first attempts disconnect after a few milliseconds, which leaves their outcome unknown.

@@ -38,6 +38,7 @@ class ExampleHistory:
     def __init__(self, weights_directory):
         self.weights_directory = weights_directory
         self.parameters = Parameters(SITE_NAMES, min_coverage=0.6, round_timeout_s=30, min_cutovers=1)
+        self.parameters.released_fields = {"c": ["kind"]}
         self.records = []
         for version in (1, 2):
             self.write_weights(version, seed=version)
@@ -92,7 +93,10 @@ class ExampleHistory:
             encoder = TableEncoder(self._get_weights_path((scoring_versions or {}).get(document_id, version)))
             score = float(np.dot(*encoder.encode_documents([query, text])))
             if get_owner(document_id) not in missing_sites:
-                content = format_content(text) if get_owner(document_id) == "a" else {"metadata": {}}
+                content = format_content(text)
+                if get_owner(document_id) != "a":
+                    names = self.parameters.released_fields.get(get_owner(document_id), ())
+                    content = {"metadata": {name: content["metadata"][name] for name in names}}
                 hits.append({"site": get_owner(document_id), "id": document_id, "score": score} | content)
         covered_count = len(SITE_NAMES) - len(missing_sites)
         response = {

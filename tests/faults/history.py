@@ -8,6 +8,8 @@ import msgspec
 
 NO_RESPONSE = 0
 DEFAULT_TIMEOUT_MS = 1000
+# The `purpose` of a search for a text whose put has just been acknowledged.
+SEARCH_AFTER_PUT = "search after put"
 
 
 class Record(msgspec.Struct, omit_defaults=True):
@@ -25,6 +27,11 @@ class Record(msgspec.Struct, omit_defaults=True):
     is_batch_entry: bool = False
 
 
+def is_feature_search(record):
+    """Whether the workload for conditions or for access sent it. It must not help to reach any minimum."""
+    return bool(record.request.keys() & {"terms", "filter", "purpose"})
+
+
 class Parameters(msgspec.Struct):
     """What the checkers need to know about the consortium and the run."""
 
@@ -34,10 +41,13 @@ class Parameters(msgspec.Struct):
     min_cutovers: int
     # The consortium has `recall_target = 1`, so no search may omit a document.
     has_full_recall: bool = False
+    # By site name. The policies are set before the first document is loaded.
+    released_fields: dict[str, list[str]] = {}
 
 
 class Recorder:
     def __init__(self, output_directory, parameters):
+        self.parameters = parameters
         self.weights_directory = output_directory / "weights"
         self.weights_directory.mkdir(parents=True)
         (output_directory / "parameters.json").write_bytes(msgspec.json.encode(parameters))

@@ -32,7 +32,7 @@ class LargeKWorkload(DocumentWorkload):
     async def load_site(self, site):
         await super().load_site(site)
         texts = {name: self._create_concentrated_text(site) for name in self._concentrated_ids[site.name]}
-        await self._write_until_acknowledged(site, "bulk_put", texts)
+        await self.write_until_acknowledged(site, "bulk_put", texts)
 
     def list_steps(self):
         return super().list_steps() + [
@@ -54,14 +54,14 @@ class LargeKWorkload(DocumentWorkload):
             if self._generator.random() < 0.3:
                 writes.append(self._await_after_delay(self.write_concentrated_document(owner)))
         else:
-            text = self._choose_text(site)
+            text = self.choose_text(site)
         request = {"query": create_query(text, site.name), "k": self._generator.choice(K_VALUES)}
         await asyncio.gather(self._client.search(site, request, url), *writes)
 
     async def write_concentrated_document(self, site):
         document_id = self._generator.choice(self._concentrated_ids[site.name])
         text = self._create_concentrated_text(site) if self._generator.random() < 0.8 else None
-        await self._write_until_acknowledged(site, "put" if text else "delete", {document_id: text})
+        await self.write_until_acknowledged(site, "put" if text else "delete", {document_id: text})
 
     def _create_concentrated_text(self, site):
         return self._corpus.extend_words(site.name, self._concentrated_words[site.name])

@@ -5,8 +5,10 @@ import random
 import time
 from contextlib import aclosing, asynccontextmanager, suppress
 
+from tests.faults.access_workload import AccessWorkload
 from tests.faults.audit import is_site_healthy, poll_until, read_everything, wait_for_recovery
 from tests.faults.client import RecordingClient
+from tests.faults.condition_workload import ConditionWorkload
 from tests.faults.document_workload import DocumentWorkload
 from tests.faults.history import Record
 from tests.faults.injector import FaultInjector
@@ -22,14 +24,19 @@ async def record_run(cluster, injector: FaultInjector, recorder, seed, duration_
         workload_type = LargeKWorkload if workload_size.has_large_k else DocumentWorkload
         documents = workload_type(client, generator, workload_size)
         models = ModelWorkload(client, generator)
+        conditions = ConditionWorkload(client, random.Random(f"{seed}/conditions"), documents)
+        access = AccessWorkload(client, random.Random(f"{seed}/access"), documents)
         async with asyncio.timeout(STAGE_TIMEOUT_S):
             await poll_until(models.list_models)
             await asyncio.gather(*(poll_until(is_site_healthy, client, site) for site in cluster.sites))
+            await asyncio.gather(*(poll_until(apply_policy, client, site) for site in cluster.sites))
             await asyncio.gather(*map(documents.load_site, cluster.sites))
 
         stopping = asyncio.Event()
         async with asyncio.TaskGroup() as tasks:
-            steps = documents.list_steps() + models.list_steps()
+            steps = (
+                documents.list_steps() + models.list_steps() + conditions.list_steps() + access.list_steps()
+            )
             clients = [tasks.create_task(repeat_step(stopping, generator, *step)) for step in steps]
             async with record_stage(recorder, "faults", timeout_s=None):
                 await injector.inject_faults(client, models, duration_s)
@@ -40,8 +47,14 @@ async def record_run(cluster, injector: FaultInjector, recorder, seed, duration_
             for task in clients:
                 task.cancel()
         async with record_stage(recorder, "audit", STAGE_TIMEOUT_S):
-            await read_everything(client, documents, models)
+            await asyncio.gather(read_everything(client, documents, models), access.read_all_requests())
         await injector.inspect_hosts(client)
+
+
+async def apply_policy(client, site):
+    """Return whether the site has the policy that the run's parameters state."""
+    field_names = client.recorder.parameters.released_fields.get(site.name)
+    return not field_names or (await client.release_fields(site, field_names)).status == 200
 
 
 async def repeat_step(stopping, generator, mean_interval_s, function, arguments):

@@ -6,6 +6,17 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from tests.faults.conditions import (
+    FIELD_VARIANTS,
+    get_fields,
+    get_variant_index,
+    list_searched_sites,
+    list_withholding_sites,
+    matches_conditions,
+    matches_filter,
+    selects_rows,
+    split_words,
+)
 from tests.faults.corpus import find_identifier, get_owner
 from tests.faults.history import Record
 
@@ -18,8 +29,8 @@ QUERY_BATCH_SIZE = 256
 class ScoredSearch:
     """One list of a response: `hits`, or with `identifier` set, `identifier_hits`.
 
-    `verdicts` has one entry per hit: "correct", "deleted", "stale", "private", "no_identifier", "unknown" or
-    "wrong_score".
+    `verdicts` has one entry per hit: "correct", "deleted", "stale", "private", "no_identifier",
+    "excluded", "wrong_metadata", "unknown" or "wrong_score". `sites` are those that may contribute hits.
 
     `omissions` maps a document id to its lowest possible score, for documents of covered sites that were
     certainly searchable and score above the last hit. `has_verified_probe` says that the query was the text
@@ -27,6 +38,7 @@ class ScoredSearch:
     """
 
     record: Record
+    sites: frozenset
     identifier: str | None = None
     verdicts: list = field(default_factory=list)
     omissions: dict = field(default_factory=dict)
@@ -40,7 +52,8 @@ class ScoredSearch:
 class VersionScorer:
     """Scores the searches that name one version."""
 
-    def __init__(self, encoder, registers, searches, staleness_s):
+    def __init__(self, encoder, parameters, registers, searches, staleness_s):
+        self._parameters = parameters
         self._staleness_s = staleness_s
         self._encoder = encoder
         self._registers = registers
@@ -53,6 +66,8 @@ class VersionScorer:
         self._puts = [write for writes in self._candidates.values() for write in writes if write.text]
         self._row_indexes = {write: index for index, write in enumerate(self._puts)}
         self._identifiers = np.array([find_identifier(write.text) or "" for write in self._puts])
+        self._variant_indexes = np.array([get_variant_index(write.text) for write in self._puts], int)
+        self._folded_texts = [write.text.casefold() for write in self._puts]
 
     def score_searches(self):
         document_vectors = self._encoder.encode_documents([write.text for write in self._puts])
@@ -60,8 +75,10 @@ class VersionScorer:
             batch = self._searches[offset : offset + QUERY_BATCH_SIZE]
             queries = self._encoder.encode_queries([record.request["query"] for record in batch])
             for record, query, scores in zip(batch, queries, queries @ document_vectors.T, strict=True):
+                sites = frozenset(list_searched_sites(self._parameters, record.request))
+                sites = sites.difference(list_withholding_sites(self._parameters, record))
                 for identifier in dict.fromkeys([None, find_identifier(record.request["query"])]):
-                    result = ScoredSearch(record, identifier)
+                    result = ScoredSearch(record, sites, identifier)
                     result.verdicts = [self._judge_hit(result, hit, query, scores) for hit in result.hits]
                     self._find_omissions(result, scores)
                     yield result
@@ -83,9 +100,7 @@ class VersionScorer:
             permitted = [
                 write for write in matches if hit["site"] == record.site or write.is_shared(record.start)
             ]
-            if not permitted:
-                return "private"
-            return "correct" if any(has_identifier(result, write) for write in permitted) else "no_identifier"
+            return self._judge_content(result, hit, permitted) if permitted else "private"
         old_puts = [write for write in self._registers[hit["id"]] if write.text and write.start <= record.end]
         if not old_puts:
             return "unknown"
@@ -95,6 +110,31 @@ class VersionScorer:
             return "deleted"
         return "stale" if matches else "wrong_score"
 
+    def _judge_content(self, result, hit, writes):
+        """One of `writes`, which all match the hit's score, must pass every test."""
+        if not (writes := [write for write in writes if has_identifier(result, write)]):
+            return "no_identifier"
+        if not (writes := [write for write in writes if is_selected(result, write)]):
+            return "excluded"
+        names = self._parameters.released_fields.get(hit["site"], ())
+        released = [
+            {name: value for name, value in get_fields(write.text).items() if name in names}
+            for write in writes
+        ]
+        return (
+            "correct"
+            if hit["site"] == result.record.site or hit["metadata"] in released
+            else "wrong_metadata"
+        )
+
+    def _preselect_rows(self, request):
+        """Return a mask that includes every put that satisfies the conditions of `request`."""
+        mask = np.array([matches_filter(request, fields) for fields in FIELD_VARIANTS])[self._variant_indexes]
+        for term in request.get("terms", ()):
+            word = split_words(term)[0]
+            mask &= np.array([word in text for text in self._folded_texts], bool)
+        return mask
+
     def _find_omissions(self, result, scores):
         record, hits = result.record, result.hits
         missing_sites = {entry["site"] for entry in record.response["missing_sites"]}
@@ -103,10 +143,12 @@ class VersionScorer:
         is_candidate = scores > min(threshold, IDENTICAL_SCORE)
         if result.identifier:
             is_candidate &= self._identifiers == result.identifier
+        if selects_rows(record.request):
+            is_candidate &= self._preselect_rows(record.request)
         for index in np.flatnonzero(is_candidate):
             document_id = self._puts[index].document_id
             owner = get_owner(document_id)
-            if owner in missing_sites:
+            if owner in missing_sites or owner not in result.sites:
                 continue
             lowest_score = min(
                 float(scores[self._row_indexes[write]]) if is_eligible(result, write) else -math.inf
@@ -122,10 +164,17 @@ def has_identifier(result, write):
     return result.identifier is None or result.identifier in write.text
 
 
+def is_selected(result, write):
+    request = result.record.request
+    is_searched = get_owner(write.document_id) in result.sites
+    return is_searched and (not selects_rows(request) or matches_conditions(request, write.text))
+
+
 def is_eligible(result, write):
     """Whether the value of `write` competes for the list `result`."""
     is_own = get_owner(write.document_id) == result.record.site
-    return bool(write.text) and (is_own or not write.is_private) and has_identifier(result, write)
+    is_readable = bool(write.text) and (is_own or not write.is_private)
+    return is_readable and has_identifier(result, write) and is_selected(result, write)
 
 
 def group_searches_by_version(history):

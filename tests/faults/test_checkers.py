@@ -59,6 +59,16 @@ def answer_batches_only(history):
         history.add_search(1001, "first").is_batch_entry = True
 
 
+def answer_filtered_searches_only(history):
+    refuse_searches(history)
+    for _ in range(100):
+        history.add_search(1001, "first").request["filter"] = {}
+
+
+def lengthen_fault_stage(history):
+    history.find("stage", 1000).end = 1300
+
+
 def disclose(history, **fields):
     history.add_search(50, "second").response["hits"][0].update(fields)
 
@@ -243,6 +253,9 @@ VIOLATIONS = [
     ("recovery", "did not start", lambda history: add_inspection(history, "fault", names=[], start_error="")),
     ("progress", "answered 0 requests of kind=search", refuse_searches),
     ("progress", "site=a answered 0 requests of kind=search", answer_batches_only),
+    ("progress", "site=a answered 0 requests of kind=search", answer_filtered_searches_only),
+    ("progress", "no request with terms", lengthen_fault_stage),
+    ("progress", "was answered with content", lengthen_fault_stage),
     ("progress", "cutovers=0", lambda history: history.records.remove(history.find("search", 5))),
     (
         "progress",
@@ -287,7 +300,8 @@ def test_violation_is_reported(history, checker_name, expected_message, change):
 
 
 def test_every_checker_has_a_violation_test():
-    assert {checker_name for checker_name, _, _ in VIOLATIONS} == set(CHECKERS)
+    checkers_with_own_module = {"conditions", "access"}
+    assert {checker_name for checker_name, _, _ in VIOLATIONS} | checkers_with_own_module == set(CHECKERS)
 
 
 @pytest.mark.parametrize("change_name", ALLOWED_CHANGES)

@@ -1,6 +1,8 @@
 """One checker per guarantee. Each yields (message, records that show the violation)."""
 
+from tests.faults.checkers.access import check_access_requests
 from tests.faults.checkers.boundaries import check_coverage, check_site_boundaries
+from tests.faults.checkers.conditions import check_conditions
 from tests.faults.checkers.deadlines import check_deadlines
 from tests.faults.checkers.documents import check_deletes, check_durability, check_searchability
 from tests.faults.checkers.models import check_committed_versions, check_rounds
@@ -18,6 +20,8 @@ CHECKERS = {
     "P8": check_coverage,
     "P9": check_site_boundaries,
     "P10": check_index_versions,
+    "conditions": check_conditions,
+    "access": check_access_requests,
     "deadlines": check_deadlines,
     "recovery": check_recovery,
     "progress": check_progress,

@@ -5,7 +5,9 @@ from collections import Counter
 from fractions import Fraction
 
 from tests.faults.client import format_content
+from tests.faults.conditions import list_searched_sites, selects_rows
 from tests.faults.corpus import find_identifier, get_owner, is_private, is_restricted
+from tests.faults.history import is_feature_search
 
 MISSING_REASONS = {"unreachable", "timeout", "incomplete", "version_not_ready", "overloaded", "refused"}
 FOREIGN_HIT_FIELDS = {"site", "id", "score", "metadata"}
@@ -27,8 +29,8 @@ def check_coverage(analysis):
         if search.omissions and len(search.hits) < search.record.request["k"]:
             yield f"a list of fewer than k hits omits ids={list(search.omissions)[:5]}", [search.record]
         is_exact = analysis.parameters.has_full_recall or search.record.request.get("exact")
-        if not is_exact and not search.identifier:
-            hit_count += len(search.verdicts)
+        if not is_exact and not search.identifier and not selects_rows(search.record.request):
+            hit_count += 0 if is_feature_search(search.record) else len(search.verdicts)
             omission_count += min(len(search.omissions), search.record.request["k"])
         elif search.omissions:
             yield f"an exact search omits ids={list(search.omissions)[:5]} of covered sites", [search.record]
@@ -47,7 +49,12 @@ def check_coverage(analysis):
 def exceeds_half_of_k(search):
     """Whether the request is eligible for halving, and one site has more than half of `k` hits."""
     request = search.record.request
-    if request["k"] < MIN_HALVED_K or "timeout_ms" in request or request.get("exact"):
+    if (
+        request["k"] < MIN_HALVED_K
+        or "timeout_ms" in request
+        or request.get("exact")
+        or is_feature_search(search.record)
+    ):
         return False
     hit_counts = Counter(hit["site"] for hit in search.hits)
     return max(hit_counts.values(), default=0) > math.ceil(request["k"] / 2)
@@ -56,8 +63,9 @@ def exceeds_half_of_k(search):
 def list_coverage_errors(parameters, record):
     coverage, missing = record.response["coverage"], record.response["missing_sites"]
     hits = list_all_hits(record)
-    site_count = len(parameters.site_names)
-    covered_sites = set(parameters.site_names) - {entry["site"] for entry in missing}
+    searched_sites = list_searched_sites(parameters, record.request)
+    site_count = len(searched_sites)
+    covered_sites = set(searched_sites) - {entry["site"] for entry in missing}
     min_coverage = max(parameters.min_coverage, record.request.get("min_coverage", 0))
     required_count = math.ceil(site_count * Fraction(str(min_coverage)))
     if (
@@ -67,7 +75,9 @@ def list_coverage_errors(parameters, record):
         or any(entry["reason"] not in MISSING_REASONS for entry in missing)
     ):
         yield f"coverage={coverage} does not agree with missing_sites={missing}"
-    if (record.status == 200) != (len(covered_sites) >= required_count):
+    # With a site filter, a search is also refused when too few of the other sites confirm the version.
+    may_refuse = record.status != 200 and site_count < len(parameters.site_names)
+    if (record.status == 200) != (len(covered_sites) >= required_count) and not may_refuse:
         yield f"status={record.status} with {len(covered_sites)} covered sites, required={required_count}"
     if any(record.status != 200 or hit["site"] not in covered_sites for hit in hits):
         yield "a refused search or a missing site has hits"
@@ -99,8 +109,13 @@ def has_complete_content(hit):
     return bool(hit.get("text")) and hit["metadata"] == format_content(hit["text"])["metadata"]
 
 
+def has_unreleased_content(parameters, hit):
+    released_fields = set(parameters.released_fields.get(hit["site"], ()))
+    return bool(hit.keys() - FOREIGN_HIT_FIELDS or hit["metadata"].keys() - released_fields)
+
+
 def check_site_boundaries(analysis):
-    """No response and no file outside a site holds its text, its metadata or its documents' vectors."""
+    """No response and no file outside a site holds its text, unreleased metadata or documents' vectors."""
     history = analysis.history
     analysis.figures["own_private_hits"] = 0
     for record in history.select_successes("search"):
@@ -109,10 +124,12 @@ def check_site_boundaries(analysis):
                 analysis.figures["own_private_hits"] += is_private(hit["id"], hit.get("text", ""))
             elif is_restricted(hit["id"]):
                 yield f"the private id={hit['id']} is a hit at site={record.site}", [record]
-            if hit["site"] != record.site and (hit.keys() - FOREIGN_HIT_FIELDS or hit["metadata"]):
+            if hit["site"] != record.site and has_unreleased_content(analysis.parameters, hit):
                 yield f"the hit id={hit['id']} discloses content to site={record.site}", [record]
     for record, hit in analysis.list_hits("private"):
         yield f"id={hit['id']} is a hit at site={record.site} although it has been saved as private", [record]
+    for record, hit in analysis.list_hits("wrong_metadata"):
+        yield f"the hit id={hit['id']} does not have the released fields of the scored write", [record]
     for record in history.select_successes("get"):
         if get_owner(record.request["id"]) != record.site:
             yield f"id={record.request['id']} was read at site={record.site}", [record]

@@ -1,6 +1,6 @@
 """A search's answer, partial if need be, is sent before its `timeout_ms` has elapsed."""
 
-from tests.faults.history import DEFAULT_TIMEOUT_MS
+from tests.faults.history import DEFAULT_TIMEOUT_MS, is_feature_search
 
 # A gateway shares the machine's cores with all other processes, so a single answer can be late.
 SCHEDULING_MARGIN_MS = 1000
@@ -18,7 +18,7 @@ def check_deadlines(analysis):
             yield f"took_ms={record.response['took_ms']} with timeout_ms={get_timeout_ms(record)}", [record]
         if record.response.get("code") == "TimeoutError":
             yield f"no response in {record.end - record.start:.1f} s at an intact site", [record]
-        if has_waited(record):
+        if has_waited(record) and not is_feature_search(record):
             waiting.append(record)
     missed = [record for record in waiting if not is_timely_answer(record)]
     analysis.figures["searches_that_waited"] = len(waiting)

@@ -1,9 +1,10 @@
 """P1, P2 and P3: what reads return after acknowledged writes."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from tests.faults.client import format_content
-from tests.faults.corpus import get_owner, is_private
+from tests.faults.corpus import ACCESS_GROUP, get_owner, is_private
+from tests.faults.history import SEARCH_AFTER_PUT
 from tests.faults.registers import get_write_intervals, pair_with_highest_predecessor
 from tests.faults.scoring import IDENTICAL_SCORE
 
@@ -86,12 +87,32 @@ def check_document_counts(analysis, gets):
 def check_searchability(analysis):
     """30 s after a put, its text finds it, and no search returns the value that it replaced."""
     analysis.figures["probes_found"] = sum(search.has_verified_probe for search in analysis.scored_searches)
+    analysis.figures["searches_after_put"] = count_searches_after_put(analysis)
     for search in analysis.scored_searches:
         for document_id, score in search.omissions.items():
             if score > IDENTICAL_SCORE:
                 yield f"id={document_id} is not found by its own text", [search.record]
     for record, hit in analysis.list_hits("stale"):
         yield f"id={hit['id']} was overwritten more than {analysis.staleness_s} s earlier", [record]
+
+
+def count_searches_after_put(analysis):
+    """Count how often a search missed the put that its client had just made. A miss is not a violation."""
+    puts = {
+        write.text.rpartition(" ")[0]: write
+        for document_id, writes in analysis.registers.items()
+        for write in writes
+        if write.text and ACCESS_GROUP in document_id
+    }
+    faults, counts = analysis.history.select("fault"), Counter()
+    for record in analysis.history.select_successes("search"):
+        if record.request.get("purpose") == SEARCH_AFTER_PUT:
+            put = puts[record.request["query"].rpartition(" ")[0]]
+            if all(entry["site"] != get_owner(put.document_id) for entry in record.response["missing_sites"]):
+                is_found = any(hit["id"] == put.document_id for hit in record.response["hits"])
+                has_fault = any(fault.start < record.end and put.start < fault.end for fault in faults)
+                counts[("found" if is_found else "missed") + ("_during_fault" if has_fault else "")] += 1
+    return dict(sorted(counts.items()))
 
 
 def check_deletes(analysis):

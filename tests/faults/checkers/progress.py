@@ -2,14 +2,25 @@
 
 from collections import Counter
 
-from tests.faults.history import NO_RESPONSE
+from tests.faults.corpus import ACCESS_GROUP
+from tests.faults.history import NO_RESPONSE, is_feature_search
 from tests.faults.registers import WRITE_KINDS, get_write_intervals
 
 MIN_SUCCESS_FRACTION = 0.5
 # Successes per second and site while faults are injected: a small share of the offered load.
 MIN_SUCCESS_RATES = {"search": 2, "get": 1, "put": 0.5, "delete": 0.1, "bulk_put": 0.05, "site_status": 0.2}
 GENERAL_STATUSES = {NO_RESPONSE, 200, 202, 429, 503}
-OTHER_STATUSES = {"get": {404}, "round": {404}, "start_round": {409}}
+OTHER_STATUSES = {
+    "get": {404},
+    "round": {404},
+    "start_round": {409},
+    "access_request": {404},
+    "access_read": {404},
+    "access_approval": {409},
+    "access_denial": {409},
+}
+# A shorter run could miss one of these results by chance, so it is not required to have them.
+MIN_LONG_RUN_DURATION_S = 300
 
 
 def check_recovery(analysis):
@@ -57,15 +68,32 @@ def check_progress(analysis):
     if stage := analysis.stages.get("faults"):
         for site in analysis.parameters.site_names:
             yield from check_success_counts(history, site, stage)
+        if stage.end - stage.start >= MIN_LONG_RUN_DURATION_S:
+            yield from check_feature_successes(history, stage)
+
+
+def check_feature_successes(history, stage):
+    records = history.select_successes("search", "access_read")
+    records = [record for record in records if stage.start <= record.start < stage.end]
+    for request_field, response_field in (("terms", "hits"), ("filter", "hits"), ("request_id", "content")):
+        if not any(
+            request_field in record.request and record.response.get(response_field) for record in records
+        ):
+            yield f"no request with {request_field} was answered with {response_field} under faults", []
+
+
+def is_counted(record):
+    """Bursts, and the requests of the workloads for conditions and access, do not help to reach a minimum."""
+    is_access_write = any(ACCESS_GROUP in document_id for document_id in record.request.get("texts", ()))
+    return not (record.is_batch_entry or is_access_write or is_feature_search(record))
 
 
 def check_success_counts(history, site, stage):
-    """The entries of batches are left out, because a few bursts alone would reach the minimum rate."""
     for kind, min_rate in MIN_SUCCESS_RATES.items():
         records = [
             record
             for record in history.select(kind)
-            if record.site == site and stage.start <= record.start < stage.end and not record.is_batch_entry
+            if record.site == site and stage.start <= record.start < stage.end and is_counted(record)
         ]
         success_count = sum(record.status in (200, 404) for record in records)
         min_count = min_rate * (stage.end - stage.start)
