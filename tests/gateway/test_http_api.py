@@ -69,6 +69,18 @@ def test_search_merges_sites_and_shows_only_own_text(send_request, search):
     assert [hit["site"] for hit in hits if hit["id"] == "merged"] == ["site-01"]
 
 
+@pytest.mark.parametrize("site", ["site-00", "site-01"])
+def test_search_right_after_a_put_finds_the_document(send_request, search, site):
+    ids = [f"fresh-{word}" for word in ("alder", "birch", "cedar", "elm", "fir", "hazel", "larch", "maple")]
+    for document_id in ids:
+        body = {"text": document_id}
+        send_request("loader", "PUT", f"/v1/documents/{document_id}", site, json=body).raise_for_status()
+        assert [(hit["site"], hit["id"]) for hit in search(document_id, k=1).json()["hits"]] == [
+            (site, document_id)
+        ]
+    send_request("loader", "POST", "/v1/deletions", site, json={"ids": ids}).raise_for_status()
+
+
 def test_hits_beyond_the_reply_size_still_carry_their_text(send_request, search):
     texts = {f"large-{index}": "zebra " * 40_000 + str(index) for index in range(45)}
     body = "\n".join(json.dumps({"id": key, "text": text}) for key, text in texts.items())

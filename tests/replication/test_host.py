@@ -435,24 +435,43 @@ def test_truncation_erases_applied_entries_without_forcing_a_snapshot(run_cluste
     run_cluster(scenario)
 
 
-def test_deferred_commit_notice_delays_no_confirmed_read(run_cluster):
+def test_followers_have_applied_an_acknowledged_entry(run_cluster):
     async def scenario(cluster):
-        await cluster.write(b"")
-        leader, *followers = sorted(cluster.names, key=lambda name: not cluster.get_replica(name).is_leader)
-        deferred_count = 0
-        start_time = read_clock()
-        for number in range(10):
+        leader, *followers = await cluster.wait_for_roles()
+        for number in range(20):
             payload = b"%d" % number
-            await cluster.get_replica(leader).propose(payload, defer_notice=True)
-            await asyncio.sleep(0.02)
-            follower = followers[number % 2]
-            deferred_count += payload not in cluster.get_payloads(follower)
-            await cluster.get_replica(follower).confirm_read()
-            assert payload in cluster.get_payloads(follower)
-        # Ten reads that each wait for a heartbeat would take 25 s.
-        assert read_clock() - start_time < 10
-        assert deferred_count >= 5
-        await cluster.get_replica(leader).propose(b"last", defer_notice=True)
-        await wait_until(lambda: all(b"last" in cluster.get_payloads(name) for name in followers))
+            await cluster.get_replica(leader).propose(payload)
+            assert [cluster.get_payloads(name)[-1:] for name in followers] == [[payload]] * 2
+
+    run_cluster(scenario, lease_duration_s=20.0)
+
+
+def test_silent_follower_delays_one_entry_and_is_awaited_again_after_catching_up(run_cluster):
+    async def scenario(cluster):
+        leader, follower, _ = await cluster.wait_for_roles()
+        replica = cluster.get_replica(leader)
+        await replica.propose(b"first")
+        cluster.filter_payload = lambda sender, recipient, payload: None if recipient == follower else payload
+        start_time = read_clock()
+        for number in range(20):
+            await replica.propose(b"%d" % number)
+        # The timeout is 2.5 s, and 20 of them would take 50 s.
+        assert 2.5 <= read_clock() - start_time < 25
+        cluster.filter_payload = lambda sender, recipient, payload: payload
+        await wait_until(lambda: replica.core.leadership.followers[follower].applied_index > 20)
+        await replica.propose(b"last")
+        assert cluster.get_payloads(follower)[-1] == b"last"
+
+    run_cluster(scenario, lease_duration_s=20.0)
+
+
+def test_applied_entry_is_acknowledged_when_its_leader_stops(run_cluster):
+    async def scenario(cluster):
+        leader, follower, _ = await cluster.wait_for_roles()
+        cluster.filter_payload = lambda sender, recipient, payload: None if recipient == follower else payload
+        proposal = asyncio.create_task(cluster.get_replica(leader).propose(b"applied"))
+        await wait_until(lambda: b"applied" in cluster.get_payloads(leader))
+        await cluster.stop_node(leader)
+        assert await proposal == cluster.state_machines[leader][0].applied_index
 
     run_cluster(scenario, lease_duration_s=20.0)

@@ -170,7 +170,7 @@ class SimulatedNode:
     def propose(self, now, payload, is_barrier):
         if self.core.leadership is not None:
             try:
-                index = self.core.propose(payload, is_barrier, defer_notice=self.random.random() < 0.7)
+                index = self.core.propose(payload, is_barrier)
             except (NotLeaderError, OverloadedError):
                 return
             self._proposals[index] = (self.core.leadership, is_barrier)

@@ -130,7 +130,8 @@ def test_follower_with_a_stalled_disk_does_not_hold_back_writes():
     assert sum(write_entry(cluster) for _ in range(100)) < 2
 
 
-def test_write_needs_three_messages_per_follower():
+def test_write_needs_four_messages_per_follower():
+    """The entry, the notice of its commit, and an acknowledgement of each."""
     cluster, *_ = start_cluster()
     recipients = []
 
@@ -144,7 +145,7 @@ def test_write_needs_three_messages_per_follower():
         write_entry(cluster)
         cluster.run_for(0.003)
     heartbeat_message_count = 4 * (cluster.time / 0.3)
-    assert len(recipients) <= 100 * 6 + heartbeat_message_count
+    assert len(recipients) <= 100 * 8 + heartbeat_message_count
     assert cluster.has_converged()
 
 

@@ -73,9 +73,7 @@ class DocumentService:
         await self.wait_for_term_index(replica, request.documents)
         command = await self.create_put_command(replica, request.key, request.documents)
         # A private document may replace a shared one, which must disappear as if it were deleted.
-        first_row = await replica.commit_command(
-            command, barrier=bool(command.private_indexes), defer_notice=len(command.ids) == 1
-        )
+        first_row = await replica.commit_command(command, barrier=bool(command.private_indexes))
         return PutReply(first_row + 1)
 
     async def wait_for_term_index(self, replica: ShardReplica, documents: list[Document]) -> None:

@@ -64,11 +64,9 @@ class ShardReplica:
         if not self.log.is_leader:
             raise NotLeaderError(f"this node does not lead shard={self.shard}", leader=self.log.leader)
 
-    async def commit_command(
-        self, command: Command, *, barrier: bool = False, defer_notice: bool = False
-    ) -> Any:
+    async def commit_command(self, command: Command, *, barrier: bool = False) -> Any:
         """Return the command's result once a majority has fsynced it and this replica has applied it."""
-        result = await self.log.propose(encode_command(command), barrier=barrier, defer_notice=defer_notice)
+        result = await self.log.propose(encode_command(command), barrier=barrier)
         if isinstance(result, TenbridgeError):
             raise result
         return result

@@ -80,12 +80,8 @@ class ReplicaCore:
 
     # Requests of the local node
 
-    def propose(self, payload: bytes, is_barrier: bool, defer_notice: bool = False) -> int:
-        """Append an entry and return its index. It is lost if the leadership ends before it is applied.
-
-        With `defer_notice`, followers get no separate message for the commit, unless a barrier or a probe
-        waits for it. They apply the entry up to one heartbeat interval later.
-        """
+    def propose(self, payload: bytes, is_barrier: bool) -> int:
+        """Append an entry and return its index. It is lost if the leadership ends before it is applied."""
         log, limits = self.log, self._limits
         if len(payload) > limits.max_entry_bytes:
             raise LimitExceededError(
@@ -103,8 +99,6 @@ class ReplicaCore:
                 f"shard {self.group} has reached max_pending_barriers={limits.max_pending_barriers}"
             )
         log.append(Entry(self.term, payload))
-        if is_barrier or not defer_notice:
-            self.leadership.notice_index = log.last_index
         if is_barrier:
             self.barriers.add(log.last_index)
         return log.last_index
@@ -133,7 +127,11 @@ class ReplicaCore:
     def get_deadline(self) -> float:
         """Return the time at which `handle_timer` is due."""
         return min(
-            self._heartbeat_deadline, self._election.deadline, self.recovery.deadline, self.barriers.deadline
+            self._heartbeat_deadline,
+            self._election.deadline,
+            self.recovery.deadline,
+            self.barriers.deadline,
+            NEVER if self.leadership is None else self.leadership.apply_deadline,
         )
 
     def handle_timer(self, now: float) -> None:
@@ -357,6 +355,10 @@ class ReplicaCore:
         log = self.log
         return log.get_entry(log.applied_index + 1) if log.applied_index < log.commit_index else None
 
+    def get_visible_index(self) -> int:
+        """Return the index up to which ordinary entries may be acknowledged, after `take_messages`."""
+        return self.log.applied_index if self.leadership is None else self.leadership.visible_index
+
     def take_completed_barriers(self, now: float) -> Sequence[int]:
         if not self.barriers.newest_index:
             return ()
@@ -371,9 +373,7 @@ class ReplicaCore:
         log = self.log
         consumed_index = log.applied_index
         if self.leadership is not None:
-            if is_heartbeat or self.lease.has_urgent_peers:
-                # The probe answer below names this index, and the followers' leases and reads wait for it.
-                self.leadership.notice_index = log.last_index
+            self.leadership.update_visible_index(now)
             self.leadership.send_appends(is_heartbeat, self.barriers.newest_index, now, outbox)
             consumed_index = min(consumed_index, self.leadership.get_sent_index(now))
             if (transfer := self._transfer) and transfer.is_campaign_due(self.leadership, log, self.barriers):

@@ -17,8 +17,7 @@ class LeaderSession:
         self._epoch = 0
         self._verified_index = 0
         self._barrier_index = 0
-        self._acknowledged = (-1, 0)
-        self._reported_applied_index = 0
+        self._acknowledged = (-1, 0, 0)
 
     def receive_append(self, append: Append, outbox: Outbox) -> None:
         log = self._log
@@ -38,16 +37,12 @@ class LeaderSession:
             log.commit_index = max(log.commit_index, min(append.commit_index, self._verified_index))
 
     def send_ack(self, is_heartbeat: bool, now: float, outbox: Outbox) -> None:
-        """Acknowledge newly durable entries, and newly applied ones while a barrier waits for them."""
+        """Acknowledge newly durable and newly applied entries."""
         log = self._log
         match_index = min(max(self._verified_index, log.commit_index), log.durable_index)
-        if (
-            is_heartbeat
-            or (self._epoch, match_index) != self._acknowledged
-            or self._reported_applied_index < min(log.applied_index, self._barrier_index)
-        ):
-            self._acknowledged = (self._epoch, match_index)
-            self._reported_applied_index = log.applied_index
+        progress = (self._epoch, match_index, log.applied_index)
+        if is_heartbeat or progress != self._acknowledged:
+            self._acknowledged = progress
             ack = AppendAck(self._group, self._term, self._epoch, match_index, log.applied_index)
             if self._barrier_index:
                 ack.probe_ages_s = {

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 from tenbridge.replication.log import ReplicaLog
 from tenbridge.replication.messages import Append, AppendAck, AppendRejection, Entry, Outbox
+from tenbridge.replication.recovery import NEVER
 from tenbridge.replication.settings import LogLimits, Timing
 
 
@@ -19,6 +20,9 @@ class FollowerProgress:
     epoch: int = 0
     match_index: int = 0
     applied_index: int = 0
+    # A follower that has not applied `awaited_index` by `apply_deadline` is not awaited until it has.
+    awaited_index: int = 0
+    apply_deadline: float = NEVER
     sent_commit_index: int = 0
     is_append_due: bool = True
     needs_snapshot: bool = False
@@ -49,8 +53,8 @@ class Leadership:
         self._required_follower_count = (len(peers) + 1) // 2
         self.followers = {peer: FollowerProgress(log.last_index, log.last_index, now, now) for peer in peers}
         log.append(Entry(term, b""))
-        # The commit of a later entry is announced only with the next entry or heartbeat.
-        self.notice_index = log.last_index
+        self.visible_index = log.applied_index
+        self.apply_deadline = NEVER
 
     def reset_follower(self, peer: str, now: float) -> None:
         """Forget all that `peer` has reported, and ignore the replies of its earlier incarnations."""
@@ -105,6 +109,24 @@ class Leadership:
         if index > log.commit_index and log.get_term(index) == self._term:
             log.commit_index = index
 
+    def update_visible_index(self, now: float) -> None:
+        """Find the index that the leader and every follower that keeps up have applied.
+
+        Acknowledgements wait for it, so that a search after a put finds the document at any such replica.
+        No guarantee depends on this (journal/write-cost.md).
+        """
+        applied_index = self._log.applied_index
+        self.visible_index, self.apply_deadline = applied_index, NEVER
+        for follower in self.followers.values():
+            if not follower.match_index or follower.applied_index >= applied_index:
+                continue
+            if follower.applied_index >= follower.awaited_index:
+                follower.awaited_index = applied_index
+                follower.apply_deadline = now + self._timing.apply_timeout_s
+            if now < follower.apply_deadline:
+                self.visible_index = min(self.visible_index, follower.applied_index)
+                self.apply_deadline = min(self.apply_deadline, follower.apply_deadline)
+
     def send_appends(self, is_heartbeat: bool, barrier_index: int, now: float, outbox: Outbox) -> None:
         """Send each follower at most one message: new entries, a commit notice or a heartbeat."""
         log = self._log
@@ -112,8 +134,7 @@ class Leadership:
             previous_index = max(follower.sent_index, log.base_index)
             entries = self._take_entries(follower, now) if follower.sent_index < log.last_index else ()
             commit_index = min(log.commit_index, follower.sent_index)
-            is_notice_due = follower.sent_commit_index < min(commit_index, self.notice_index)
-            if entries or is_heartbeat or follower.is_append_due or is_notice_due:
+            if entries or is_heartbeat or follower.is_append_due or follower.sent_commit_index < commit_index:
                 follower.is_append_due = False
                 follower.sent_commit_index = commit_index
                 append = Append(

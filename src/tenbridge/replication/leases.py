@@ -43,10 +43,6 @@ class ReadLease:
         # An earlier process may have received a probe until just now.
         self.probe_arrival_times = dict.fromkeys(peers, now)
 
-    @property
-    def has_urgent_peers(self) -> bool:
-        return bool(self._urgent_peers)
-
     def is_held(self, now: float) -> bool:
         return now < self.expiry
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections import deque
 from collections.abc import Sequence
 from pathlib import Path
 from random import Random
@@ -79,6 +80,7 @@ class Replica:
         self._proposals: dict[int, tuple[bool, asyncio.Future[object]]] = {}
         self._proposal_term = 0
         self._applied_barriers: dict[int, tuple[object, asyncio.Future[object]]] = {}
+        self._applied_entries: deque[tuple[int, object, asyncio.Future[object]]] = deque()
         # The value is the awaited probe id; insertion order is id order.
         self._reads: dict[asyncio.Future[object], int] = {}
         self._erasures: set[asyncio.Future[object]] = set()
@@ -109,16 +111,16 @@ class Replica:
             awaited_peers=self.core.recovery.get_awaited_peers(),
         )
 
-    async def propose(self, payload: bytes, *, barrier: bool = False, defer_notice: bool = False) -> object:
+    async def propose(self, payload: bytes, *, barrier: bool = False) -> object:
         """Replicate `payload` and return the result of `apply_entry`.
 
-        With `barrier`, return only when no replica can serve a read without the entry. After a
-        cancellation or an `UnavailableError` (which includes `NotLeaderError`) it may still commit.
-        With `defer_notice`, followers may apply it up to one heartbeat interval after the leader.
+        Return when the followers that keep up have applied the entry too or, with `barrier`, when no
+        replica can serve a read without it. After a cancellation or an `UnavailableError` (which includes
+        `NotLeaderError`) it may still commit.
         """
         future = self._create_future()
         self._fail_orphaned_proposals()
-        self._proposals[self.core.propose(payload, barrier, defer_notice)] = (barrier, future)
+        self._proposals[self.core.propose(payload, barrier)] = (barrier, future)
         self._proposal_term = self.core.term
         return await future
 
@@ -184,7 +186,7 @@ class Replica:
                 if is_barrier:
                     self._applied_barriers[index] = (result, future)
                 else:
-                    _resolve_future(future, result)
+                    self._applied_entries.append((index, result, future))
             if read_clock() >= deadline:
                 return False
         return True
@@ -206,6 +208,7 @@ class Replica:
             self._lapsed_expiry = self.lease.granted_expiry
             self.lease_lapse_count += 1
         outbox = core.take_messages(now)
+        self._acknowledge_entries(core.get_visible_index())
         for future, probe_id in self._reads.items():
             if probe_id > self.lease.satisfied_id:
                 break
@@ -215,9 +218,15 @@ class Replica:
             self.transfers.start_uploads(now)
         return outbox
 
+    def _acknowledge_entries(self, last_index: int) -> None:
+        while self._applied_entries and self._applied_entries[0][0] <= last_index:
+            _, result, future = self._applied_entries.popleft()
+            _resolve_future(future, result)
+
     def stop(self) -> None:
         self._is_stopped = True
         self.lease.revoke()
+        self._acknowledge_entries(self.core.log.applied_index)
         entry_waiters = (*self._proposals.values(), *self._applied_barriers.values())
         for future in (*(future for _, future in entry_waiters), *self._reads, *self._erasures):
             _fail_future(future, self._create_stopped_error())

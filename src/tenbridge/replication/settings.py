@@ -22,6 +22,7 @@ class Timing:
     def __init__(self, lease_duration_s: float, heartbeat_phase: float = 0.0) -> None:
         self.lease_duration_s = lease_duration_s
         self.heartbeat_interval_s = lease_duration_s / 8
+        self.apply_timeout_s = lease_duration_s / 8
         self.election_timeout_s = lease_duration_s * 0.36
         self.leader_stickiness_s = lease_duration_s * 0.3
         self.election_stagger_s = 0.12
