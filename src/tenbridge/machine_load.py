@@ -27,8 +27,22 @@ SLOT_POLL_INTERVAL_S = 0.2
 # Above this, Linux no longer searches for an idle core when it wakes a thread.
 SATURATED_SHARE = 0.85
 BURST_POLL_INTERVAL_S = 0.2
+CLEANUP_DELAY_S = 1.0
 
 _LOAD_AVERAGE = os.open("/proc/loadavg", os.O_RDONLY)
+
+
+def _add_jitter(duration_s: float) -> float:
+    """Keep the processes of one machine from resuming together."""
+    return duration_s * random.uniform(0.5, 1.5)
+
+
+def draw_cleanup_delay() -> float:
+    """A cutover repeats the searches in progress, which its cleanup would slow on a busy machine.
+
+    Only a process that can serve the new version may wait (journal/cutover-latency.md).
+    """
+    return _add_jitter(CLEANUP_DELAY_S)
 
 
 def _read_cpu_ticks() -> tuple[int, int]:
@@ -60,7 +74,7 @@ class MachineLoad:
 
     async def pause_if_busy(self, duration_s: float) -> None:
         if self.is_busy():
-            await asyncio.sleep(duration_s * random.uniform(0.5, 1.5))
+            await asyncio.sleep(_add_jitter(duration_s))
 
     async def wait_for_free_core(self, max_wait_s: float) -> None:
         """Let a burst of foreground work pass."""
@@ -68,7 +82,7 @@ class MachineLoad:
         while time.monotonic() < deadline and _count_runnable_threads() > SATURATED_SHARE * (
             os.cpu_count() or 1
         ):
-            await asyncio.sleep(BURST_POLL_INTERVAL_S * random.uniform(0.5, 1.5))
+            await asyncio.sleep(_add_jitter(BURST_POLL_INTERVAL_S))
 
     @contextlib.asynccontextmanager
     async def hold_job_slot(self, timeout_s: float = math.inf) -> AsyncIterator[None]:

@@ -11,7 +11,6 @@ from tenbridge.gateway import models
 from tenbridge.machine_load import machine_load
 from tenbridge.node import slots
 from tenbridge.node.shards import LocalShards
-from tenbridge.rollout import adoption
 from tenbridge.rollout.signing import Verifier, sign_message
 from tenbridge.search.versions import VersionTracker
 from tenbridge.service import TaskSet
@@ -50,7 +49,7 @@ class Gateway:
 @pytest.fixture(params=[Node, Gateway])
 def run_scenario(request, monkeypatch, tmp_path):
     monkeypatch.setattr(machine_load, "is_busy", lambda: True)
-    monkeypatch.setattr(adoption, "CLEANUP_DELAY_S", 3600)
+    monkeypatch.setattr("tenbridge.machine_load.CLEANUP_DELAY_S", 3600)
     monkeypatch.setattr(models.ModelStore, "fetch", AsyncMock())
     for module in (slots, models):
         monkeypatch.setattr(module, "load_encoder", MagicMock())
@@ -77,7 +76,7 @@ async def activate_built_version(process):
 @pytest.mark.parametrize(("is_busy", "delay_s"), [(True, 0.01), (False, 3600)])
 def test_retired_version_is_freed_after_the_delay_or_when_idle(run_scenario, monkeypatch, is_busy, delay_s):
     monkeypatch.setattr(machine_load, "is_busy", lambda: is_busy)
-    monkeypatch.setattr(adoption, "CLEANUP_DELAY_S", delay_s)
+    monkeypatch.setattr("tenbridge.machine_load.CLEANUP_DELAY_S", delay_s)
 
     async def scenario(process):
         await activate_built_version(process)

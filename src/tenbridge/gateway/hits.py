@@ -19,11 +19,11 @@ async def fetch_own_documents(routes: SiteRoutes, own_site: str, result: SearchR
     """
     outcome = result.outcome
     hits = result.hits + result.identifier_hits if result.identifier_hits else result.hits
-    if not outcome.find_omitted_ids(own_site, hits):
+    if not (omitted_ids := outcome.find_omitted_ids(own_site, hits)):
         return True
     if (fetch := outcome.start_document_fetch(routes, own_site)) is not None:
         await fetch.wait(result.deadline + FETCH_GRACE_S)
-    return not outcome.find_omitted_ids(own_site, hits)
+    return omitted_ids <= outcome.documents.get(own_site, {}).keys()
 
 
 def create_hits(

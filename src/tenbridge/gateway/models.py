@@ -9,10 +9,9 @@ from pathlib import Path
 from tenbridge.clock import read_clock
 from tenbridge.encoder.loading import load_encoder
 from tenbridge.errors import UnavailableError
-from tenbridge.machine_load import machine_load
+from tenbridge.machine_load import draw_cleanup_delay, machine_load
 from tenbridge.protocol.status import SEND_GATEWAY_HEARTBEAT, GatewayHeartbeat
 from tenbridge.protocol.versions import READ_MODEL
-from tenbridge.rollout.adoption import draw_cleanup_delay
 from tenbridge.search.versions import VersionTracker
 from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
 from tenbridge.storage.models import ModelStore
@@ -76,8 +75,9 @@ class ModelSlots:
         if record is None:
             return
         digests = [model.sha256 for model in record.models]
-        if retired := [versions.encoders[sha256] for sha256 in self._find_retired_digests()]:
-            versions.set_encoders({key: each for key, each in versions.encoders.items() if key in digests})
+        encoders = dict(versions.encoders)
+        if retired := [encoders.pop(sha256) for sha256 in self._find_retired_digests()]:
+            versions.set_encoders(encoders)
             # Dropping the last reference unmaps the weights, which takes milliseconds.
             await asyncio.to_thread(retired.clear)
         if await self._record_file.save_record(signed):

@@ -12,13 +12,12 @@ import numpy as np
 from tenbridge.config import SiteEntry
 from tenbridge.errors import InvalidRequestError, NotLeaderError, TenbridgeError, UnavailableError
 from tenbridge.index.version_index import VersionIndex
-from tenbridge.machine_load import machine_load
+from tenbridge.machine_load import draw_cleanup_delay, machine_load
 from tenbridge.node.generation import SiteGeneration
 from tenbridge.protocol.policy import SitePolicy
 from tenbridge.protocol.site import REPLICATE
 from tenbridge.protocol.versions import RolloutRecord, Signed
 from tenbridge.replication.host import Replica, ReplicationHost
-from tenbridge.rollout.adoption import draw_cleanup_delay
 from tenbridge.storage.commands import Command, encode_command
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.rows import RowSnapshot

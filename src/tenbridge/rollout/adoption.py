@@ -1,14 +1,11 @@
 """When a busy site adopts a record. Sites take turns, so that searches do not wait for all at once."""
 
-import random
-
 from tenbridge.protocol.versions import RolloutRecord
 
 STEP_S = 0.1
 MAX_DELAY_S = 4.0
 # A new build also starts a download and a backfill at each of the site's nodes.
 BUILD_DELAY_FACTOR = 3
-CLEANUP_DELAY_S = 1.0
 
 
 def compute_adoption_delay(site: str, current: RolloutRecord | None, record: RolloutRecord) -> float:
@@ -23,11 +20,3 @@ def compute_adoption_delay(site: str, current: RolloutRecord | None, record: Rol
     immediate_count = 1 if record.retirement_complete else 2 * record.retirement_quorum - 1
     delay_s = max(members.index(site) + 1 - immediate_count, 0) * min(STEP_S, MAX_DELAY_S / len(members))
     return delay_s * BUILD_DELAY_FACTOR if record.active == current.active and record.building else delay_s
-
-
-def draw_cleanup_delay() -> float:
-    """A cutover repeats the searches in progress, which its cleanup would slow on a busy machine.
-
-    Only a process that can serve the new version may wait (journal/cutover-latency.md).
-    """
-    return CLEANUP_DELAY_S * random.uniform(0.5, 1.5)
