@@ -98,7 +98,7 @@ class IndexMaintenance:
                 index.install_job(job)
                 self._shards.search_cache.clear()
         finally:
-            job.output_path.unlink(missing_ok=True)
+            await asyncio.to_thread(job.output_path.unlink, missing_ok=True)
         return True
 
     async def _build_segment(self, sha256: str, index: VersionIndex, job: IndexJob, row_count: int) -> None:
