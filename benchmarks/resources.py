@@ -14,9 +14,13 @@ _PAGE_BYTES = os.sysconf("SC_PAGE_SIZE")
 
 
 class ResourceUsage(Struct, kw_only=True):
-    """Resident bytes count a mapped file once for each process that maps it; anonymous bytes omit files."""
+    """Resident bytes count a mapped file once for each process that maps it; anonymous bytes omit files.
+
+    `stolen_s` is the CPU time that the hypervisor withheld from the whole machine.
+    """
 
     cpu_s: dict[str, float]
+    stolen_s: float = 0.0
     peak_resident_bytes: int
     peak_anonymous_bytes: int
 
@@ -38,6 +42,7 @@ class ResourceMonitor:
         self._peak_resident_pages = self._peak_anonymous_pages = 0
         self.take_sample()
         self._initial_ticks = self._ticks.copy()
+        self._initial_stolen_ticks = self._stolen_ticks
 
     def take_sample(self) -> None:
         ticks: Counter[tuple[int, str]] = Counter()
@@ -58,6 +63,7 @@ class ResourceMonitor:
                 resident, file_backed = map(int, Path(f"/proc/{pid}/statm").read_bytes().split()[1:3])
                 resident_pages += resident
                 anonymous_pages += resident - file_backed
+        self._stolen_ticks = int(Path("/proc/stat").read_bytes().split(maxsplit=9)[8])
         # The maximum keeps the last reading of a process that has exited.
         self._ticks |= ticks
         self._peak_resident_pages = max(self._peak_resident_pages, resident_pages)
@@ -70,6 +76,7 @@ class ResourceMonitor:
             cpu_s[role] = cpu_s.get(role, 0) + ticks / _TICKS_PER_S
         return ResourceUsage(
             cpu_s=cpu_s,
+            stolen_s=(self._stolen_ticks - self._initial_stolen_ticks) / _TICKS_PER_S,
             peak_resident_bytes=self._peak_resident_pages * _PAGE_BYTES,
             peak_anonymous_bytes=self._peak_anonymous_pages * _PAGE_BYTES,
         )
@@ -86,6 +93,7 @@ def sum_usage(paths: Iterable[Path], start_time: float, duration_s: float) -> Re
         )
         for role, seconds in last.cpu_s.items():
             total.cpu_s[role] = total.cpu_s.get(role, 0) + seconds - first.cpu_s.get(role, 0)
+        total.stolen_s += last.stolen_s - first.stolen_s
         total.peak_resident_bytes += last.peak_resident_bytes
         total.peak_anonymous_bytes += last.peak_anonymous_bytes
     return total

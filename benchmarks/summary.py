@@ -47,6 +47,7 @@ def format_report(report: Report) -> str:
         "nDCG@10": _format_values(report.ndcg_at_10),
         "hedge extra load": _format_values(report.hedge_extra_load),
         "CPU ms per query": _format_values(report.cpu_ms_per_query),
+        "stolen cores": window.resources and f"{window.resources.stolen_s / window.duration_s:.2f}",
         "GB": _format_values({name: count / 1e9 for name, count in gigabytes.items() if count}),
         "index bytes/document": round(report.index_bytes_per_document_replica or 0),
         "violations": "\n".join(report.violations[:5]),

@@ -42,8 +42,11 @@ def test_truth_of_a_site_needs_every_part(tmp_path):
 
 
 def test_usage_counts_only_the_window(tmp_path):
-    line = '{"time":%d,"usage":{"cpu_s":{"node":%d},"peak_resident_bytes":7,"peak_anonymous_bytes":5}}\n'
+    line = (
+        '{"time":%d,"usage":{"cpu_s":{"node":%d},"stolen_s":%d,'
+        '"peak_resident_bytes":7,"peak_anonymous_bytes":5}}\n'
+    )
     path = tmp_path / "usage"
-    path.write_text("".join(line % (100 + second, 2 * second) for second in range(10)) + '{"time":')
+    path.write_text("".join(line % (100 + second, 2 * second, second) for second in range(10)) + '{"time":')
     usage = sum_usage([path, path], start_time=102.1, duration_s=5)
-    assert (usage.cpu_s, usage.peak_resident_bytes) == ({"node": 20}, 14)
+    assert (usage.cpu_s, usage.stolen_s, usage.peak_resident_bytes) == ({"node": 20}, 10, 14)
