@@ -21,7 +21,9 @@ from tests.support import LocalCluster, wait_until
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("gateway")
-    with LocalCluster(directory, settings={"min_coverage": 0.5}, sites=2, shards=2) as cluster:
+    # Writes await a follower for an eighth of the lease, and a loaded test machine can stall one for long.
+    settings = {"min_coverage": 0.5, "lease_duration_s": 20}
+    with LocalCluster(directory, settings=settings, sites=2, shards=2) as cluster:
         yield cluster
 
 

@@ -435,42 +435,52 @@ def test_truncation_erases_applied_entries_without_forcing_a_snapshot(run_cluste
     run_cluster(scenario)
 
 
+async def wait_for_applied_followers(cluster):
+    """Return the leader and then the followers, once both have reported that they hold the whole log."""
+    roles = await cluster.wait_for_roles()
+    core = cluster.get_replica(roles[0]).core
+    followers = core.leadership.followers.values()
+    await wait_until(
+        lambda: all(each.match_index == each.applied_index == core.log.last_index for each in followers)
+    )
+    return roles
+
+
 def test_followers_have_applied_an_acknowledged_entry(run_cluster):
     async def scenario(cluster):
-        leader, *followers = await cluster.wait_for_roles()
-        for number in range(20):
+        leader, *followers = await wait_for_applied_followers(cluster)
+        start_time = read_clock()
+        for number in range(10):
             payload = b"%d" % number
             await cluster.get_replica(leader).propose(payload)
             assert [cluster.get_payloads(name)[-1:] for name in followers] == [[payload]] * 2
+            await cluster.get_replica(followers[number % 2]).confirm_read()
+        # Ten writes or reads that each wait for a heartbeat would take 25 s.
+        assert read_clock() - start_time < 10
 
     run_cluster(scenario, lease_duration_s=20.0)
 
 
-def test_silent_follower_delays_one_entry_and_is_awaited_again_after_catching_up(run_cluster):
+def test_silent_follower_delays_only_one_entry(run_cluster):
     async def scenario(cluster):
-        leader, follower, _ = await cluster.wait_for_roles()
-        replica = cluster.get_replica(leader)
-        await replica.propose(b"first")
+        leader, follower, _ = await wait_for_applied_followers(cluster)
         cluster.filter_payload = lambda sender, recipient, payload: None if recipient == follower else payload
         start_time = read_clock()
         for number in range(20):
-            await replica.propose(b"%d" % number)
-        # The timeout is 2.5 s, and 20 of them would take 50 s.
+            await cluster.get_replica(leader).propose(b"%d" % number)
+        # The apply timeout is 2.5 s, and 20 of them would take 50 s.
         assert 2.5 <= read_clock() - start_time < 25
-        cluster.filter_payload = lambda sender, recipient, payload: payload
-        await wait_until(lambda: replica.core.leadership.followers[follower].applied_index > 20)
-        await replica.propose(b"last")
-        assert cluster.get_payloads(follower)[-1] == b"last"
 
     run_cluster(scenario, lease_duration_s=20.0)
 
 
 def test_applied_entry_is_acknowledged_when_its_leader_stops(run_cluster):
     async def scenario(cluster):
-        leader, follower, _ = await cluster.wait_for_roles()
+        leader, follower, _ = await wait_for_applied_followers(cluster)
         cluster.filter_payload = lambda sender, recipient, payload: None if recipient == follower else payload
         proposal = asyncio.create_task(cluster.get_replica(leader).propose(b"applied"))
         await wait_until(lambda: b"applied" in cluster.get_payloads(leader))
+        assert not proposal.done()
         await cluster.stop_node(leader)
         assert await proposal == cluster.state_machines[leader][0].applied_index
 

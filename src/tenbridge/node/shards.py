@@ -64,7 +64,7 @@ class ShardReplica:
             raise NotLeaderError(f"this node does not lead shard={self.shard}", leader=self.log.leader)
 
     async def commit_command(self, command: Command, *, barrier: bool = False) -> Any:
-        """Return the command's result once a majority has fsynced it and this replica has applied it."""
+        """Return the command's result once it is acknowledged, as `Replica.propose` defines."""
         result = await self.log.propose(encode_command(command), barrier=barrier)
         if isinstance(result, TenbridgeError):
             raise result

@@ -20,9 +20,10 @@ class FollowerProgress:
     epoch: int = 0
     match_index: int = 0
     applied_index: int = 0
-    # A follower that has not applied `awaited_index` by `apply_deadline` is not awaited until it has.
-    awaited_index: int = 0
+    # One index at a time is timed. `is_lagging` tells whether the previous one was applied too late.
+    timed_index: int = 0
     apply_deadline: float = NEVER
+    is_lagging: bool = False
     sent_commit_index: int = 0
     is_append_due: bool = True
     needs_snapshot: bool = False
@@ -118,12 +119,14 @@ class Leadership:
         applied_index = self._log.applied_index
         self.visible_index, self.apply_deadline = applied_index, NEVER
         for follower in self.followers.values():
+            if follower.timed_index and follower.applied_index >= follower.timed_index:
+                follower.timed_index, follower.is_lagging = 0, now >= follower.apply_deadline
             if not follower.match_index or follower.applied_index >= applied_index:
                 continue
-            if follower.applied_index >= follower.awaited_index:
-                follower.awaited_index = applied_index
+            if not follower.timed_index:
+                follower.timed_index = applied_index
                 follower.apply_deadline = now + self._timing.apply_timeout_s
-            if now < follower.apply_deadline:
+            if not follower.is_lagging and now < follower.apply_deadline:
                 self.visible_index = min(self.visible_index, follower.applied_index)
                 self.apply_deadline = min(self.apply_deadline, follower.apply_deadline)
 

@@ -21,5 +21,5 @@ class LeadershipTransfer:
     def is_campaign_due(self, leadership: Leadership, log: ReplicaLog, barriers: BarrierQueue) -> bool:
         """Whether the successor holds the whole log, and every caller of `propose` has its answer."""
         match_index = leadership.followers[self.successor].match_index
-        is_drained = match_index == log.applied_index == log.last_index and not barriers
+        is_drained = match_index == leadership.visible_index == log.last_index and not barriers
         return is_drained and not self.is_campaign_requested

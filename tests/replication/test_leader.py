@@ -1,0 +1,38 @@
+"""Which followers a leader awaits before it acknowledges an entry."""
+
+from tenbridge.replication.leader import Leadership
+from tenbridge.replication.log import ReplicaLog, StoredLog
+from tenbridge.replication.messages import AppendAck, Entry, Position
+from tenbridge.replication.settings import LogLimits, Timing
+
+# The leader applies one entry per second, and the apply timeout is 10 s.
+TIMING = Timing(lease_duration_s=80)
+
+
+def list_blocked_times(lags_s):
+    """Return the seconds at which an applied entry awaits a follower that lags by `lags_s[second]`."""
+    start = Position(0, 0)
+    log = ReplicaLog(StoredLog(term=1, base=start, entries=[]), start, LogLimits())
+    leadership = Leadership(0, 1, ["follower"], log, TIMING, LogLimits(), 0)
+    blocked_times = []
+    for now, lag_s in enumerate(lags_s):
+        log.append(Entry(1, b"payload"))
+        log.applied_index = log.last_index
+        leadership.receive_ack("follower", AppendAck(0, 1, 0, 1, log.applied_index - lag_s), now)
+        leadership.update_visible_index(now)
+        if leadership.visible_index < log.applied_index:
+            assert now < leadership.apply_deadline <= now + TIMING.apply_timeout_s
+            blocked_times.append(now)
+    return blocked_times
+
+
+def test_follower_within_the_timeout_is_always_awaited():
+    assert list_blocked_times([0] + [9] * 50) == list(range(1, 51))
+
+
+def test_follower_that_stays_behind_is_awaited_once():
+    assert list_blocked_times([0] + [13] * 100) == list(range(1, 11))
+
+
+def test_follower_is_awaited_again_after_applying_an_entry_in_time():
+    assert list_blocked_times([0] + [13] * 30 + [0, 1, 1, 1]) == [*range(1, 11), 32, 33, 34]
