@@ -48,5 +48,5 @@ parts that only tests had used. All local runs had two cores of a shared machine
 - **The GPU path has never run.**
 - A URL or header above 64 KiB still gets plain text. Changing that needs aiohttp's private classes.
 - A site without a quorum shows its active index as "0% built", beside the lines that name the real cause.
-- `tenbridge round` retries silently for two minutes when a majority of the sites is down.
+- `tenbridge round` retried silently for two minutes when a majority of the sites was down. Since then, the SDK logs the cause of a long retry.
 - The console has no redirect to an OIDC provider; users paste a token.

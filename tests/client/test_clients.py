@@ -61,6 +61,15 @@ def test_retry_waits_for_retry_after():
     assert isinstance(step, Sleep) and 7 <= step.duration_s < 8
 
 
+def test_long_retry_logs_its_cause_once(caplog):
+    session = Session(["https://gateway.example"], "t", 1, 600, 600)
+    operation = session.fetch_content(Call("GET", "/v1/status"))
+    for detail, retry_after_s in (("brief", 0), ("no quorum", 7), ("repeated", 7)):
+        next(operation)
+        operation.send(errors.UnavailableError(detail, retry_after_s=retry_after_s))
+    assert caplog.messages == ["retrying for up to 600 s in total after 'no quorum'"]
+
+
 def test_error_keeps_its_class_and_fields(start_server, create_client, stopped_server):
     problem = {"code": "insufficient_coverage", "detail": "too few", "missing_sites": [{"site": "b"}]}
     server = start_server((503, problem, {"Retry-After": 60}))

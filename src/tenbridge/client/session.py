@@ -4,6 +4,7 @@ An operation is a generator that yields steps and receives their results. The dr
 perform the steps, so the synchronous and asynchronous clients share every decision.
 """
 
+import logging
 import random
 import secrets
 import time
@@ -26,6 +27,8 @@ from tenbridge.errors import (
     restore_error,
 )
 
+logger = logging.getLogger(__name__)
+
 T = TypeVar("T")
 
 # Servers remember an idempotency key for at least an hour. A later retry could apply a write twice.
@@ -34,6 +37,7 @@ MAX_RETRY_TIMEOUT_S = 1_800
 _CONNECT_TIMEOUT_S = 5.0
 _INITIAL_BACKOFF_S = 0.1
 _MAX_BACKOFF_S = 2.0
+_RETRY_WARNING_DELAY_S = 5.0
 _MAX_REDIRECTS = 3
 _PROBLEM_MEMBERS = ("type", "title", "status", "code", "detail")
 
@@ -108,6 +112,7 @@ class Session:
         """Try every server, starting with the last that answered; then back off and repeat."""
         start_time = time.monotonic()
         backoff_s = _INITIAL_BACKOFF_S
+        has_warned = False
         while True:
             errors = []
             first_index = self._preferred_index
@@ -130,8 +135,12 @@ class Session:
             retry_timeout_s = (
                 self._write_retry_timeout_s if uses_write_timeout else self._read_retry_timeout_s
             )
-            if not error.retryable or time.monotonic() + delay_s > start_time + retry_timeout_s:
+            next_attempt_s = time.monotonic() + delay_s - start_time
+            if not error.retryable or next_attempt_s > retry_timeout_s:
                 raise error
+            if next_attempt_s > _RETRY_WARNING_DELAY_S and not has_warned:
+                has_warned = True
+                logger.warning("retrying for up to %g s in total after %r", retry_timeout_s, error.detail)
             yield Sleep(delay_s)
             backoff_s = min(2 * backoff_s, _MAX_BACKOFF_S)
 
