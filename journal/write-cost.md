@@ -2,23 +2,42 @@
 
 This continues [exchange-cost.md](exchange-cost.md), which has the figures of the first changes to the write path. On the
 `machine` profile, 120 nodes share 32 cores with the searches, and a wake-up with cold caches costs more than the work that
-it does. **Only the encoder's row below has a recorded gain of its own.** The commit notices and the polling were compared on
-two small clusters side by side, but those numbers were not kept.
+it does. The changes to the polling were compared on two small clusters side by side, but those numbers were not kept.
 
 ## Commit notices
 
 A put woke each follower twice: for the entry, and for the notice of its commit.
 
-| Option | Verdict |
-|---|---|
-| A notice for every entry | Two wake-ups per put and follower |
-| No notices; commits travel with the next entry or heartbeat | Deletes and confirmed reads would wait up to 0.31 s. Not built. |
-| **No notice for a put of one document, unless a barrier or a probe waits** | Chosen |
+| Option | Messages per follower | Searches right after a put that missed it | Verdict |
+|---|---|---|---|
+| No notices; commits travel with the next entry or heartbeat | 2 | | Deletes and confirmed reads would wait up to 0.31 s. Not built. |
+| No notice for a put of one document, unless a barrier or a probe waits (commit fbdb795) | 2 | **About half** | Chosen at first, and wrong |
+| A notice for every entry | 3 | Not counted | The original design. The notice races with the search. |
+| Every put is a barrier | 4 | | A guarantee, but each put would take 2.75 s while a replica catches up. Not built. |
+| **A notice for every entry, and the acknowledgement waits for the followers that keep up** | 4 | 0 of 600 | Chosen |
 
-A follower may now apply such a put one heartbeat, 0.31 s, after the leader. Searches promise no more than the lease's
-2.75 s, and a read by id confirms the log, which makes the leader send the notice. The leader also sends it with every
-heartbeat's probe answer, because that answer names the entry and the follower's lease waits for it. The seeded simulation
-defers 70% of its proposals.
+We deferred the notice because searches promise no more than the lease's 2.75 s. But a program that puts a document and searches for it, as the
+SDK's first example does, then missed it whenever a follower answered. The tests hid this: a node drops its leases at a sender's first request, so the
+first search of a new cluster usually confirms the log. One such test finally failed in CI. We counted with 50 new clusters of two sites, ten at a time, each with
+12 rounds of a put at both sites and one search.
+
+A leader now times one entry at a time for each follower, and awaits the follower only while the previous one was applied within 0.31 s. The first version
+awaited it again as soon as it had applied the late entry. A review showed that a constant lag of 0.4 s would then block acknowledgements for three quarters of the time.
+The seeded simulation still counts an entry as acknowledged when the leader applies it, which is earlier and so stricter for the guarantees.
+
+The cost, on the `machine` profile at 4,000 queries/s with both stall models, seed 1, in alternated runs of 25 s. The new side is that first version, and tests ran
+beside its third run.
+
+| | Deferred notice | Awaited followers |
+|---|---|---|
+| Acknowledgement to searchable, p99 ms, including the search itself | 500, 490, 487 | 78, 78, 74 |
+| Put, p50 ms | 5.6, 5.5, 5.8 | 7.3, 6.9, 7.9 |
+| Put, p99 ms | 59, 41, 37 | 149, 152, 166 |
+| Search, p99 ms | 88, 76, 79 | 81, 77, 84 |
+| Nodes' CPU ms per query | 2.68, 2.75, 3.00 | 2.81, 2.84, 3.04 |
+
+So it costs about 3% of the nodes' CPU time, and a put now waits out a follower's pause of 200 ms, as a delete does. A bulk load of the `site` profile ran at 115,200
+documents/s, within the earlier 107,500 to 126,500.
 
 ## Polling
 
