@@ -19,10 +19,11 @@ A put woke each follower twice: for the entry, and for the notice of its commit.
 We deferred the notice because searches promise no more than the lease's 2.75 s. But a program that puts a document and searches for it, as the
 SDK's first example does, then missed it whenever a follower answered. The tests hid this: a node drops its leases at a sender's first request, so the
 first search of a new cluster usually confirms the log. One such test finally failed in CI. We counted with 50 new clusters of two sites, ten at a time, each with
-12 rounds of a put at both sites and one search.
+12 rounds of a put at both sites and one search. The first and the final version both missed none.
 
 A leader now times one entry at a time for each follower, and awaits the follower only while the previous one was applied within 0.31 s. The first version
 awaited it again as soon as it had applied the late entry. A review showed that a constant lag of 0.4 s would then block acknowledgements for three quarters of the time.
+The second version never forgot a late entry while idle, so the first put after any stall was not awaited. Now one timeout without lag ends that too.
 The seeded simulation still counts an entry as acknowledged when the leader applies it, which is earlier and so stricter for the guarantees.
 
 The cost, on the `machine` profile at 4,000 queries/s with both stall models, seed 1, in alternated runs of 25 s. The new side is that first version, and tests ran

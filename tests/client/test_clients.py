@@ -67,7 +67,7 @@ def test_long_retry_logs_its_cause_once(caplog):
     for detail, retry_after_s in (("brief", 0), ("no quorum", 7), ("repeated", 7)):
         next(operation)
         operation.send(errors.UnavailableError(detail, retry_after_s=retry_after_s))
-    assert caplog.messages == ["retrying for up to 600 s in total after 'no quorum'"]
+    assert caplog.messages == ["retrying within retry_timeout_s=600 after 'no quorum'"]
 
 
 def test_error_keeps_its_class_and_fields(start_server, create_client, stopped_server):

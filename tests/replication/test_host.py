@@ -436,13 +436,14 @@ def test_truncation_erases_applied_entries_without_forcing_a_snapshot(run_cluste
 
 
 async def wait_for_applied_followers(cluster):
-    """Return the leader and then the followers, once both have reported that they hold the whole log."""
+    """Return the leader and then the followers, once both hold the whole log and are awaited."""
     roles = await cluster.wait_for_roles()
     core = cluster.get_replica(roles[0]).core
     followers = core.leadership.followers.values()
     await wait_until(
         lambda: all(each.match_index == each.applied_index == core.log.last_index for each in followers)
     )
+    await wait_until(lambda: all(each.awaited_from <= read_clock() for each in followers))
     return roles
 
 
@@ -461,7 +462,7 @@ def test_followers_have_applied_an_acknowledged_entry(run_cluster):
     run_cluster(scenario, lease_duration_s=20.0)
 
 
-def test_silent_follower_delays_only_one_entry(run_cluster):
+def test_silent_follower_is_not_awaited_until_it_has_caught_up(run_cluster):
     async def scenario(cluster):
         leader, follower, _ = await wait_for_applied_followers(cluster)
         cluster.filter_payload = lambda sender, recipient, payload: None if recipient == follower else payload
@@ -470,6 +471,10 @@ def test_silent_follower_delays_only_one_entry(run_cluster):
             await cluster.get_replica(leader).propose(b"%d" % number)
         # The apply timeout is 2.5 s, and 20 of them would take 50 s.
         assert 2.5 <= read_clock() - start_time < 25
+        cluster.filter_payload = lambda sender, recipient, payload: payload
+        await wait_for_applied_followers(cluster)
+        await cluster.get_replica(leader).propose(b"last")
+        assert cluster.get_payloads(follower)[-1] == b"last"
 
     run_cluster(scenario, lease_duration_s=20.0)
 

@@ -36,3 +36,7 @@ def test_follower_that_stays_behind_is_awaited_once():
 
 def test_follower_is_awaited_again_after_applying_an_entry_in_time():
     assert list_blocked_times([0] + [13] * 30 + [0, 1, 1, 1]) == [*range(1, 11), 32, 33, 34]
+
+
+def test_late_follower_is_awaited_again_after_one_timeout_without_lag():
+    assert list_blocked_times([0] + [13] * 12 + [0] * 10 + [1]) == [*range(1, 11), 23]

@@ -140,7 +140,7 @@ class Session:
                 raise error
             if next_attempt_s > _RETRY_WARNING_DELAY_S and not has_warned:
                 has_warned = True
-                logger.warning("retrying for up to %g s in total after %r", retry_timeout_s, error.detail)
+                logger.warning("retrying within retry_timeout_s=%g after %r", retry_timeout_s, error.detail)
             yield Sleep(delay_s)
             backoff_s = min(2 * backoff_s, _MAX_BACKOFF_S)
 

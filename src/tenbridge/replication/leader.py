@@ -20,10 +20,10 @@ class FollowerProgress:
     epoch: int = 0
     match_index: int = 0
     applied_index: int = 0
-    # One index at a time is timed. `is_lagging` tells whether the previous one was applied too late.
+    # One index at a time is timed. After a late one, the follower is not awaited until `awaited_from`.
     timed_index: int = 0
     apply_deadline: float = NEVER
-    is_lagging: bool = False
+    awaited_from: float = -NEVER
     sent_commit_index: int = 0
     is_append_due: bool = True
     needs_snapshot: bool = False
@@ -116,17 +116,17 @@ class Leadership:
         Acknowledgements wait for it, so that a search after a put finds the document at any such replica.
         No guarantee depends on this (journal/write-cost.md).
         """
-        applied_index = self._log.applied_index
+        applied_index, timeout_s = self._log.applied_index, self._timing.apply_timeout_s
         self.visible_index, self.apply_deadline = applied_index, NEVER
         for follower in self.followers.values():
             if follower.timed_index and follower.applied_index >= follower.timed_index:
-                follower.timed_index, follower.is_lagging = 0, now >= follower.apply_deadline
+                follower.timed_index = 0
+                follower.awaited_from = now if now < follower.apply_deadline else now + timeout_s
             if not follower.match_index or follower.applied_index >= applied_index:
                 continue
             if not follower.timed_index:
-                follower.timed_index = applied_index
-                follower.apply_deadline = now + self._timing.apply_timeout_s
-            if not follower.is_lagging and now < follower.apply_deadline:
+                follower.timed_index, follower.apply_deadline = applied_index, now + timeout_s
+            if follower.awaited_from <= now < follower.apply_deadline:
                 self.visible_index = min(self.visible_index, follower.applied_index)
                 self.apply_deadline = min(self.apply_deadline, follower.apply_deadline)
 
