@@ -221,6 +221,14 @@ The new requests count for no earlier minimum: not for the success rates, the sh
 in the mean recall. Each access request starts with a put and a search for its text. The figure `searches_after_put`
 says how often that search missed the put, which P2 allows.
 
+Rehearsals at f83a9c3, before puts waited for their followers:
+
+| | Run | Result |
+|---|---|---|
+| 51 | The run of `pytest tests/faults`: twice on 4 shared cores, 6 times on 2 cores, and 6 times on 2 cores with two busy loops | No violation |
+| 52 | Separate machines of 1 core, `observe --seed 22 --duration 200`, with a power loss of all sites and a one-way partition | No violation |
+| 53 | `run --seed 21 --duration 600 --min-cutovers 5` on 8 cores | **Failed** P2 once (below). 661 access requests, 3,107 searches with terms or fields. A search after a put missed it 84 of 159 times without a fault. |
+
 ## What went wrong
 
 **Run 4.** A node exits when its disk is full, as `docs/replication.md` says, and the harness restarts it on healing.
@@ -283,6 +291,25 @@ creating it, and only the same index renames it to a segment. A copy from a peer
   without the removal of unused segments or of temporary files. `test_stale_jobs.py` fails if the job creates its output or writes the segment's path.
 - The directory is no longer fsynced after the rename. A power loss may therefore restore the previous segment, which
   costs a rebuild. Erasure fsyncs the directory itself before it issues a receipt. This was read in the code, and not tested with a power loss.
+
+**Run 53, an own text that was not found.** A search with `k=1` and without `exact`, 31 s after a put, returned a hit with a score of 0.48
+instead of the document with that text. It was the only miss among 10,522 such probes. A node of that site had had corrupt index files
+22 s earlier, so a lost row was the first suspect. But the document belonged to an access request. Those have their own 40 topics, with about
+one document per topic and site, whereas each earlier topic has about 100.
+
+That site's documents were then loaded into a cluster without faults, and searched by their own texts under the run's weights:
+
+| Documents | Misses with `k=1` | With `k=10` | With `exact` |
+|---|---|---|---|
+| About 3,850 with common topics, 21 uploads | 0 of about 27,000 | | |
+| 27 with rare topics, the same uploads | 4 of 567 | 0 of those 4 | 0 of those 4 |
+| 100 with rare topics, 33 uploads | 11 of 3,300 | 0 of 3,300 | 0 of 3,300 |
+
+So the approximate index misses outliers at `k=1`. The run's own miss did not recur under its version's weights, but each build trains a new
+codebook; a lost row is therefore improbable, not excluded. `docs/index.md` promises only a mean recall@10, so the checker demanded more than the
+documentation, and had passed because all topics were common. **The checker was changed:** an approximate search may now miss an access
+request's document. Such misses are counted, and lower the mean recall. All earlier documents keep the strict rule, and so do exact searches.
+Giving the new documents common topics would also have passed, but would have hidden the limit, which `docs/guarantees.md` now states.
 
 ## Not covered
 
