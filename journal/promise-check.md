@@ -306,10 +306,11 @@ That site's documents were then loaded into a cluster without faults, and search
 | 100 with rare topics, 33 uploads | 11 of 3,300 | 0 of 3,300 | 0 of 3,300 |
 
 So the approximate index misses outliers at `k=1`. The run's own miss did not recur under its version's weights, but each build trains a new
-codebook; a lost row is therefore improbable, not excluded. `docs/index.md` promises only a mean recall@10, so the checker demanded more than the
-documentation, and had passed because all topics were common. **The checker was changed:** an approximate search may now miss an access
-request's document. Such misses are counted, and lower the mean recall. All earlier documents keep the strict rule, and so do exact searches.
-Giving the new documents common topics would also have passed, but would have hidden the limit, which `docs/guarantees.md` now states.
+codebook; a lost row is therefore improbable, not excluded. Earlier runs had passed because all topics were common.
+
+`docs/index.md` promised only a mean recall@10, so the first reaction (be0021a) was to let approximate searches miss the new documents. That
+was reverted: a search that overlooks an identical document is a defect to its user, and it is fixed in the index. The P2 checker is as strict as before,
+and the workload keeps its rare topics.
 
 ## Not covered
 

@@ -160,14 +160,6 @@ class VersionScorer:
                 result.omissions[document_id] = lowest_score
 
 
-def is_approximate(parameters, result):
-    """Whether only the mean recall is promised for the list `result`."""
-    request = result.record.request
-    return not (
-        parameters.has_full_recall or request.get("exact") or result.identifier or selects_rows(request)
-    )
-
-
 def has_identifier(result, write):
     return result.identifier is None or result.identifier in write.text
 

@@ -5,7 +5,7 @@ import pytest
 
 from tests.faults.checkers import CHECKERS
 from tests.faults.client import format_content
-from tests.faults.corpus import ACCESS_GROUP, is_private
+from tests.faults.corpus import is_private
 from tests.faults.example_history import ExampleHistory
 from tests.faults.failover import check_failover
 from tests.faults.history import NO_RESPONSE
@@ -85,9 +85,8 @@ def omit_from_approximate_search(history):
     history.add_search(50, "other", texts=LIVE_TEXTS[:2]).request["exact"] = False
 
 
-def omit_probed_document(history, group, is_exact):
-    history.add_put(3, f"a/{group}-0", "probed", revision=3)
-    history.add_search(50, "probed").request["exact"] = is_exact
+def omit_own_text_from_approximate_search(history):
+    history.add_search(50, "first", texts=LIVE_TEXTS[1:]).request["exact"] = False
 
 
 def refuse_covered_search(history):
@@ -169,8 +168,7 @@ VIOLATIONS = [
         "not found by its own text",
         lambda history: history.add_search(50, "first", texts=LIVE_TEXTS[1:]),
     ),
-    ("P2", "not found by its own text", lambda history: omit_probed_document(history, "cold", False)),
-    ("P2", "not found by its own text", lambda history: omit_probed_document(history, ACCESS_GROUP, True)),
+    ("P2", "not found by its own text", omit_own_text_from_approximate_search),
     ("P2", "overwritten", lambda history: history.add_search(50, "other", texts=WITH_OVERWRITTEN)),
     ("P3", "search returned", lambda history: history.add_search(45.2, "deleted", texts=WITH_DELETED)),
     ("P3", "search returned", revive_by_late_duplicate),
@@ -321,11 +319,6 @@ def test_allowed_behaviour_is_accepted(history, change_name):
 def test_lower_staleness_bound_is_enforced(history, change_name):
     ALLOWED_CHANGES[change_name](history)
     assert history.list_messages(CHECKERS["P2"], staleness_s=2.75)
-
-
-def test_approximate_search_may_miss_a_rare_topic(history):
-    omit_probed_document(history, ACCESS_GROUP, is_exact=False)
-    assert history.list_messages(CHECKERS["P2"]) == []
 
 
 def test_slow_or_visible_failover_is_reported(history):

@@ -5,10 +5,9 @@ from collections import Counter
 from fractions import Fraction
 
 from tests.faults.client import format_content
-from tests.faults.conditions import list_searched_sites
+from tests.faults.conditions import list_searched_sites, selects_rows
 from tests.faults.corpus import find_identifier, get_owner, is_private, is_restricted
 from tests.faults.history import is_feature_search
-from tests.faults.scoring import is_approximate
 
 MISSING_REASONS = {"unreachable", "timeout", "incomplete", "version_not_ready", "overloaded", "refused"}
 FOREIGN_HIT_FIELDS = {"site", "id", "score", "metadata"}
@@ -29,7 +28,8 @@ def check_coverage(analysis):
     for search in analysis.scored_searches:
         if search.omissions and len(search.hits) < search.record.request["k"]:
             yield f"a list of fewer than k hits omits ids={list(search.omissions)[:5]}", [search.record]
-        if is_approximate(analysis.parameters, search):
+        is_exact = analysis.parameters.has_full_recall or search.record.request.get("exact")
+        if not is_exact and not search.identifier and not selects_rows(search.record.request):
             hit_count += 0 if is_feature_search(search.record) else len(search.verdicts)
             omission_count += min(len(search.omissions), search.record.request["k"])
         elif search.omissions:

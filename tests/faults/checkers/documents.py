@@ -6,7 +6,7 @@ from tests.faults.client import format_content
 from tests.faults.corpus import ACCESS_GROUP, get_owner, is_private
 from tests.faults.history import SEARCH_AFTER_PUT
 from tests.faults.registers import get_write_intervals, pair_with_highest_predecessor
-from tests.faults.scoring import IDENTICAL_SCORE, is_approximate
+from tests.faults.scoring import IDENTICAL_SCORE
 
 
 def list_own_site_gets(analysis):
@@ -85,20 +85,12 @@ def check_document_counts(analysis, gets):
 
 
 def check_searchability(analysis):
-    """30 s after a put, its text finds it, and no search returns the value that it replaced.
-
-    The documents of access requests have rare topics, which an approximate search can miss without any fault.
-    """
-    analysis.figures["approximate_misses_of_rare_topics"] = 0
+    """30 s after a put, its text finds it, and no search returns the value that it replaced."""
     analysis.figures["probes_found"] = sum(search.has_verified_probe for search in analysis.scored_searches)
     analysis.figures["searches_after_put"] = count_searches_after_put(analysis)
     for search in analysis.scored_searches:
         for document_id, score in search.omissions.items():
-            if score <= IDENTICAL_SCORE:
-                continue
-            if ACCESS_GROUP in document_id and is_approximate(analysis.parameters, search):
-                analysis.figures["approximate_misses_of_rare_topics"] += 1
-            else:
+            if score > IDENTICAL_SCORE:
                 yield f"id={document_id} is not found by its own text", [search.record]
     for record, hit in analysis.list_hits("stale"):
         yield f"id={hit['id']} was overwritten more than {analysis.staleness_s} s earlier", [record]
