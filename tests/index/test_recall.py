@@ -2,7 +2,10 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from tenbridge.index.hits import select_hits
+from tenbridge.index.segment import create_segment, get_segment_path, open_segment
 from tests.index.support import IndexedShards, create_vectors, normalize_rows
 
 DIMENSION = 128
@@ -61,6 +64,24 @@ def test_query_norm_does_not_matter(node, norm):
             for a, b in zip(results, node.search(QUERIES, 10), strict=True)
         ]
         assert np.mean(overlaps) > 9.9
+
+
+@pytest.mark.parametrize("mean_norm", [0, 0.3, 1])
+def test_copy_of_the_query_is_found_at_the_lowest_effort(tmp_path, instruction_set, mean_norm):
+    rare_vectors = normalize_rows(np.random.default_rng(4).standard_normal((200, DIMENSION)))
+    vectors = np.concatenate([rare_vectors, create_vectors(4_000, DIMENSION, 1)])
+    vectors = normalize_rows(vectors + mean_norm * QUERIES[0])
+    node = IndexedShards(tmp_path, DIMENSION)
+    node.add_vectors(vectors)
+    node.run_jobs()
+    segment = open_segment(get_segment_path(tmp_path, 0), verify_checksum=True)
+    # The passes then scan only the list with the best score.
+    header = replace(segment.header, effort=segment.header.effort._replace(probe_margin=-1e6))
+    scan = node.index.prepare_scan(node.get_snapshots(), exact=True)
+    scan = scan._replace(segments=(create_segment(header, segment.arrays).view,))
+    limits = (1,) * 400
+    results = select_hits([scan.search(vectors[:400].data, limits)], limits)
+    assert min(hits[0][2] for hits in results) > 0.999
 
 
 def test_estimate_grows_with_the_limit_unless_the_scan_is_exact(node):

@@ -69,9 +69,13 @@ static bool initialize_segment_view(SegmentView *view, PyObject *arguments) {
     segment->offsets = offsets->buf;
     segment->blocks = blocks->buf;
     segment->rows = rows->buf;
-    return check_list_count(segment->list_count) && check_postings(blocks, rows, dimension) &&
-           check_offsets(offsets, segment->list_count * segment->shard_count + 1,
-                         rows->len / sizeof(uint32_t));
+    if (!check_list_count(segment->list_count) || !check_postings(blocks, rows, dimension) ||
+        !check_offsets(offsets, segment->list_count * segment->shard_count + 1, rows->len / sizeof(uint32_t)))
+        return false;
+    segment->mean_scores = PyMem_New(int16_t, segment->list_count);
+    if (!segment->mean_scores) return PyErr_NoMemory();
+    compute_mean_scores(segment);
+    return true;
 }
 
 static PyObject *create_shard_view(PyTypeObject *type, PyObject *arguments, PyObject *Py_UNUSED(keywords)) {
@@ -94,6 +98,7 @@ static void destroy_shard_view(PyObject *object) {
 
 static void destroy_segment_view(PyObject *object) {
     SegmentView *view = (SegmentView *)object;
+    PyMem_Free(view->segment.mean_scores);
     release_buffers(view->buffers, Py_ARRAY_LENGTH(view->buffers));
     Py_TYPE(object)->tp_free(object);
 }

@@ -79,6 +79,9 @@ typedef struct {
     void (*update_lane_maxima)(const int16_t *scores, int32_t first_group, size_t group_count,
                                LaneMaxima *maxima);
     int16_t (*find_best_score)(const int16_t *scores, size_t list_count);
+    /* Outputs `scores` minus `mean_scores`, and returns the best result. */
+    int16_t (*center_scores)(const int16_t *scores, const int16_t *mean_scores, size_t list_count,
+                             int16_t *output);
     float (*compute_inner_product)(const float *left, const float *right, size_t padded_dimension);
     float (*fill_lookup_tables)(const float *query, size_t code_size, LookupTables *tables);
     void (*convert_vector)(const Float16 *vector, size_t dimension, float *output);

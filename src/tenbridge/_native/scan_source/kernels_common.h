@@ -35,6 +35,16 @@ TARGET static int16_t find_best_score(const int16_t *scores, size_t list_count) 
     return best;
 }
 
+TARGET static int16_t center_scores(const int16_t *scores, const int16_t *mean_scores, size_t list_count,
+                                    int16_t *restrict output) {
+    int16_t best = INT16_MIN;
+    for (size_t list = 0; list < list_count; list++) {
+        output[list] = scores[list] - mean_scores[list];
+        best = output[list] > best ? output[list] : best;
+    }
+    return best;
+}
+
 TARGET static float compute_inner_product(const float *left, const float *right, size_t padded_dimension) {
     Floats sums = {0};
     for (size_t d = 0; d < padded_dimension; d += FLOAT_COUNT)
@@ -126,8 +136,8 @@ TARGET static void encode_posting(const float *vector, const float *centroid, si
     lane[(code_size + 1) * LANE_COUNT] = scale_code;
 }
 
-#define DEFINE_KERNELS(name)                                                                            \
-    const Kernels name##_kernels = {                                                                    \
-        #name,          is_supported,       score_vectors,   score_centroids,       select_lists,       \
-        scan_postings,  update_lane_maxima, find_best_score, compute_inner_product, fill_lookup_tables, \
-        convert_vector, center_vector,      quantize_query,  encode_posting}
+#define DEFINE_KERNELS(name)                                                                             \
+    const Kernels name##_kernels = {                                                                     \
+        #name,              is_supported,       score_vectors,   score_centroids, select_lists,          \
+        scan_postings,      update_lane_maxima, find_best_score, center_scores,   compute_inner_product, \
+        fill_lookup_tables, convert_vector,     center_vector,   quantize_query,  encode_posting}

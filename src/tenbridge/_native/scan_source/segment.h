@@ -16,6 +16,7 @@ typedef struct {
     uint32_t shard_numbers[MAX_SHARD_COUNT], stops[MAX_SHARD_COUNT];
     const uint8_t *codebook, *blocks;
     const uint32_t *offsets, *rows;
+    int16_t *mean_scores; /* The inner product of `mean` and each centroid, times UNIT_SCORE. */
     Effort effort;
     float mean[MAX_DIMENSION]; /* Zero-padded. */
 } Segment;
@@ -28,6 +29,9 @@ typedef struct {
 typedef struct Workspace Workspace;
 Workspace *create_workspace(void);
 void destroy_workspace(Workspace *workspace);
+
+/* Fills `mean_scores`. */
+void compute_mean_scores(Segment *segment);
 
 /* Offers the promising rows of `shards` in `segment` to every ranking. */
 void search_segment(const Segment *segment, const Shard *const *shards, size_t shard_count, Ranking *rankings,

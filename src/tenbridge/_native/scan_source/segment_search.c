@@ -31,6 +31,8 @@ static const float WIDENING_SLOPE = 0.85f, WIDENING_CURVATURE = 0.5f;
 /* Until the last pass, candidates within this many multiples of 1 / sqrt(dimension) of the threshold wait,
  * because the threshold may still overtake them. */
 static const float DEFERRAL_MARGIN = 0.6f;
+/* The lists within this score of the centered query's best are always scanned: see mark_nearest_lists. */
+static const float NEAREST_LIST_MARGIN = 0.06f;
 
 typedef struct {
     uint32_t position;
@@ -68,6 +70,7 @@ struct Workspace {
     uint64_t mark_bitmap[MAX_LIST_COUNT / 64];
     uint16_t lists[MAX_LIST_COUNT + 2 * LANE_COUNT];
     _Alignas(64) int16_t centroid_scores[GROUP_SIZE * MAX_LIST_COUNT];
+    _Alignas(64) int16_t centered_scores[MAX_LIST_COUNT];
     Probe probes[GROUP_SIZE];
 };
 
@@ -84,6 +87,15 @@ void destroy_workspace(Workspace *workspace) { munmap(workspace, sizeof(Workspac
 
 static inline const uint32_t *get_offsets(const Segment *segment, size_t list) {
     return segment->offsets + list * segment->shard_count;
+}
+
+void compute_mean_scores(Segment *segment) {
+    size_t padded_dimension = pad_dimension(segment->dimension);
+    QuantizedQuery mean;
+    kernels->quantize_query(segment->mean, padded_dimension, &mean);
+    mean.step *= sqrtf(kernels->compute_inner_product(segment->mean, segment->mean, padded_dimension));
+    kernels->score_centroids(segment->codebook, segment->list_count / LANE_COUNT, &mean, 1, padded_dimension,
+                             segment->mean_scores, segment->list_count);
 }
 
 /* Query preparation */
@@ -232,6 +244,11 @@ static float compute_probe_limit(const Probe *probe, const Effort *effort) {
     return select_minimum(limit - effort->probe_margin, probe->best_centroid_score);
 }
 
+static inline void mark_list(Workspace *workspace, uint16_t list, size_t probe_index) {
+    workspace->marks[list] |= UINT32_C(1) << probe_index;
+    workspace->mark_bitmap[list / 64] |= UINT64_C(1) << list % 64;
+}
+
 /* Marks the lists of the query's next pass. Returns false if it needs no further pass. */
 static bool mark_lists(Workspace *workspace, size_t probe_index) {
     Probe *probe = &workspace->probes[probe_index];
@@ -243,13 +260,24 @@ static bool mark_lists(Workspace *workspace, size_t probe_index) {
     if (low >= probe->probed_from || get_threshold(probe) == INFINITY) return false;
     size_t count = kernels->select_lists(probe->centroid_scores, workspace->segment->list_count, low,
                                          probe->probed_from, workspace->lists);
-    for (const uint16_t *list = workspace->lists; list < workspace->lists + count; list++) {
-        workspace->marks[*list] |= UINT32_C(1) << probe_index;
-        workspace->mark_bitmap[*list / 64] |= UINT64_C(1) << *list % 64;
-    }
+    for (size_t i = 0; i < count; i++) mark_list(workspace, workspace->lists[i], probe_index);
     probe->probed_from = low;
     probe->step *= STEP_GROWTH;
     return true;
+}
+
+/* Marks the lists that would hold the query if it were a row, unless a pass has scanned them. Rows are assigned
+ * after centering, so under a large mean a copy of the query can be in lists that it scores low. */
+static void mark_nearest_lists(Workspace *workspace, size_t probe_index) {
+    const Segment *segment = workspace->segment;
+    const Probe *probe = &workspace->probes[probe_index];
+    int16_t best_score = kernels->center_scores(probe->centroid_scores, segment->mean_scores,
+                                                segment->list_count, workspace->centered_scores);
+    int16_t low = clamp_value(best_score - NEAREST_LIST_MARGIN * UNIT_SCORE, INT16_MIN, INT16_MAX);
+    size_t count = kernels->select_lists(workspace->centered_scores, segment->list_count, low, INT16_MAX,
+                                         workspace->lists);
+    for (const uint16_t *list = workspace->lists; list < workspace->lists + count; list++)
+        if (probe->centroid_scores[*list] < probe->probed_from) mark_list(workspace, *list, probe_index);
 }
 
 /* Walk over the marked lists */
@@ -336,6 +364,8 @@ static void search_group(Workspace *workspace, Ranking *rankings, size_t count) 
         scan_marked_lists(workspace);
         rerank_candidates(workspace, probes, count, compute_deferral_margin(segment));
     }
+    for (size_t i = 0; i < count; i++) mark_nearest_lists(workspace, i);
+    scan_marked_lists(workspace);
     rerank_candidates(workspace, probes, count, 0);
 }
 
