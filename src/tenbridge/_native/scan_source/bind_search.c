@@ -2,7 +2,6 @@
 #include "bindings.h"
 
 enum { MAX_LIMIT = 1 << 16, MAX_IDLE_WORKSPACES = 32 };
-static const float MAX_QUERY_COMPONENT = 1e6f; /* Keeps every score finite. */
 
 /* Guarded by the GIL. Reuse avoids page faults, and the last one released is the likeliest to be cached. */
 static Workspace *idle_workspaces[MAX_IDLE_WORKSPACES];
@@ -44,14 +43,6 @@ static bool check_segments(PyObject *segments, size_t dimension) {
                      "segments[%zd] is not a SegmentView with dimension=%zu", i, dimension))
             return false;
     return true;
-}
-
-static bool check_queries(const Py_buffer *queries, size_t component_count) {
-    if (!check_array("queries", queries, component_count, sizeof(float))) return false;
-    const float *components = queries->buf;
-    int is_bounded = 1;
-    for (size_t i = 0; i < component_count; i++) is_bounded &= fabsf(components[i]) <= MAX_QUERY_COMPONENT;
-    return REQUIRE(is_bounded, "queries has a component that is not finite or exceeds 1e6");
 }
 
 /* Returns the rankings, their heaps and their filters in one allocation. */
@@ -112,7 +103,7 @@ PyObject *bind_search(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Ranking *rankings = NULL;
     Workspace *workspace;
     if (check_dimension(dimension) && parse_shards(views, dimension, shards) &&
-        check_segments(segments, dimension) && check_queries(&queries, query_count * dimension) &&
+        check_segments(segments, dimension) && check_components("queries", &queries, query_count * dimension) &&
         (rankings = create_rankings(queries.buf, dimension, limits)) &&
         apply_floors(&floors, rankings, query_count) && (workspace = acquire_workspace())) {
         Counters counters = {0};

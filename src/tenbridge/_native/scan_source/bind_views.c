@@ -60,7 +60,7 @@ static bool initialize_segment_view(SegmentView *view, PyObject *arguments) {
                           &effort->probe_margin, &effort->error_margin, &effort->score_ratio, &effort->spread,
                           mean, codebook, offsets, blocks, rows) ||
         !check_dimension(dimension) || !parse_shard_stops(stops, segment) ||
-        !check_array("mean", mean, dimension, sizeof(float)))
+        !check_components("mean", mean, dimension))
         return false;
     memcpy(segment->mean, mean->buf, mean->len);
     segment->dimension = dimension;

@@ -3,6 +3,7 @@
 
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
+#include <math.h>
 
 #include "segment.h"
 
@@ -42,6 +43,16 @@ static inline bool check_array(const char *name, const Py_buffer *buffer, size_t
     return REQUIRE((size_t)buffer->len == count * item_size, "%s has size=%zd; expected size=%zu", name,
                    buffer->len, count * item_size) &&
            REQUIRE(count == 0 || (uintptr_t)buffer->buf % item_size == 0, "%s is not aligned", name);
+}
+
+static const float MAX_COMPONENT = 1e6f; /* Keeps every score finite. */
+
+static inline bool check_components(const char *name, const Py_buffer *buffer, size_t component_count) {
+    if (!check_array(name, buffer, component_count, sizeof(float))) return false;
+    const float *components = buffer->buf;
+    int is_bounded = 1;
+    for (size_t i = 0; i < component_count; i++) is_bounded &= fabsf(components[i]) <= MAX_COMPONENT;
+    return REQUIRE(is_bounded, "%s has a component that is not finite or exceeds 1e6", name);
 }
 
 static inline bool check_list_count(size_t list_count) {

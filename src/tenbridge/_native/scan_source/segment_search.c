@@ -271,6 +271,7 @@ static bool mark_lists(Workspace *workspace, size_t probe_index) {
 static void mark_nearest_lists(Workspace *workspace, size_t probe_index) {
     const Segment *segment = workspace->segment;
     const Probe *probe = &workspace->probes[probe_index];
+    if (get_threshold(probe) == INFINITY) return;
     int16_t best_score = kernels->center_scores(probe->centroid_scores, segment->mean_scores,
                                                 segment->list_count, workspace->centered_scores);
     int16_t low = clamp_value(best_score - NEAREST_LIST_MARGIN * UNIT_SCORE, INT16_MIN, INT16_MAX);
