@@ -267,6 +267,8 @@ VIOLATIONS = [
         "no search has verified",
         lambda history: history.records.remove(history.find("search", 46)),
     ),
+    ("progress", "cutovers=0", lambda history: history.find("search", 5).request.update(filter={})),
+    ("progress", "no search has", lambda history: history.find("search", 46).request.update(filter={})),
     ("progress", "status=500", lambda history: history.add("search", 50, {}, {}, status=500)),
 ]
 

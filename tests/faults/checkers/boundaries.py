@@ -30,8 +30,9 @@ def check_coverage(analysis):
             yield f"a list of fewer than k hits omits ids={list(search.omissions)[:5]}", [search.record]
         is_exact = analysis.parameters.has_full_recall or search.record.request.get("exact")
         if not is_exact and not search.identifier and not selects_rows(search.record.request):
-            hit_count += 0 if is_feature_search(search.record) else len(search.verdicts)
-            omission_count += min(len(search.omissions), search.record.request["k"])
+            if not is_feature_search(search.record):
+                hit_count += len(search.verdicts)
+                omission_count += min(len(search.omissions), search.record.request["k"])
         elif search.omissions:
             yield f"an exact search omits ids={list(search.omissions)[:5]} of covered sites", [search.record]
     recall = 1 - omission_count / max(1, hit_count)

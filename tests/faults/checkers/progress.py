@@ -60,10 +60,12 @@ def check_progress(analysis):
         str(record.response.get("code")) for record in history.select("search") if record.status != 200
     )
 
-    figures["cutovers"] = len(analysis.searches_by_version) - 1
+    search_lists = analysis.searches_by_version.values()
+    figures["cutovers"] = sum(not all(map(is_feature_search, searches)) for searches in search_lists) - 1
     if figures["cutovers"] < analysis.parameters.min_cutovers:
         yield f"cutovers={figures['cutovers']} is below min_cutovers={analysis.parameters.min_cutovers}", []
-    if not any(search.has_verified_probe for search in analysis.scored_searches):
+    probes = [search.record for search in analysis.scored_searches if search.has_verified_probe]
+    if all(map(is_feature_search, probes)):
         yield "no search has verified that a document is searchable", []
     if stage := analysis.stages.get("faults"):
         for site in analysis.parameters.site_names:
