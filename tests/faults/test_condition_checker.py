@@ -88,3 +88,27 @@ def test_wrong_released_fields_are_reported(tmp_path, metadata, expected_message
     history = ExampleHistory(tmp_path)
     add_search(history, {"terms": ["fourth"]}, ["c/1"], {}).response["hits"][0]["metadata"] = metadata
     assert any(expected_message in message for message in history.list_messages(CHECKERS["P9"]))
+
+
+@pytest.mark.parametrize(
+    ("status", "missing_sites", "expected_messages"),
+    [
+        (503, ["b", "c"], []),
+        (503, ["b"], ["does not agree", "status=503 with 1"]),
+        (503, [], ["status=503 with 1"]),
+        (503, ["b", "c", "c"], ["does not agree"]),
+        (503, ["b", "c", "unknown"], ["does not agree"]),
+        (200, ["b", "c"], ["does not agree"]),
+    ],
+)
+def test_unnamed_sites_are_missing_only_below_the_minimum(tmp_path, status, missing_sites, expected_messages):
+    """The filter names site a, and two of the three sites must confirm the version."""
+    history = ExampleHistory(tmp_path)
+    fields = {
+        "coverage": {"fraction": 1.0, "covered_site_count": 1, "site_count": 1},
+        "missing_sites": [{"site": site, "reason": "timeout"} for site in missing_sites],
+        "code": "insufficient_coverage",
+    }
+    add_search(history, {"filter": {"site": ["a"]}}, ["a/1"] if status == 200 else [], fields).status = status
+    messages = history.list_messages(CHECKERS["P8"])
+    assert all(expected in message for expected, message in zip(expected_messages, messages, strict=True))

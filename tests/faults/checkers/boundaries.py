@@ -66,22 +66,30 @@ def list_coverage_errors(parameters, record):
     hits = list_all_hits(record)
     searched_sites = list_searched_sites(parameters, record.request)
     site_count = len(searched_sites)
-    covered_sites = set(searched_sites) - {entry["site"] for entry in missing}
+    missing_sites = {entry["site"] for entry in missing}
+    covered_sites = set(searched_sites) - missing_sites
+    is_unconfirmed = is_version_unconfirmed(parameters, record, missing_sites)
+    unnamed_sites = missing_sites.intersection(parameters.site_names).difference(searched_sites)
     min_coverage = max(parameters.min_coverage, record.request.get("min_coverage", 0))
     required_count = math.ceil(site_count * Fraction(str(min_coverage)))
     if (
         (coverage["site_count"], coverage["covered_site_count"]) != (site_count, len(covered_sites))
-        or len(covered_sites) + len(missing) != site_count
+        or len(covered_sites) + len(missing) != site_count + (len(unnamed_sites) if is_unconfirmed else 0)
         or not math.isclose(coverage["fraction"], len(covered_sites) / site_count, abs_tol=0.001)
         or any(entry["reason"] not in MISSING_REASONS for entry in missing)
     ):
         yield f"coverage={coverage} does not agree with missing_sites={missing}"
-    # With a site filter, a search is also refused when too few of the other sites confirm the version.
-    may_refuse = record.status != 200 and site_count < len(parameters.site_names)
-    if (record.status == 200) != (len(covered_sites) >= required_count) and not may_refuse:
+    if (record.status == 200) != (len(covered_sites) >= required_count) and not is_unconfirmed:
         yield f"status={record.status} with {len(covered_sites)} covered sites, required={required_count}"
     if any(record.status != 200 or hit["site"] not in covered_sites for hit in hits):
         yield "a refused search or a missing site has hits"
+
+
+def is_version_unconfirmed(parameters, record, missing_sites):
+    """Whether a search with a site filter was refused, and too few sites remain to confirm the version."""
+    required_count = math.ceil(len(parameters.site_names) * Fraction(str(parameters.min_coverage)))
+    is_refused = record.status == 503 and "site" in record.request.get("filter", {})
+    return is_refused and len(set(parameters.site_names) - missing_sites) < required_count
 
 
 def list_all_hits(record):
