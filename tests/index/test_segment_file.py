@@ -7,7 +7,7 @@ from tenbridge._native import scan
 from tenbridge.errors import CorruptionError
 from tenbridge.index.column import VectorColumn
 from tenbridge.index.hits import list_hit_rows
-from tenbridge.index.segment import get_segment_path, open_segment
+from tenbridge.index.segment import create_segment, get_segment_path, open_segment
 from tests.index.support import IndexedShards, create_vectors
 
 DIMENSION = 16
@@ -54,6 +54,14 @@ def test_damaged_file_fails_its_checksum_and_is_safe_without_it(node, shard_view
         queries = create_vectors(2, DIMENSION, 2)
         block, _, _ = scan.search(shard_views, (segment.view,), queries, DIMENSION, (10, 1000))
         assert all(node.is_live[shard][row] for shard, row in list_hit_rows(block))
+
+
+@pytest.mark.parametrize("component", [np.nan, np.inf, 1e30])
+def test_unbounded_mean_is_refused(node, component):
+    segment = open_segment(get_segment_path(node.directory, 0), verify_checksum=True)
+    arrays = segment.arrays._replace(mean=np.full(DIMENSION, component, np.float32))
+    with pytest.raises(ValueError, match="mean has a component"):
+        create_segment(segment.header, arrays)
 
 
 def test_index_needs_at_most_320_bytes_per_document(tmp_path):
