@@ -42,3 +42,8 @@ present constants. The four limits were introduced together.
 
 After four rounds, 120 nodes held 30 GB of anonymous memory: glibc raises its mmap threshold after a large free, and
 then keeps such buffers. With fixed thresholds in the process environment they held 11 GB after one migration.
+
+## A build that waits for a slot
+
+The tests failed once beside a bulk load whose builds held all job slots: a retired index stayed mapped for more than 15 s. Its own first build was still waiting for a slot, and
+held a reference to it. With the slots held on purpose, the mapping lasted exactly as long as they did. The build now holds a weak reference, and the mapping ends at the retirement.

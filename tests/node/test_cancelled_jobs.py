@@ -3,16 +3,19 @@
 import asyncio
 import contextlib
 import json
+import weakref
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from tenbridge.errors import UnavailableError
 from tenbridge.index.jobs import IndexJob, ShardRange
+from tenbridge.index.version_index import VersionIndex
 from tenbridge.node.indexing import IndexMaintenance
 from tenbridge.node.worker_client import WorkerClient
 from tenbridge.service import TaskSet
 from tenbridge.training.jobs import TrainJob, TrainResult
+from tests.index.support import IndexedShards, create_vectors
 
 
 @contextlib.asynccontextmanager
@@ -51,6 +54,30 @@ def test_build_without_its_files_fails_only_if_its_index_is_still_open(tmp_path,
         asyncio.run(run_build())
     index.install_job.assert_not_called()
     assert read_log_levels(capfd) == ["info"]
+
+
+def test_waiting_build_neither_keeps_its_retired_index_nor_reaches_its_successor(tmp_path):
+    node = IndexedShards(tmp_path, 8)
+    node.add_vectors(create_vectors(600, 8, 1))
+    replicas = {shard: Mock(rows=rows) for shard, rows in node.get_snapshots().items()}
+    indexes = {"sha256": node.index}
+    reference = weakref.ref(node.index)
+    del node
+    successor, is_released = Mock(VersionIndex), []
+
+    async def run_job(*_):
+        indexes.pop("sha256").close()
+        is_released.append(reference() is None)
+        indexes["sha256"] = successor
+
+    shards, tasks = Mock(replicas=replicas, indexes=indexes, get_index=indexes.get), Mock()
+    sharing = Mock(announce_build=contextlib.nullcontext, copy_segment=AsyncMock(return_value=False))
+    sampler = Mock(collect_calibration_queries=AsyncMock(return_value=[]))
+    IndexMaintenance(shards, AsyncMock(), sampler, Mock(run=run_job), sharing, tasks)
+    maintain_indexes = tasks.repeat.call_args_list[0].args[0]
+    asyncio.run(maintain_indexes())
+    assert is_released == [True]
+    successor.install_job.assert_not_called()
 
 
 @pytest.mark.parametrize(("is_removed", "expected_level"), [(True, "info"), (False, "error")])

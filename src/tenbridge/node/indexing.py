@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import weakref
 from collections import defaultdict
 from functools import partial
 from types import NoneType
@@ -88,29 +89,43 @@ class IndexMaintenance:
         job = index.plan_job(snapshots, purge)
         if job is None:
             return False
+        # The job may wait for a peer or a job slot, which must not keep a retired index's files mapped.
+        planner = weakref.ref(index)
+        del index
         try:
             with self._sharing.announce_build(sha256):
                 if purge or not await self._sharing.copy_segment(sha256, job):
                     await self._build_segment(
-                        sha256, index, job, sum(rows.live_count for rows in snapshots.values())
+                        sha256, planner, job, sum(rows.live_count for rows in snapshots.values())
                     )
-            if self._shards.get_index(sha256) is index:
+            if (index := self._get_open_index(sha256, planner)) is not None:
                 index.install_job(job)
                 self._shards.search_cache.clear()
         finally:
             await asyncio.to_thread(job.output_path.unlink, missing_ok=True)
         return True
 
-    async def _build_segment(self, sha256: str, index: VersionIndex, job: IndexJob, row_count: int) -> None:
+    def _get_open_index(self, sha256: str, planner: weakref.ref[VersionIndex]) -> VersionIndex | None:
+        """Return None once the index is closed, even if a rollback has opened another one for `sha256`."""
+        index = self._shards.get_index(sha256)
+        return index if index is planner() else None
+
+    async def _build_segment(
+        self, sha256: str, planner: weakref.ref[VersionIndex], job: IndexJob, row_count: int
+    ) -> None:
         model_path = await self._models.fetch(sha256)
         sample_queries = await self._sampler.collect_calibration_queries()
-        slot_timeout_s = math.inf
-        if not index.indexed_row_count:
-            slot_timeout_s = compute_slot_timeout(row_count, read_clock() - index.open_time)
+        slot_timeout_s = _choose_slot_timeout(planner(), row_count)
         build_job = BuildJob(str(model_path), msgspec.msgpack.encode(job), sample_queries)
         try:
             await self._worker.run(build_job, NoneType, slot_timeout_s)
         except UnavailableError:
             # Closing an index cancels its build, whose files may be removed at any time.
-            if self._shards.get_index(sha256) is index:
+            if self._get_open_index(sha256, planner) is not None:
                 raise
+
+
+def _choose_slot_timeout(index: VersionIndex | None, row_count: int) -> float:
+    if index is None or index.indexed_row_count:
+        return math.inf
+    return compute_slot_timeout(row_count, read_clock() - index.open_time)
