@@ -4,7 +4,7 @@ import pytest
 
 from tests.faults.checkers import CHECKERS
 from tests.faults.conditions import get_fields, matches_conditions, matches_filter
-from tests.faults.example_history import ExampleHistory
+from tests.faults.example_history import SITE_NAMES, ExampleHistory
 
 TEXTS = dict(ExampleHistory.LIVE_TEXTS)
 # Site c releases `kind`, and site b releases nothing.
@@ -112,3 +112,14 @@ def test_unnamed_sites_are_missing_only_below_the_minimum(tmp_path, status, miss
     add_search(history, {"filter": {"site": ["a"]}}, ["a/1"] if status == 200 else [], fields).status = status
     messages = history.list_messages(CHECKERS["P8"])
     assert all(expected in message for expected, message in zip(expected_messages, messages, strict=True))
+
+
+@pytest.mark.parametrize(("search_count", "is_reported"), [(19, False), (20, True)])
+def test_low_recall_with_site_filter_is_reported(tmp_path, search_count, is_reported):
+    """Each search has its k=1 hit, but the worst one."""
+    history = ExampleHistory(tmp_path)
+    for _ in range(search_count):
+        record = add_search(history, {"filter": {"site": SITE_NAMES}, "exact": False, "k": 1}, TEXTS, {})
+        del record.response["hits"][:-1]
+    expected_messages = ["recall=0.000 with a site filter or purpose is below 0.95"] if is_reported else []
+    assert history.list_messages(CHECKERS["P8"]) == expected_messages

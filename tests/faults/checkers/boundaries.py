@@ -4,6 +4,7 @@ import math
 from collections import Counter
 from fractions import Fraction
 
+from tests.faults.checkers.deadlines import MIN_SAMPLE_SIZE
 from tests.faults.client import format_content
 from tests.faults.conditions import list_searched_sites, selects_rows
 from tests.faults.corpus import find_identifier, get_owner, is_private, is_restricted
@@ -24,19 +25,20 @@ def check_coverage(analysis):
     for record, hit in analysis.list_hits("no_identifier"):
         yield f"the identifier hit id={hit['id']} does not contain the query's identifier", [record]
     analysis.figures["identifier_lists"] = sum(bool(each.identifier) for each in analysis.scored_searches)
-    hit_count = omission_count = 0
+    approximate_searches = []
     for search in analysis.scored_searches:
         if search.omissions and len(search.hits) < search.record.request["k"]:
             yield f"a list of fewer than k hits omits ids={list(search.omissions)[:5]}", [search.record]
         is_exact = analysis.parameters.has_full_recall or search.record.request.get("exact")
         if not is_exact and not search.identifier and not selects_rows(search.record.request):
-            if not is_feature_search(search.record):
-                hit_count += len(search.verdicts)
-                omission_count += min(len(search.omissions), search.record.request["k"])
+            approximate_searches.append(search)
         elif search.omissions:
             yield f"an exact search omits ids={list(search.omissions)[:5]} of covered sites", [search.record]
-    recall = 1 - omission_count / max(1, hit_count)
+    recall = compute_recall([each for each in approximate_searches if not is_feature_search(each.record)])
+    feature_searches = [each for each in approximate_searches if is_feature_search(each.record)]
+    feature_recall = compute_recall(feature_searches)
     analysis.figures["recall_of_covered_sites"] = round(recall, 5)
+    analysis.figures["recall_with_site_filter_or_purpose"] = round(feature_recall, 5)
     analysis.figures["lists_that_halving_would_truncate"] = sum(
         map(exceeds_half_of_k, analysis.scored_searches)
     )
@@ -45,6 +47,13 @@ def check_coverage(analysis):
     )
     if recall < MIN_RECALL:
         yield f"recall={recall:.3f} of the covered sites is below {MIN_RECALL}", []
+    if len(feature_searches) >= MIN_SAMPLE_SIZE and feature_recall < MIN_RECALL:
+        yield f"recall={feature_recall:.3f} with a site filter or purpose is below {MIN_RECALL}", []
+
+
+def compute_recall(searches):
+    omission_count = sum(min(len(search.omissions), search.record.request["k"]) for search in searches)
+    return 1 - omission_count / max(1, sum(len(search.verdicts) for search in searches))
 
 
 def exceeds_half_of_k(search):
