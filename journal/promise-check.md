@@ -212,13 +212,13 @@ Until here, no run sent any of these. They are added to the earlier workload, wh
 |---|---|---|
 | Which fields does a hit have? | A checksum of the text selects one of 64 sets of fields, so the score identifies them too. | Random fields: a filter would be evaluated for every row of every search, instead of 64 times. |
 | Which sites release fields? | Every fourth, before the first document. One field stays unreleased. | All: a site with released fields never shares a scan between its own and other sites' searches, so that path would go untested. |
-| May a search with conditions omit a document? | No: up to 50,000 selected rows are documented as scanned exactly. A site filter alone selects no rows and counts for the mean recall. | The mean recall for all: one lost segment of the term index would pass. |
+| May a search with conditions omit a document? | No: up to 50,000 selected rows are documented as scanned exactly. A site filter alone selects no rows, so those searches have a mean recall of their own. | The mean recall for all: one lost segment of the term index would pass. |
 | Expected state of an access request | One client per request, which retries each operation until it is answered. The documented transitions then give one sequence of states, and reads at any time are compared with its intervals. | Concurrent approvers and writers: the checker would have to search their orders. |
 | How fresh must a read be? | Content must be absent as soon as a denial, change or delete is acknowledged. A state may be 30 s old, and older-than-latest reads are counted. | The latest state always: the documentation does not promise it. |
 | Minimum counts | A run of 300 s or more needs hits for terms and for a filter, and released content, all during faults. | The same in the 45 s run: it could fail by chance on a loaded machine. |
 
-The new requests count for no earlier minimum: not for the success rates, the share of timely answers, or the hits
-in the mean recall. Each access request starts with a put and a search for its text. The figure `searches_after_put`
+The new requests count for no earlier minimum: not for the success rates, the share of timely answers, the cutovers, the probes or
+the mean recall. Each access request starts with a put and a search for its text. The figure `searches_after_put`
 says how often that search missed the put, which P2 allows.
 
 Rehearsals at f83a9c3, before puts waited for their followers:
@@ -228,6 +228,44 @@ Rehearsals at f83a9c3, before puts waited for their followers:
 | 51 | The run of `pytest tests/faults`: twice on 4 shared cores, 6 times on 2 cores, and 6 times on 2 cores with two busy loops | No violation |
 | 52 | Separate machines of 1 core, `observe --seed 22 --duration 200`, with a power loss of all sites and a one-way partition | No violation |
 | 53 | `run --seed 21 --duration 600 --min-cutovers 5` on 8 cores | **Failed** P2 once (below). 661 access requests, 3,107 searches with terms or fields. A search after a put missed it 84 of 159 times without a fault. |
+
+Two separate reviews corrected the separation of the new searches. At first they helped to reach the minimums of cutovers and probes, and lowered the recall
+with their omissions but not their hits. The fix for that (ef8a76b) left those omissions unchecked, until they got their own mean.
+
+The whole check then ran at 1945670, which fixed the defect of run 53, and at 48fbf6a, which added one more change to the C code. Each run was made once per commit.
+The verdict is the first one. **Every P8 violation in it is the refusal with a site filter described below.**
+
+| | Options | Commit | Faults | Cutovers | Rounds committed | Searches answered | Verdict |
+|---|---|---|---|---|---|---|---|
+| 54 | As run 53 | 1945670 | 101 | 46 | 38 of 56 | 61,928 of 65,575 | No violation |
+| 55 | As run 31 | 1945670 | 336 | 125 | 112 of 180 | 185,790 of 199,633 | **Failed** P8 once |
+| 56 | As run 35 | 1945670 | 112 | 38 | 34 of 57 | 192,511 of 196,898 | **Failed** P8 once |
+| 57 | As run 36 | 1945670 | 72 | 17 | 1 of 35 | 113,733 of 116,196 | No violation |
+| 58 | As run 37 | 1945670 | 58 | 16 | 12 of 28 | 56,893 of 60,138 | No violation |
+| 59 | As run 26 | 1945670 | 70 | 8 | 20 of 32 | 28,824 of 31,492 | No violation; 49 copied segments |
+| 60 | As run 25 | 1945670 | 10 | 20 | 12 of 15 | 13,302 of 13,305 | No violation; puts at most 0.37 s |
+| 61 | As run 50 | 1945670 | Below | 83 | 74 of 84 | 77,583 of 83,748 | **Failed** P8 7 times |
+| 62 | As run 53 | 48fbf6a | 103 | 49 | 45 of 65 | 58,929 of 62,975 | No violation |
+| 63 | As run 31 | 48fbf6a | 333 | 118 | 104 of 175 | 183,814 of 196,796 | **Failed** P8 twice |
+| 64 | As run 35 | 48fbf6a | 107 | 30 | 17 of 44 | 175,109 of 180,005 | **Failed** P8 once |
+| 65 | As run 36 | 48fbf6a | 72 | 23 | 1 of 29 | 100,736 of 103,487 | No violation |
+| 66 | As run 37 | 48fbf6a | 56 | 12 | 8 of 27 | 54,160 of 56,208 | **Failed** P8 once |
+| 67 | As run 26 | 48fbf6a | 70 | 16 | 23 of 35 | 29,348 of 32,420 | No violation; 91 copied segments |
+| 68 | As run 25 | 48fbf6a | 10 | 19 | 17 of 19 | 13,361 of 13,363 | No violation; puts at most 0.34 s |
+| 69 | As run 50 | 48fbf6a | Below | 87 | 80 of 96 | 78,794 of 84,549 | **Failed** P8 4 times |
+| 70 | As run 51: 12 times on 2 cores with a busy loop | 48fbf6a | | | | | No violation |
+
+Runs 61 and 69 had the same faults: 14 power losses, 7 partitions, 3 pauses, 25 s of 3% packet loss, clock steps of 1 and 3 h, and 3 destroyed hosts.
+As in run 50, 11 power losses followed a cutover at once. In run 69, the saved record was older than the served version at all 38 stops of a busy host.
+
+**Puts that wait for their followers.** Between faults, a search right after a put missed it 84 of 159 times in run 53, and 0 of 1,514 times in runs 62 to 68. During
+faults it missed 7 of 4,550 times. The cost shows when a replica dies: the longest put took 0.34 s, against 0.20 s in run 33.
+
+**Slower than at 86cc78b.** Run 63 had 118 cutovers against 137 in run 45, and recovery took 9.5 s against 6.4 s; in run 69, 12.3 s against 7.2 s. The workload is
+larger and the machines differ. The cause was not examined.
+
+**Logs.** Every error and traceback in runs 53 to 60 and 62 to 68 names a full disk or a corrupt database, and runs 61 and 69 have none. A gateway with a full disk
+answers a decision on an access request with 503, and logs a traceback.
 
 ## What went wrong
 
@@ -311,6 +349,28 @@ codebook; a lost row is therefore improbable, not excluded. Earlier runs had pas
 `docs/index.md` promised only a mean recall@10, so the first reaction (be0021a) was to let approximate searches miss the new documents. That
 was reverted: a search that overlooks an identical document is a defect to its user, and it is fixed in the index. The P2 checker is as strict as before,
 and the workload keeps its rare topics.
+
+[nearest-lists.md](nearest-lists.md) has the fix. The same test without faults, with run 54's weights and 149 documents with rare topics:
+
+| Commit | Searches for each `k` | Misses with `k=1` | `k=3` | `k=10` |
+|---|---|---|---|---|
+| f83a9c3 | 7,897 | 26 | 7 | 0 |
+| 1945670 | 7,599 | 0 | 0 | 0 |
+
+No later run violated P2.
+
+**Runs 55 to 69, a refusal with a site filter.** A search that names only reachable sites is still refused when too few others confirm the version. In 17 such
+answers, `coverage` counted the named sites, and `missing_sites` listed the others. `docs/filters.md` said that both refer to the named sites, so the product
+contradicted its documentation. The refusals were right and had no hits. The list says why the search failed, so **the documentation was changed** (c5ed967),
+and then the checker (ba376e2), which a separate review approved. It accepts unnamed sites only in such a 503, and only if fewer sites than the
+consortium's minimum remain. It had accepted any refusal with a site filter, and now needs that evidence.
+
+No run was repeated for this. The histories of runs 62 to 69 were checked again and have no violation. Of runs 55, 56 and 61 only the 9 reported responses
+were checked again, and they pass. The separate mean recall came later still, when only run 63's history was left.
+
+**Rare topics lower the recall.** That mean was 0.972 in run 63, which passes, and 1.0 in 7 more runs as in `pytest tests/faults`. It consists of 0.999 for 489 searches with a
+site filter, and 0.964 for 2,588 searches after a put, whose queries have rare topics. By eighths of the run, the latter fell from 0.986 to between 0.947 and 0.960.
+The cause was not examined; the index calibrates on a sample of the site's queries and excerpts, in which these topics are rare. A longer run could fail this limit.
 
 ## Not covered
 
