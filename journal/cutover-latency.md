@@ -61,5 +61,5 @@ Building hit tuples by hand instead of with `Py_BuildValue` took 56 us against 5
 
 ## Reported runs
 
-With seed 6 at 86cc78b, the five valid runs had 72 to 94 ms around the cutover, and the run with pauses after a restart had a p99 of 74 ms. [performance.md](../docs/performance.md) lists them all.
+With seed 6 at 86cc78b, the five valid runs had 72 to 94 ms around the cutover, and the run with pauses after a restart had a p99 of 74 ms. [stolen-time.md](stolen-time.md#the-machine-profile) lists them all.
 The commit before was not alternated with this one, so the rise of the main number from 4,000 to 4,500 says little: that rate had missed the limit by 1 ms, and now meets it by 2.

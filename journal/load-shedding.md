@@ -58,7 +58,14 @@ The reported series (seed 6, commit 86cc78b) ended with a step from 4,500 to 9,0
 misses, of which 1,050 had no response. But the run was late from its first second: its median was 260 ms after 3 s, long before the step, and it fell to 74 ms only 14 s after the step had
 ended. Without 4 s of timely searches the rate limit does not arm, so only the concurrency limit acted. Site hedges were 11% of the requests, against 1% otherwise.
 
-We suspected the restart, or an overloaded state that sustains itself, and tested both on a new cluster with seed 1. The figures are in [performance.md](../docs/performance.md#overload).
+We suspected the restart, or an overloaded state that sustains itself, and tested both on a new cluster with seed 1.
+
+| Run | Complete answers per second | Within 100 ms | Recovery |
+|---|---|---|---|
+| Seed 6, already saturated before the step | 3,761 | 1 | **None in 15 s** |
+| Seed 1 | 5,999 | 4,049 | 1 s |
+| Seed 1, after a restart | 6,378 | 4,776 | 1 s |
+| Seed 1, with 12 competing processes until 3 s into the step | 5,822 | 2 | 3 s |
 
 - Without a restart, and directly after the same kill run and restart, the base rate had a p99 near 75 ms with 13 idle cores, and recovery took 1 s.
 - With 12 memory-copying processes from second 1 to 13, the base rate looked like the failed run: medians of 150 to 470 ms, 7% hedges, and about 4,000 answers per second early in the step.

@@ -320,8 +320,8 @@ IVFFlat was still improving with more lists, and HNSW with M=32 was not run, so 
 
 ## At 86cc78b
 
-Six nodes and eight gateways on the 32-core machine, with seed 5 and the indexes in a tmpfs. [performance-site.md](../docs/performance-site.md) has the figures of the valid run and of
-the re-embedding without queries that followed it. They replace these:
+Six nodes and eight gateways on the 32-core machine, with seed 5 and the indexes in a tmpfs. The bulk load ran at 122,100 documents/s, and the valid run was followed by
+a re-embedding without queries. [stolen-time.md](stolen-time.md) has the later runs.
 
 | | Earlier | At 86cc78b |
 |---|---|---|

@@ -96,6 +96,6 @@ A load that is running when the first transformer arrives can still fail with it
 
 ## Not measured
 
-No GPU was available, despite repeated attempts to get one. The CUDA path and its group size of 64 are untested.
+No GPU was available, despite repeated attempts to get one, on several days. The CUDA path and its group size of 64 are untested.
 `benchmarks/transformer_devices.py` would time both devices and compare their vectors and updates. It has run only without a
 GPU, on 100 texts and 32 pairs, where its two children gave identical results.
