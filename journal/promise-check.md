@@ -267,6 +267,17 @@ larger and the machines differ. The cause was not examined.
 **Logs.** Every error and traceback in runs 53 to 60 and 62 to 68 names a full disk or a corrupt database, and runs 61 and 69 have none. A gateway with a full disk
 answers a decision on an access request with 503, and logs a traceback.
 
+2293eba then changed when a retired index is freed. These runs used it, with the final checkers. The 30-minute run, the separate machines and the failover
+were not repeated. Every logged error names a full disk or a corrupt database.
+
+| | Options | Faults | Cutovers | Rounds committed | Searches answered | Recall with a site filter or after a put | Verdict |
+|---|---|---|---|---|---|---|---|
+| 71 | As run 31, with `--duration 900` | 166 | 62 | 55 of 86 | 90,441 of 96,176 | 0.978 | No violation |
+| 72 | As run 35 | 112 | 30 | 22 of 51 | 183,266 of 188,126 | 0.988 | No violation |
+| 73 | As run 36 | 73 | 21 | 3 of 33 | 108,342 of 111,139 | 1.0 | No violation |
+| 74 | As run 37 | 58 | 15 | 16 of 30 | 57,660 of 60,653 | 1.0 | No violation |
+| 75 | As run 26 | 69 | 10 | 21 of 37 | 25,898 of 28,340 | 0.985 | No violation; 47 copied segments |
+
 ## What went wrong
 
 **Run 4.** A node exits when its disk is full, as `docs/replication.md` says, and the harness restarts it on healing.
