@@ -70,6 +70,10 @@ def exceeds_half_of_k(search):
     return max(hit_counts.values(), default=0) > math.ceil(request["k"] / 2)
 
 
+def count_required_sites(site_count, min_coverage):
+    return math.ceil(site_count * Fraction(str(min_coverage)))
+
+
 def list_coverage_errors(parameters, record):
     coverage, missing = record.response["coverage"], record.response["missing_sites"]
     hits = list_all_hits(record)
@@ -80,7 +84,7 @@ def list_coverage_errors(parameters, record):
     is_unconfirmed = is_version_unconfirmed(parameters, record, missing_sites)
     unnamed_sites = missing_sites.intersection(parameters.site_names).difference(searched_sites)
     min_coverage = max(parameters.min_coverage, record.request.get("min_coverage", 0))
-    required_count = math.ceil(site_count * Fraction(str(min_coverage)))
+    required_count = count_required_sites(site_count, min_coverage)
     if (
         (coverage["site_count"], coverage["covered_site_count"]) != (site_count, len(covered_sites))
         or len(covered_sites) + len(missing) != site_count + (len(unnamed_sites) if is_unconfirmed else 0)
@@ -96,7 +100,7 @@ def list_coverage_errors(parameters, record):
 
 def is_version_unconfirmed(parameters, record, missing_sites):
     """Whether a search with a site filter was refused, and too few sites remain to confirm the version."""
-    required_count = math.ceil(len(parameters.site_names) * Fraction(str(parameters.min_coverage)))
+    required_count = count_required_sites(len(parameters.site_names), parameters.min_coverage)
     is_refused = record.status == 503 and "site" in record.request.get("filter", {})
     return is_refused and len(set(parameters.site_names) - missing_sites) < required_count
 
