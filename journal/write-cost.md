@@ -40,6 +40,21 @@ beside its third run.
 So it costs about 3% of the nodes' CPU time, and a put now waits out a follower's pause of 200 ms, as a delete does. A bulk load of the `site` profile ran at 115,200
 documents/s, within the earlier 107,500 to 126,500.
 
+The log alone was measured again afterwards, once per topology ([replication.md](../docs/replication.md#figures)). A single write now costs as much as a barrier. The run with one site
+had three new terms under back-to-back pauses, and the earlier one none; we did not find out why. The earlier figures, from another day:
+
+| | 1 site | 4 sites (13 processes) on 2 cores |
+|---|---|---|
+| Command: `python -m benchmarks.shard_log --seconds 15` | | under `taskset`, with `--sites 4` |
+| Start until every shard has a leader and leases | 0.26 s | 0.74 s |
+| Idle CPU per node | 0.37% of a core | 0.37% |
+| Single write, p50 / p99 | 3.8 / 16 ms | 5.2 / 47 ms |
+| Single barrier, p50 / p99 | 6.0 / 13 ms | 9.0 / 47 ms |
+| 500-byte entries per second | 21,100 | 7,400 |
+| 1 MiB entries per second | 240 | 131 |
+| Elections and lease lapses in those phases, and under back-to-back 200 ms pauses | 0 | 0 |
+| Barriers resume after a node is killed | 2.58 s, no lease lapse | 2.57 s, no lease lapse |
+
 ## Polling
 
 | Task | Before | Now |
