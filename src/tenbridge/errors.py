@@ -112,3 +112,9 @@ class InsufficientCoverageError(UnavailableError):
     """`fields` holds `coverage` and `missing_sites`."""
 
     code = "insufficient_coverage"
+
+
+class VersionUnconfirmedError(UnavailableError):
+    """Too few sites confirmed that the version is not retired. `fields` holds `unconfirmed_sites`."""
+
+    code = "version_unconfirmed"

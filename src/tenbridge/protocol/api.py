@@ -60,10 +60,25 @@ class MissingSite(Struct, frozen=True, gc=False):
     reason: MissingReason
 
 
+class IdentifierSite(Struct, frozen=True, gc=False):
+    """`document_count` counts the documents with any of the query's identifiers that the caller could get."""
+
+    site: str
+    document_count: int
+
+
+class Notice(Struct, frozen=True, gc=False):
+    """A part of the request that could not match as typed, or had no effect."""
+
+    code: str
+    detail: str
+
+
 class SearchResponse(Struct, frozen=True, omit_defaults=True):
     """All hits are scored under `model_version`, and ordered by score descending, then site, then id.
 
-    `identifier_hits` is present if the query holds an identifier, and lists documents that contain it.
+    `identifier_hits` is present if the query holds `identifiers`, and lists documents that contain one.
+    `identifier_sites` lists every searched site that has such a document, whatever k is.
     `withheld_sites` have no hits because they do not release a field that the filter needs.
     """
 
@@ -75,6 +90,9 @@ class SearchResponse(Struct, frozen=True, omit_defaults=True):
     request_id: str = ""
     identifier_hits: list[Hit] | None = None
     withheld_sites: list[str] = []
+    identifiers: list[str] = []
+    identifier_sites: list[IdentifierSite] = []
+    notices: list[Notice] = []
 
 
 class BatchSearchRequest(RequestBody, frozen=True):
