@@ -19,19 +19,14 @@ from tenbridge.protocol.api import (
     SearchResponse,
 )
 from tenbridge.protocol.audit import QueryOrigin
-from tenbridge.search.engine import SearchEngine, SearchResult, is_batched
+from tenbridge.search.engine import SearchEngine, SearchResult
 from tenbridge.search.metrics import SearchMetrics
-from tenbridge.search.surges import SurgeLimiter
 from tenbridge.transport.network import SiteClient
-from tenbridge.web.connection import DelayedReader
 from tenbridge.web.json import create_json_response, decode_json
 from tenbridge.web.routes import Route, annotate_request, get_request_id, get_token, read_body
-from tenbridge.web.server import get_connection
 
 MAX_SEARCH_BODY_BYTES = 1024 * 1024
 MAX_BATCH_BODY_BYTES = 8 * 1024 * 1024
-# Delayed connections are read this long before the end of a window that another connection opened.
-READ_ADVANCE_S = 0.002
 
 
 class SearchRoute:
@@ -42,8 +37,6 @@ class SearchRoute:
         self._engine = engine
         self._site = site
         self._metrics = metrics
-        self._surge_limiter = SurgeLimiter()
-        self._reader = DelayedReader(engine.get_batch_window)
 
     def list_routes(self) -> list[Route]:
         roles = ("analyst",)
@@ -63,30 +56,21 @@ class SearchRoute:
         ]
 
     async def _search(self, request: web.Request) -> web.Response:
-        connection = get_connection(request)
-        arrival_time, was_delayed = connection.arrival_time, connection.was_delayed
+        arrival_time = read_clock()
         try:
             search = decode_json(await read_body(request, MAX_SEARCH_BODY_BYTES), SearchRequest)
             check_query(search.query)
             origin = self._create_origin(request, search)
             annotate_request(request, **self._auditor.describe_query(origin, search.query))
-            if is_ordinary := is_batched(search):
-                connection.next_reader = self._reader
-                self._surge_limiter.admit_query(read_clock())
-                if not was_delayed and self._engine.get_batch_window() > 2 * READ_ADVANCE_S:
-                    self._reader.schedule_read(READ_ADVANCE_S)
-            response = await self._create_response(search, origin, arrival_time, was_delayed)
+            response = await self._create_response(search, origin, arrival_time)
         except TenbridgeError as error:
             self._metrics.errors.labels(error.code).inc()
             raise
-        if is_ordinary:
-            self._surge_limiter.record_latency(response.took_ms / 1000)
         annotate_request(request, **_describe_response(response))
         return create_json_response(response)
 
     async def _search_batch(self, request: web.Request) -> web.Response:
-        connection = get_connection(request)
-        arrival_time, was_delayed = connection.arrival_time, connection.was_delayed
+        arrival_time = read_clock()
         searches = decode_json(await read_body(request, MAX_BATCH_BODY_BYTES), BatchSearchRequest).searches
         if (total_k := sum(search.k for search in searches)) > MAX_BATCH_K:
             raise LimitExceededError(f"the searches' k add up to {total_k}, above the limit of {MAX_BATCH_K}")
@@ -98,7 +82,7 @@ class SearchRoute:
                 check_query(search.query)
                 origin = self._create_origin(request, search)
                 audit_entry.update(self._auditor.describe_query(origin, search.query))
-                response = await self._create_response(search, origin, arrival_time, was_delayed)
+                response = await self._create_response(search, origin, arrival_time)
             except TenbridgeError as error:
                 self._metrics.errors.labels(error.code).inc()
                 audit_entry["code"] = error.code
@@ -115,9 +99,9 @@ class SearchRoute:
         return self._auditor.create_origin(get_request_id(request), get_token(request).name, search.purpose)
 
     async def _create_response(
-        self, search: SearchRequest, origin: QueryOrigin, arrival_time: float, was_delayed: bool
+        self, search: SearchRequest, origin: QueryOrigin, arrival_time: float
     ) -> SearchResponse:
-        result = await self._search_with_documents(search, origin, arrival_time, was_delayed)
+        result = await self._search_with_documents(search, origin, arrival_time)
         outcome, own_site = result.outcome, self._site.entry.name
         hits = create_hits(search, outcome, result.hits, own_site)
         identifier_hits = None
@@ -138,12 +122,12 @@ class SearchRoute:
         )
 
     async def _search_with_documents(
-        self, search: SearchRequest, origin: QueryOrigin, arrival_time: float, was_delayed: bool
+        self, search: SearchRequest, origin: QueryOrigin, arrival_time: float
     ) -> SearchResult:
         """A score is never shown beside another revision's text. The deadline ends the repetitions."""
         is_rerun = False
         while True:
-            result = await self._engine.search(search, arrival_time, origin, was_delayed, is_rerun)
+            result = await self._engine.search(search, arrival_time, origin, needs_documents=is_rerun)
             if await fetch_own_documents(self._engine.routes, self._site.entry.name, result):
                 return result
             self._metrics.reruns.inc()
