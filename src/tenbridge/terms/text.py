@@ -3,6 +3,7 @@
 import re
 from array import array
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from tenbridge._native import terms as native
 from tenbridge.encoder.features import get_character_classes, normalize_text
@@ -28,16 +29,28 @@ _IDENTIFIER_TERM = re.compile(rf"(?:(?P<prefix>[a-z]++){_GAP})?{_RUN}")
 _SEPARATORS = re.compile(r"[\s-]")
 
 
+class Identifiers(NamedTuple):
+    """The identifiers of a query. A document matches if it has any of `hashes` as a word key."""
+
+    spellings: tuple[str, ...]
+    hashes: tuple[int, ...]
+
+
 def hash_identifiers(query: str) -> tuple[int, ...]:
+    return find_identifiers(query).hashes
+
+
+def find_identifiers(query: str) -> Identifiers:
     """Return the distinct identifiers of `query`, regardless of letter case, spaces and dashes."""
     if not _DIGIT.search(query):
-        return ()
+        return Identifiers((), ())
     candidates = []
     for run in _IDENTIFIER.findall(_DATE.sub(",", _normalize_query(query))):
         candidates.append(run)
         if not _IBAN_START.match(run):
             candidates += [part for part in run.split() if _count_digits(part) >= MIN_STANDALONE_DIGITS]
-    return tuple(dict.fromkeys(_hash_identifier(each) for each in candidates if _is_identifier(each)))
+    spellings = {_hash_identifier(each): each for each in candidates if _is_identifier(each)}
+    return Identifiers(tuple(spellings.values()), tuple(spellings))
 
 
 def hash_term(term: str) -> tuple[int, ...]:
