@@ -7,7 +7,9 @@
 #define TARGET __attribute__((target("avx2,fma,f16c")))
 #include "kernels_common.h"
 
-static bool is_supported(void) { return __builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma"); }
+static bool is_supported(void) {
+    return __builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma") && __builtin_cpu_supports("f16c");
+}
 
 TARGET static inline __m256 load_float16(const Float16 *values) {
     return _mm256_cvtph_ps(_mm_loadu_si128((const __m128i *)values));

@@ -11,7 +11,8 @@
 static bool is_supported(void) {
     return __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl") &&
            __builtin_cpu_supports("avx512vbmi") && __builtin_cpu_supports("avx512vbmi2") &&
-           __builtin_cpu_supports("avx512vnni");
+           __builtin_cpu_supports("avx512vnni") && __builtin_cpu_supports("avx512f") &&
+           __builtin_cpu_supports("fma") && __builtin_cpu_supports("popcnt");
 }
 
 TARGET static inline __m512 load_float16(const Float16 *values) {
