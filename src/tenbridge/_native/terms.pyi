@@ -37,6 +37,11 @@ def select_rows(
 ) -> tuple[bytes, int]:
     """Return the bitmap and the number of the rows that are set in `mask` and have a key in `ranges`."""
 
+def probe_ranges(
+    segments: tuple[memoryview, ...], ranges: bytes, mask: NDArray[np.uint8], row_count: int, /
+) -> bytes:
+    """Return one byte per range: 1 if a row that is set in `mask` has a key in that range, else 0."""
+
 def hash_words(text: str, classes: bytes, /) -> list[int]: ...
 def list_metadata_keys(metadata: bytes, /) -> list[tuple[int, int]]:
     """Return the (field, value) keys under which `build_segment` indexes `metadata`."""

@@ -1,7 +1,11 @@
 """Conditions on words and metadata as key ranges, and the rows that satisfy them."""
 
+import reprlib
 import struct
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from enum import IntFlag
+from functools import lru_cache
+from itertools import compress, groupby, pairwise
 
 import msgspec
 import numpy as np
@@ -15,14 +19,36 @@ Scalar = str | int | float | bool | None
 
 CASE_FIELD = "case_id"
 
-_MAX_VALUE = 2**64 - 1
+# The key layout of keys.h and metadata_keys.c.
 _WORD_FIELD = 0
-_KIND_MASK, _NUMBER_KIND, _DATE_KIND = 3, 2, 3
+_STRING_KIND, _NUMBER_KIND, _DATE_KIND, _BOOLEAN_KIND, _NULL_KIND, _DIGITS_KIND = range(1, 7)
+_KIND_MASK, _DIGITS_MASK, _SPELLING_MASK = 0x7, 0x7FF, 0xFFFFFF
+_MAX_VALUE = 2**64 - 1
+
 _DATE_LENGTH = len("2024-01-31")
 _MICROSECONDS_PER_DAY = 86_400_000_000
 _RANGE = struct.Struct("=QQQ")
 _pack_range = _RANGE.pack
 _decode_metadata = msgspec.json.Decoder(dict).decode
+
+_KeyRange = tuple[int, int, int]
+
+
+class FieldKinds(IntFlag):
+    """What some rows hold in the field of a clause. Bit n stands for key kind n."""
+
+    STRING = 1 << _STRING_KIND
+    NUMBER = 1 << _NUMBER_KIND
+    DATE = 1 << _DATE_KIND
+    BOOLEAN = 1 << _BOOLEAN_KIND
+    NULL = 1 << _NULL_KIND
+    # A string that differs from one of the clause only in letter case, spaces or punctuation.
+    OTHER_SPELLING = 1 << 8
+    # There is a row, with or without the field.
+    ANY_ROW = 1 << 9
+
+
+VALUE_KINDS = FieldKinds.STRING | FieldKinds.NUMBER | FieldKinds.DATE | FieldKinds.BOOLEAN
 
 
 def encode_word_ranges(hashes: Iterable[int]) -> bytes:
@@ -31,34 +57,59 @@ def encode_word_ranges(hashes: Iterable[int]) -> bytes:
 
 def encode_value_ranges(field_name: str, values: Iterable[Scalar]) -> bytes:
     """Match rows whose field equals any of `values`."""
-    intervals = {_find_interval(field_name, value, key_index=0) for value in values}
-    return b"".join(_pack_range(field, low, high) for field, low, high in sorted(intervals))
+    ranges = set()
+    for value in values:
+        field, low = _list_keys(field_name, value)[-1]
+        ranges.add((field, low, low + _count_key_values(field, value) - 1))
+    return _pack_ranges(sorted(ranges))
 
 
 def encode_bound_range(field_name: str, bounds: Sequence[tuple[str, Scalar]]) -> bytes:
-    """Match rows with a number or date that satisfies all `bounds`, such as ("gte", 5) and ("lt", 9)."""
-    fields, lowest, highest = set(), 0, _MAX_VALUE
+    """Match rows with a number or date that satisfies all `bounds`, such as ("gte", 5) and ("lt", 9).
+
+    The result is empty if no value does.
+    """
+    fields, lowest, highest = set(), [0], [_MAX_VALUE]
     for operator, bound in bounds:
-        field, low, high = _find_interval(field_name, bound, key_index=-1)
-        fields.add(field)
+        keys = _list_keys(field_name, bound)
+        fields.add(field := keys[0][0])
         if field & _KIND_MASK not in (_NUMBER_KIND, _DATE_KIND) or len(fields) > 1:
             raise InvalidRequestError(
-                f"filter.{field_name}.{operator}={bound!r}: a field's bounds must all be numbers, "
-                "or all be dates such as 2024-01-31 and 2024-01-31T09:30:00Z"
+                f"filter.{field_name}.{operator}={reprlib.repr(bound)}: a field's bounds must all be numbers "
+                "such as 9000 and 12.5, or all be dates such as 2024-01-31 and 2024-01-31T09:30:00Z"
             )
+        *prefix, start = (value for _, value in keys)
+        stop = start + _count_key_values(field, bound)
         if operator in ("gt", "gte"):
-            lowest = max(lowest, high + 1 if operator == "gt" else low)
+            lowest = max(lowest, [*prefix, stop if operator == "gt" else start])
         else:
-            highest = min(highest, low - 1 if operator == "lt" else high)
-    return b"".join(_pack_range(field, lowest, highest) for field in fields)
+            # An upper bound includes the sequences that it is a prefix of, so it sorts after them.
+            limit = [*prefix, (start if operator == "lt" else stop) - 1]
+            highest = min(highest, limit, key=lambda values: [*values, _MAX_VALUE])
+    return _pack_ranges(_split_range(fields.pop(), lowest, highest))
 
 
 def is_clause_within(clause: bytes, field_names: Iterable[str]) -> bool:
     """Return whether `clause` tests the metadata fields `field_names` only."""
-    fields = {_find_interval(name, None, key_index=0)[0] | _KIND_MASK for name in field_names}
+    fields = {_list_keys(name, None)[0][0] | _KIND_MASK for name in field_names}
     return len(clause) % _RANGE.size == 0 and all(
         field | _KIND_MASK in fields for field, _, _ in _RANGE.iter_unpack(clause)
     )
+
+
+def get_clause_kinds(clause: bytes) -> FieldKinds:
+    """Return the VALUE_KINDS that `clause` can match."""
+    kinds = {field & _KIND_MASK for field, _, _ in _RANGE.iter_unpack(clause)}
+    return VALUE_KINDS & sum({1 << (_NUMBER_KIND if kind == _DIGITS_KIND else kind) for kind in kinds})
+
+
+def find_field_kinds(view: TermView, rows: RowSnapshot, clause: bytes) -> int:
+    """Return the FieldKinds of the live `rows`. An empty clause has no field, and gives 0."""
+    if not clause or not rows.live_count:
+        return 0
+    ranges, kinds = _create_probes(clause)
+    flags = native.probe_ranges(view.get_segments(), ranges, rows.liveness, rows.row_count)
+    return sum({FieldKinds.ANY_ROW, *compress(kinds, flags)})
 
 
 def select_rows(view: TermView, rows: RowSnapshot, ranges: bytes) -> RowSnapshot | None:
@@ -87,11 +138,51 @@ def get_case_id(metadata: bytes) -> str | None:
     return str(case_id) if type(case_id) in (str, int) else None
 
 
-def _find_interval(field_name: str, value: Scalar, key_index: int) -> tuple[int, int, int]:
-    """Return the key field, and the lowest and highest key value that equal `value`.
+def _pack_ranges(ranges: Iterable[_KeyRange]) -> bytes:
+    return b"".join([_pack_range(*key_range) for key_range in ranges])
 
-    A date without a time is a whole day. A long integer has two keys: an exact hash, then an ordered double.
-    """
-    field, low = native.list_metadata_keys(msgspec.json.encode({field_name: value}))[key_index]
+
+def _list_keys(field_name: str, value: Scalar) -> list[tuple[int, int]]:
+    """Return (field, value) pairs: one, or several for a number with many digits."""
+    return native.list_metadata_keys(msgspec.json.encode({field_name: value}))
+
+
+def _count_key_values(field: int, value: Scalar) -> int:
+    """Return how many consecutive key values equal `value`. A date without a time is a whole day."""
     is_day = field & _KIND_MASK == _DATE_KIND and len(str(value)) == _DATE_LENGTH
-    return field, low, low + _MICROSECONDS_PER_DAY - 1 if is_day else low
+    return _MICROSECONDS_PER_DAY if is_day else 1
+
+
+def _split_range(field: int, lowest: list[int], highest: list[int]) -> Iterator[_KeyRange]:
+    """Yield the key ranges of the key sequences from `lowest` to `highest`, inclusive.
+
+    A bound includes the sequences that it is a prefix of. After the first key, one bound may be empty.
+    """
+    low, *low_suffix = lowest or [highest[0] & ~_DIGITS_MASK]
+    high, *high_suffix = highest or [lowest[0] | _DIGITS_MASK]
+    digits_field = field & ~_KIND_MASK | _DIGITS_KIND
+    if low == high and (low_suffix or high_suffix):
+        yield from _split_range(digits_field, low_suffix, high_suffix)
+    elif low <= high:
+        if low_suffix:
+            yield from _split_range(digits_field, low_suffix, [])
+        if high_suffix:
+            yield from _split_range(digits_field, [], high_suffix)
+        yield field, low + bool(low_suffix), high - bool(high_suffix)
+
+
+@lru_cache(maxsize=128)
+def _create_probes(clause: bytes) -> tuple[bytes, tuple[FieldKinds, ...]]:
+    """Return key ranges in the field of `clause`, and the kind that a row in each of them holds."""
+    ranges = sorted(_RANGE.iter_unpack(clause))
+    name_hash = ranges[0][0] & ~_KIND_MASK
+    probes = {
+        (name_hash | kind.bit_length() - 1, 0, _MAX_VALUE): kind for kind in VALUE_KINDS | FieldKinds.NULL
+    }
+    string_field = name_hash | _STRING_KIND
+    strings = [value for field, value, _ in ranges if field == string_field]
+    for start, spellings in groupby(strings, lambda value: value & ~_SPELLING_MASK):
+        for previous, following in pairwise([start - 1, *spellings, start + _SPELLING_MASK + 1]):
+            if following - previous > 1:
+                probes[string_field, previous + 1, following - 1] = FieldKinds.OTHER_SPELLING
+    return _pack_ranges(probes), tuple(probes.values())

@@ -8,31 +8,39 @@ from tenbridge.limits import MAX_FILTER_FIELDS, MAX_FILTER_VALUES, MAX_QUERY_BYT
 from tenbridge.protocol.api import SearchRequest
 from tenbridge.protocol.search import Selection
 from tenbridge.terms.conditions import Scalar, encode_bound_range, encode_value_ranges
+from tenbridge.terms.syntax import check_phrase_operators
 from tenbridge.terms.text import hash_term
 
 SITE_KEY = "site"
 METADATA_PREFIX = "metadata."
 
 _BOUND_OPERATORS = ("gt", "gte", "lt", "lte")
+# A bound sends every site one key range per three digits.
+_MAX_INTEGER_DIGITS = 100
 
 
 def create_selection(request: SearchRequest) -> Selection | None:
     """Return None if every document is eligible. Raises InvalidRequestError."""
+    clauses = tuple(clause for _, clause in list_field_clauses(request))
+    phrases = _hash_terms(request.terms or [])
+    check_phrase_operators(request.query, request.terms or [])
+    if not clauses and not phrases and request.group_by is None:
+        return None
+    return Selection(phrases, clauses, group_by_case=request.group_by is not None)
+
+
+def list_field_clauses(request: SearchRequest) -> list[tuple[str, bytes]]:
+    """Return each clause of the selection with its metadata field's name. Raises InvalidRequestError."""
     conditions = request.filter or {}
     if len(conditions) > MAX_FILTER_FIELDS:
         raise LimitExceededError(
             f"filter has {len(conditions)} fields, above the limit of {MAX_FILTER_FIELDS}"
         )
-    clauses = [
-        clause
-        for key, condition in sorted(conditions.items())
-        if key != SITE_KEY
-        for clause in _encode_condition(key.removeprefix(METADATA_PREFIX), condition)
-    ]
-    phrases = _hash_terms(request.terms or [])
-    if not clauses and not phrases and request.group_by is None:
-        return None
-    return Selection(phrases, tuple(clauses), group_by_case=request.group_by is not None)
+    field_clauses = []
+    for key in sorted(conditions.keys() - {SITE_KEY}):
+        field_name = key.removeprefix(METADATA_PREFIX)
+        field_clauses += [(field_name, clause) for clause in _encode_condition(field_name, conditions[key])]
+    return field_clauses
 
 
 def read_site_filter(request: SearchRequest) -> frozenset[str] | None:
@@ -73,11 +81,20 @@ def _encode_condition(field_name: str, condition: Any) -> list[bytes]:
     bounds = [
         (name, _check_scalar(field_name, condition[name])) for name in _BOUND_OPERATORS if name in condition
     ]
-    return [*clauses, encode_bound_range(field_name, bounds)] if bounds else clauses
+    if not bounds:
+        return clauses
+    if not (bound_range := encode_bound_range(field_name, bounds)):
+        raise InvalidRequestError(
+            f"filter.{field_name}={reprlib.repr(dict(bounds))} is an empty range, so nothing can match: "
+            "the lower bound must be below the upper bound"
+        )
+    return [*clauses, bound_range]
 
 
 def _encode_values(field_name: str, values: Any) -> bytes:
     values = values if isinstance(values, list) else [values]
+    if not values:
+        raise InvalidRequestError(f"filter.{field_name}=[] has no value, so nothing can match")
     if len(values) > MAX_FILTER_VALUES:
         raise LimitExceededError(
             f"filter.{field_name} has {len(values)} values, above the limit of {MAX_FILTER_VALUES}"
@@ -86,6 +103,10 @@ def _encode_values(field_name: str, values: Any) -> bytes:
 
 
 def _check_scalar(field_name: str, value: Any) -> Scalar:
+    if isinstance(value, int) and abs(value) >= 10**_MAX_INTEGER_DIGITS:
+        raise LimitExceededError(
+            f"filter.{field_name} has an integer above the limit of {_MAX_INTEGER_DIGITS} digits"
+        )
     if isinstance(value, Scalar):
         return value
     raise InvalidRequestError(

@@ -11,8 +11,10 @@ typedef struct {
     uint64_t field, value;
 } Key;
 
-/* The low two bits of `field`. Words have field 0; the others add the hash of a metadata field's name. */
-enum { WORD_KIND, STRING_KIND, NUMBER_KIND, DATE_KIND };
+/* The low KIND_BITS of `field`. Words have field 0; the others add the hash of a metadata field's name.
+ * `terms/conditions.py` repeats the kinds, and `metadata_keys.c` describes their values. */
+enum { WORD_KIND, STRING_KIND, NUMBER_KIND, DATE_KIND, BOOLEAN_KIND, NULL_KIND, DIGITS_KIND };
+enum { KIND_BITS = 3 };
 
 /* The storage of a Python string, and the `CharacterClass` table of encoder/features.py. */
 typedef struct {

@@ -245,6 +245,44 @@ static PyObject *select_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
     return result;
 }
 
+static bool has_row_in_range(const Segment *segment, KeyRange range, const uint8_t *mask, size_t row_count) {
+    size_t index;
+    find_key(segment, 1, (Key){range.field, range.low}, &index);
+    Key high = {range.field, range.high};
+    for (; index < segment->header.key_count && compare_keys(segment->keys[index], high) <= 0; index++)
+        for (PostingReader reader = open_postings(segment, index); read_posting(&reader) && reader.row < row_count;)
+            if (mask[reader.row >> 3] >> (reader.row & 7) & 1) return true;
+    return false;
+}
+
+static PyObject *probe_ranges(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    PyObject *contents, *result = NULL;
+    const char *ranges;
+    Py_ssize_t range_bytes;
+    unsigned int row_count;
+    Py_buffer mask;
+    if (!PyArg_ParseTuple(arguments, "O!y#y*I", &PyTuple_Type, &contents, &ranges, &range_bytes, &mask, &row_count))
+        return NULL;
+    size_t range_count = range_bytes / sizeof(KeyRange), segment_count = PyTuple_GET_SIZE(contents);
+    Segment *segments = parse_segments(contents);
+    if (segments && REQUIRE(8 * mask.len >= row_count, "mask has %zd bytes for row_count=%u", mask.len, row_count) &&
+        (result = PyBytes_FromStringAndSize(NULL, range_count))) {
+        char *flags = PyBytes_AS_STRING(result);
+        PyThreadState *thread = PyEval_SaveThread();
+        for (size_t index = 0; index < range_count; index++) {
+            KeyRange range;
+            memcpy(&range, ranges + index * sizeof range, sizeof range);
+            flags[index] = false;
+            for (size_t i = 0; i < segment_count && !flags[index]; i++)
+                flags[index] = has_row_in_range(&segments[i], range, mask.buf, row_count);
+        }
+        PyEval_RestoreThread(thread);
+    }
+    PyMem_Free(segments);
+    PyBuffer_Release(&mask);
+    return result;
+}
+
 static void append_item(PyObject **list, PyObject *item) {
     if (*list && (!item || PyList_Append(*list, item) < 0)) Py_CLEAR(*list);
     Py_XDECREF(item);
@@ -282,6 +320,7 @@ static PyMethodDef methods[] = {
     {"merge_segments", bind_merge_segments, METH_VARARGS, NULL},
     {"count_posting_bytes", count_posting_bytes, METH_VARARGS, NULL},
     {"select_rows", select_rows, METH_VARARGS, NULL},
+    {"probe_ranges", probe_ranges, METH_VARARGS, NULL},
     {"hash_words", hash_words, METH_VARARGS, NULL},
     {"list_metadata_keys", list_metadata_keys, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},

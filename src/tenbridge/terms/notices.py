@@ -1,0 +1,127 @@
+"""Explains the parts of a search request that could not match as typed, or that had no effect."""
+
+import reprlib
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+
+from tenbridge.protocol.api import Notice, SearchRequest
+from tenbridge.terms.conditions import VALUE_KINDS, FieldKinds, get_clause_kinds
+from tenbridge.terms.filters import list_field_clauses
+from tenbridge.terms.syntax import find_operators, find_quoted_phrases, has_unquoted_words, has_wildcard
+
+_KIND_NAMES = {
+    FieldKinds.STRING: "text",
+    FieldKinds.NUMBER: "numbers",
+    FieldKinds.DATE: "dates",
+    FieldKinds.BOOLEAN: "Booleans",
+}
+_KIND_HINTS = {
+    FieldKinds.STRING: (
+        "Text matches only its exact spelling; `tenbridge load` converts a column with --number or --date."
+    ),
+    FieldKinds.NUMBER: "Write a number as 9000 or 12.5, without quotes or thousands separators.",
+    FieldKinds.DATE: "Write a date as 2024-03-31.",
+    FieldKinds.BOOLEAN: "Write true or false, in lower case and without quotes.",
+}
+
+
+def explain_search(
+    request: SearchRequest,
+    *,
+    min_coverage: float,
+    field_kinds: Mapping[str, Sequence[int]],
+    ungrouped_sites: Sequence[str],
+    searched_sites: Sequence[str],
+) -> list[Notice]:
+    """`field_kinds` maps sites to one FieldKinds per clause. `min_coverage` is the consortium's."""
+    notices = list(_explain_syntax(request.query, request.terms or ()))
+    if request.filter and field_kinds:
+        notices += _explain_filter(request, field_kinds, searched_sites)
+    if request.group_by is not None and ungrouped_sites:
+        detail = (
+            f"group_by={request.group_by!r} has no effect at {', '.join(ungrouped_sites)}, where "
+            f"{request.group_by} is not released, so a case may have several hits."
+        )
+        notices.append(Notice("not_grouped", detail))
+    if request.min_coverage is not None and request.min_coverage < min_coverage:
+        detail = (
+            f"min_coverage={request.min_coverage:g} has no effect: a search can only raise "
+            f"the consortium's min_coverage={min_coverage:g}."
+        )
+        notices.append(Notice("min_coverage_ignored", detail))
+    return notices
+
+
+def _explain_syntax(query: str, terms: Sequence[str]) -> Iterator[Notice]:
+    if operators := find_operators(query):
+        yield Notice(
+            "operator_ignored",
+            f"A query has no operators: {', '.join(map(repr, operators))} was searched as ordinary text, "
+            "and excludes or combines nothing. Run one search for each alternative.",
+        )
+    if has_wildcard(query) or any(map(has_wildcard, terms)):
+        yield Notice(
+            "wildcard_ignored",
+            "'*' is not a wildcard, and was ignored: words and identifiers match only when written in full.",
+        )
+    if not (phrases := dict.fromkeys(find_quoted_phrases(query))):
+        return
+    required_phrases = [phrase for phrase in phrases if phrase in terms]
+    if required_phrases and has_unquoted_words(query):
+        yield Notice(
+            "phrase_required",
+            f"Quoted text is a required phrase, so only documents that contain "
+            f"{' and '.join(map(repr, required_phrases))} were searched. "
+            "If it is quoted speech in a pasted text, search without the quotes.",
+        )
+    if not terms:
+        yield Notice("quotes_ignored", "Quotes in query have no effect. Put a required phrase in terms.")
+
+
+def _explain_filter(
+    request: SearchRequest, field_kinds: Mapping[str, Sequence[int]], searched_sites: Sequence[str]
+) -> list[Notice]:
+    """Return one notice per cause, which names all the sites that it applies to."""
+    sites_by_cause: dict[Notice, set[str]] = defaultdict(set)
+    for index, (field_name, clause) in enumerate(list_field_clauses(request)):
+        field, clause_kinds = reprlib.repr(field_name), get_clause_kinds(clause)
+        for site, masks in field_kinds.items():
+            for cause in _explain_clause(field, clause_kinds, FieldKinds(masks[index])):
+                sites_by_cause[cause].add(site)
+    return [
+        Notice(cause.code, f"At {_format_sites(sites, searched_sites)}, {cause.detail}")
+        for cause, sites in sites_by_cause.items()
+    ]
+
+
+def _explain_clause(field: str, clause_kinds: FieldKinds, stored_kinds: FieldKinds) -> Iterator[Notice]:
+    if stored_kinds == FieldKinds.ANY_ROW:
+        yield Notice(
+            "unknown_field",
+            f"no document has a value in the field {field}, so the filter cannot match. "
+            "Field names match exactly, and nested objects cannot be filtered.",
+        )
+    if FieldKinds.OTHER_SPELLING in stored_kinds:
+        yield Notice(
+            "other_spelling",
+            f"the field {field} holds text that differs from the filter's value only in letter case, "
+            f"spaces, punctuation or decimal zeros, and did not match. {_KIND_HINTS[FieldKinds.STRING]}",
+        )
+    skipped_kinds = stored_kinds & VALUE_KINDS & ~clause_kinds
+    # A field of codes may mix strings and integers, and a filter on one of its strings is complete.
+    if clause_kinds and skipped_kinds and FieldKinds.STRING not in clause_kinds & stored_kinds:
+        yield Notice(
+            "type_mismatch",
+            f"the field {field} holds {_format_kinds(skipped_kinds)}, which a filter on "
+            f"{_format_kinds(clause_kinds)} cannot match. "
+            + " ".join(_KIND_HINTS[kind] for kind in skipped_kinds),
+        )
+
+
+def _format_sites(sites: set[str], searched_sites: Sequence[str]) -> str:
+    is_every_site = len(sites) > 1 and sites.issuperset(searched_sites)
+    return "every searched site" if is_every_site else ", ".join(sorted(sites))
+
+
+def _format_kinds(kinds: FieldKinds) -> str:
+    return " and ".join(_KIND_NAMES[kind] for kind in kinds)

@@ -1,0 +1,122 @@
+"""A request that cannot match as typed, or has an option without effect, gets a notice or a refusal."""
+
+import pytest
+
+from tenbridge.errors import InvalidRequestError
+from tenbridge.protocol.api import SearchRequest
+from tenbridge.terms.conditions import find_field_kinds
+from tenbridge.terms.filters import create_selection
+from tenbridge.terms.notices import explain_search
+from tenbridge.terms.release import NO_ROWS
+from tenbridge.terms.syntax import find_quoted_phrases
+
+
+def list_notices(request, field_kinds=None, ungrouped_sites=()):
+    return explain_search(
+        request,
+        min_coverage=0.9,
+        field_kinds=field_kinds or {},
+        ungrouped_sites=ungrouped_sites,
+        searched_sites=["north", "south"],
+    )
+
+
+def list_filter_notices(shard, conditions, sites=("north",)):
+    request = SearchRequest("query", filter=conditions)
+    view = shard.terms.get_view()
+    masks = [find_field_kinds(view, shard.rows, clause) for clause in create_selection(request).clauses]
+    return list_notices(request, dict.fromkeys(sites, masks))
+
+
+@pytest.mark.parametrize(
+    ("values", "condition", "expected_codes"),
+    [
+        (["2024-03-31"], {"gte": 2024}, ["type_mismatch"]),
+        (["2024-03-31"], "31.03.2024", ["type_mismatch"]),
+        (["31.03.2024"], "2024-03-31", ["type_mismatch"]),
+        ([9000], "9,000", ["type_mismatch"]),
+        (["9500"], {"gte": 9000}, ["type_mismatch"]),
+        (["9500", 100], {"gte": 9000}, ["type_mismatch"]),
+        ([str(10**20 + 1)], 10**20 + 1, ["type_mismatch"]),
+        ([True], "True", ["type_mismatch"]),
+        (["fraud"], "Fraud", ["other_spelling"]),
+        (["9,000.00"], [9000, "9000"], ["other_spelling"]),
+        (["12,50"], [12.5, "12.5"], ["other_spelling"]),
+        (["GB29 NWBK 6016"], "gb29nwbk6016", ["other_spelling"]),
+        (["fraud", "Fraud", "FRAUD"], ["fraud", "Fraud"], ["other_spelling"]),
+        ([{"inner": 1}], 1, ["unknown_field"]),
+        (["fraud", "Fraud"], ["fraud", "Fraud"], []),
+        (["aml"], "fraud", []),
+        (["9000"], "90", []),
+        ([100, None], {"gte": 9000}, []),
+        ([None], "fraud", []),
+        (["2024-03-31"], None, []),
+        (["case-7", 81], "case-8", []),
+        ([5], 10**20 + 1, []),
+    ],
+)
+def test_filter_notice_names_the_cause(shard, values, condition, expected_codes):
+    for index, value in enumerate(values):
+        shard.put_text(metadata={"amount": 1, "field": value}, document_id=str(index))
+    notices = list_filter_notices(shard, {"metadata.field": condition, "amount": {"eq": 1, "lt": 2}})
+    assert [notice.code for notice in notices] == expected_codes
+    assert all("At north" in notice.detail and "'field'" in notice.detail for notice in notices)
+
+
+def test_deleted_rows_cause_no_notice(shard):
+    shard.put_text(metadata={"kind": "Fraud"}, document_id="deleted")
+    shard.put_text(metadata={"other": 1}, document_id="live")
+    shard.run_jobs()
+    shard.delete_documents(["deleted"])
+    (notice,) = list_filter_notices(shard, {"kind": "fraud"}, ["north", "south"])
+    assert notice.code == "unknown_field" and notice.detail.startswith("At every searched site")
+    assert find_field_kinds(shard.terms.get_view(), shard.rows, NO_ROWS.clauses[0]) == 0
+    shard.delete_documents(["live"])
+    assert list_filter_notices(shard, {"kind": "fraud"}) == []
+
+
+@pytest.mark.parametrize(
+    ("query", "options", "expected_codes"),
+    [
+        ("cash or cheque, not NOTED - ORDER 5 * 3, e-mail -5", {}, []),
+        ("cash OR cheque", {}, ["operator_ignored"]),
+        ("deposits -mortgage", {}, ["operator_ignored"]),
+        ('deposits NOT "mortgage"', {}, ["operator_ignored", "quotes_ignored"]),
+        ('"DO NOT HONOR"', {"terms": ["DO NOT HONOR"]}, []),
+        ('he said it was "a gift"', {"terms": ["a gift"]}, ["phrase_required"]),
+        ('"cash" or "cheque"', {"terms": ["cash", "cheque"]}, ["phrase_required"]),
+        ("Kuznets*", {}, ["wildcard_ignored"]),
+        ("query", {"terms": ["Kuznets*"]}, ["wildcard_ignored"]),
+        ("query", {"min_coverage": 0.5}, ["min_coverage_ignored"]),
+        ("query", {"min_coverage": 0.9, "group_by": "case_id"}, []),
+    ],
+)
+def test_syntax_and_options_without_effect_get_a_notice(query, options, expected_codes):
+    assert [notice.code for notice in list_notices(SearchRequest(query, **options))] == expected_codes
+
+
+def test_grouping_notice_names_the_sites():
+    (notice,) = list_notices(SearchRequest("query", group_by="case_id"), ungrouped_sites=["south"])
+    assert notice.code == "not_grouped" and "at south" in notice.detail
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        '"Mohammed Al-Rashid" OR "Yevgeny Kuznetsov"',
+        '("cash" OR cheque)',
+        'deposits NOT "mortgage"',
+        "deposits AND NOT (\u201c mortgage \u201d)",
+        'deposits -"mortgage"',
+    ],
+)
+def test_required_phrase_beside_an_operator_is_refused(query):
+    with pytest.raises(InvalidRequestError, match="OR and NOT are not supported"):
+        create_selection(SearchRequest(query, terms=find_quoted_phrases(query)))
+
+
+@pytest.mark.parametrize(
+    "query", ['"DO NOT HONOR" AND "cash OR cheque"', 'paid FOR "rent" - "ORDER 5" ORDER']
+)
+def test_operator_inside_a_phrase_or_a_word_is_text(query):
+    assert len(create_selection(SearchRequest(query, terms=find_quoted_phrases(query))).phrases) == 2
