@@ -27,11 +27,6 @@ def split_text(text: str, chunk_size: int) -> list[str]:
     return chunks
 
 
-def get_chunk_id(row_id: str, index: int) -> str:
-    """The first chunk keeps the row's id, so references to it stay valid when the text grows."""
-    return f"{row_id}#{index + 1}" if index else row_id
-
-
 def _find_boundary(text: str, start: int, stop: int) -> int:
     for pattern in _BOUNDARIES:
         # The window is one character longer, so that a lookahead sees what follows the last position.

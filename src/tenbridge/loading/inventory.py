@@ -5,8 +5,6 @@ from collections.abc import Iterator
 from itertools import groupby
 from operator import itemgetter
 
-from tenbridge.loading.chunking import get_chunk_id
-
 _SCHEMA = """
 PRAGMA journal_mode = OFF;
 PRAGMA cache_size = -32768;
@@ -15,6 +13,11 @@ CREATE TABLE row_numbers (case_id TEXT PRIMARY KEY, number INTEGER NOT NULL) WIT
 CREATE TABLE excluded_cases (case_id TEXT PRIMARY KEY) WITHOUT ROWID;
 """
 _INSERT_BATCH_ROWS = 1_000
+
+
+def get_chunk_id(row_id: str, index: int) -> str:
+    """The first chunk keeps the row's id, so references to it stay valid when the text grows."""
+    return f"{row_id}#{index + 1}" if index else row_id
 
 
 class Inventory:

@@ -11,8 +11,9 @@ from pathlib import Path
 
 from tenbridge.client import Client
 from tenbridge.loading.checkpoints import Checkpoints
+from tenbridge.loading.documents import Item
 from tenbridge.loading.inventory import Inventory
-from tenbridge.loading.mapping import Item, RowMapper
+from tenbridge.loading.mapping import RowMapper
 from tenbridge.loading.options import LoadOptions
 from tenbridge.loading.rows import Rejection, Row, UnreadableRow
 from tenbridge.protocol.api import BulkResponse

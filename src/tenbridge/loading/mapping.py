@@ -8,16 +8,14 @@ from difflib import SequenceMatcher
 from functools import lru_cache, partial
 from typing import Any, TypeVar
 
-import msgspec
-
 from tenbridge.errors import InvalidRequestError
 from tenbridge.limits import MAX_ID_BYTES
-from tenbridge.loading.chunking import get_chunk_id, split_text
+from tenbridge.loading.documents import DocumentFactory, Item, encode_line
 from tenbridge.loading.inventory import Inventory
-from tenbridge.loading.options import CASE_FIELD, DEFAULT_CHUNK_SIZE, LoadOptions, normalize_name
+from tenbridge.loading.options import LoadOptions, normalize_name
 from tenbridge.loading.rows import Rejection, Row, UnreadableRow
 from tenbridge.loading.values import parse_boolean, parse_date, parse_number
-from tenbridge.protocol.api import DocumentLine, TrainingPairLine
+from tenbridge.protocol.api import TrainingPairLine
 
 T = TypeVar("T")
 
@@ -28,25 +26,14 @@ _FLAG_AFFIXES = re.compile(r"^(is|has)_?|_?(flag|ind|indicator|yn)$|\W")
 # One wrong, missing or transposed letter of "private" scores at least 0.85, and "pirate" 0.77.
 _MIN_NAME_SIMILARITY = 0.8
 
-_encode_json = msgspec.json.Encoder(decimal_format="number").encode
-
-
-class Item(msgspec.Struct, gc=False):
-    """One document or training pair, and the row that it came from."""
-
-    file: str
-    line: int
-    id: str
-    case_id: str | None
-    content: bytes
-
 
 class RowMapper:
-    """Records each row in `inventory`, from which old chunks are found once all rows are saved."""
+    """Records each row and each rejection in `inventory`."""
 
     def __init__(self, options: LoadOptions, inventory: Inventory) -> None:
         self._options = options
         self._inventory = inventory
+        self._factory = DocumentFactory(options, inventory)
         self._used_columns = {options.id_name, *options.text_names, options.case_name, options.private_name}
         self._parsers: dict[str, Callable[[str], object]] = {
             **dict.fromkeys(
@@ -71,41 +58,20 @@ class RowMapper:
             if options.training_pairs:
                 row_id = _require_value(_read_identifier(row.values, options.id_name), options.id_name)
                 pair = TrainingPairLine(self._read_text(row.values), row_id)
-                return [Item(row.file, row.line, row_id, None, _encode_json(pair))]
+                return [Item(row.file, row.line, row_id, None, encode_line(pair))]
             case_id = self._read_case_id(row.values)
             row_id = _read_identifier(row.values, options.id_name)
-            if row_id is None and case_id is not None and not (options.id_column or "id" in row.values):
-                row_id = self._derive_row_id(case_id)
-            row_id = _require_value(row_id, options.id_name)
-            chunk_size = options.chunk_size or (DEFAULT_CHUNK_SIZE if row.is_text_file else None)
-            case_id = case_id or (row_id if chunk_size else None)
-            return self._create_documents(row, row_id, case_id, chunk_size)
+            if case_id is None or options.id_column or "id" in row.values:
+                _require_value(row_id, options.id_name)
+            text, metadata = self._read_text(row.values), self._read_metadata(row.values)
+            private = self._read_private_flag(row.values)
+            return self._factory.create_items(row, row_id, case_id, text, metadata, private)
         except (ValueError, TypeError, RecursionError) as error:
             if case_id is not None:
                 self._inventory.exclude_case(case_id)
             elif not row.is_text_file:
                 self._inventory.has_unattributed_rejection = True
             return Rejection(row.file, row.line, row_id, InvalidRequestError.code, str(error))
-
-    def _derive_row_id(self, case_id: str) -> str:
-        if self._options.append:
-            raise ValueError("--append needs an id column: numbering the rows would overwrite earlier ones")
-        return f"{case_id}/{self._inventory.allocate_row_number(case_id)}"
-
-    def _create_documents(
-        self, row: Row, row_id: str, case_id: str | None, chunk_size: int | None
-    ) -> list[Item]:
-        text = self._read_text(row.values)
-        metadata = self._read_metadata(row.values)
-        if case_id is not None:
-            metadata[CASE_FIELD] = case_id
-        is_private = self._read_private_flag(row.values)
-        items = []
-        for index, chunk in enumerate(split_text(text, chunk_size) if chunk_size else [text]):
-            document = DocumentLine(get_chunk_id(row_id, index), chunk, metadata or None, is_private)
-            items.append(Item(row.file, row.line, document.id, case_id, _encode_json(document)))
-        self._inventory.add_row(row_id, case_id, len(items))
-        return items
 
     def _read_case_id(self, values: dict[str, Any]) -> str | None:
         case_id = _read_identifier(values, self._options.case_name)
