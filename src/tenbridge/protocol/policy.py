@@ -40,6 +40,8 @@ class StoredToken(Struct, frozen=True, kw_only=True):
     expires_at: float
     created_by: str
     is_revoked: bool = False
+    # Set until the site is reopened, if a revocation may have been lost.
+    is_suspended: bool = False
 
 
 class TokensReply(Struct, frozen=True):
