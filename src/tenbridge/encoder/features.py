@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tenbridge._native import features as native
+from tenbridge.encoder.normalization import normalize_unicode
 
 FASTEST_KERNEL = native.list_kernels()[0]
 
@@ -72,7 +73,7 @@ def normalize_text(text: str) -> str:
     if text.isascii():
         return text.lower()
     # Case folding can decompose a character, so the text is normalised again.
-    return unicodedata.normalize("NFKC", unicodedata.normalize("NFKC", text).casefold())
+    return normalize_unicode(normalize_unicode(text).casefold())
 
 
 def extract_features(texts: Sequence[str], bucket_count: int) -> SparseFeatures:
