@@ -67,8 +67,7 @@ AVX2 static void sum_rows_avx2(const Model *model, const Tokenizer *features, fl
 size_t find_kernels(Kernel kernels[MAX_KERNEL_COUNT]) {
     size_t count = 0;
 #ifdef __x86_64__
-    /* Every CPU with AVX2 and FMA also has F16C. */
-    if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma")) {
+    if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma") && __builtin_cpu_supports("f16c")) {
         kernels[count++] = (Kernel){"avx2", sum_rows_avx2};
     }
 #endif
