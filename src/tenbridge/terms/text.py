@@ -63,6 +63,16 @@ def hash_term(term: str) -> tuple[int, ...]:
     return tuple(native.hash_words(text, get_character_classes()))
 
 
+def count_term_words(term: Sequence[int]) -> int:
+    """Return the number of words in a result of `hash_term`."""
+    return len(term)
+
+
+def list_required_keys(terms: Sequence[Sequence[int]]) -> list[tuple[int, ...]]:
+    """Return sets of word keys. A document that contains all `terms` has a key of each set."""
+    return list(dict.fromkeys((word,) for term in terms for word in term))
+
+
 def contains_phrases(text: str, phrases: Sequence[Sequence[int]]) -> bool:
     words = array("Q", native.hash_words(normalize_text(text), get_character_classes())).tobytes()
     return all(array("Q", phrase).tobytes() in words for phrase in phrases)
