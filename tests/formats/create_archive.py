@@ -52,7 +52,7 @@ def write_logged_state(cluster):
 def wait_for_files(cluster):
     for name in cluster.list_names("node", content.OWNER):
         directory = get_data_directory(cluster, name)
-        for pattern in ("indexes/*/*.segment", "terms/shard-0/*.terms1", "terms/shard-1/*.terms1"):
+        for pattern in ("indexes/*/*.segment", "terms/shard-0/*.terms?", "terms/shard-1/*.terms?"):
             cluster.wait_until(lambda directory=directory, pattern=pattern: any(directory.glob(pattern)))
 
 

@@ -16,7 +16,7 @@ from tenbridge.errors import NotFoundError
 from tenbridge.index.segment import open_segment
 from tenbridge.registry.sqlite import SqliteRegistry
 from tenbridge.rollout.signing import Verifier
-from tenbridge.terms.segment import load_segment
+from tenbridge.terms.segment import FILE_SUFFIX, load_segment
 from tests.formats import content
 from tests.process.support import SCORE_TOLERANCE, SEARCH_TIMEOUT_MS, Gateway, count_embedded_rows
 from tests.support import LocalCluster
@@ -90,7 +90,14 @@ def test_index_files_are_opened_and_not_discarded(stored_directory):
     node_directory = stored_directory / "data" / f"{content.OWNER}-node-0"
     segments = [open_segment(path, True) for path in node_directory.glob("indexes/*/*.segment")]
     assert sum(sum(each.header.stored_counts.values()) for each in segments) >= LIVE_DOCUMENT_COUNT
-    assert sum(load_segment(path).stored_count for path in node_directory.glob("terms/*/*")) > 2_000
+
+
+def test_term_segments_are_built_again(cluster):
+    directory = cluster.directory / "data" / f"{content.OWNER}-node-0" / "terms"
+    pattern = f"*/*{FILE_SUFFIX}"
+    cluster.wait_until(lambda: len(list(directory.glob(pattern))) == content.TOPOLOGY["shards"])
+    assert sum(load_segment(path).stored_count for path in directory.glob(pattern)) > 2_000
+    assert not any(directory.glob("*/*.terms1"))
 
 
 def test_policy_tokens_and_access_requests_are_kept(cluster):

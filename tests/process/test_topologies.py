@@ -67,7 +67,7 @@ def test_only_replica_reuses_no_segment_after_losing_the_tail_of_its_log(tmp_pat
         put_texts(cluster, {"kept": "kept"})
         content = path.read_bytes()
         put_texts(cluster, {f"lost-{index}": "lost " * 20 for index in range(2_000)})
-        cluster.wait_until(lambda: list(directory.glob("terms/shard-0/*.terms1")))
+        cluster.wait_until(lambda: list(directory.glob("terms/shard-0/*.terms?")))
         cluster.wait_until(lambda: list(directory.glob("indexes/*/*.segment")))
         cluster.kill("site-00-node-0")
         path.write_bytes(content)

@@ -15,7 +15,7 @@ from tenbridge.index.bitmaps import count_set_bits
 from tenbridge.storage.rows import RowSnapshot
 
 # The number is the format version. Files of another version are deleted and built again.
-FILE_SUFFIX = ".terms1"
+FILE_SUFFIX = ".terms2"
 # Larger builds cost more per row (journal/term-index.md).
 MAX_BUILD_BYTES = 2 * 1024 * 1024
 
