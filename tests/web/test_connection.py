@@ -1,155 +1,253 @@
-"""Delayed reads, back pressure and disconnections on a real TLS listener."""
+"""Limits, timeouts and disconnections on a real TLS listener."""
 
 import asyncio
-import io
+import gc
+import logging
 import os
-import ssl
-from contextlib import asynccontextmanager
-from types import SimpleNamespace
 
-import aiohttp
 import pytest
-import uvloop
-from aiohttp import web
 
-from tenbridge.clock import read_clock
-from tenbridge.web.connection import DelayedReader
-from tenbridge.web.server import get_connection, start_https_server
+from tenbridge.web import protocol, server
+from tenbridge.web.parser import MAX_HEADER_BYTES, MAX_LINE_BYTES, RequestParser
 from tests.support.async_waiting import wait_until
-from tests.web.certificates import write_certificates
-
-DELAY_S = 0.5
+from tests.web.support import LARGE_BODY, SECRET, format_request, run_on_uvloop, start_server
 
 
-@asynccontextmanager
-async def start_server(directory):
-    """`/delayed` and `/blocked` delay their connection's next request, and `/prompt` does not."""
-    state = SimpleNamespace(delay_s=DELAY_S, started=asyncio.Event(), cancelled=asyncio.Event())
-    reader = DelayedReader(lambda: state.delay_s)
-
-    async def describe_request(request):
-        connection, now = get_connection(request), read_clock()
-        description = {"time": now, "age_s": now - connection.arrival_time, "delayed": connection.was_delayed}
-        if request.path != "/prompt":
-            connection.next_reader = reader
-        if request.path == "/blocked":
-            state.started.set()
-            try:
-                await asyncio.Event().wait()
-            finally:
-                state.cancelled.set()
-        return web.json_response(description)
-
-    async def echo_body(request):
-        await asyncio.sleep(0.1)
-        return web.Response(body=await request.read())
-
-    application = web.Application(client_max_size=1 << 26)
-    application.router.add_post("/echo", echo_body)
-    application.router.add_get("/{name}", describe_request)
-    files = write_certificates(directory)
-    server = await start_https_server(application, "127.0.0.1:0", files.certificate_file, files.key_file)
-    state.port = server.addresses[0][1]
-    state.client_context = ssl.create_default_context(cafile=files.ca_file)
-    connector = aiohttp.TCPConnector(ssl=state.client_context)
-    try:
-        async with aiohttp.ClientSession(f"https://127.0.0.1:{state.port}", connector=connector) as session:
-            yield session, state
-    finally:
-        await server.cleanup()
+@pytest.fixture
+def short_timeouts(monkeypatch):
+    monkeypatch.setattr(server, "CHECK_INTERVAL_S", 0.02)
+    monkeypatch.setattr(protocol, "STALL_TIMEOUT_S", 0.6)
 
 
-async def get_json(session, path, delay_s=0.0):
-    await asyncio.sleep(delay_s)
-    async with session.get(path) as response:
-        return await response.json()
+@pytest.fixture(autouse=True)
+def expect_empty_log(caplog):
+    yield
+    assert [record for record in caplog.get_records("call") if record.levelno >= logging.WARNING] == []
 
 
-def test_delayed_requests_are_read_together_and_keep_their_arrival_times(tmp_path):
-    async def run():
-        async with start_server(tmp_path) as (session, _):
-            replies = await asyncio.gather(get_json(session, "/delayed"), get_json(session, "/delayed"))
-            assert not any(reply["delayed"] for reply in replies)
-            first, second = await asyncio.gather(
-                get_json(session, "/delayed", 0.1), get_json(session, "/delayed", 0.1 + DELAY_S / 2)
-            )
-            assert first["delayed"]
-            assert second["delayed"]
-            assert second["time"] == pytest.approx(first["time"], abs=DELAY_S / 5)
-            assert first["age_s"] > 0.9 * DELAY_S
-            assert DELAY_S / 10 < second["age_s"] < first["age_s"] - DELAY_S / 5
-
-    uvloop.run(run())
+@run_on_uvloop
+async def test_disconnection_cancels_the_handler(tmp_path):
+    async with start_server(tmp_path) as state:
+        client = await state.open_client(format_request("GET", "/blocked"))
+        await wait_until(lambda: state.started_count)
+        assert not state.cancelled_count
+        client.writer.close()
+        await wait_until(lambda: state.cancelled_count)
 
 
-def test_only_the_request_after_a_delaying_route_is_delayed(tmp_path):
-    async def run():
-        async with start_server(tmp_path) as (session, state):
-            paths = ["/delayed", "/prompt", "/prompt", "/delayed"]
-            assert [(await get_json(session, path))["delayed"] for path in paths] == [0, 1, 0, 0]
-            state.delay_s = 0
-            assert not (await get_json(session, "/delayed"))["delayed"]
-
-    uvloop.run(run())
-
-
-def test_a_large_body_on_a_delayed_connection_waits_once(tmp_path):
-    async def run():
-        async with start_server(tmp_path) as (session, _):
-            await get_json(session, "/delayed")
-            body = os.urandom(16 << 20)
-            async with (
-                asyncio.timeout(20 * DELAY_S),
-                session.post("/echo", data=io.BytesIO(body)) as response,
-            ):
-                assert await response.read() == body
-
-    uvloop.run(run())
-
-
-def test_a_disconnection_cancels_the_handler_of_a_delayed_connection(tmp_path):
-    async def run():
-        async with start_server(tmp_path) as (session, state), asyncio.timeout(20):
-            await get_json(session, "/delayed")
-            request = asyncio.create_task(get_json(session, "/blocked"))
-            await state.started.wait()
-            assert not state.cancelled.is_set()
-            request.cancel()
-            await state.cancelled.wait()
-
-    uvloop.run(run())
-
-
-def test_a_plaintext_client_is_disconnected_without_a_response(tmp_path):
-    async def run():
-        async with start_server(tmp_path) as (session, state), asyncio.timeout(20):
-            reader, writer = await asyncio.open_connection("127.0.0.1", state.port)
-            writer.write(b"GET /prompt HTTP/1.1\r\nHost: localhost\r\n\r\n")
-            assert b"HTTP" not in await reader.read()
-            writer.close()
-            assert not (await get_json(session, "/prompt"))["delayed"]
-
-    uvloop.run(run())
+@run_on_uvloop
+async def test_plaintext_client_is_disconnected_without_a_response(tmp_path):
+    async with start_server(tmp_path) as state:
+        client = await state.open_client(format_request("GET", "/livez"), uses_tls=False)
+        assert b"HTTP" not in await client.read_until_closed()
+        assert (await (await state.open_client()).send_request("GET", "/livez")).status == 200
+        assert len(state.server._connections) == 1
 
 
 @pytest.mark.parametrize("ending", ["close", "abort"])
-def test_pipelined_and_abandoned_requests_leave_no_descriptor_open(tmp_path, ending):
-    request = b"GET /delayed HTTP/1.1\r\nHost: localhost\r\n\r\n"
-
+@run_on_uvloop
+async def test_pipelined_and_abandoned_requests_leave_no_descriptor_or_buffer(tmp_path, ending):
     async def run_client(state):
-        reader, writer = await asyncio.open_connection("127.0.0.1", state.port, ssl=state.client_context)
-        for request_count in (1, 3):
-            writer.write(request * request_count)
-            for _ in range(request_count):
-                assert (await reader.readuntil(b"}")).startswith(b"HTTP/1.1 200")
-        writer.write(request)
-        getattr(writer.transport, ending)()
+        client = await state.open_client()
+        for request_count in (1, 3, 200):
+            bodies = [b"%d" % index for index in range(request_count)]
+            client.writer.write(b"".join(format_request("POST", "/echo", body) for body in bodies))
+            assert [(await client.read_response()).body for _ in bodies] == bodies
+        client.writer.write(format_request("GET", "/livez")[:-2])
+        getattr(client.writer.transport, ending)()
 
-    async def run():
-        async with start_server(tmp_path) as (_, state), asyncio.timeout(20):
-            state.delay_s = 0.02
+    async with start_server(tmp_path) as state:
+        gc.collect()
+        gc.disable()
+        try:
             descriptor_count = len(os.listdir("/proc/self/fd"))
             await asyncio.gather(*(run_client(state) for _ in range(20)))
             await wait_until(lambda: len(os.listdir("/proc/self/fd")) <= descriptor_count)
+            await wait_until(lambda: RequestParser not in map(type, gc.get_objects()))
+        finally:
+            gc.enable()
 
-    uvloop.run(run())
+
+@run_on_uvloop
+async def test_headers_have_a_total_limit(tmp_path):
+    value = "x" * (MAX_LINE_BYTES - 100)
+    async with start_server(tmp_path) as state:
+        client = await state.open_client()
+        for _ in range(3):
+            assert (await client.send_request("GET", "/livez", First=value)).status == 200
+        request = format_request("GET", "/livez", First=value, Second=value)
+        for data in (request, request[:-2]):
+            response = await (await state.open_client(data)).read_response()
+            assert response.status == 431
+            assert str(MAX_HEADER_BYTES) in response.problem["detail"]
+
+
+@pytest.mark.parametrize(
+    "data",
+    [
+        format_request("GET", "/livez", **{f"Field{index}": "x" * 60_000 for index in range(100)})[:-2],
+        format_request("GET", "/livez", Field="x" * 60_000) * 100,
+    ],
+    ids=["one request", "many requests"],
+)
+@run_on_uvloop
+async def test_input_behind_a_running_request_is_not_buffered(tmp_path, monkeypatch, data):
+    sizes, feed_data = [], RequestParser.feed_data
+    monkeypatch.setattr(
+        RequestParser, "feed_data", lambda self, data: sizes.append(len(data)) or feed_data(self, data)
+    )
+    async with start_server(tmp_path) as state:
+        client = await state.open_client(format_request("GET", "/blocked"))
+        await wait_until(lambda: state.started_count)
+        client.writer.write(data)
+        other_client = await state.open_client()
+        for _ in range(100):
+            await other_client.send_request("GET", "/livez")
+        assert sum(sizes) < 1024 * 1024
+
+
+@pytest.mark.parametrize(
+    "data",
+    [
+        format_request("GET", "/livez", Authorization=f"Bearer {SECRET}\r"),
+        format_request("GET", "/livez", Authorization=f"Bearer {SECRET}" + "x" * MAX_LINE_BYTES),
+        format_request("GET", f"/{SECRET} with spaces"),
+        format_request("POST", "/echo", SECRET.encode(), Transfer_Encoding="chunked"),
+        format_request("POST", "/echo", f"é{SECRET}".encode(), Content_Length=1),
+    ],
+    ids=["carriage return", "long header", "URL", "chunk", "length"],
+)
+@run_on_uvloop
+async def test_malformed_request_is_neither_logged_nor_echoed(tmp_path, caplog, data):
+    caplog.set_level(logging.DEBUG)
+    async with start_server(tmp_path) as state:
+        response = await (await state.open_client(data)).read_response()
+    assert response.problem["status"] == 400
+    assert SECRET[3:20] not in caplog.text + response.body.decode()
+
+
+@run_on_uvloop
+async def test_malformed_chunk_fails_a_handler_that_awaits_the_body(tmp_path):
+    async with start_server(tmp_path) as state:
+        request = format_request("POST", "/write", b"1\r\na\r\n", Transfer_Encoding="chunked")
+        client = await state.open_client(request)
+        await wait_until(lambda: state.started_count)
+        client.writer.write(b"1\r\nb\r\nnot a size\r\n")
+        assert (await client.read_response()).status == 400
+        assert await client.read_until_closed() == b""
+
+
+@run_on_uvloop
+async def test_stalled_clients_time_out_but_idle_and_served_ones_do_not(tmp_path, short_timeouts):
+    async with start_server(tmp_path) as state:
+        idle, reused = await state.open_client(), await state.open_client()
+        for client in (idle, reused):
+            await client.send_request("GET", "/livez")
+        served = await state.open_client(format_request("GET", "/blocked"))
+        reused.writer.write(b"GET /liv")
+        silent_clients = [reused, await state.open_client(uses_tls=False), await state.open_client(b"G")]
+        uploads = [
+            await state.open_client(format_request("POST", "/echo", b"body")[:-2]),
+            await state.open_client(format_request("POST", "/write", Transfer_Encoding="chunked")),
+        ]
+        assert [(await client.read_response()).status for client in uploads] == [408, 408]
+        assert {await client.read_until_closed() for client in silent_clients + uploads} == {b""}
+        state.release.set()
+        assert (await served.read_response()).body == b"released"
+        assert (await idle.send_request("GET", "/livez")).status == 200
+
+
+@run_on_uvloop
+async def test_idle_connection_is_closed_also_before_its_first_request(tmp_path, monkeypatch):
+    monkeypatch.setattr(protocol, "KEEPALIVE_TIMEOUT_S", 0.1)
+    async with start_server(tmp_path) as state:
+        assert await (await state.open_client()).read_until_closed() == b""
+
+
+@pytest.mark.parametrize(
+    ("prefix", "step_bytes", "expected_start"),
+    [
+        (b"GET /livez HTTP/1.1\r\nField: ", 1, b""),
+        (format_request("POST", "/write", Content_Length=100), 1, b"HTTP/1.1 408"),
+        (
+            format_request(
+                "POST", "/write", Content_Length=100 * protocol.PROGRESS_BYTES, Connection="close"
+            ),
+            protocol.PROGRESS_BYTES,
+            b"HTTP/1.1 200",
+        ),
+    ],
+    ids=["headers", "slow body", "progressing body"],
+)
+@run_on_uvloop
+async def test_only_sufficient_progress_extends_the_timeout(tmp_path, prefix, step_bytes, expected_start):
+    async with start_server(tmp_path) as state:
+        client, other_client = await state.open_client(prefix), await state.open_client()
+        response = asyncio.create_task(client.read_until_closed())
+        for _ in range(100):
+            if not client.writer.is_closing():
+                client.writer.write(b"x" * step_bytes)
+            await other_client.send_request("GET", "/livez")
+            await state.server._check_connections()
+        assert (await response)[:12] == expected_start
+
+
+@run_on_uvloop
+async def test_client_that_does_not_read_is_disconnected(tmp_path, short_timeouts):
+    async with start_server(tmp_path) as state:
+        client = await state.open_client()
+        assert (await client.send_request("GET", "/large")).body == LARGE_BODY
+        client.writer.write(format_request("GET", "/large"))
+        await wait_until(lambda: not state.server._connections)
+        assert len(await client.read_until_closed()) < len(LARGE_BODY)
+
+
+@pytest.mark.parametrize(
+    ("data", "byte_count"),
+    [
+        (format_request("GET", "/large"), len(LARGE_BODY)),
+        (format_request("POST", "/echo", bytes(500_001))[:-1], 500_000),
+    ],
+    ids=["responses", "bodies"],
+)
+@run_on_uvloop
+async def test_buffers_of_stalled_clients_have_a_total_limit(tmp_path, monkeypatch, data, byte_count):
+    monkeypatch.setattr(server, "CHECK_INTERVAL_S", 0.02)
+    monkeypatch.setattr(server, "MAX_STALLED_BYTES", 2 * byte_count)
+    async with start_server(tmp_path) as state:
+        small_upload = await state.open_client(format_request("POST", "/echo", b"body")[:-1])
+        for _ in range(6):
+            await state.open_client(data)
+        await wait_until(lambda: len(state.server._connections) == 3)
+        small_upload.writer.write(b"y")
+        assert (await small_upload.read_response()).body == b"body"
+
+
+@run_on_uvloop
+async def test_connection_limit_evicts_silent_clients_but_no_running_request(tmp_path, monkeypatch):
+    monkeypatch.setattr(server, "MAX_CONNECTIONS", 3)
+    async with start_server(tmp_path) as state:
+        silent_clients = [await state.open_client(uses_tls=index % 2) for index in range(10)]
+        clients = []
+        for _ in range(3):
+            clients.append(await state.open_client(format_request("GET", "/blocked")))
+            await wait_until(lambda: state.started_count == len(clients))
+        assert {await client.read_until_closed() for client in silent_clients} == {b""}
+        with pytest.raises(ConnectionError):
+            await state.open_client()
+        state.release.set()
+        assert [(await client.read_response()).body for client in clients] == [b"released"] * 3
+
+
+@run_on_uvloop
+async def test_draining_finishes_running_requests_and_closes_their_connections(tmp_path):
+    async with start_server(tmp_path) as state:
+        client = await state.open_client(format_request("GET", "/blocked"))
+        await wait_until(lambda: state.started_count)
+        draining = asyncio.create_task(state.server.drain_requests())
+        await asyncio.sleep(0)
+        assert state.server.addresses == []
+        state.release.set()
+        response = await client.read_response()
+        assert (response.body, "Connection: close" in response.headers) == (b"released", True)
+        await draining

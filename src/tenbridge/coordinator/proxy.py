@@ -10,9 +10,10 @@ from tenbridge.config import Consortium
 from tenbridge.errors import UnavailableError
 from tenbridge.limits import TRANSFER_CHUNK_BYTES
 from tenbridge.registry.leadership import POLL_INTERVAL_S, Election
+from tenbridge.web.bodies import send_continue
 
 FORWARDED_HEADER = "Tenbridge-Forwarded"
-REQUEST_HEADERS = ("Authorization", "Content-Type", "Idempotency-Key")
+REQUEST_HEADERS = ("Authorization", "Content-Type", "Content-Encoding", "Idempotency-Key")
 RESPONSE_HEADERS = ("Content-Type", "Content-Length", "Retry-After", "WWW-Authenticate")
 CONNECT_TIMEOUT_S = 2.0
 READ_TIMEOUT_S = 300.0
@@ -30,6 +31,7 @@ class LeaderProxy:
     async def forward_request(self, request: web.Request, leader: str) -> web.StreamResponse:
         if FORWARDED_HEADER in request.headers or leader not in self._urls:
             raise UnavailableError(f"leadership is moving to coordinator={leader}")
+        await send_continue(request)
         async with await self._send_request(request, leader) as upstream:
             headers = {name: upstream.headers[name] for name in RESPONSE_HEADERS if name in upstream.headers}
             response = web.StreamResponse(status=upstream.status, headers=headers)

@@ -10,9 +10,9 @@ from dataclasses import dataclass
 import msgspec
 from aiohttp import web
 
-from tenbridge.errors import InvalidRequestError, OverloadedError
+from tenbridge.errors import OverloadedError
 from tenbridge.limits import MAX_BODY_BYTES
-from tenbridge.web.routes import read_body
+from tenbridge.web.bodies import read_body
 
 # Small writes have their own budget, so that a delete never queues behind bulk loads.
 MAX_SMALL_BODY_BYTES = 1024 * 1024
@@ -21,7 +21,6 @@ LARGE_BUDGET_BYTES = 4 * MAX_BODY_BYTES
 REQUEST_OVERHEAD_BYTES = 8 * 1024
 MAX_WAITING_REQUESTS = 256
 MAX_WAIT_S = 10.0
-READ_TIMEOUT_S = 300.0
 _KEY_BYTES = 16
 
 
@@ -73,35 +72,34 @@ class WriteAdmission:
         self._large_budget = ByteBudget(LARGE_BUDGET_BYTES)
 
     @asynccontextmanager
-    async def read_request(self, request: web.Request, path: str) -> AsyncIterator[WriteRequest]:
+    async def read_request(
+        self, request: web.Request, path: str, max_bytes: int = MAX_BODY_BYTES
+    ) -> AsyncIterator[WriteRequest]:
         """Read the body, whose bytes count against a budget until the block ends."""
-        size = _bound_body_size(request)
-        budget = self._small_budget if size <= MAX_SMALL_BODY_BYTES else self._large_budget
-        reserved_bytes = size + REQUEST_OVERHEAD_BYTES
-        await budget.acquire_bytes(reserved_bytes)
+        large_bytes = small_bytes = 0
+
+        async def reserve_large_body(byte_count: int) -> None:
+            # Bodies that reserved their bytes in several steps could deadlock.
+            nonlocal large_bytes
+            if byte_count > MAX_SMALL_BODY_BYTES and not large_bytes:
+                is_final = request.content_length is not None and "Content-Encoding" not in request.headers
+                size = byte_count if is_final else max_bytes
+                await self._large_budget.acquire_bytes(size)
+                large_bytes = size
+
         try:
-            try:
-                async with asyncio.timeout(READ_TIMEOUT_S):
-                    body = await read_body(request)
-            except TimeoutError as error:
-                raise InvalidRequestError(f"the body did not arrive within {READ_TIMEOUT_S:g} s") from error
-            budget.release_bytes(size - len(body))
-            reserved_bytes -= size - len(body)
-            if len(body) > MAX_SMALL_BODY_BYTES:
+            body = await read_body(request, max_bytes, reserve_large_body)
+            if large_bytes:
+                self._large_budget.release_bytes(large_bytes - len(body))
+                large_bytes = len(body)
                 body_hash = await asyncio.to_thread(hashlib.sha256, body)
             else:
+                await self._small_budget.acquire_bytes(len(body) + REQUEST_OVERHEAD_BYTES)
+                small_bytes = len(body) + REQUEST_OVERHEAD_BYTES
                 body_hash = hashlib.sha256(body)
             client_key = request.headers.get("Idempotency-Key", "").encode(errors="surrogateescape")
             parts = (client_key or secrets.token_bytes(_KEY_BYTES), request.method, path, body_hash.digest())
             yield WriteRequest(body, hashlib.sha256(msgspec.msgpack.encode(parts)).digest())
         finally:
-            budget.release_bytes(reserved_bytes)
-
-
-def _bound_body_size(request: web.Request) -> int:
-    if not request.body_exists:
-        return 0
-    if request.content_length is None or "Content-Encoding" in request.headers:
-        return MAX_BODY_BYTES
-    # `read_body` refuses a larger Content-Length without reading, and that refusal must not wait.
-    return request.content_length if request.content_length <= MAX_BODY_BYTES else 0
+            self._large_budget.release_bytes(large_bytes)
+            self._small_budget.release_bytes(small_bytes)

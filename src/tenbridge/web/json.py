@@ -12,6 +12,9 @@ from tenbridge.validation import describe_validation_error
 T = TypeVar("T")
 
 JSON_MEDIA_TYPE = "application/json"
+# Quoting the offending value needs a second, untyped decoding, which takes up to 30 times the body's memory.
+MAX_QUOTED_BODY_BYTES = 128 * 1024
+MAX_DETAIL_CHARACTERS = 500
 
 _encode_json = msgspec.json.Encoder().encode
 
@@ -27,6 +30,8 @@ def decode_json(body: bytes, target_type: type[T]) -> T:
         try:
             value: T = _get_decoder(target_type).decode(body)  # type: ignore[arg-type]
         except msgspec.ValidationError as error:
+            if len(body) > MAX_QUOTED_BODY_BYTES:
+                raise InvalidRequestError(str(error)[:MAX_DETAIL_CHARACTERS]) from error
             raise InvalidRequestError(describe_validation_error(error, msgspec.json.decode(body))) from error
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InvalidRequestError(f"invalid JSON: {error}") from error

@@ -12,7 +12,6 @@ from tenbridge.errors import (
     AuthenticationError,
     InvalidRequestError,
     NotFoundError,
-    RequestTooLargeError,
     TenbridgeError,
     UnavailableError,
 )
@@ -69,12 +68,6 @@ async def problem_middleware(request: web.Request, handler: Handler) -> web.Stre
         response = create_problem_response(MethodNotAllowedError(detail))
         response.headers["Allow"] = error.headers["Allow"]
         return response
-    except web.HTTPRequestEntityTooLarge:
-        detail = f"request body exceeds the limit of {request.client_max_size} bytes"
-        return create_problem_response(RequestTooLargeError(detail))
-    except web.RequestPayloadError:
-        detail = "request body does not match its Content-Length, Content-Encoding or Transfer-Encoding"
-        return create_problem_response(InvalidRequestError(detail))
     except (web.HTTPException, ConnectionResetError):
         raise
     except Exception as error:

@@ -1,6 +1,7 @@
 """Builds an application from routes: authorization, `/livez`, `/metrics` and `/openapi.json`."""
 
 from collections.abc import Sequence
+from dataclasses import replace
 from functools import cache
 from typing import Any
 
@@ -10,9 +11,9 @@ from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_l
 
 from tenbridge.audit.log import AuditLog
 from tenbridge.config import Principal
-from tenbridge.errors import PermissionDeniedError, RequestTooLargeError, TenbridgeError
-from tenbridge.limits import MAX_BODY_BYTES
+from tenbridge.errors import PermissionDeniedError, TenbridgeError
 from tenbridge.security.tokens import Authenticator, parse_authorization
+from tenbridge.web.bodies import defer_continue, read_body
 from tenbridge.web.json import create_json_response
 from tenbridge.web.openapi import create_openapi_document
 from tenbridge.web.problems import problem_middleware
@@ -43,20 +44,6 @@ def get_token(request: web.Request) -> Principal:
     return request[_TOKEN_KEY]
 
 
-async def read_body(request: web.Request, max_bytes: int = MAX_BODY_BYTES) -> bytes:
-    """Read the body. `max_bytes` is inclusive; a larger Content-Length is refused before anything is read."""
-    chunks: list[bytes] = []
-    declared_bytes = request.content_length or 0
-    received_bytes = 0
-    while max(declared_bytes, received_bytes) <= max_bytes:
-        chunk = await request.content.readany()
-        if not chunk:
-            return b"".join(chunks)
-        chunks.append(chunk)
-        received_bytes += len(chunk)
-    raise RequestTooLargeError(f"request body exceeds the limit of {max_bytes} bytes")
-
-
 def create_metrics_route(registry: CollectorRegistry) -> Route:
     async def get_metrics(request: web.Request) -> web.Response:
         return web.Response(body=generate_latest(registry), headers={"Content-Type": CONTENT_TYPE_LATEST})
@@ -82,11 +69,12 @@ def create_application(
         Route("GET", "/livez", get_liveness, "Succeeds while the process runs", ()),
         Route("GET", "/openapi.json", get_openapi_document, "This document", ()),
     ]
-    application = web.Application(middlewares=[problem_middleware], client_max_size=MAX_BODY_BYTES)
+    application = web.Application(middlewares=[problem_middleware])
     application.on_response_prepare.append(add_request_id_header)
-    for route in all_routes:
+    head_routes = [replace(route, method="HEAD") for route in all_routes if route.method == "GET"]
+    for route in all_routes + head_routes:
         handler = _require_role(route, authenticator, audit) if route.roles else route.handler
-        application.router.add_route(route.method, route.path, handler)
+        application.router.add_route(route.method, route.path, handler, expect_handler=defer_continue)
     return application
 
 

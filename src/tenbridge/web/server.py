@@ -1,94 +1,53 @@
-"""The HTTPS listener."""
+"""The HTTPS listener, and the limits that its connections share."""
 
 import asyncio
+import logging
+import socket
 import ssl
 from pathlib import Path
-from typing import cast
+from typing import Any, cast
 
-from aiohttp import web, web_fileresponse
-from aiohttp.typedefs import Handler
+from aiohttp import web
 
 from tenbridge.clock import read_clock
 from tenbridge.config import split_address
 from tenbridge.errors import ConfigurationError
-from tenbridge.web.connection import ClientConnection
+from tenbridge.service import TaskSet
+from tenbridge.web.protocol import HttpProtocol
 
-KEEPALIVE_TIMEOUT_S = 300.0
+logger = logging.getLogger(__name__)
+
 DRAIN_TIMEOUT_S = 7.0
 # A busy client sends its next request within this time, and is then told to close its connection.
 DRAIN_IDLE_PERIOD_S = 0.25
 SHUTDOWN_TIMEOUT_S = 2.0
 CONNECTION_BACKLOG = 2048
-# The parser refuses a longer URL or header in plain text. Its default of 8,190 bytes is below the size of an
-# OIDC token with many groups.
-MAX_LINE_BYTES = 64 * 1024
-
-# Files must pass through `ClientConnection`, which encrypts them. AIOHTTP_NOSENDFILE sets this too.
-web_fileresponse.NOSENDFILE = True  # type: ignore[misc]
+MAX_CONNECTIONS = 4096
+CHECK_INTERVAL_S = 1.0
+# The limit on the buffers of all connections that made no progress between two checks.
+MAX_STALLED_BYTES = 128 * 1024 * 1024
 
 
-def get_connection(request: web.Request) -> ClientConnection:
-    if (transport := request.transport) is None:
-        raise ConnectionResetError("the client has disconnected")
-    return cast(ClientConnection, transport)
+class HttpsServer:
+    """A handler is cancelled when its client disconnects.
 
-
-class _TlsSite(web.BaseSite):
-    def __init__(self, server: "HttpsServer", address: str) -> None:
-        super().__init__(server, ssl_context=server.context)
-        self._context = server.context
-        self._address = address
-
-    @property
-    def name(self) -> str:
-        return f"https://{self._address}"
-
-    async def start(self) -> None:
-        await super().start()
-        create_protocol = cast(web.Server, self._runner.server)
-        self._server = await asyncio.get_running_loop().create_server(
-            lambda: ClientConnection(self._context, create_protocol()),
-            *split_address(self._address),
-            backlog=CONNECTION_BACKLOG,
-        )
-
-
-class HttpsServer(web.AppRunner):
-    """A handler is cancelled when its client disconnects. There is no access log: paths hold document ids."""
+    The server accepts sockets itself, because `create_server` reveals none before its TLS handshake ends.
+    """
 
     def __init__(self, application: web.Application) -> None:
-        super().__init__(
-            application,
-            access_log=None,
-            handler_cancellation=True,
-            keepalive_timeout=KEEPALIVE_TIMEOUT_S,
-            shutdown_timeout=SHUTDOWN_TIMEOUT_S,
-            max_line_size=MAX_LINE_BYTES,
-            max_field_size=MAX_LINE_BYTES,
-        )
         self.context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-        self._request_count = 0
-        self._is_draining = False
+        self._runner = web.AppRunner(
+            application, handler_cancellation=True, shutdown_timeout=SHUTDOWN_TIMEOUT_S
+        )
+        self._loop = asyncio.get_running_loop()
+        self._listeners: list[socket.socket] = []
+        # An insertion-ordered set, so that the oldest of equally stalled connections is evicted.
+        self._connections: dict[HttpProtocol, None] = {}
+        self._tasks = TaskSet()
 
-        @web.middleware
-        async def track_request(request: web.Request, handler: Handler) -> web.StreamResponse:
-            connection = get_connection(request)
-            connection.next_reader = None
-            if not request.content.is_eof():
-                connection.set_reader(None)
-            self._request_count += 1
-            try:
-                response = await handler(request)
-            finally:
-                self._request_count -= 1
-                # The timeout of a pipelined request starts here.
-                connection.arrival_time = read_clock()
-                connection.set_reader(connection.next_reader)
-            if self._is_draining:
-                response.force_close()
-            return response
-
-        application.middlewares.insert(0, track_request)
+    @property
+    def addresses(self) -> list[Any]:
+        return [listener.getsockname() for listener in self._listeners]
 
     def load_certificate(self, certificate_file: Path, key_file: Path) -> None:
         """Present this certificate to new connections."""
@@ -101,16 +60,86 @@ class HttpsServer(web.AppRunner):
                 f"cannot load certificate_file={certificate_file} with key_file={key_file}: {error}"
             ) from error
 
+    async def start_listening(self, address: str) -> None:
+        await self._runner.setup()
+        binding = await self._loop.create_server(
+            asyncio.Protocol, *split_address(address), start_serving=False
+        )
+        async with binding:
+            self._listeners = [bound_socket.dup() for bound_socket in binding.sockets]
+        for listener in self._listeners:
+            listener.setblocking(False)
+            listener.listen(CONNECTION_BACKLOG)
+            self._watch_listener(listener)
+        self._tasks.repeat(self._check_connections, CHECK_INTERVAL_S, "check HTTP connections")
+
     async def drain_requests(self) -> None:
         """Stop listening, and keep serving the open connections until they are idle."""
-        self._is_draining = True
-        for site in self.sites:
-            await site.stop()
+        self._stop_listening()
+        for connection in self._connections:
+            connection.is_draining = True
         deadline = read_clock() + DRAIN_TIMEOUT_S
-        while self.server is not None and self.server.connections and read_clock() < deadline:
+        while self._connections and read_clock() < deadline:
             await asyncio.sleep(DRAIN_IDLE_PERIOD_S)
-            if not self._request_count:
+            if not any(connection.is_handling_request for connection in self._connections):
                 return
+
+    async def cleanup(self) -> None:
+        self._stop_listening()
+        for connection in self._connections:
+            connection.cancel_handshake()
+        await self._tasks.close()
+        await self._runner.cleanup()
+
+    def _watch_listener(self, listener: socket.socket) -> None:
+        if listener in self._listeners:
+            self._loop.add_reader(listener, self._accept_connection, listener)
+
+    def _stop_listening(self) -> None:
+        for listener in self._listeners:
+            self._loop.remove_reader(listener)
+            listener.close()
+        self._listeners.clear()
+
+    def _accept_connection(self, listener: socket.socket) -> None:
+        try:
+            client_socket, _ = listener.accept()
+        except (BlockingIOError, ConnectionError):
+            return
+        except OSError as error:
+            # At the limit of open files, the listener stays readable.
+            logger.warning("cannot accept a connection: %s", error)
+            self._loop.remove_reader(listener)
+            self._loop.call_later(CHECK_INTERVAL_S, self._watch_listener, listener)
+            return
+        if len(self._connections) >= MAX_CONNECTIONS and not self._evict_connection():
+            client_socket.close()
+            return
+        connection = HttpProtocol(cast(web.Server, self._runner.server), self._remove_connection)
+        self._connections[connection] = None
+        connection.start_handshake(client_socket, self.context)
+
+    def _remove_connection(self, connection: HttpProtocol) -> None:
+        self._connections.pop(connection, None)
+
+    def _evict_connection(self) -> bool:
+        """Abort the connection that has waited longest for its client. Return False if none waits."""
+        candidates = [connection for connection in self._connections if connection.is_waiting_for_client]
+        if candidates:
+            max(candidates, key=lambda each: (each.stall_s, not each.is_handling_request)).abort_connection()
+        return bool(candidates)
+
+    async def _check_connections(self) -> None:
+        for connection in list(self._connections):
+            connection.check_progress(CHECK_INTERVAL_S)
+        stalled = [each for each in self._connections if each.stall_s and each.buffered_bytes]
+        total_bytes = 0
+        for connection in sorted(stalled, key=lambda each: each.buffered_bytes):
+            # One connection may exceed the limit, since a model upload can be larger than it.
+            is_over_limit = total_bytes >= MAX_STALLED_BYTES
+            total_bytes += connection.buffered_bytes
+            if is_over_limit:
+                connection.abort_connection()
 
 
 async def start_https_server(
@@ -119,9 +148,8 @@ async def start_https_server(
     """Listen on `address` until `cleanup` is called on the result."""
     server = HttpsServer(application)
     server.load_certificate(certificate_file, key_file)
-    await server.setup()
     try:
-        await _TlsSite(server, address).start()
+        await server.start_listening(address)
     except OSError as error:
         await server.cleanup()
         raise ConfigurationError(f"cannot listen on https_address={address!r}: {error}") from error

@@ -1,0 +1,171 @@
+"""aiohttp's protocol of one connection, extended to measure how long the server waits for the client."""
+
+import asyncio
+import io
+import socket
+import ssl
+from collections.abc import Awaitable, Callable
+from typing import cast
+
+from aiohttp import BytesIOPayload, web
+from aiohttp.http import HttpProcessingError
+from aiohttp.http_exceptions import LineTooLong
+
+from tenbridge.errors import InvalidRequestError, LimitExceededError, RequestTooLargeError
+from tenbridge.limits import TRANSFER_CHUNK_BYTES
+from tenbridge.web.parser import MAX_HEADER_BYTES, MAX_LINE_BYTES, HeaderLimitError, RequestParser
+from tenbridge.web.problems import create_problem_response
+
+# This also applies before the first request, since connection pools connect in advance.
+KEEPALIVE_TIMEOUT_S = 300.0
+# The time for the TLS handshake, for a request's headers, for each `PROGRESS_BYTES` of its body, and for
+# draining the write buffer.
+STALL_TIMEOUT_S = 30.0
+PROGRESS_BYTES = 16 * 1024
+MAX_PIPELINED_REQUESTS = 2
+
+
+class RequestTimeoutError(InvalidRequestError):
+    http_status = 408
+
+
+class HeadersTooLargeError(RequestTooLargeError):
+    http_status = 431
+
+
+class HttpProtocol(web.RequestHandler):
+    """`stall_s` is the time since the client's last progress. It is sampled, so a request sets no timer."""
+
+    def __init__(self, server: web.Server, on_close: Callable[["HttpProtocol"], None]) -> None:
+        super().__init__(
+            server,
+            loop=asyncio.get_running_loop(),
+            keepalive_timeout=KEEPALIVE_TIMEOUT_S,
+            # Paths hold document ids.
+            access_log=None,  # type: ignore[arg-type]
+        )
+        self._parser = self._request_parser = RequestParser(self)
+        self._max_msg_queue_size = MAX_PIPELINED_REQUESTS
+        self._msg_queue_resume_size = MAX_PIPELINED_REQUESTS - 1
+        self.stall_s = 0.0
+        self.is_draining = False
+        self._on_close = on_close
+        self._handshake: asyncio.Task[object] | None = None
+        # aiohttp resets `transport` when it starts to close it.
+        self._tls_transport: asyncio.Transport | None = None
+        self._response_bytes = 0
+        self._write_count = 0
+        self._progress: object = None
+
+    @property
+    def is_handling_request(self) -> bool:
+        return self._request_in_progress
+
+    @property
+    def is_waiting_for_client(self) -> bool:
+        return not self._request_in_progress or self.writing_paused or self._is_waiting_for_body
+
+    @property
+    def buffered_bytes(self) -> int:
+        """The size of the incomplete request and of the unsent response."""
+        parser = self._request_parser
+        body_bytes = 0 if parser.body.is_eof() else parser.body.total_bytes
+        return parser.header_bytes + body_bytes + (self._response_bytes if self.writing_paused else 0)
+
+    @property
+    def _is_waiting_for_body(self) -> bool:
+        return not (self._request_parser.body.is_eof() or self._messages or self._reading_paused)
+
+    def start_handshake(self, client_socket: socket.socket, context: ssl.SSLContext) -> None:
+        self._handshake = self._loop.create_task(
+            self._loop.connect_accepted_socket(lambda: self, client_socket, ssl=context)
+        )
+        self._handshake.add_done_callback(self._finish_handshake)
+
+    def check_progress(self, elapsed_s: float) -> None:
+        """Update `stall_s` by the time since the previous call, and enforce the timeouts."""
+        parser = self._request_parser
+        has_request = self._request_in_progress or parser.header_bytes > 0 or not parser.body.is_eof()
+        progress = (has_request, self._write_count, parser.body.total_bytes // PROGRESS_BYTES)
+        is_stalled = progress == self._progress and self.is_waiting_for_client
+        self.stall_s = self.stall_s + elapsed_s if is_stalled else 0.0
+        self._progress = progress
+        is_idle = self._tls_transport is not None and not has_request
+        if self.stall_s < STALL_TIMEOUT_S + (KEEPALIVE_TIMEOUT_S if is_idle else 0):
+            return
+        if self._is_waiting_for_body:
+            self.close()
+            detail = f"fewer than {PROGRESS_BYTES} bytes of the request body arrived in {STALL_TIMEOUT_S:g} s"
+            parser.fail_body(RequestTimeoutError(detail))
+        else:
+            self.abort_connection()
+
+    def cancel_handshake(self) -> None:
+        if self._handshake is not None:
+            self._handshake.cancel()
+
+    def abort_connection(self) -> None:
+        self._on_close(self)
+        if self._tls_transport is None:
+            self.cancel_handshake()
+        else:
+            self._tls_transport.abort()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._tls_transport = cast(asyncio.Transport, transport)
+        super().connection_made(transport)
+
+    def connection_lost(self, exc: BaseException | None) -> None:
+        self._on_close(self)
+        super().connection_lost(exc)
+        # These reference cycles would keep the buffers until a full garbage collection.
+        del self._tls_transport, self._request_parser
+
+    def finish_response(  # type: ignore[override]
+        self, request: web.BaseRequest, resp: web.StreamResponse, start_time: float | None
+    ) -> Awaitable[tuple[web.StreamResponse, bool]]:
+        self._write_count += 1
+        if self.is_draining or not request.content.is_eof() or request.content.exception():
+            resp.force_close()
+        self._response_bytes = 0
+        if isinstance(resp, web.Response) and isinstance(body := resp.body, bytes):
+            self._response_bytes = len(body)
+            if len(body) > TRANSFER_CHUNK_BYTES:
+                # A stream is sent in slices. One write would be encrypted at once, and bypass flow control.
+                resp.body = BytesIOPayload(io.BytesIO(body), disposition=None)
+        return super().finish_response(request, resp, start_time)
+
+    def resume_writing(self) -> None:
+        self._write_count += 1
+        super().resume_writing()
+
+    def handle_error(
+        self,
+        request: web.BaseRequest,
+        status: int = 500,
+        exc: BaseException | None = None,
+        message: str | None = None,
+    ) -> web.StreamResponse:
+        """A parser error quotes the request, which may hold a token, so it is neither logged nor echoed."""
+        if not isinstance(exc, HttpProcessingError):
+            return super().handle_error(request, status, exc, message)
+        # The traceback forms a reference cycle with the parser's buffers.
+        response = create_problem_response(_translate_parser_error(exc.with_traceback(None)))
+        response.force_close()
+        return response
+
+    def _finish_handshake(self, handshake: "asyncio.Task[object]") -> None:
+        self._handshake = None
+        if handshake.cancelled() or handshake.exception() is not None:
+            self._on_close(self)
+
+
+def _translate_parser_error(error: HttpProcessingError) -> InvalidRequestError:
+    if isinstance(error, HeaderLimitError):
+        return HeadersTooLargeError(f"the URL and the headers exceed the limit of {MAX_HEADER_BYTES} bytes")
+    if isinstance(error, LineTooLong):
+        return LimitExceededError(f"the URL or a header exceeds the limit of {MAX_LINE_BYTES} bytes")
+    return InvalidRequestError(
+        f"malformed HTTP request ({type(error).__name__}): check for control characters in the URL and the "
+        "headers, that Content-Length counts bytes, and that the body matches Transfer-Encoding"
+    )
