@@ -21,7 +21,9 @@ def browser():
         (pytest.fail if os.environ.get("CI") == "true" else pytest.skip)("chromium is not on PATH")
     expect.set_options(timeout=30_000)
     with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=executable)
+        yield playwright.chromium.launch(
+            executable_path=executable, ignore_default_args=["--disable-back-forward-cache"]
+        )
 
 
 @pytest.fixture

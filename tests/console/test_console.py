@@ -7,6 +7,7 @@ from playwright.sync_api import expect
 
 from tenbridge.cli.demo_data import create_site_data
 from tenbridge.errors import UnavailableError
+from tests.console.support import add_filter, click_button, submit_query
 from tests.support.commands import run_command
 
 MARKUP = '<img src="x"><b>bold</b>'
@@ -32,15 +33,6 @@ def stop_processes(cluster, names):
         yield
     finally:
         cluster.start()
-
-
-def submit_query(page, query):
-    page.get_by_label("Query").fill(query)
-    page.get_by_label("Query").press("Enter")
-
-
-def click_button(page, name):
-    page.get_by_role("button", name=name, exact=True).first.click()
 
 
 def test_files_are_served_under_a_strict_policy(cluster):
@@ -86,13 +78,6 @@ def test_phrases_and_identifiers(open_console):
         "listitem"
     )
     expect(identifier_hits).to_contain_text(["secret-1"])
-
-
-def add_filter(page, field, comparison, value):
-    click_button(page, "Add filter")
-    page.get_by_label("Field").last.fill(field)
-    page.get_by_label("Comparison").last.select_option(label=comparison)
-    page.get_by_label("Value").last.fill(value)
 
 
 def test_filters_and_grouping(cluster, open_console):

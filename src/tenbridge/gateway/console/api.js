@@ -1,11 +1,8 @@
-// Calls the gateway. The token lasts as long as the browser tab and is never sent as a cookie.
+// Calls the gateway.
 
-const TOKEN_KEY = "tenbridge-token";
+import { getSessionId, getToken } from "./session.js";
+
 const TIMEOUT_MS = 30_000;
-
-export const getToken = () => sessionStorage.getItem(TOKEN_KEY);
-export const setToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
-export const clearToken = () => sessionStorage.removeItem(TOKEN_KEY);
 
 /** `problem` is the RFC 9457 body of the response. */
 export class ApiError extends Error {
@@ -15,9 +12,12 @@ export class ApiError extends Error {
   }
 }
 
-/** Send a GET, or a POST when there is a `body`. A refused token also dispatches "unauthenticated". */
+/**
+ * Send a GET, or a POST when there is a `body`. A refused token also dispatches "unauthenticated".
+ * A response that arrives after a sign-out is discarded, and the call fails.
+ */
 export async function callApi(path, { body, headers } = {}) {
-  const token = getToken();
+  const [token, sessionId] = [getToken(), getSessionId()];
   let response, content;
   try {
     response = await fetch(path, {
@@ -31,7 +31,9 @@ export async function callApi(path, { body, headers } = {}) {
   } catch {
     throw new ApiError({ code: "unreachable", detail: "The gateway did not answer." });
   }
-  if (response.status === 401 && token === getToken()) window.dispatchEvent(new Event("unauthenticated"));
+  if (token !== getToken() || sessionId !== getSessionId())
+    throw new ApiError({ code: "signed_out", detail: "You have signed out." });
+  if (response.status === 401) window.dispatchEvent(new Event("unauthenticated"));
   if (!response.ok) throw new ApiError(content);
   return content;
 }

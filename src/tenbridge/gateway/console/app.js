@@ -1,6 +1,6 @@
 // Sign-in and navigation.
 
-import { callApi, clearToken, getToken, setToken } from "./api.js";
+import { callApi } from "./api.js";
 import { createConsortiumPage } from "./consortium.js";
 import {
   createButton,
@@ -14,6 +14,7 @@ import {
 import { createInboxPage } from "./inbox.js";
 import { createRequestsPage } from "./requests.js";
 import { createSearchPage } from "./search.js";
+import { clearToken, endSession, getToken, setToken } from "./session.js";
 
 // The gateway enforces the roles. Here they only select the pages that are offered.
 const PAGES = [
@@ -55,20 +56,29 @@ async function startSession() {
     createText("b", identity.name),
     ` · ${identity.roles.join(", ")} at ${identity.site}`,
   );
-  setChildren(
-    account,
-    description,
-    createButton("Sign out", () => showSignIn()),
-  );
+  setChildren(account, description, createButton("Sign out", signOut));
   showPage();
+}
+
+function resumeSession() {
+  if (getToken()) startSession().catch((error) => showSignIn(error.message));
+  else showSignIn();
+}
+
+function signOut() {
+  endSession();
+  showSignIn();
+}
+
+function clearPage() {
+  identity = null;
+  for (const element of [main, navigation, account]) setChildren(element);
 }
 
 function showSignIn(message) {
   clearToken();
-  identity = null;
+  clearPage();
   keptPages.clear();
-  setChildren(navigation);
-  setChildren(account);
   const token = createElement("input", { type: "password", required: true, autocomplete: "off" });
   async function signIn() {
     if (!/^[!-~]+$/.test(token.value.trim())) throw new Error("A token has no spaces or accented letters.");
@@ -98,5 +108,7 @@ window.addEventListener(
   "unauthenticated",
   () => identity && showSignIn("Your token has expired or was revoked."),
 );
-if (getToken()) startSession().catch((error) => showSignIn(error.message));
-else showSignIn();
+window.addEventListener("storage", () => identity && !getToken() && showSignIn());
+// The back/forward cache restores a page as it was left, so it is left empty until the token is checked.
+window.addEventListener("pagehide", clearPage);
+window.addEventListener("pageshow", resumeSession);
