@@ -8,8 +8,10 @@ import typer
 from tenbridge.cli.connection import Connection, JsonFlag, add_connection_options
 from tenbridge.cli.input import read_lines
 from tenbridge.cli.output import print_json, print_table, print_text
-from tenbridge.cli.search_options import find_quoted_phrases, parse_filter
+from tenbridge.cli.search_options import parse_filter
 from tenbridge.errors import InsufficientCoverageError
+from tenbridge.limits import MAX_K
+from tenbridge.terms.syntax import find_quoted_phrases, remove_quotes
 
 if TYPE_CHECKING:
     from tenbridge.protocol.api import Hit, SearchResponse
@@ -26,6 +28,9 @@ FilterOption = Annotated[
 ]
 SitesOption = Annotated[list[str] | None, typer.Option("--only-site", help="Search only these sites.")]
 GroupFlag = Annotated[bool, typer.Option("--group-by-case", help="Show only the best hit of each case.")]
+IgnoreQuotesFlag = Annotated[
+    bool, typer.Option("--ignore-quotes", help="Do not require quoted phrases, as for a pasted text.")
+]
 
 
 @app.command("search")
@@ -45,10 +50,11 @@ def search_documents(
     conditions: FilterOption = None,
     sites: SitesOption = None,
     group_by_case: GroupFlag = False,
+    ignore_quotes: IgnoreQuotesFlag = False,
     as_json: JsonFlag = False,
 ) -> None:
     """Search all sites."""
-    text = " ".join(query)
+    text = " ".join(map(remove_quotes, query) if ignore_quotes else query)
     with connection.open_gateway("analyst") as client:
         try:
             response = client.search(
@@ -85,10 +91,13 @@ def search_batch(
     conditions: FilterOption = None,
     sites: SitesOption = None,
     group_by_case: GroupFlag = False,
+    ignore_quotes: IgnoreQuotesFlag = False,
     as_json: JsonFlag = False,
 ) -> None:
     """Run many searches. The exit status is 1 if any of them failed."""
-    queries = [line for line in read_lines(queries_file) if line.strip()]
+    queries = [
+        remove_quotes(line) if ignore_quotes else line for line in read_lines(queries_file) if line.strip()
+    ]
     with connection.open_gateway("analyst") as client:
         results = client.search_batch(
             [{"query": query, "terms": [*(terms or ()), *find_quoted_phrases(query)]} for query in queries],
@@ -111,11 +120,18 @@ def search_batch(
 
 
 def print_search_response(response: "SearchResponse") -> None:
-    if response.identifier_hits is not None:
-        print_text("Documents that contain the identifier:")
-        _print_hits(response.identifier_hits)
+    if response.identifier_hits:
+        _print_identifier_hits(response, response.identifier_hits)
         print_text("\nSimilar documents:")
-    _print_hits(response.hits)
+    if response.hits:
+        _print_hits(response.hits)
+    elif response.notices:
+        print_text("No hits as typed. See the notice below for a possible cause.")
+    else:
+        print_text("No hits at the sites that answered.")
+    if response.identifiers and not response.identifier_hits:
+        identifiers = " or ".join(response.identifiers)
+        print_text(f"None of the searched documents contains the identifier {identifiers}.")
     coverage = response.coverage
     unsearched_sites = {missing.site for missing in response.missing_sites}.union(response.withheld_sites)
     print_text(
@@ -126,6 +142,20 @@ def print_search_response(response: "SearchResponse") -> None:
         print_text(f"NOT SEARCHED: {missing.site} ({missing.reason})")
     for site in response.withheld_sites:
         print_text(f"NOT SEARCHED: {site} (it does not release a field of the filter)")
+    for notice in response.notices:
+        print_text(f"NOTICE: {notice.detail}")
+
+
+def _print_identifier_hits(response: "SearchResponse", hits: "list[Hit]") -> None:
+    """One site can fill the top k, so every holder is listed, with the options that show its documents."""
+    print_text(f"Documents that contain the identifier: {' or '.join(response.identifiers)}")
+    _print_hits(hits)
+    for holder in response.identifier_sites:
+        shown_count = sum(hit.site == holder.site for hit in hits)
+        line = f"HELD BY: {holder.site} (documents: {holder.document_count:,}, shown: {shown_count:,})"
+        if shown_count < holder.document_count:
+            line += f"; list them with --only-site {holder.site} -k {min(holder.document_count, MAX_K)}"
+        print_text(line)
 
 
 def _print_hits(hits: "list[Hit]") -> None:
@@ -133,10 +163,7 @@ def _print_hits(hits: "list[Hit]") -> None:
         (rank, f"{hit.score:.4f}", hit.site, hit.id, _describe_hit(hit))
         for rank, hit in enumerate(hits, start=1)
     ]
-    if rows:
-        print_table(("rank", "score", "site", "id", "text or released fields"), rows)
-    else:
-        print_text("No hits at the sites that answered.")
+    print_table(("rank", "score", "site", "id", "text or released fields"), rows)
 
 
 def _describe_hit(hit: "Hit") -> str | None:

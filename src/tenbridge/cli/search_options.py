@@ -1,4 +1,4 @@
-"""The search command's notation for phrases and filters."""
+"""The search command's notation for filters."""
 
 import re
 from collections.abc import Iterable, Sequence
@@ -10,14 +10,11 @@ from tenbridge.cli.output import print_diagnostic
 from tenbridge.errors import InvalidRequestError
 from tenbridge.loading.options import normalize_name
 
-_QUOTED_PHRASE = re.compile('["\u201c\u201e]([^"\u201c\u201d]*\\w[^"\u201c\u201d]*)["\u201c\u201d]')
+_AMBIGUOUS_NUMBER = re.compile(r"-?[1-9]\d{0,2}\.\d{3}", re.ASCII)
+_WHOLE_DECIMAL = re.compile(r"^(-?\d+)\.0+$", re.ASCII)
 # An unknown operator, such as `==` or `=>`, must not become the start of the value.
 _CONDITION = re.compile(r"([^<>=!]+)(>=|<=|>|<|=)([^<>=].*)", re.DOTALL)
 _BOUND_OPERATORS = {">=": "gte", ">": "gt", "<=": "lte", "<": "lt"}
-
-
-def find_quoted_phrases(query: str) -> list[str]:
-    return _QUOTED_PHRASE.findall(query)
 
 
 def parse_filter(conditions: Sequence[str], sites: Sequence[str]) -> dict[str, Any]:
@@ -57,8 +54,13 @@ def warn_about_field_names(names: Iterable[str]) -> None:
 
 
 def _parse_value(text: str) -> Any:
+    if _AMBIGUOUS_NUMBER.fullmatch(text):
+        print_diagnostic(
+            f"warning: {text} is read as {float(text):g}; if you mean {text.replace('.', '')}, omit the point"
+        )
     try:
-        value = msgspec.json.decode(text)
+        # An integer keeps all its digits, whereas a number with a fraction is rounded to a double.
+        value = msgspec.json.decode(_WHOLE_DECIMAL.sub(r"\1", text))
     except msgspec.DecodeError:
         return text
     return text if isinstance(value, dict | list) else value

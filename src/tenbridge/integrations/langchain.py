@@ -9,8 +9,11 @@ from langchain_core.retrievers import BaseRetriever
 from langchain_core.runnables import run_in_executor
 
 from tenbridge.client import AsyncClient, Client
-from tenbridge.errors import ConfigurationError, InsufficientCoverageError
+from tenbridge.errors import ConfigurationError, InsufficientCoverageError, InvalidRequestError
 from tenbridge.protocol.api import Hit, SearchResponse
+
+# With one of these notices, matching documents may have been excluded.
+_EXCLUSION_CODES = frozenset(("unknown_field", "type_mismatch", "other_spelling", "wildcard_ignored"))
 
 
 class TenbridgeRetriever(BaseRetriever):
@@ -56,17 +59,27 @@ def _convert_response(response: SearchResponse) -> list[Document]:
         "coverage": msgspec.to_builtins(response.coverage),
         "missing_sites": msgspec.to_builtins(response.missing_sites),
         "withheld_sites": response.withheld_sites,
+        "identifiers": response.identifiers,
+        "identifier_sites": msgspec.to_builtins(response.identifier_sites),
+        "notices": msgspec.to_builtins(response.notices),
     }
     documents: dict[tuple[str, str], Document] = {}
     for match, hits in (("identifier", response.identifier_hits or []), ("similarity", response.hits)):
         for hit in hits:
             documents.setdefault((hit.site, hit.id), _convert_hit(hit, {"match": match, **summary}))
-    unsearched_sites = [missing.site for missing in response.missing_sites] + response.withheld_sites
-    if not documents and unsearched_sites:
-        # An empty list has no metadata, so a chain would take it for "no match".
-        sites = ", ".join(unsearched_sites)
-        raise InsufficientCoverageError(f"no hits, but these sites were not searched: {sites}", **summary)
+    if not documents:
+        _check_empty_result(response, summary)
     return list(documents.values())
+
+
+def _check_empty_result(response: SearchResponse, summary: dict[str, Any]) -> None:
+    """An empty list has no metadata, so a chain takes it for "no match". Raise unless it means that."""
+    if sites := [missing.site for missing in response.missing_sites] + response.withheld_sites:
+        raise InsufficientCoverageError(
+            f"no hits, but these sites were not searched: {', '.join(sites)}", **summary
+        )
+    if details := [notice.detail for notice in response.notices if notice.code in _EXCLUSION_CODES]:
+        raise InvalidRequestError(f"no hits as typed: {' '.join(details)}", **summary)
 
 
 def _convert_hit(hit: Hit, summary: dict[str, Any]) -> Document:

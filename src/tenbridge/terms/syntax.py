@@ -7,6 +7,7 @@ from collections.abc import Collection
 from tenbridge.errors import InvalidRequestError
 
 _QUOTED = r'["\u201c\u201d\u201e]([^"\u201c\u201d\u201e]*+)["\u201c\u201d]'
+_QUOTE = re.compile(r'["\u201c\u201d\u201e]')
 _QUOTED_PHRASE = re.compile(_QUOTED)
 _PHRASE_WITH_OPERATORS = re.compile(
     rf"(?:(\bOR|\bNOT|(?<!\S)-(?!\s))[\s(]*+)?{_QUOTED}(?=[\s)]*+(OR)\b|)",
@@ -18,6 +19,10 @@ _LETTER_OR_DIGIT = re.compile(r"[^\W_]")
 
 def find_quoted_phrases(query: str) -> list[str]:
     return [phrase.strip() for phrase in _QUOTED_PHRASE.findall(query) if _LETTER_OR_DIGIT.search(phrase)]
+
+
+def remove_quotes(query: str) -> str:
+    return _QUOTE.sub("", query)
 
 
 def has_unquoted_words(query: str) -> bool:

@@ -4,6 +4,8 @@ import { createButton, createElement, createField, createText, setChildren } fro
 
 const OPERATOR_LABELS = { in: "is", gte: "at least", gt: "above", lte: "at most", lt: "below" };
 const JSON_SCALAR = /^(true|false|null|-?(0|[1-9]\d*)(\.\d+)?)$/;
+const AMBIGUOUS_NUMBER = /^-?[1-9]\d{0,2}\.\d{3}$/;
+const ZERO_FRACTION = /\.0+$/;
 const FIELD_LIST_ID = "field-names";
 
 export function createFilterControls() {
@@ -43,6 +45,15 @@ export function createFilterControls() {
       filter: buildFilter(conditions, sites.value.split(/[\s,;]+/).filter(Boolean)),
       group_by: groupByCase.checked ? "case_id" : undefined,
     }),
+    /** Return notices about spellings that the gateway cannot see, because it receives the parsed number. */
+    listNotices: () =>
+      [...conditions]
+        .map(({ value }) => value.value.trim())
+        .filter((text) => AMBIGUOUS_NUMBER.test(text))
+        .map((text) => ({
+          code: "ambiguous_number",
+          detail: `${text} was read as ${Number(text)}. If you mean ${text.replace(".", "")}, omit the point.`,
+        })),
     suggestFields(hits) {
       for (const hit of hits) Object.keys(hit.metadata).forEach((name) => fieldNames.add(name));
       setChildren(
@@ -71,14 +82,17 @@ function createCondition(onRemove) {
   return { row, field, operator, value };
 }
 
+/** `rawJSON` keeps all digits of a long account number, and the gateway does if it has no fraction. */
+const parseValue = (text) =>
+  JSON_SCALAR.test(text) ? (JSON.rawJSON ?? JSON.parse)(text.replace(ZERO_FRACTION, "")) : text;
+
 /** Several "is" conditions of one field are alternatives. */
 function buildFilter(conditions, siteNames) {
   const filter = siteNames.length ? { site: siteNames.map((name) => name.toLowerCase()) } : {};
   for (const { field, operator, value } of conditions) {
     const [name, text] = [field.value.trim(), value.value.trim()];
     const operands = (filter[`metadata.${name}`] ??= {});
-    // `rawJSON` keeps all digits of a long account number.
-    const scalar = JSON_SCALAR.test(text) ? (JSON.rawJSON ?? JSON.parse)(text) : text;
+    const scalar = parseValue(text);
     if (operator.value === "in") {
       // A text input does not tell the number 81 from the string "81", so both match.
       (operands.in ??= []).push(...new Set([scalar, text]));

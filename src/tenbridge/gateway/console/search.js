@@ -1,25 +1,15 @@
-// The search page. Every outcome states its coverage first, so "not searched" never reads as "no match".
+// The search form.
 
 import { callApi } from "./api.js";
-import {
-  createBadge,
-  createButton,
-  createElement,
-  createField,
-  createForm,
-  createMetadata,
-  createNotice,
-  createText,
-  openDialog,
-  setChildren,
-} from "./dom.js";
+import { createButton, createElement, createField, createText, setChildren } from "./dom.js";
 import { createFilterControls } from "./filters.js";
-import { createMissingList, formatCount } from "./format.js";
+import { createCoverage, createFailure, createResults } from "./results.js";
 
 // A person prefers a complete answer to a fast one.
 const SEARCH_TIMEOUT_MS = 5_000;
-const PREVIEW_LENGTH = 420;
+// Equal to the patterns in terms/syntax.py.
 const QUOTED_PHRASE = /["“”„]([^"“”„]*)["“”]/g;
+const QUOTE = /["“”„]/g;
 
 export function createSearchPage(identity) {
   const query = createElement("input", {
@@ -52,14 +42,24 @@ export function createSearchPage(identity) {
         purpose: purpose.value || undefined,
         timeout_ms: SEARCH_TIMEOUT_MS,
       };
+      const filterNotices = filters.listNotices();
       const response = await callApi("v1/search", { body });
       if (ownNumber !== searchNumber) return;
+      response.notices = [...filterNotices, ...(response.notices ?? [])];
+      const retry =
+        response.notices.some(({ code }) => code === "phrase_required") &&
+        createText("div", createButton("Ignore the quotes", searchWithoutQuotes));
       setChildren(summary, createCoverage(response, body));
-      setChildren(results, createResults(response, body, identity));
+      setChildren(results, retry, createResults(response, body, identity));
       filters.suggestFields([...(response.identifier_hits ?? []), ...response.hits]);
     } catch (error) {
       if (ownNumber === searchNumber) setChildren(summary, createFailure(error));
     }
+  }
+
+  function searchWithoutQuotes() {
+    query.value = query.value.replace(QUOTE, "");
+    form.requestSubmit();
   }
 
   const form = createElement(
@@ -78,134 +78,9 @@ export function createSearchPage(identity) {
   return createText("div.stack", form, summary, results);
 }
 
-function parseQuery(text) {
-  const terms = [...text.matchAll(QUOTED_PHRASE)].map((match) => match[1].trim()).filter(Boolean);
-  return { query: text.replace(QUOTED_PHRASE, "$1"), terms: terms.length ? terms : undefined };
-}
-
-/** A bank that withholds a field counts as covered, but none of its documents was compared. */
-const listUnsearchedSites = (response) => [
-  ...response.missing_sites,
-  ...(response.withheld_sites ?? []).map((site) => ({ site, reason: "withheld" })),
-];
-
-const getBankNoun = (request) => (request.filter?.site ? "selected bank" : "bank");
-
-function createCoverage(response, request) {
-  const { coverage, model_version: version, took_ms: duration } = response;
-  const missingSites = listUnsearchedSites(response);
-  const searchedCount = coverage.site_count - new Set(missingSites.map(({ site }) => site)).size;
-  const facts = createText("span.facts", `Model version ${version} · ${Math.round(duration)} ms`);
-  const banks = formatCount(coverage.site_count, getBankNoun(request));
-  if (!missingSites.length) return createNotice("good", `Searched ${searchedCount} of ${banks}`, facts);
-  const title = `Incomplete: searched ${searchedCount} of ${banks}`;
-  return createNotice("warning", title, facts, createNotSearched(missingSites));
-}
-
-const createNotSearched = (missingSites) => [
-  createText("p", "Not searched, and may hold matches:"),
-  createMissingList(missingSites),
-];
-
-function createFailure(error) {
-  const { coverage, missing_sites: missingSites } = error.problem ?? {};
-  const banks = coverage && `${coverage.covered_site_count} of ${formatCount(coverage.site_count, "bank")}`;
-  const cause = banks ? `Only ${banks} answered, which is below the consortium's minimum.` : error.message;
-  return createNotice(
-    "bad",
-    "The search was not completed. This does not mean that nothing matches.",
-    createText("p", cause),
-    missingSites?.length > 0 && createNotSearched(missingSites),
-  );
-}
-
-function createResults(response, request, identity) {
-  const missingNames = listUnsearchedSites(response)
-    .map(({ site }) => site)
-    .join(", ");
-  const noMatch = missingNames
-    ? `No match at the banks that were searched. Unknown for ${missingNames}: not searched.`
-    : `No match at any ${getBankNoun(request)}.`;
-  const createSection = (title, hits) =>
-    createElement(
-      "section",
-      { "aria-label": title },
-      createText("h2", title),
-      hits.length
-        ? createText(
-            "ol.card.list",
-            hits.map((hit) => createHit(hit, identity)),
-          )
-        : createText("p.card.empty", noMatch),
-    );
-  const phrases = request.terms?.map((term) => `“${term}”`).join(" and ");
-  const getKey = (hit) => `${hit.site}/${hit.id}`;
-  const shownKeys = new Set(response.identifier_hits?.map(getKey));
-  const otherHits = response.hits.filter((hit) => !shownKeys.has(getKey(hit)));
-  const title = `${shownKeys.size ? "Other" : "Most"} similar documents${phrases ? ` with ${phrases}` : ""}`;
-  return [
-    response.identifier_hits && createSection("Documents with this identifier", response.identifier_hits),
-    (otherHits.length > 0 || !shownKeys.size) && createSection(title, otherHits),
-  ];
-}
-
-function createHit(hit, identity) {
-  const isOwn = hit.site === identity.site;
-  const action = createElement("span.action");
-  const onRequested = () =>
-    setChildren(action, createElement("a", { href: "#requests" }, "Access requested"));
-  if (!isOwn)
-    setChildren(
-      action,
-      createButton("Request access", () => openRequestDialog(hit, onRequested)),
-    );
-  return createText(
-    "li",
-    createText(
-      "div.row",
-      createBadge(isOwn ? "info" : "neutral", isOwn ? `${hit.site} · your bank` : hit.site),
-      createText("bdi.name", hit.id),
-      createText("span.score", `score ${hit.score.toFixed(2)}`),
-      action,
-    ),
-    isOwn && createPreview(hit.text ?? ""),
-    createMetadata(hit.metadata),
-  );
-}
-
-function createPreview(text) {
-  const paragraph = createText("p.content", text);
-  if (text.length > PREVIEW_LENGTH) {
-    const showAll = createButton("Show all", () => setChildren(paragraph, text));
-    setChildren(paragraph, `${text.slice(0, PREVIEW_LENGTH)}… `, showAll);
-  }
-  return paragraph;
-}
-
-function openRequestDialog(hit, onRequested) {
-  const justification = createElement("textarea", { required: true, rows: 4, maxlength: 2000 });
-  // One key for the dialog: sending again after a timeout does not create a second request.
-  const headers = { "Idempotency-Key": crypto.randomUUID() };
-  openDialog("Request access", (close) => {
-    async function sendRequest() {
-      const body = { site: hit.site, id: hit.id, justification: justification.value };
-      await callApi("v1/access-requests", { body, headers });
-      close();
-      onRequested();
-    }
-    return createForm(
-      "The request was not confirmed",
-      sendRequest,
-      createText(
-        "p",
-        createText("b", hit.site),
-        " decides what to release of ",
-        createText("bdi.name", hit.id),
-        ".",
-      ),
-      createField("Justification", justification),
-      createText("p.muted", "That bank's approver sees your name and this text."),
-      createText("div.buttons", createButton("Cancel", close), createText("button.primary", "Send request")),
-    );
-  });
+/** The quotes stay in the query, from which the gateway derives its notices about phrases and operators. */
+function parseQuery(query) {
+  const phrases = [...query.matchAll(QUOTED_PHRASE)].map((match) => match[1].trim());
+  const terms = phrases.filter((phrase) => /[\p{L}\p{N}]/u.test(phrase));
+  return { query, terms: terms.length ? terms : undefined };
 }

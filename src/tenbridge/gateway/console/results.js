@@ -1,0 +1,122 @@
+// The outcome of a search. It states its coverage first, so "not searched" never reads as "no match".
+
+import { callApi } from "./api.js";
+import { createButton, createElement, createNotice, createText, setChildren } from "./dom.js";
+import { createMissingList, formatCount } from "./format.js";
+import { createHitList } from "./hits.js";
+
+const MAX_HIT_COUNT = 1_000;
+
+/** A bank that withholds a field counts as covered, but none of its documents was compared. */
+const listUnsearchedSites = (response) => [
+  ...response.missing_sites,
+  ...(response.withheld_sites ?? []).map((site) => ({ site, reason: "withheld" })),
+];
+
+const getBankNoun = (request) => (request.filter?.site ? "selected bank" : "bank");
+
+export function createCoverage(response, request) {
+  const { coverage, model_version: version, took_ms: duration } = response;
+  const missingSites = listUnsearchedSites(response);
+  const searchedCount = coverage.site_count - new Set(missingSites.map(({ site }) => site)).size;
+  const facts = createText("span.facts", `Model version ${version} · ${Math.round(duration)} ms`);
+  const banks = formatCount(coverage.site_count, getBankNoun(request));
+  const notices = (response.notices ?? []).map(({ detail }) => createText("p", detail));
+  const tone = notices.length ? "warning" : "good";
+  if (!missingSites.length) return createNotice(tone, `Searched ${searchedCount} of ${banks}`, facts, notices);
+  const title = `Incomplete: searched ${searchedCount} of ${banks}`;
+  return createNotice("warning", title, facts, createNotSearched(missingSites), notices);
+}
+
+const createNotSearched = (missingSites) => [
+  createText("p", "Not searched, and may hold matches:"),
+  createMissingList(missingSites),
+];
+
+export function createFailure(error) {
+  const { coverage, missing_sites: missingSites } = error.problem ?? {};
+  const banks = coverage && `${coverage.covered_site_count} of ${formatCount(coverage.site_count, "bank")}`;
+  const cause = banks ? `Only ${banks} answered, which is below the consortium's minimum.` : error.message;
+  return createNotice(
+    "bad",
+    "The search was not completed. This does not mean that nothing matches.",
+    createText("p", cause),
+    missingSites?.length > 0 && createNotSearched(missingSites),
+  );
+}
+
+export function createResults(response, request, identity) {
+  const { identifiers = [], identifier_hits: identifierHits = [] } = response;
+  const getKey = (hit) => `${hit.site}/${hit.id}`;
+  const shownKeys = new Set(identifierHits.map(getKey));
+  const otherHits = response.hits.filter((hit) => !shownKeys.has(getKey(hit)));
+  const phrases = request.terms?.map((term) => `“${term}”`).join(" and ");
+  const title = `${shownKeys.size ? "Other" : "Most"} similar documents${phrases ? ` with ${phrases}` : ""}`;
+  const similarHits = createHitsOrAbsence(otherHits, response, request, identity);
+  // A number in a sentence may be an amount, so its absence is not the answer to the query.
+  const hasOtherWords = countAlphanumerics(request.query) > countAlphanumerics(identifiers.join(""));
+  if (!response.identifier_hits || (hasOtherWords && !identifierHits.length)) {
+    const note = `None of the searched documents contains the identifier ${identifiers.join(" or ")}.`;
+    return createSection(title, identifiers.length > 0 && createText("p.muted", note), similarHits);
+  }
+  return [
+    createIdentifierSection(response, request, identity),
+    (otherHits.length > 0 || !shownKeys.size) && createSection(title, similarHits),
+  ];
+}
+
+const countAlphanumerics = (text) => text.replace(/[^\p{L}\p{N}]/gu, "").length;
+
+const createSection = (title, ...children) =>
+  createElement("section", { "aria-label": title }, createText("h2", title), createText("div.stack", children));
+
+const createHitsOrAbsence = (hits, response, request, identity) =>
+  hits.length ? createHitList(hits, identity) : createText("p.card.empty", describeAbsence(response, request));
+
+function describeAbsence(response, request) {
+  const missingNames = listUnsearchedSites(response).map(({ site }) => site);
+  const unknown = missingNames.length ? ` Unknown for ${missingNames.join(", ")}: not searched.` : "";
+  if (response.notices?.length) return `No hits as typed. See the notice above for a possible cause.${unknown}`;
+  if (unknown) return `No match at the banks that were searched.${unknown}`;
+  return `No match at any ${getBankNoun(request)}.`;
+}
+
+/** One bank can fill the top k, so every holder has a button that lists its own documents. */
+function createIdentifierSection(response, request, identity) {
+  const holders = response.identifier_sites ?? [];
+  const container = createElement("div");
+
+  function createListing(listedResponse, listedRequest) {
+    const { identifier_hits: hits, identifier_sites: sites = [] } = listedResponse;
+    const documentCount = sites.reduce((sum, site) => sum + site.document_count, 0);
+    const banks = sites.length === 1 ? sites[0].site : formatCount(sites.length, "bank");
+    const counts = `${hits.length.toLocaleString()} of ${formatCount(documentCount, "document")}`;
+    return [
+      hits.length > 0 && createText("p.muted", `Showing ${counts} at ${banks}.`),
+      createHitsOrAbsence(hits, listedResponse, listedRequest, identity),
+    ];
+  }
+
+  async function showHolder(site) {
+    // A response that arrives after another click fills an element that is no longer on the page.
+    const listing = createText("div.stack", createText("p.muted", "Searching…"));
+    setChildren(container, listing);
+    const body = { ...request, filter: { ...request.filter, site }, k: MAX_HIT_COUNT };
+    try {
+      setChildren(listing, createListing(await callApi("v1/search", { body }), body));
+    } catch (error) {
+      setChildren(listing, createFailure(error));
+    }
+  }
+
+  const createHolderButton = ({ site, document_count: documentCount }) =>
+    createButton(`${site}: ${formatCount(documentCount, "document")}`, () => showHolder(site));
+  setChildren(container, createText("div.stack", createListing(response, request)));
+  return createSection(
+    "Documents with this identifier",
+    createText("p.name", response.identifiers?.join(" or ")),
+    holders.length > 0 &&
+      createElement("div.toolbar", { role: "group", "aria-label": "Holders" }, holders.map(createHolderButton)),
+    container,
+  );
+}
