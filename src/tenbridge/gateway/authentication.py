@@ -44,6 +44,8 @@ class NamedTokens:
             raise AuthenticationError(
                 f"token={token.name!r} is {'revoked' if token.is_revoked else 'expired'}"
             )
+        if token.is_suspended:
+            raise AuthenticationError(f"token={token.name!r} is suspended until the site is reopened")
         return Principal(name=token.name, role=token.role)
 
     async def read_tokens(self) -> list[StoredToken]:
