@@ -1,11 +1,12 @@
 """OIDC tokens of a mock issuer on the loopback interface."""
 
 import asyncio
+import contextlib
 import json
 import ssl
 import threading
 import time
-from http.server import BaseHTTPRequestHandler, HTTPServer
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import jwt
 import msgspec
@@ -33,14 +34,12 @@ class MockIssuer:
         class Handler(BaseHTTPRequestHandler):
             def do_GET(self):
                 issuer.fetch_count += 1
-                self.send_response(issuer.status)
-                self.end_headers()
-                self.wfile.write(json.dumps({"keys": issuer.list_public_keys()}).encode())
+                issuer.send_reply(self)
 
         files = write_certificates(directory)
         context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
         context.load_cert_chain(files.certificate_file, files.key_file)
-        self.server = HTTPServer(("127.0.0.1", 0), Handler)
+        self.server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
         self.server.socket = context.wrap_socket(self.server.socket, server_side=True)
         url = f"https://127.0.0.1:{self.server.server_port}"
         self.config = OidcConfig(
@@ -51,6 +50,11 @@ class MockIssuer:
             role_claim="realm_access.roles",
             roles={"fraud-team": "analyst", "compliance": "auditor"},
         )
+
+    def send_reply(self, handler):
+        handler.send_response(self.status)
+        handler.end_headers()
+        handler.wfile.write(json.dumps({"keys": self.list_public_keys()}).encode())
 
     def list_public_keys(self):
         return [
@@ -152,6 +156,130 @@ def test_keys_outlast_an_issuer_outage_only_up_to_their_maximum_age(issuer, auth
     monkeypatch.setattr(oidc, "MAX_KEY_AGE_S", 0)
     with pytest.raises(UnavailableError):
         authenticate(secret)
+
+
+@pytest.fixture
+def advance_clock(monkeypatch):
+    offsets = []
+    monkeypatch.setattr(oidc, "read_clock", lambda: time.monotonic() + sum(offsets))
+    return offsets.append
+
+
+def sign_again(secret, key, algorithm, **header):
+    return jwt.encode(jwt.decode(secret, options={"verify_signature": False}), key, algorithm, header)
+
+
+def test_unknown_key_is_a_retryable_error_while_the_issuer_is_down(issuer, authenticate, advance_clock):
+    authenticate(issuer.issue_token())
+    issuer.keys["ES384"], issuer.status = ec.generate_private_key(ec.SECP384R1()), 500
+    advance_clock(10)
+    for _ in range(2):
+        with pytest.raises(UnavailableError):
+            authenticate(issuer.issue_token("ES384"))
+    issuer.status = 200
+    advance_clock(10)
+    assert authenticate(issuer.issue_token("ES384")).role == "analyst"
+
+
+@pytest.mark.parametrize("remaining_keys", [{}, {"ES384": ec.generate_private_key(ec.SECP384R1())}])
+def test_first_request_after_an_idle_period_cannot_use_a_withdrawn_key(
+    issuer, authenticate, advance_clock, remaining_keys
+):
+    secret = issuer.issue_token()
+    authenticate(secret)
+    issuer.keys = remaining_keys
+    advance_clock(oidc.KEY_REFRESH_S + 1)
+    with pytest.raises(AuthenticationError):
+        authenticate(secret)
+
+
+@pytest.mark.parametrize("claims", [{"nonce": "n"}, {"at_hash": "h"}, {"typ": "ID"}, {"token_use": "id"}])
+def test_id_token_is_refused(issuer, authenticate, claims):
+    with pytest.raises(AuthenticationError, match="ID token"):
+        authenticate(issuer.issue_token(**claims))
+    assert authenticate(issuer.issue_token(typ="Bearer", nonce="n")).role == "analyst"
+
+
+def authenticate_with_claim(issuer, role_claim, **claims):
+    verifier = oidc.OidcVerifier(msgspec.structs.replace(issuer.config, role_claim=role_claim))
+    return asyncio.run(verifier.authenticate(issuer.issue_token(**claims), ["analyst"]))
+
+
+@pytest.mark.parametrize("claims", [{"_claim_names": {"groups": "src1"}}, {"hasgroups": True}])
+def test_group_overage_is_named(issuer, claims):
+    with pytest.raises(PermissionDeniedError, match="overage"):
+        authenticate_with_claim(issuer, "groups", **claims)
+
+
+def test_scopes_are_split_at_spaces_but_group_names_are_not(issuer):
+    for name in ("scp", "scope"):
+        assert authenticate_with_claim(issuer, name, **{name: "profile fraud-team"}).role == "analyst"
+    with pytest.raises(PermissionDeniedError):
+        authenticate_with_claim(issuer, "roles", roles="former fraud-team")
+
+
+@pytest.mark.parametrize("header", [{}, {"kid": "shared"}])
+def test_key_is_selected_by_algorithm_when_the_key_id_is_absent_or_shared(issuer, authenticate, header):
+    issuer.keys["RS256"] = issuer.keys["PS256"] = rsa.generate_private_key(65537, 2048)
+    public_keys = [key | {"kid": "shared"} for key in issuer.list_public_keys()[:2]]
+    issuer.list_public_keys = lambda: [{"kty": "RSA", "n": 1, "e": 1}, {"kty": "future"}, *public_keys]
+    for algorithm, key in issuer.keys.items():
+        assert authenticate(sign_again(issuer.issue_token(), key, algorithm, **header)).role == "analyst"
+    with pytest.raises(AuthenticationError):
+        authenticate(
+            sign_again(issuer.issue_token(), ec.generate_private_key(ec.SECP256R1()), "ES256", **header)
+        )
+
+
+@pytest.mark.parametrize("restriction", [{"alg": "RS256"}, {"use": "enc"}])
+def test_key_serves_only_its_stated_algorithm_and_use(issuer, authenticate, restriction):
+    issuer.keys["PS256"] = rsa.generate_private_key(65537, 2048)
+    ec_key, rsa_key = issuer.list_public_keys()
+    issuer.list_public_keys = lambda: [ec_key, rsa_key | restriction]
+    with pytest.raises(AuthenticationError):
+        authenticate(issuer.issue_token("PS256"))
+
+
+def test_redirect_is_followed_only_to_https(issuer, authenticate, advance_clock, caplog):
+    send_keys = issuer.send_reply
+
+    def send_redirect(handler):
+        if handler.path == "/moved":
+            return send_keys(handler)
+        handler.send_response(302)
+        handler.send_header("Location", f"{scheme}://127.0.0.1:{issuer.server.server_port}/moved")
+        handler.end_headers()
+
+    issuer.send_reply, scheme = send_redirect, "http"
+    with pytest.raises(UnavailableError):
+        authenticate(issuer.issue_token())
+    assert "scheme='http'" in caplog.text
+    scheme = "https"
+    advance_clock(10)
+    assert authenticate(issuer.issue_token()).role == "analyst"
+
+
+@pytest.mark.parametrize("reply", [b'Content-Length: 99\r\n\r\n{"keys"', b"\r\n<html>", b"\r\n[]"])
+def test_truncated_or_malformed_key_set_is_a_retryable_error(issuer, authenticate, reply):
+    issuer.send_reply = lambda handler: handler.wfile.write(b"HTTP/1.0 200 OK\r\n" + reply)
+    with pytest.raises(UnavailableError):
+        authenticate(issuer.issue_token())
+
+
+def test_fetch_timeout_covers_the_whole_reply(issuer, authenticate, monkeypatch):
+    send_keys = issuer.send_reply
+
+    def send_slowly(handler):
+        send_keys(handler)
+        with contextlib.suppress(OSError):
+            for _ in range(200):
+                handler.wfile.write(b" ")
+                time.sleep(0.05)
+
+    issuer.send_reply = send_slowly
+    monkeypatch.setattr(oidc, "FETCH_TIMEOUT_S", 0.5)
+    with pytest.raises(UnavailableError):
+        authenticate(issuer.issue_token())
 
 
 def test_gateway_accepts_and_audits_an_oidc_user(issuer, start_cluster):

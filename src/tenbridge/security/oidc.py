@@ -1,6 +1,7 @@
 """OpenID Connect bearer tokens, verified by PyJWT against the issuer's published keys."""
 
 import asyncio
+import contextlib
 import logging
 import math
 import ssl
@@ -8,7 +9,9 @@ import time
 from collections.abc import Collection
 from typing import Any, NamedTuple
 
+import aiohttp
 import jwt
+import msgspec
 
 from tenbridge.clock import read_clock
 from tenbridge.config import OidcConfig, Principal, TokenRole
@@ -17,15 +20,31 @@ from tenbridge.errors import AuthenticationError, ConfigurationError, Permission
 logger = logging.getLogger(__name__)
 
 # Asymmetric only: with a shared secret, whoever can verify a token can also forge one.
-ALGORITHMS = ("RS256", "RS384", "RS512", "PS256", "PS384", "PS512", "ES256", "ES384", "ES512", "EdDSA")
+# The values are a matching key's `kty` and `crv`.
+KEY_TYPES: dict[str, list[tuple[str, str | None]]] = {
+    **{name: [("RSA", None)] for name in ("RS256", "RS384", "RS512", "PS256", "PS384", "PS512")},
+    "ES256": [("EC", "P-256")],
+    "ES384": [("EC", "P-384")],
+    "ES512": [("EC", "P-521")],
+    "EdDSA": [("OKP", "Ed25519"), ("OKP", "Ed448")],
+}
 CLOCK_LEEWAY_S = 30
 FETCH_TIMEOUT_S = 3.0
+MAX_KEY_SET_BYTES = 1024 * 1024
 # Keys are fetched again after `KEY_REFRESH_S`, or for an unknown key id, but not more often than this.
 MIN_FETCH_INTERVAL_S = 5.0
 KEY_REFRESH_S = 300.0
+# A busy gateway starts the fetch this much earlier, so that no request waits for it.
+PREFETCH_S = 30.0
 # While the issuer is unreachable, its last keys stay in use this long.
 MAX_KEY_AGE_S = 3_600.0
 MAX_CACHED_TOKENS = 4_096
+
+_FETCH_FAILURE = "this gateway could not fetch the keys of the OIDC issuer"
+
+
+class _KeySet(msgspec.Struct):
+    keys: list[dict[str, Any]]
 
 
 class _VerifiedToken(NamedTuple):
@@ -48,59 +67,82 @@ class OidcVerifier:
         except OSError as error:
             raise ConfigurationError(f"oidc.ca_file={config.ca_file}: {error}") from error
         self._config = config
-        self._client = jwt.PyJWKClient(
-            config.jwks_url, cache_jwk_set=False, timeout=FETCH_TIMEOUT_S, ssl_context=context
-        )
-        self._keys: dict[str | None, jwt.PyJWK] = {}
-        self._key_time = self._fetch_time = -math.inf
+        self._context = context
+        self._keys: list[jwt.PyJWK] = []
+        self._key_time = self._fetch_time = self._failure_time = -math.inf
         self._fetch_task: asyncio.Task[None] | None = None
         # A signature check costs more than the rest of a search's HTTP handling.
         self._verified: dict[str, _VerifiedToken] = {}
 
     async def authenticate(self, secret: str, allowed_roles: Collection[str]) -> Principal:
-        key_age_s = read_clock() - self._key_time
-        if key_age_s > KEY_REFRESH_S:
-            self._start_fetch()
+        if read_clock() - self._key_time > KEY_REFRESH_S - PREFETCH_S:
+            await self._refresh_keys()
         token = self._verified.get(secret)
-        if token is None or time.time() >= token.expires_at or key_age_s > MAX_KEY_AGE_S:
+        if token is None or time.time() >= token.expires_at:
             token = await self._verify_token(secret)
             if len(self._verified) >= MAX_CACHED_TOKENS:
                 self._verified.clear()
             self._verified[secret] = token
-        if not token.roles:
-            raise PermissionDeniedError(f"no value of claim={self._config.role_claim!r} maps to a role")
         role = next((role for role in token.roles if role in allowed_roles), token.roles[0])
         return _OidcPrincipal(name=token.name, role=role, roles=token.roles)
+
+    async def _refresh_keys(self) -> None:
+        """Keys older than `KEY_REFRESH_S` are used only after a recent fetch has failed."""
+        fetch_task, now = self._start_fetch(), read_clock()
+        is_issuer_down = now - self._failure_time < MIN_FETCH_INTERVAL_S + FETCH_TIMEOUT_S
+        if now - self._key_time > (MAX_KEY_AGE_S if is_issuer_down else KEY_REFRESH_S):
+            await asyncio.shield(fetch_task)
+        if read_clock() - self._key_time > MAX_KEY_AGE_S:
+            raise UnavailableError(_FETCH_FAILURE)
 
     async def _verify_token(self, secret: str) -> _VerifiedToken:
         config = self._config
         try:
-            claims = jwt.decode(
-                secret,
-                await self._get_key(jwt.get_unverified_header(secret).get("kid")),
-                algorithms=ALGORITHMS,
-                audience=config.audience,
-                issuer=config.issuer,
-                leeway=CLOCK_LEEWAY_S,
-                options={"require": ["exp", config.name_claim]},
-            )
+            header = jwt.get_unverified_header(secret)
+            claims = self._decode_claims(secret, await self._find_keys(header))
         except (jwt.InvalidAudienceError, jwt.InvalidIssuerError) as error:
             expected = f"iss={config.issuer!r} and aud={config.audience!r}"
             raise AuthenticationError(f"the OIDC token is not valid: {error}; expected {expected}") from error
         except (jwt.PyJWTError, ValueError, RecursionError) as error:
             raise AuthenticationError(f"the OIDC token is not valid: {error}") from error
-        values = _read_claim(claims, config.role_claim)
-        roles = [role for value, role in config.roles.items() if value in values]
+        if _is_id_token(header, claims):
+            raise AuthenticationError("the OIDC token is an ID token; send an access token")
+        roles = _map_roles(claims, config)
         return _VerifiedToken(f"oidc:{claims[config.name_claim]}", roles, float(claims["exp"]))
 
-    async def _get_key(self, key_id: str | None) -> jwt.PyJWK:
-        if key_id not in self._keys or read_clock() - self._key_time > MAX_KEY_AGE_S:
+    def _decode_claims(self, secret: str, keys: list[jwt.PyJWK]) -> dict[str, Any]:
+        for key in keys:
+            with contextlib.suppress(jwt.InvalidSignatureError):
+                return jwt.decode(
+                    secret,
+                    key,
+                    algorithms=[key.algorithm_name],
+                    audience=self._config.audience,
+                    issuer=self._config.issuer,
+                    leeway=CLOCK_LEEWAY_S,
+                    options={"require": ["exp", self._config.name_claim]},
+                )
+        raise jwt.InvalidSignatureError("its signature matches no key of the issuer")
+
+    async def _find_keys(self, header: dict[str, Any]) -> list[jwt.PyJWK]:
+        """Return the keys for the header's `alg` and, if it has one, its `kid`."""
+
+        def select_keys() -> list[jwt.PyJWK]:
+            return [
+                key
+                for key in self._keys
+                if key.algorithm_name == header["alg"] and header.get("kid") in (None, key.key_id)
+            ]
+
+        if str(header.get("alg")) not in KEY_TYPES:
+            raise jwt.InvalidAlgorithmError(f"alg must be one of {', '.join(KEY_TYPES)}")
+        if not select_keys():
             await asyncio.shield(self._start_fetch())
-        if read_clock() - self._key_time > MAX_KEY_AGE_S:
-            raise UnavailableError("this gateway could not fetch the keys of the OIDC issuer")
-        if key_id not in self._keys:
-            raise AuthenticationError("the OIDC token names a key that its issuer does not publish")
-        return self._keys[key_id]
+        if keys := select_keys():
+            return keys
+        if self._failure_time > self._key_time:
+            raise UnavailableError(_FETCH_FAILURE)
+        raise AuthenticationError("the OIDC token names a key that its issuer does not publish")
 
     def _start_fetch(self) -> "asyncio.Task[None]":
         task = self._fetch_task
@@ -111,13 +153,73 @@ class OidcVerifier:
 
     async def _fetch_keys(self) -> None:
         try:
-            key_set = await asyncio.to_thread(self._client.get_jwk_set)
-        except (jwt.PyJWTError, ValueError, OSError) as error:
+            self._keys = _parse_keys(await self._download_key_set())
+        except (aiohttp.ClientError, OSError, ValueError, RecursionError, UnavailableError) as error:
             logger.warning("could not fetch jwks_url=%s: %s", self._config.jwks_url, error)
+            self._failure_time = read_clock()
             return
-        self._keys = {key.key_id: key for key in key_set.keys if key.public_key_use in (None, "sig")}
         self._key_time = read_clock()
         self._verified.clear()
+
+    async def _download_key_set(self) -> bytearray:
+        async with (
+            asyncio.timeout(FETCH_TIMEOUT_S),
+            aiohttp.ClientSession(trust_env=True, middlewares=[_require_https]) as session,
+            session.get(self._config.jwks_url, ssl=self._context) as response,
+        ):
+            if response.status != 200:
+                raise UnavailableError(f"the issuer answered with status={response.status}")
+            content = bytearray()
+            async for chunk in response.content.iter_any():
+                content += chunk
+                if len(content) > MAX_KEY_SET_BYTES:
+                    raise UnavailableError(f"the key set exceeds the limit of {MAX_KEY_SET_BYTES} bytes")
+            return content
+
+
+async def _require_https(
+    request: aiohttp.ClientRequest, send_request: aiohttp.ClientHandlerType
+) -> aiohttp.ClientResponse:
+    if request.url.scheme != "https":
+        raise UnavailableError(f"the issuer redirects to scheme={request.url.scheme!r}")
+    return await send_request(request)
+
+
+def _parse_keys(content: bytearray) -> list[jwt.PyJWK]:
+    """Return each signing key once per algorithm that it permits. Unusable keys are skipped (RFC 7517)."""
+    keys = []
+    for key in msgspec.json.decode(content, type=_KeySet).keys:
+        for algorithm, key_types in KEY_TYPES.items():
+            is_permitted = key.get("alg") in (None, algorithm) and key.get("use") in (None, "sig")
+            if is_permitted and (key.get("kty"), key.get("crv")) in key_types:
+                with contextlib.suppress(jwt.PyJWTError, ValueError, TypeError):
+                    keys.append(jwt.PyJWK(key, algorithm))
+    return keys
+
+
+def _is_id_token(header: dict[str, Any], claims: dict[str, Any]) -> bool:
+    """RFC 9068 states a token's type in the header, Keycloak in `typ`, and Cognito in `token_use`.
+
+    Tokens without a stated type are told apart by the claims that OpenID Connect defines for ID tokens.
+    """
+    values = (header.get("typ"), claims.get("typ"), claims.get("token_use"))
+    types = {str(value).lower().removeprefix("application/") for value in values}
+    if types & {"id", "id_token+jwt"}:
+        return True
+    has_id_claims = any(name in claims for name in ("nonce", "at_hash", "c_hash"))
+    return has_id_claims and not types & {"at+jwt", "bearer", "access"}
+
+
+def _map_roles(claims: dict[str, Any], config: OidcConfig) -> list[TokenRole]:
+    values = _read_claim(claims, config.role_claim)
+    if roles := [role for value, role in config.roles.items() if value in values]:
+        return roles
+    if any(_read_claim(claims, f"_claim_names.{config.role_claim}")) or f"has{config.role_claim}" in claims:
+        raise PermissionDeniedError(
+            f"the issuer omitted claim={config.role_claim!r} because the user has too many groups (group "
+            "overage); configure it to emit application roles, or only this application's groups"
+        )
+    raise PermissionDeniedError(f"no value of claim={config.role_claim!r} maps to a role")
 
 
 def _read_claim(claims: dict[str, Any], name: str) -> list[Any]:
@@ -125,4 +227,7 @@ def _read_claim(claims: dict[str, Any], name: str) -> list[Any]:
     value: Any = claims
     for key in [name] if name in claims else name.split("."):
         value = value.get(key) if isinstance(value, dict) else None
+    # Only scopes are separated by spaces (RFC 8693). A group's name may contain them.
+    if name in ("scope", "scp") and isinstance(value, str):
+        return value.split()
     return value if isinstance(value, list) else [value]
