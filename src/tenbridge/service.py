@@ -20,6 +20,7 @@ from tenbridge.machine_load import machine_load
 logger = logging.getLogger(__name__)
 
 MAINTENANCE_INTERVAL_S = 3.0
+GIL_SWITCH_INTERVAL_S = 0.0005
 TIMER_GRID_S = 0.25
 # The interval of a task whose every known cause sets its `wake_event`.
 FALLBACK_INTERVAL_S = 5.0
@@ -89,6 +90,8 @@ def run_service(name: str, serve: Callable[[asyncio.Event], Awaitable[None]]) ->
     signal.signal(signal.SIGHUP, lambda *_: logger.warning("ignored SIGHUP: the process is still starting"))
     _, max_open_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_open_files, max_open_files))
+    # The event loop waits this long for the GIL after each system call, while another thread runs Python.
+    sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
     # A full collection over the imported modules would pause the event loop for tens of milliseconds.
     gc.freeze()
     try:

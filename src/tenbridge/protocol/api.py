@@ -5,7 +5,7 @@ Requests refuse unknown fields. Responses ignore them, so that an older client w
 
 from typing import Annotated, Any, Literal
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, field
 
 from tenbridge.limits import MAX_BATCH_SEARCHES, MAX_CASE_IDS, MAX_K, MAX_TIMEOUT_MS
 from tenbridge.protocol.status import BuildProgress, ReplicaStatus
@@ -35,6 +35,7 @@ class SearchRequest(RequestBody, frozen=True):
     terms: list[str] | None = None
     filter: dict[str, Any] | None = None
     group_by: Literal["case_id"] | None = None
+    trace: bool = False
 
 
 class Hit(Struct, frozen=True, omit_defaults=True, gc=False):
@@ -74,6 +75,33 @@ class Notice(Struct, frozen=True, gc=False):
     detail: str
 
 
+class SiteTrace(Struct, frozen=True, gc=False):
+    """`took_ms` counts from the first request. `queue_delay_ms` is null for a site that did not answer."""
+
+    site: str
+    took_ms: float
+    attempt_count: int
+    round_trip_ms: float
+    queue_delay_ms: float | None
+
+
+class SearchTrace(Struct, frozen=True):
+    """The stages add up to the response's `took_ms`. `batch_ms` includes any earlier runs of the search."""
+
+    batch_ms: float
+    encode_ms: float
+    scatter_ms: float
+    merge_ms: float
+    respond_ms: float
+    rerun_count: int
+    sites: list[SiteTrace]
+
+
+def _create_list() -> list[Any]:
+    """A default that `omit_defaults` does not recognise, so that an empty list is encoded too."""
+    return []
+
+
 class SearchResponse(Struct, frozen=True, omit_defaults=True):
     """All hits are scored under `model_version`, and ordered by score descending, then site, then id.
 
@@ -90,9 +118,10 @@ class SearchResponse(Struct, frozen=True, omit_defaults=True):
     request_id: str = ""
     identifier_hits: list[Hit] | None = None
     withheld_sites: list[str] = []
-    identifiers: list[str] = []
-    identifier_sites: list[IdentifierSite] = []
+    identifiers: list[str] = field(default_factory=_create_list)
+    identifier_sites: list[IdentifierSite] = field(default_factory=_create_list)
     notices: list[Notice] = []
+    trace: SearchTrace | None = None
 
 
 class BatchSearchRequest(RequestBody, frozen=True):

@@ -51,8 +51,13 @@ class RolloutRecord(Struct, frozen=True, kw_only=True, tag=True):
         return (self.active,) if self.building is None else (self.active, self.building)
 
     @property
+    def confirmation_count(self) -> int:
+        """The number of sites that must confirm the version of every search (P5)."""
+        return self.required
+
+    @property
     def retirement_quorum(self) -> int:
-        return len(self.members) - self.required + 1 + self.retirement_margin
+        return len(self.members) - self.confirmation_count + 1 + self.retirement_margin
 
     def supersedes(self, other: "RolloutRecord | None") -> bool:
         """The active version is compared first, so no record can move it backward."""

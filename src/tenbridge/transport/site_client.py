@@ -3,6 +3,7 @@
 import asyncio
 import random
 from collections.abc import Sequence
+from contextlib import suppress
 
 import msgspec
 
@@ -31,6 +32,19 @@ class SiteClient:
         }
         self._leader_order = {shard: list(order) for shard, order in self._any_order.items()}
         self._site_order = random.sample(self.peers, len(self.peers))
+
+    async def call_all(
+        self, method: Method[RequestT, ReplyT], request: RequestT, timeout_s: float
+    ) -> dict[str, ReplyT]:
+        """Return the replies of the nodes that answer, by name."""
+        replies = {}
+
+        async def call_node(peer: Peer) -> None:
+            with suppress(TenbridgeError):
+                replies[peer.name] = await peer.call(method, request, timeout_s)
+
+        await asyncio.gather(*map(call_node, self.peers))
+        return replies
 
     async def call_any(
         self, method: Method[RequestT, ReplyT], request: RequestT, timeout_s: float, shard: int | None = None
