@@ -9,7 +9,7 @@ from tenbridge.protocol.api import SearchRequest
 from tenbridge.protocol.search import Selection
 from tenbridge.terms.conditions import Scalar, encode_bound_range, encode_value_ranges
 from tenbridge.terms.syntax import check_phrase_operators
-from tenbridge.terms.text import hash_term
+from tenbridge.terms.text import count_term_words, hash_term
 
 SITE_KEY = "site"
 METADATA_PREFIX = "metadata."
@@ -65,7 +65,7 @@ def _hash_terms(terms: list[str]) -> tuple[tuple[int, ...], ...]:
     if () in phrases:
         index = phrases.index(())
         raise InvalidRequestError(f"terms[{index}]={reprlib.repr(terms[index])} has no letter or digit")
-    if (word_count := sum(map(len, phrases))) > MAX_TERM_WORDS:
+    if (word_count := sum(map(count_term_words, phrases))) > MAX_TERM_WORDS:
         raise LimitExceededError(f"terms has {word_count} words, above the limit of {MAX_TERM_WORDS}")
     return phrases
 
