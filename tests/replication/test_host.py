@@ -174,8 +174,8 @@ def test_malformed_and_foreign_payloads_are_ignored(run_cluster):
         leader, follower, _ = await cluster.wait_for_roles()
         host = cluster.hosts[leader]
         host.receive(follower, b"\xc1")
-        host.receive(follower, encode_messages([Probe(99, 1, True, 0, 0)]))
-        host.receive("unknown-node", encode_messages([Probe(0, 1, True, 0, 0)]))
+        host.receive(follower, encode_messages([Probe(99, 1, True, 0, 0, 2.0)]))
+        host.receive("unknown-node", encode_messages([Probe(0, 1, True, 0, 0, 2.0)]))
         await cluster.check_payloads(await write_payloads(cluster, 1))
 
     run_cluster(scenario)

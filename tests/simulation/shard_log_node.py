@@ -64,6 +64,8 @@ class SimulatedNode:
         self.history = cluster.history
         self.clock = Clock(self.random)
         self.disk = Disk()
+        # Read at each start.
+        self.lease_duration_s = cluster.lease_duration_s
         self.core = None
         self.write_delay_s = 0.002
         self.apply_delay_s = 0.0
@@ -105,8 +107,7 @@ class SimulatedNode:
         stored = self.disk.load_log()
         if not stored.contains(applied):
             self.disk = replace(self.disk, base=applied, entries=())
-        lease_duration_s = self.cluster.lease_duration_s
-        timing = Timing(lease_duration_s, self.random.random())
+        timing = Timing(self.lease_duration_s, self.random.random())
         random = Random(self.random.getrandbits(64))
         self.core = ReplicaCore(
             self.cluster.group,
@@ -119,7 +120,7 @@ class SimulatedNode:
             random,
             self.read_clock(),
         )
-        self._monitor = ClockMonitor(lease_duration_s)
+        self._monitor = ClockMonitor(self.lease_duration_s)
         self._timer_deadline = NEVER
         self._is_applying = self._is_reading = False
         self._proposals = {}

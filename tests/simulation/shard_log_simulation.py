@@ -12,12 +12,14 @@ from tests.simulation.shard_log_cluster import SimulatedCluster
 from tests.simulation.shard_log_node import Disk
 
 FAULT_PERIOD_S = 20.0
-PROGRESS_TIMEOUT_S = 15.0
+PROGRESS_TIMEOUT_LEASES = 6
 MEMBER_COUNTS = (3, 3, 3, 3, 3, 3, 3, 5, 5, 1, 2, 4)
 
 
 class RandomWorkload:
     """Each seed enables its own subset of the faults, so that rare combinations recur within a run."""
+
+    max_lease_duration_s = 2.5
 
     def __init__(self, cluster):
         self.cluster = cluster
@@ -165,27 +167,29 @@ class RandomWorkload:
             node.start()
 
 
-def check_progress(cluster):
+def check_progress(cluster, timeout_s):
     """Without new traffic all replicas converge; then a barrier is acknowledged."""
-    cluster.run_until(cluster.has_converged, PROGRESS_TIMEOUT_S, step_s=0.1)
+    cluster.run_until(cluster.has_converged, timeout_s, step_s=0.1)
     old_index = len(cluster.history.entries)
 
     def has_acknowledged_barrier():
         cluster.submit_write(is_barrier=True)
         return cluster.history.barrier_index > old_index
 
-    cluster.run_until(has_acknowledged_barrier, PROGRESS_TIMEOUT_S, step_s=0.2)
-    cluster.run_until(cluster.has_converged, PROGRESS_TIMEOUT_S, step_s=0.1)
+    cluster.run_until(has_acknowledged_barrier, timeout_s, step_s=0.2)
+    cluster.run_until(cluster.has_converged, timeout_s, step_s=0.1)
 
 
-def run_seed(seed):
+def run_seed(seed, workload_type=RandomWorkload):
     """Return the run's event counts, or raise with the seed in a note."""
     try:
-        cluster = SimulatedCluster(seed, MEMBER_COUNTS[seed % len(MEMBER_COUNTS)])
-        workload = RandomWorkload(cluster)
+        member_count = MEMBER_COUNTS[seed % len(MEMBER_COUNTS)]
+        cluster = SimulatedCluster(seed, member_count, workload_type.max_lease_duration_s)
+        workload = workload_type(cluster)
         cluster.run_for(FAULT_PERIOD_S)
         workload.clear_faults()
-        check_progress(cluster)
+        lease_duration_s = min(node.lease_duration_s for node in workload.nodes)
+        check_progress(cluster, PROGRESS_TIMEOUT_LEASES * lease_duration_s)
     except Exception as error:
         error.add_note(f"failing seed: {seed}")
         raise

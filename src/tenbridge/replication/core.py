@@ -63,7 +63,7 @@ class ReplicaCore:
         self._write_start_time = NEVER
         incarnation = random.getrandbits(62)
         self.recovery = RecoveryExchange(group, self.peers, incarnation, timing, now)
-        self.lease = ReadLease(group, self.peers, incarnation, timing.lease_duration_s, now)
+        self.lease = ReadLease(group, self.peers, incarnation, timing, now)
         self.barriers = BarrierQueue(self.lease, timing.barrier_wait_s)
         self._election = Election(group, name, members, timing, random)
         self.leadership: Leadership | None = None
@@ -168,8 +168,10 @@ class ReplicaCore:
             if self.recovery.is_complete:
                 self.lease.receive_probe(sender, message, self._get_probe_index(), now)
         elif isinstance(message, RecoveryRequest):
+            self._limit_lease_duration(sender, message.lease_duration_s, now)
             self._answer_recovery_request(sender, message, now)
         elif isinstance(message, RecoveryReply):
+            self._limit_lease_duration(sender, message.lease_duration_s, now)
             self.recovery.add_reply(sender, message)
             self._finish_recovery_round(now)
         elif self.recovery.is_complete:
@@ -208,6 +210,10 @@ class ReplicaCore:
 
     # Recovery
 
+    def _limit_lease_duration(self, peer: str, duration_s: float, now: float) -> None:
+        self.lease.limit_duration(peer, duration_s)
+        self._heartbeat_deadline = min(self._heartbeat_deadline, self._timing.get_next_heartbeat(now))
+
     def _answer_recovery_request(self, sender: str, request: RecoveryRequest, now: float) -> None:
         if self._peer_incarnations.get(sender) != request.incarnation:
             self._peer_incarnations[sender] = request.incarnation
@@ -218,7 +224,12 @@ class ReplicaCore:
                 self._outbox.append((sender, self.recovery.create_request()))
         commit_position = self.log.get_position(self.log.commit_index)
         reply = RecoveryReply(
-            self.group, request.nonce, self.term, self._get_durable_position(), commit_position
+            self.group,
+            request.nonce,
+            self.term,
+            self._get_durable_position(),
+            commit_position,
+            self._timing.configured_lease_duration_s,
         )
         self._outbox.append((sender, reply))
 

@@ -44,6 +44,10 @@ _THREADS_PER_GROUP = 4
 _SNAPSHOT_MESSAGES = (SnapshotOffer, ChunkRequest, Chunk)
 
 
+def get_group_directory(directory: Path, group: int) -> Path:
+    return directory / f"shard-{group}"
+
+
 def _choose_heartbeat_phase(groups: Mapping[int, tuple[Sequence[str], StateMachine]]) -> float:
     """Peers that share a machine then wake together, which saves a third of the idle CPU time."""
     first_member = min((member for members, _ in groups.values() for member in members), default="")
@@ -80,14 +84,15 @@ class ReplicationHost:
         self._outgoing: defaultdict[str, list[Message]] = defaultdict(list)
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = NEVER
-        timing = Timing(lease_duration_s, _choose_heartbeat_phase(groups))
+        heartbeat_phase = _choose_heartbeat_phase(groups)
         self.replicas: dict[int, Replica] = {}
         for group, (members, state_machine) in groups.items():
             if node_name not in members or len(set(members)) != len(members):
                 raise ConfigurationError(
                     f"members={list(members)} of shard {group} must be distinct and include {node_name!r}"
                 )
-            group_directory = directory / f"shard-{group}"
+            group_directory = get_group_directory(directory, group)
+            timing = Timing(lease_duration_s, heartbeat_phase)
             self.replicas[group] = Replica(
                 group, node_name, members, state_machine, group_directory, timing, limits or LogLimits(), self
             )

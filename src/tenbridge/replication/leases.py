@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from tenbridge.replication.messages import Outbox, Probe
-from tenbridge.replication.settings import CLOCK_GAIN_TOLERANCE_S, MAX_CLOCK_DRIFT
+from tenbridge.replication.settings import CLOCK_GAIN_TOLERANCE_S, MAX_CLOCK_DRIFT, Timing
 
 _MAX_TRACKED_PROBES = 64
 
@@ -22,17 +22,23 @@ class ReadLease:
 
     A probe is *answered* when a majority, including this replica, have given their last log index,
     and *satisfied* when the highest of them is applied. The replica has then applied every entry that
-    was committed when the probe was sent, and its lease lasts until that time plus `duration_s`.
+    was committed when the probe was sent, and its lease lasts until that time plus the lease duration.
+
+    That duration is the shortest setting among all replicas, so it ends within the barrier wait of any
+    leader. This class keeps it current in `timing`. Proof: journal/unequal-lease-durations.md.
     """
 
-    def __init__(self, group: int, peers: Sequence[str], incarnation: int, duration_s: float, now: float):
+    def __init__(self, group: int, peers: Sequence[str], incarnation: int, timing: Timing, now: float):
         self._group = group
         self._peers = peers
         self._required_answer_count = (len(peers) + 1) // 2
-        self._duration_s = duration_s
+        self._timing = timing
+        self._peer_durations_s = dict.fromkeys(peers, float("inf"))
+        # Answers to probes up to these ids may come from a peer's earlier process.
+        self._peer_restart_ids = dict.fromkeys(peers, incarnation)
         # Ids start at the random incarnation, so answers to an earlier process match no probe.
         self._probe_id = self._answered_id = self._urgent_id = self.satisfied_id = incarnation
-        self._send_times: deque[float] = deque(maxlen=_MAX_TRACKED_PROBES)
+        self._probe_expiries: deque[float] = deque(maxlen=_MAX_TRACKED_PROBES)
         self._answers: dict[str, tuple[int, int]] = {}
         self._unsatisfied: deque[_AnsweredProbe] = deque()
         self._requested_id = incarnation + 1
@@ -52,12 +58,27 @@ class ReadLease:
         return self._requested_id
 
     def revoke(self) -> None:
-        """Drop the lease and every probe in flight, whose send times cannot be trusted."""
+        """Drop the lease and every probe in flight, whose expiry times cannot be trusted."""
         self.expiry = float("-inf")
-        self._send_times.clear()
+        self._probe_expiries.clear()
         self._unsatisfied.clear()
         self._answered_id = self._probe_id
         self.request_probe()
+
+    def limit_duration(self, peer: str, duration_s: float) -> None:
+        """Apply the setting in a recovery message. That may be a delayed one, so it lengthens no lease."""
+        self._peer_restart_ids[peer] = self._probe_id
+        self._set_peer_duration(peer, min(duration_s, self._peer_durations_s[peer]))
+
+    def _set_peer_duration(self, peer: str, peer_duration_s: float) -> None:
+        self._peer_durations_s[peer] = peer_duration_s
+        duration_s = min(self._timing.configured_lease_duration_s, *self._peer_durations_s.values())
+        if duration_s < self._timing.lease_duration_s:
+            self.revoke()
+        elif duration_s > self._timing.lease_duration_s:
+            # The current lease keeps its expiry, which may precede the next heartbeat.
+            self.request_probe()
+        self._timing.set_lease_duration(duration_s)
 
     def send_probes(self, now: float, is_heartbeat: bool, last_index: int, outbox: Outbox) -> None:
         """Send what is due. Requests share one probe, as only one urgent probe is in flight at a time."""
@@ -66,14 +87,21 @@ class ReadLease:
         if is_heartbeat or (self._requested_id > self._probe_id and self._answered_id >= self._urgent_id):
             recipients = self._peers
             self._probe_id += 1
-            self._send_times.append(now)
+            self._probe_expiries.append(now + self._timing.lease_duration_s)
             is_urgent = self._requested_id > self.satisfied_id
             if is_urgent:
                 self._urgent_id = self._probe_id
             if not self._required_answer_count:
                 self._record_answer(self._probe_id, last_index)
         for peer in recipients:
-            probe = Probe(self._group, self._probe_id, is_urgent, self._peer_probe_ids[peer], last_index)
+            probe = Probe(
+                self._group,
+                self._probe_id,
+                is_urgent,
+                self._peer_probe_ids[peer],
+                last_index,
+                self._timing.configured_lease_duration_s,
+            )
             outbox.append((peer, probe))
         self._urgent_peers.clear()
 
@@ -83,7 +111,12 @@ class ReadLease:
         if probe.is_urgent and sender not in self._urgent_peers:
             self._urgent_peers.append(sender)
         probe_id = probe.answered_id
-        if probe_id <= self.satisfied_id or not 0 <= self._probe_id - probe_id < len(self._send_times):
+        if probe.lease_duration_s != self._peer_durations_s[sender]:
+            if self._peer_restart_ids[sender] < probe_id <= self._probe_id:
+                self._set_peer_duration(sender, probe.lease_duration_s)
+            else:
+                self.request_probe()
+        if probe_id <= self.satisfied_id or not 0 <= self._probe_id - probe_id < len(self._probe_expiries):
             return
         self._answers[sender] = (probe_id, probe.last_index)
         # An answer to a later probe was also given after this one was sent.
@@ -101,8 +134,8 @@ class ReadLease:
             unsatisfied[-1].target_index >= target_index or len(unsatisfied) >= _MAX_TRACKED_PROBES
         ):
             unsatisfied.pop()
-        send_time = self._send_times[probe_id - self._probe_id - 1]
-        unsatisfied.append(_AnsweredProbe(probe_id, target_index, send_time + self._duration_s))
+        expiry = self._probe_expiries[probe_id - self._probe_id - 1]
+        unsatisfied.append(_AnsweredProbe(probe_id, target_index, expiry))
 
     def renew(self, applied_index: int) -> None:
         """Extend the lease by the probes that `applied_index` satisfies."""

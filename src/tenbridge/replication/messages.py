@@ -78,17 +78,20 @@ class Probe(GroupMessage, tag=5):
     """The sender's newest lease probe, and its answer to the recipient's probe `answered_id`.
 
     An urgent probe is answered at once, any other with the recipient's next heartbeat.
+    Here and in the recovery exchange, `lease_duration_s` is the sender's configured value.
     """
 
     probe_id: int
     is_urgent: bool
     answered_id: int
     last_index: int
+    lease_duration_s: float
 
 
 class RecoveryRequest(GroupMessage, tag=6):
     incarnation: int
     nonce: int
+    lease_duration_s: float
 
 
 class RecoveryReply(GroupMessage, tag=7):
@@ -96,6 +99,7 @@ class RecoveryReply(GroupMessage, tag=7):
     term: int
     durable_position: Position
     commit_position: Position
+    lease_duration_s: float
 
 
 class SnapshotOffer(GroupMessage, tag=8):

@@ -44,7 +44,9 @@ class RecoveryExchange:
         self._retry_s = min(self._retry_s * 1.5, self._timing.heartbeat_interval_s)
 
     def create_request(self) -> RecoveryRequest:
-        return RecoveryRequest(self._group, self._incarnation, self._nonce)
+        return RecoveryRequest(
+            self._group, self._incarnation, self._nonce, self._timing.configured_lease_duration_s
+        )
 
     def add_reply(self, sender: str, reply: RecoveryReply) -> None:
         if reply.nonce == self._nonce:

@@ -15,25 +15,32 @@ ENTRY_OVERHEAD_BYTES = 64
 class Timing:
     """All protocol timeouts, derived from the lease duration so that their ratios always hold.
 
+    `lease_duration_s` is the shortest `configured_lease_duration_s` among a group's replicas. Only
+    `barrier_wait_s` follows the local setting, which no replica's lease exceeds.
+
     Heartbeats are due at `heartbeat_phase` (0 to 1) of each interval. The groups of one node share
-    a `Timing`, so their heartbeats coalesce into one payload per peer.
+    the phase, so their heartbeats coalesce into one payload per peer.
     """
 
     def __init__(self, lease_duration_s: float, heartbeat_phase: float = 0.0) -> None:
-        self.lease_duration_s = lease_duration_s
-        self.heartbeat_interval_s = lease_duration_s / 8
-        self.apply_timeout_s = lease_duration_s / 8
-        self.election_timeout_s = lease_duration_s * 0.36
-        self.leader_stickiness_s = lease_duration_s * 0.3
+        self.configured_lease_duration_s = lease_duration_s
         self.election_stagger_s = 0.12
         self.initial_retry_s = 0.05
-        self.quorum_timeout_s = lease_duration_s
-        self.write_timeout_s = lease_duration_s * 4
         self.catch_up_timeout_s = 60.0
         # The tolerance can go unnoticed twice within one lease; see `ClockMonitor`.
         drift_margin_s = 2 * CLOCK_GAIN_TOLERANCE_S + 10 * MAX_CLOCK_DRIFT * lease_duration_s
         self.barrier_wait_s = lease_duration_s + drift_margin_s
         self._heartbeat_phase = heartbeat_phase
+        self.set_lease_duration(lease_duration_s)
+
+    def set_lease_duration(self, lease_duration_s: float) -> None:
+        self.lease_duration_s = lease_duration_s
+        self.heartbeat_interval_s = lease_duration_s / 8
+        self.apply_timeout_s = lease_duration_s / 8
+        self.election_timeout_s = lease_duration_s * 0.36
+        self.leader_stickiness_s = lease_duration_s * 0.3
+        self.quorum_timeout_s = lease_duration_s
+        self.write_timeout_s = lease_duration_s * 4
 
     def get_next_heartbeat(self, now: float) -> float:
         """Return the first heartbeat time that is at least 1% of an interval after `now`."""
