@@ -17,9 +17,11 @@ from tenbridge.node.generation import SiteGeneration
 from tenbridge.protocol.policy import SitePolicy
 from tenbridge.protocol.site import REPLICATE
 from tenbridge.protocol.versions import RolloutRecord, Signed
-from tenbridge.replication.host import Replica, ReplicationHost
+from tenbridge.replication.host import Replica, ReplicationHost, get_group_directory
+from tenbridge.replication.replica import verify_only_replica
 from tenbridge.storage.commands import Command, encode_command
-from tenbridge.storage.document_store import DocumentReader
+from tenbridge.storage.database import DatabaseDirectory
+from tenbridge.storage.document_store import DocumentReader, read_applied_index
 from tenbridge.storage.rows import RowSnapshot
 from tenbridge.storage.shard_state import ShardState
 from tenbridge.terms.shard_terms import ShardTerms
@@ -71,6 +73,15 @@ class ShardReplica:
         return result
 
 
+def _open_state(data_directory: Path, shard: int, *, is_replicated: bool) -> ShardState:
+    directory = data_directory / "documents" / f"shard-{shard}"
+    path = DatabaseDirectory(directory).current_path
+    if not is_replicated and any(path.glob("*.sst")):
+        # Opening for writing deletes the table files that a damaged MANIFEST omits, and no peer has them.
+        verify_only_replica(get_group_directory(data_directory / "log", shard), read_applied_index(path))
+    return ShardState(directory, is_replicated=is_replicated)
+
+
 class LocalShards:
     """`record` and `policy` are the newest that this node knows its site's shard 0 has committed."""
 
@@ -95,7 +106,7 @@ class LocalShards:
         for shard in range(site.shard_count):
             members = [node.name for node in site.get_replica_nodes(shard)]
             if name in members:
-                state = ShardState(directory / "documents" / f"shard-{shard}", is_replicated=len(members) > 1)
+                state = _open_state(directory, shard, is_replicated=len(members) > 1)
                 state.on_vectors = partial(self._store_vectors, shard)
                 state.on_change = self.search_cache.clear
                 state.on_control_change = partial(self._handle_control_change, state)

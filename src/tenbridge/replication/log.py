@@ -12,11 +12,23 @@ from tenbridge.replication.settings import ENTRY_OVERHEAD_BYTES, LogLimits
 
 @dataclass(slots=True)
 class StoredLog:
-    """What a disk holds: the current term, and the term and payload size of each entry after `base`."""
+    """What a disk holds: the current term, and the term and payload size of each entry after `base`.
+
+    The state machine once held the entries up to `compacted_index` durably. An empty log has no `base`
+    that would tell so.
+    """
 
     term: int = 0
     base: Position = field(default=Position(0, 0))
     entries: list[tuple[int, int]] = field(default_factory=list)
+    compacted_index: int = 0
+
+    def find_missing_indexes(self, applied_index: int) -> range:
+        """Return the discarded entries that a state machine at `applied_index` cannot replay."""
+        if applied_index < self.base.log_index:
+            return range(applied_index + 1, self.base.log_index + 1)
+        last_index = max(applied_index, self.base.log_index + len(self.entries))
+        return range(last_index + 1, self.compacted_index + 1)
 
     def contains(self, position: Position) -> bool:
         offset = position.log_index - self.base.log_index

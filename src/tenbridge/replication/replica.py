@@ -13,6 +13,7 @@ from tenbridge.clock import read_clock
 from tenbridge.errors import CorruptionError, TenbridgeError, UnavailableError
 from tenbridge.replication.catch_up import SnapshotTransfers
 from tenbridge.replication.core import ReplicaCore
+from tenbridge.replication.log import StoredLog
 from tenbridge.replication.messages import Outbox, Position
 from tenbridge.replication.runtime import Runtime
 from tenbridge.replication.segments import SegmentedLog
@@ -21,6 +22,8 @@ from tenbridge.replication.state_machine import StateMachine
 from tenbridge.replication.storage import ReplicaStorage
 
 logger = logging.getLogger(__name__)
+
+_LOG_DIRECTORY = "log"
 
 
 class ReplicationStatus(Struct, frozen=True, kw_only=True):
@@ -38,6 +41,23 @@ class ReplicationStatus(Struct, frozen=True, kw_only=True):
     awaited_peers: list[str]
 
 
+def verify_only_replica(directory: Path, applied_index: int) -> None:
+    """Raise unless the log under `directory` holds every entry after the state machine's `applied_index`.
+
+    `Replica` makes the same check. This one can precede a state machine whose opening changes its files.
+    """
+    stored = SegmentedLog(directory / _LOG_DIRECTORY, LogLimits().segment_bytes).load()
+    _require_all_entries(stored, applied_index, directory)
+
+
+def _require_all_entries(stored: StoredLog, applied_index: int, directory: Path) -> None:
+    if missing := stored.find_missing_indexes(applied_index):
+        raise CorruptionError(
+            f"entries {missing[0]} to {missing[-1]} are missing from {directory} and from that shard's "
+            "database, and there is no other replica; restore the site from a backup"
+        )
+
+
 class Replica:
     """Connects a `ReplicaCore` to its disk, its state machine and the callers that wait on it."""
 
@@ -52,14 +72,11 @@ class Replica:
         limits: LogLimits,
         runtime: Runtime,
     ) -> None:
-        segments = SegmentedLog(directory / "log", limits.segment_bytes)
+        segments = SegmentedLog(directory / _LOG_DIRECTORY, limits.segment_bytes)
         stored = segments.load()
         applied = Position(state_machine.applied_term, state_machine.applied_index)
-        if len(members) == 1 and stored.base.log_index > applied.log_index:
-            raise CorruptionError(
-                f"entries {applied.log_index + 1} to {stored.base.log_index} of shard {group} are missing "
-                f"from {directory}, and there is no other replica; restore the site from a backup"
-            )
+        if len(members) == 1:
+            _require_all_entries(stored, applied.log_index, directory)
         if not stored.contains(applied):
             # The state machine becomes the only local copy of what it has applied.
             state_machine.flush()

@@ -24,7 +24,8 @@ logger = logging.getLogger(__name__)
 
 _CHECKSUM = struct.Struct("<I")
 _HEADER = struct.Struct("<IQQQ")  # payload size, index, term, previous term
-# A record with this index holds the replica's current term. Every segment begins with one.
+# A record with this index holds the replica's current term. Every segment begins with one, whose
+# payload is the log's base index as a big-endian integer. An empty payload reads as 0.
 _TERM_RECORD_INDEX = 0
 # A location is the segment number, shifted by this, plus the record's offset.
 _OFFSET_BITS = 36
@@ -81,7 +82,9 @@ class SegmentedLog:
         for segment_number in self._segment_numbers:
             for location, record in self._scan_segment(segment_number):
                 stored.term = max(stored.term, record.term)
-                if record.log_index != _TERM_RECORD_INDEX:
+                if record.log_index == _TERM_RECORD_INDEX:
+                    stored.compacted_index = max(stored.compacted_index, int.from_bytes(record.payload))
+                else:
                     stored.discard_after(Position(record.previous_term, record.log_index - 1))
                     del self._locations[len(stored.entries) :]
                     stored.entries.append((record.term, len(record.payload)))
@@ -132,7 +135,7 @@ class SegmentedLog:
         path = self._get_path(segment_number)
         temporary_path = path.with_suffix(".tmp")
         self._file = os.fdopen(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb")
-        self._file.write(_Record(_TERM_RECORD_INDEX, self._term).encode())
+        self._file.write(_Record(_TERM_RECORD_INDEX, self._term, 0, self._base_index.to_bytes(8)).encode())
         locations = self._write_records(self._file, segment_number, records)
         temporary_path.rename(path)
         sync_path(self._directory)

@@ -23,6 +23,7 @@ from tenbridge.storage.database import (
     verify_database,
 )
 from tenbridge.storage.export import DatabaseExport
+from tenbridge.storage.read_snapshots import ReadSnapshots, RevocableSnapshot
 from tenbridge.storage.row_table import RowTable
 
 T = TypeVar("T")
@@ -63,22 +64,30 @@ def _read_position(database: Rdict) -> tuple[int, int]:
     return _read_value(database, "position", tuple[int, int], (0, 0))
 
 
+def read_applied_index(directory: Path) -> int:
+    """Return the log index of a closed database, without changing its files."""
+    with translate_errors(directory, is_opening=True):
+        return _read_position(open_database(directory, read_only=True))[0]
+
+
 class DocumentReader:
-    """Reads the rows that were live when it was opened."""
+    """Reads the rows that were live when it was opened. An erased row raises UnavailableError."""
 
     __slots__ = ("_database", "_directory", "_snapshot")
 
-    def __init__(self, database: Rdict, directory: Path) -> None:
+    def __init__(self, database: Rdict, directory: Path, snapshot: RevocableSnapshot) -> None:
         self._database = database
         self._directory = directory
-        self._snapshot = database.snapshot()
+        self._snapshot = snapshot
 
     def read_records(self, rows: Sequence[int]) -> list[bytes]:
         """A snapshot is read under the GIL. Rows are immutable, so only those removed since need it."""
         keys = [_RECORD + _pack_number(row) for row in rows]
         with translate_errors(self._directory):
             records = _get_values(self._database, keys)
-            return [record or self._snapshot[key] for key, record in zip(keys, records, strict=True)]
+            return [
+                record or self._snapshot.read_value(key) for key, record in zip(keys, records, strict=True)
+            ]
 
     def read_documents(self, rows: Sequence[int]) -> list[Document]:
         return list(map(decode_document, self.read_records(rows)))
@@ -88,6 +97,7 @@ class DocumentStore:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         self._database = open_database(directory)
+        self.snapshots = ReadSnapshots(self._database)
         self._batch = WriteBatch(raw_mode=True)
         format_version = self.read_value("format", int, FORMAT_VERSION)
         if format_version != FORMAT_VERSION:
@@ -186,7 +196,7 @@ class DocumentStore:
             yield int.from_bytes(key), msgspec.msgpack.decode(rows)
 
     def open_reader(self) -> DocumentReader:
-        return DocumentReader(self._database, self._directory)
+        return DocumentReader(self._database, self._directory, self.snapshots.open_snapshot())
 
     def read_live_records(self, rows: Sequence[int]) -> list[bytes]:
         """Return the records of those `rows` that are live now. Thread-safe."""
