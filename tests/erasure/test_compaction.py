@@ -1,7 +1,10 @@
 import os
 
+import pytest
+
 from tenbridge.storage.compaction import Compaction
 from tenbridge.storage.database import open_database
+from tenbridge.storage.read_snapshots import ReadSnapshots
 
 
 def is_on_disk(directory, content):
@@ -16,19 +19,20 @@ def run_compaction(compaction):
 def test_value_that_a_reader_kept_in_the_bottom_level_is_removed_afterwards(tmp_path):
     database, canary = open_database(tmp_path), os.urandom(64)
     database[b"a"], database[b"b"] = canary, b"kept"
-    reader = database.snapshot()
+    snapshots = ReadSnapshots(database)
+    reader = snapshots.open_snapshot()
     database.delete(b"a")
     compaction = Compaction(database)
-    assert compaction.has_older_readers()
+    assert snapshots.list_older_snapshots(compaction.sequence)
     run_compaction(compaction)
     assert is_on_disk(tmp_path, canary)
 
-    newer_reader = database.snapshot()
+    newer_reader = snapshots.open_snapshot()
     del reader
-    assert not compaction.has_older_readers()
+    assert not snapshots.list_older_snapshots(compaction.sequence)
     run_compaction(compaction)
     assert not is_on_disk(tmp_path, canary)
-    assert newer_reader[b"b"] == b"kept"
+    assert newer_reader.read_value(b"b") == b"kept"
 
 
 def test_file_that_an_iterator_keeps_is_reported(tmp_path):
@@ -58,3 +62,33 @@ def test_ranges_cover_the_keys_of_every_file(tmp_path):
     assert len(compaction.split_key_space()) > 1
     run_compaction(compaction)
     assert not any(is_on_disk(tmp_path, canary) for canary in canaries.values())
+
+
+def fail_compaction(directory, link_target):
+    """Return a database whose compaction has failed, because its output files linked to `link_target`."""
+    database, canary = open_database(directory), os.urandom(64)
+    database[b"a"], database[b"b"] = canary, b"kept"
+    database.flush()
+    database.delete(b"a")
+    database.flush()
+    links = [path for number in range(100) if not (path := directory / f"{number:06d}.sst").exists()]
+    for link in links:
+        link.symlink_to(link_target)
+    with pytest.raises(OSError, match="database"):
+        run_compaction(Compaction(database))
+    for link in links:
+        link.unlink(missing_ok=True)
+    return database, canary
+
+
+def test_compaction_succeeds_after_one_has_run_out_of_space(tmp_path):
+    database, canary = fail_compaction(tmp_path, "/dev/full")
+    run_compaction(Compaction(database))
+    assert not is_on_disk(tmp_path, canary)
+
+
+def test_compaction_that_rocksdb_skips_after_a_fatal_error_is_a_failure(tmp_path):
+    database, canary = fail_compaction(tmp_path, tmp_path / "absent" / "file")
+    with pytest.raises(OSError, match="database"):
+        Compaction(database).compact_range((None, None))
+    assert is_on_disk(tmp_path, canary)

@@ -83,7 +83,7 @@ def count_term_rows(cluster):
 
 def test_forced_erasure_removes_every_copy(cluster, tmp_path):
     loader, admin = cluster.create_client(SITE, "loader"), cluster.create_client(SITE, "admin")
-    deleted, overwritten, kept, query, metadata, excerpt, justification = (create_canary() for _ in range(7))
+    deleted, overwritten, kept, query, metadata, note, justification = (create_canary() for _ in range(7))
     loader.put_document("deleted", deleted, {"name": metadata})
     loader.put_document("overwritten", overwritten)
     loader.put_document("kept", kept)
@@ -95,11 +95,11 @@ def test_forced_erasure_removes_every_copy(cluster, tmp_path):
     request = cluster.create_client("site-01").request_access(SITE, "deleted", justification)
     revision = loader.get_document("deleted").revision
     cluster.create_client(SITE, "approver").approve_access_request(
-        request.request_id, revision, excerpt=excerpt
+        request.request_id, revision, excerpt=deleted, note=note
     )
     coordinator = cluster.create_coordinator_client()
     coordinator.wait_for_version(coordinator.wait_for_round(coordinator.start_round()).model_version)
-    texts = [deleted, overwritten, query, metadata, excerpt, justification]
+    texts = [deleted, overwritten, query, metadata, note, justification]
     vectors = [
         encode_vector(cluster, tmp_path, version, text)
         for version in (1, 2)

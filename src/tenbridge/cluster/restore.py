@@ -41,6 +41,7 @@ from tenbridge.storage.generation import write_generation
 from tenbridge.storage.models import ModelStore
 from tenbridge.storage.record_file import RECORD_FILE
 from tenbridge.storage.shard_state import ControlState
+from tenbridge.storage.staging import STAGING_DIRECTORY, remove_staging_directory
 from tenbridge.transport.network import Network
 
 NODE_TIMEOUT_S = 2.0
@@ -49,7 +50,6 @@ COORDINATOR_TIMEOUT_S = 10.0
 # Everything in a data directory that depends on row numbers or log positions. The audit log stays.
 _SHARD_DATA = ("log", "indexes", "terms", "training", "documents")
 _SHARD_FILES = (RECORD_FILE, "erasure.json")
-_STAGING_DIRECTORY = "restore"
 
 
 class RestorePlan(msgspec.Struct, frozen=True):
@@ -124,8 +124,8 @@ def install_backup(backup_path: Path, config_path: Path, plan: RestorePlan, *, d
             raise ConflictError(f"name={config.name!r} is running; stop it first") from error
         if not discard_data:
             _require_no_documents(directory)
-        staging = directory / _STAGING_DIRECTORY
-        shutil.rmtree(staging, ignore_errors=True)
+        staging = directory / STAGING_DIRECTORY
+        remove_staging_directory(directory)
         try:
             _unpack_backup(backup_path, plan, shards, staging, ModelStore(directory / "models"))
             discard_shard_data(directory)
@@ -133,7 +133,7 @@ def install_backup(backup_path: Path, config_path: Path, plan: RestorePlan, *, d
             staging.rename(directory / "documents")
             sync_path(directory)
         finally:
-            shutil.rmtree(staging, ignore_errors=True)
+            remove_staging_directory(directory)
 
 
 def discard_shard_data(data_directory: Path) -> None:

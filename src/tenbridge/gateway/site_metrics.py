@@ -67,6 +67,12 @@ class SiteScrape:
         yield _create_gauge("node_up", "1 if the node answered this scrape", up_samples, "node")
         problem_samples = [((node.name,), len(node.problems)) for node in nodes]
         yield _create_gauge("node_problems", "Problems that the node reports", problem_samples, "node")
+        yield _create_gauge(
+            "erasure_overdue_seconds",
+            "Time by which the node's erasure exceeds erasure_deadline_s",
+            [((node.name,), node.erasure_overdue_s) for node in nodes],
+            "node",
+        )
         lapse_counts = {node.name: node.lease_lapse_count for node in nodes}
         yield _create_node_counter("lease_lapses", lapse_counts)
         yield _create_node_counter("embedded_rows", {node.name: node.embedded_row_count for node in nodes})

@@ -65,11 +65,14 @@ class BackupService:
         return await asyncio.to_thread(export.read_page, request.section, request.start_key)
 
     def _close_export(self, export_id: bytes) -> None:
-        self._exports.pop(export_id, None)
+        if export_id in self._exports:
+            self._exports.pop(export_id)[0].close()
 
     async def _close_idle_exports(self) -> None:
         oldest_time = read_clock() - EXPORT_IDLE_TIMEOUT_S
-        self._exports = {key: each for key, each in self._exports.items() if each[1] >= oldest_time}
+        for export_id, (_, use_time) in list(self._exports.items()):
+            if use_time < oldest_time:
+                self._close_export(export_id)
 
     async def _restore_entries(self, caller: Identity, request: RestoreRequest) -> int:
         """The log refuses documents that a concurrent write has overtaken, so each attempt has fewer."""

@@ -27,10 +27,17 @@ MAX_REMEMBERED_ERASURES = 256
 
 
 class _ErasureState(msgspec.Struct):
-    """`scheduled_at` is the start of the last scheduled pass, in seconds since the epoch."""
+    """Times are in seconds since the epoch. `scheduled_at` is the start of the last scheduled pass.
 
-    scheduled_at: float = 0.0
+    Every delete that was acknowledged before `covered_at` is erased. It defaults to `scheduled_at`.
+    """
+
+    scheduled_at: float
     marks: dict[int, ErasureMark] = {}
+    covered_at: float = 0.0
+
+    def __post_init__(self) -> None:
+        self.covered_at = self.covered_at or self.scheduled_at
 
 
 class ErasureService:
@@ -50,6 +57,7 @@ class ErasureService:
         self._shards = shards
         self._eraser = eraser
         self._audit = audit
+        self._deadline_s = deadline_s
         self._interval_s = deadline_s / 2
         self._path = data_directory / STATE_FILE
         self._erasures: dict[str, asyncio.Future[NodeReceipt]] = {}
@@ -63,17 +71,35 @@ class ErasureService:
         network.register(ERASE_DEAD_ROWS, self._handle_request)
         tasks.repeat(self._run_due_pass, CHECK_INTERVAL_S, "erase dead rows", self._wake_event)
 
+    @property
+    def overdue_s(self) -> float:
+        """The time by which the oldest delete that may be unerased has exceeded the deadline, or 0."""
+        return max(time.time() - self._state.covered_at - self._deadline_s, 0.0)
+
+    @property
+    def problem(self) -> str | None:
+        if not (overdue_s := self.overdue_s):
+            return None
+        return (
+            f"erasure is overdue by {overdue_s:.0f} s with erasure_deadline_s={self._deadline_s:g}; "
+            f"it is {self._eraser.step}"
+        )
+
     def _load_state(self, first_scheduled_at: float) -> _ErasureState:
-        if not self._path.exists():
-            state = _ErasureState(first_scheduled_at)
-            with contextlib.suppress(OSError):
-                write_atomically(self._path, msgspec.json.encode(state))
-            return state
         try:
-            return msgspec.json.decode(self._path.read_bytes(), type=_ErasureState)
+            state = msgspec.json.decode(self._path.read_bytes(), type=_ErasureState)
+        except FileNotFoundError:
+            state = _ErasureState(first_scheduled_at)
         except ValueError as error:
             logger.warning("erasing everything again, because %s is corrupt: %s", self._path, error)
-            return _ErasureState()
+            state = _ErasureState(time.time() - self._interval_s)
+        # This precedes any copy from a peer, which could get the name of a lost database and pass its mark.
+        for shard, replica in self._shards.replicas.items():
+            if (mark := state.marks.get(shard)) is not None and not mark.covers_database(replica):
+                state.marks[shard] = msgspec.structs.replace(mark, database="")
+        with contextlib.suppress(OSError):
+            write_atomically(self._path, msgspec.json.encode(state))
+        return state
 
     async def _handle_request(self, caller: Identity, erasure_id: str) -> ErasureProgress:
         if erasure_id not in self._erasures:
@@ -98,17 +124,21 @@ class ErasureService:
         started_at = time.time()
         waiting = [erasure for erasure in self._erasures.values() if not erasure.done()]
         is_scheduled = not 0 <= started_at - self._state.scheduled_at < self._interval_s
-        if not (waiting or is_scheduled):
+        is_incomplete = self._state.covered_at < self._state.scheduled_at
+        if not (waiting or is_scheduled or is_incomplete):
             return
         self._eraser.is_urgent = bool(waiting)
+        covered_at = started_at
         if not await self._confirm_logs():
             if not is_scheduled:
                 return
             # What this node has applied is erased in time, even while its peers are down.
-            waiting = []
+            # Another pass follows once it has caught up.
+            waiting, covered_at = [], self._state.covered_at
         try:
             marks, replicas = await self._eraser.run_pass(self._state.marks)
-            state = _ErasureState(started_at if is_scheduled else self._state.scheduled_at, marks)
+            scheduled_at = started_at if is_scheduled else self._state.scheduled_at
+            state = _ErasureState(scheduled_at, marks, covered_at)
             await asyncio.to_thread(write_atomically, self._path, msgspec.json.encode(state))
         except Exception as error:
             self._eraser.step = f"retrying after {type(error).__name__} while {self._eraser.step}"

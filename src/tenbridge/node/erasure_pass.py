@@ -1,6 +1,7 @@
 """One pass that removes dead rows from every file of a node."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from itertools import islice
@@ -21,6 +22,8 @@ from tenbridge.storage.compaction import Compaction
 from tenbridge.storage.document_store import DocumentStore
 
 POLL_INTERVAL_S = 0.1
+# A read that began before a pass gets this long to finish. Then it can no longer read the dead rows.
+READER_TIMEOUT_S = 2.0
 # A scheduled pass pauses this many times as long as each compaction took.
 PAUSE_RATIO = 3
 # An entry removes up to 256 rows, and each scattered row costs two system calls.
@@ -35,6 +38,11 @@ class ErasureMark(Struct, frozen=True):
     database: str
     log_index: int
     dead_row_count: int = 0
+
+    def covers_database(self, replica: ShardReplica) -> bool:
+        """A database that is behind the mark was emptied or rolled back, so its name can occur again."""
+        state = replica.state
+        return self.database == state.directory.current_path.name and self.log_index <= state.applied_index
 
 
 @dataclass(frozen=True)
@@ -93,6 +101,7 @@ class Eraser:
         if changed := [target for target in targets if target.has_dead_rows()]:
             self.step = "purging the term indexes"
             await self._terms.purge_dead_rows()
+            await self._revoke_readers(changed)
             for target in changed:
                 await self._compact_database(target)
             await self._erase_vectors(changed)
@@ -102,6 +111,10 @@ class Eraser:
             await self._wait_for_removal("a training round", round_directories)
         for target in targets:
             await asyncio.to_thread(target.replica.state.directory.remove_old_generations)
+            current_path = target.replica.state.directory.current_path
+            await self._wait_for_removal(
+                "the removal of replaced databases", set(current_path.parent.glob("[0-9]*")) - {current_path}
+            )
         if any(target.replica.state.store is not target.store for target in targets):
             raise UnavailableError("a snapshot replaced a database during the erasure")
         return new_marks, [
@@ -109,16 +122,29 @@ class Eraser:
             for target in targets
         ]
 
+    async def _revoke_readers(self, targets: list[_Target]) -> None:
+        """Call it after the term indexes are purged: until then their pending rows need their readers."""
+
+        def has_older_readers() -> bool:
+            return any(
+                each.store.snapshots.list_older_snapshots(each.compaction.sequence) for each in targets
+            )
+
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(READER_TIMEOUT_S):
+                await self._wait_while("running reads", has_older_readers)
+        for target in targets:
+            target.store.snapshots.revoke_older_snapshots(target.compaction.sequence)
+
     async def _compact_database(self, target: _Target) -> None:
         compaction, shard = target.compaction, target.replica.shard
-        await self._wait_while(f"a backup or read of shard {shard}", compaction.has_older_readers)
         self.step = f"compacting the database of shard {shard}"
         for key_range in await asyncio.to_thread(compaction.split_key_space):
             start_time = read_clock()
             await asyncio.to_thread(compaction.compact_range, key_range)
             if not self.is_urgent:
                 await asyncio.sleep(PAUSE_RATIO * (read_clock() - start_time))
-        await self._wait_for_removal(f"the old files of shard {shard}", compaction.list_obsolete_files())
+        await self._wait_for_removal(f"a backup of shard {shard}", compaction.list_obsolete_files())
 
     async def _erase_vectors(self, targets: list[_Target]) -> None:
         """A rollback can reopen the retired index meanwhile, so this repeats until no index is left out."""
@@ -166,6 +192,6 @@ def _create_target(replica: ShardReplica, previous: ErasureMark | None) -> _Targ
         replica,
         store,
         store.create_compaction(),
-        previous.log_index + 1 if previous is not None and previous.database == database else 0,
+        previous.log_index + 1 if previous is not None and previous.covers_database(replica) else 0,
         ErasureMark(database, store.applied_index, store.rows.row_count - store.rows.live_count),
     )

@@ -38,6 +38,7 @@ from tenbridge.operations.reloading import Reloader
 from tenbridge.protocol.audit import READ_AUDIT
 from tenbridge.rollout.signing import Verifier
 from tenbridge.service import TaskSet, run_service
+from tenbridge.storage.staging import remove_staging_directory
 from tenbridge.transport.network import Network
 
 logger = logging.getLogger(__name__)
@@ -52,6 +53,7 @@ def run(config_path: Path) -> None:
             fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError as error:
             raise ConfigurationError(f"data_directory={config.data_directory} is in use") from error
+        remove_staging_directory(config.data_directory)
         run_service(config.name, partial(_serve, config_path, config, consortium))
 
 
@@ -92,13 +94,14 @@ async def _run_services(
     sharing = SegmentSharing(network, shards, slots.directory)
     indexes = IndexMaintenance(shards, models, sampler, worker, sharing, tasks)
     eraser = Eraser(shards, slots, indexes, terms, sharing, directory)
-    ErasureService(network, shards, eraser, audit, directory, settings.erasure_deadline_s, tasks)
+    erasure = ErasureService(network, shards, eraser, audit, directory, settings.erasure_deadline_s, tasks)
     BackupService(network, shards, DocumentService(network, shards, slots, control, tasks), tasks)
     CaseDeletionService(network, shards)
     SearchService(network, consortium, shards, control, PolicyService(network, shards, tasks), audit)
     ForeignAccessService(network, audit)
     ShardAccessService(network, shards)
-    StatusService(network, shards, slots, backfill, embedder, ProcessMonitor(directory, network, reloader))
+    monitor = ProcessMonitor(directory, network, reloader)
+    StatusService(network, shards, slots, backfill, embedder, erasure, monitor)
     network.register(READ_AUDIT, lambda _, query: audit.read_chunk(query))
     training = TrainingService(network, reloader.config, network.consortium, sampler, worker, models)
     reloader.callbacks.append(training.apply_config)

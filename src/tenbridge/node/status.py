@@ -7,6 +7,7 @@ from tenbridge.clock import read_clock
 from tenbridge.errors import TenbridgeError
 from tenbridge.node.backfill import Backfill
 from tenbridge.node.embedding import RowEmbedder
+from tenbridge.node.erasure import ErasureService
 from tenbridge.node.shards import LocalShards, ShardReplica
 from tenbridge.node.slots import VersionSlots
 from tenbridge.operations.metrics import ProcessMonitor
@@ -40,6 +41,7 @@ class StatusService:
         slots: VersionSlots,
         backfill: Backfill,
         embedder: RowEmbedder,
+        erasure: ErasureService,
         monitor: ProcessMonitor,
     ) -> None:
         self._name = network.identity.name
@@ -48,6 +50,7 @@ class StatusService:
         self._slots = slots
         self._backfill = backfill
         self._embedder = embedder
+        self._erasure = erasure
         self._monitor = monitor
         self._gateways: dict[str, tuple[float, list[str]]] = {}
         self._progress_samples: dict[int, deque[tuple[float, int]]] = {}
@@ -105,11 +108,12 @@ class StatusService:
             problems=self._list_problems(),
             embedded_row_count=self._embedder.embedded_row_count,
             lease_lapse_count=sum(replica.log.lease_lapse_count for replica in shards.replicas.values()),
+            erasure_overdue_s=self._erasure.overdue_s,
             figures=self._monitor.read_figures(),
         )
 
     def _list_problems(self) -> list[str]:
-        problems = [self._backfill.problem] if self._backfill.problem else []
+        problems = [problem for problem in (self._backfill.problem, self._erasure.problem) if problem]
         problems += self._shards.generation.problems.values()
         for shard, replica in self._shards.replicas.items():
             if replica.state.directory.is_marked_corrupt():

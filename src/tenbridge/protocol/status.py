@@ -64,6 +64,7 @@ class NodeStatus(Struct, frozen=True, kw_only=True):
     problems: list[str]
     embedded_row_count: int = 0
     lease_lapse_count: int = 0
+    erasure_overdue_s: float = 0.0
     figures: ProcessFigures | None = None
 
 

@@ -12,20 +12,14 @@ KeyRange = tuple[bytes | None, bytes | None]
 class Compaction:
     """Removes the values that were deleted before its creation.
 
-    Wait until `has_older_readers` is false, compact every range, and wait until no obsolete file is left.
+    Release the snapshots older than `sequence`, compact every range, and wait until no obsolete file is left.
     """
 
     def __init__(self, database: Rdict) -> None:
         self._database = database
         self._directory = Path(database.path())
-        self._sequence = database.latest_sequence_number()
+        self.sequence = database.latest_sequence_number()
         self._input_names: set[str] = set()
-
-    def has_older_readers(self) -> bool:
-        """A compaction keeps every value that an open RocksDB snapshot can read."""
-        read_property = self._database.property_int_value
-        oldest_sequence = read_property("rocksdb.oldest-snapshot-sequence") or 0
-        return bool(read_property("rocksdb.num-snapshots")) and oldest_sequence < self._sequence
 
     def split_key_space(self) -> list[KeyRange]:
         """Return inclusive ranges that cover all keys, about one per table file. Blocks."""
@@ -40,10 +34,29 @@ class Compaction:
         options = CompactOptions()
         options.set_exclusive_manual_compaction(False)
         options.set_bottommost_level_compaction(BottommostLevelCompaction.force_optimized())
+        old_names, old_error_count = self._list_files_starting_in(key_range), self._count_errors()
         self._database.compact_range(*key_range, options)
-        # `compact_range` discards RocksDB's status, so a failure shows only in this counter.
-        if error_count := self._database.property_int_value("rocksdb.background-errors"):
-            raise OSError(f"database {self._directory} reports background_errors={error_count}")
+        # rocksdict discards the status. RocksDB counts a failed compaction, but not one that it skips
+        # because of an earlier failure; only the unchanged files reveal that.
+        error_count = self._count_errors() - old_error_count
+        remaining_names = sorted(old_names & self._list_files_starting_in(key_range))
+        if error_count or remaining_names:
+            raise OSError(
+                f"the compaction of database {self._directory} failed with "
+                f"error_count={error_count} and remaining_files={remaining_names}"
+            )
+
+    def _count_errors(self) -> int:
+        """Return the number of failed flushes and compactions since the database was opened."""
+        return self._database.property_int_value("rocksdb.background-errors") or 0
+
+    def _list_files_starting_in(self, key_range: KeyRange) -> set[str]:
+        first_key, last_key = key_range
+        return {
+            file["name"]
+            for file in self._database.live_files()
+            if (first_key or b"") <= file["start_key"] and (last_key is None or file["start_key"] <= last_key)
+        }
 
     def list_obsolete_files(self) -> list[Path]:
         """Return the replaced files that an open iterator still keeps on disk."""

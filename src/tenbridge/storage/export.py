@@ -5,8 +5,9 @@ import time
 from collections.abc import Mapping
 from pathlib import Path
 
-from rocksdict import Rdict, ReadOptions
+from rocksdict import Rdict, RdictIter, ReadOptions
 
+from tenbridge.errors import ConflictError
 from tenbridge.protocol.backup import ExportReply, Section
 from tenbridge.storage.database import translate_errors
 
@@ -24,10 +25,14 @@ class DatabaseExport:
     def __init__(self, database: Rdict, prefixes: Mapping[Section, bytes]) -> None:
         options = ReadOptions()
         options.fill_cache(False)  # type: ignore[call-arg]
-        self._iterator = database.iter(options)
+        self._iterator: RdictIter | None = database.iter(options)
         self._directory = Path(database.path())
         self._prefixes = prefixes
         self._lock = threading.Lock()
+
+    def close(self) -> None:
+        """Release the table files once a running read ends, even if this object is still referenced."""
+        self._iterator = None
 
     def read_page(self, section: Section, start_key: bytes) -> ExportReply:
         """Blocks. The section without a prefix consists of the keys of no other section."""
@@ -35,7 +40,8 @@ class DatabaseExport:
         skipped_prefixes = () if prefix else tuple(self._prefixes.values())
         entries: list[tuple[bytes, bytes]] = []
         byte_count = 0
-        iterator = self._iterator
+        if (iterator := self._iterator) is None:
+            raise ConflictError("the export is closed; start a new backup")
         with self._lock, translate_errors(self._directory):
             iterator.seek(max(prefix, start_key))
             while iterator.valid() and (key := iterator.key()).startswith(prefix):

@@ -15,6 +15,19 @@ def disable_deduplication():
     DocumentStore.read_result = lambda self, key_epoch, key: None
 
 
+def retain_readers():
+    """Keep every reader alive, as a reference cycle does until it is collected."""
+    from tenbridge.storage.document_store import DocumentStore
+
+    open_reader, readers = DocumentStore.open_reader, []
+
+    def open_retained_reader(self):
+        readers.append(reader := open_reader(self))
+        return reader
+
+    DocumentStore.open_reader = open_retained_reader
+
+
 def shorten_log():
     """Flush the database and truncate the log after kilobytes, so that a small shard needs snapshots."""
     from tenbridge.replication import host

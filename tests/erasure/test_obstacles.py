@@ -1,0 +1,112 @@
+"""Erasure beside abandoned readers and leftover files, and the report of a missed deadline."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from tests.erasure.test_erasure import SETTINGS, SITE, create_canary, find_files
+from tests.operations.support import read_gateway_metric
+from tests.process.support import apply_patches, get_data_directory
+from tests.support import LocalCluster
+
+NODE = f"{SITE}-node-0"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("erasure") / "cluster", SETTINGS, sites=1, shards=1) as cluster:
+        yield cluster
+
+
+def test_erasure_does_not_wait_for_readers_that_are_never_collected(start_cluster):
+    with apply_patches("retain_readers"):
+        cluster = start_cluster(settings=SETTINGS, sites=1, shards=1, replicas=1, nodes_per_site=1)
+    loader, text = cluster.create_client(SITE, "loader"), create_canary()
+    loader.put_document("a", text)
+    assert cluster.create_client(SITE).search(text).hits[0].text == text
+    loader.delete_document("a")
+    cluster.create_client(SITE, "admin").erase_deleted_documents(timeout_s=60)
+    assert find_files(cluster, text) == []
+
+
+def test_receipt_covers_the_files_of_killed_operations(cluster):
+    loader, text = cluster.create_client(SITE, "loader"), create_canary()
+    loader.put_document("a", text)
+    cluster.kill(NODE)
+    directory = get_data_directory(cluster, NODE)
+    (index_directory,) = directory.glob("indexes/*")
+    for name in (
+        "restore/shard-0/0/000008.sst",
+        "documents/shard-0/corrupt-7/000008.sst",
+        "log/shard-0/snapshots/download-1/000008.sst",
+        "log/shard-0/snapshots/upload-1.tmp/000008.sst",
+        "log/shard-0/log/0000000099.tmp",
+        "training/round-1/sample",
+        "terms/shard-0/segment.tmp",
+        index_directory / "build-1.tmp",
+        "indexes/retired/build-1.tmp",
+    ):
+        path = directory / name
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(text)
+    cluster.restart(NODE)
+    loader.delete_document("a")
+    cluster.create_client(SITE, "admin").erase_deleted_documents(timeout_s=120)
+    assert find_files(cluster, text) == []
+
+
+def test_second_copy_from_a_peer_is_erased_although_its_directory_has_the_same_name(cluster, tmp_path):
+    loader, admin = cluster.create_client(SITE, "loader"), cluster.create_client(SITE, "admin")
+    peers = [name for name in cluster.list_names("node") if name != NODE]
+
+    def discard_replica():
+        cluster.kill(NODE)
+        for name in ("documents", "log"):
+            shutil.rmtree(get_data_directory(cluster, NODE) / name)
+
+    text = create_canary()
+    loader.put_document("b", text)
+    admin.erase_deleted_documents()
+    discard_replica()
+    cluster.start()
+    loader.delete_document("b")
+    cluster.kill(*peers)
+    for name in peers:
+        shutil.copytree(get_data_directory(cluster, name), tmp_path / name)
+    cluster.start()
+    admin.erase_deleted_documents()
+    # The peers return to the time before their passes, so the next copy holds the text.
+    discard_replica()
+    cluster.wipe(*peers)
+    for name in peers:
+        shutil.copytree(tmp_path / name, get_data_directory(cluster, name))
+    cluster.start()
+    assert any(NODE in path.parts for path in find_files(cluster, text))
+    cluster.restart(NODE)
+
+    admin.erase_deleted_documents()
+    assert find_files(cluster, text) == []
+
+
+def test_overdue_erasure_is_a_problem_and_a_metric_until_the_pass_ends(start_cluster):
+    settings = SETTINGS | {"erasure_deadline_s": 4}
+    cluster = start_cluster(settings=settings, sites=1, shards=1, replicas=1, nodes_per_site=1)
+    loader = cluster.create_client(SITE, "loader")
+    obstacle = Path(get_data_directory(cluster, NODE), "log/shard-0/snapshots/upload-1")
+    obstacle.mkdir()
+    loader.put_document("a", create_canary())
+    loader.delete_document("a")
+
+    def read_overdue_seconds():
+        return read_gateway_metric(cluster, "tenbridge_erasure_overdue_seconds")[0].value
+
+    cluster.wait_until(
+        lambda: any(
+            f"{NODE}: erasure is overdue" in problem and "waiting for snapshot transfers" in problem
+            for problem in loader.get_status().problems
+        )
+    )
+    assert read_overdue_seconds() > 0
+    obstacle.rmdir()
+    cluster.wait_until(lambda: not loader.get_status().problems and read_overdue_seconds() == 0)
