@@ -16,6 +16,11 @@ def disable_barrier_wait(monkeypatch):
     monkeypatch.setattr(BarrierQueue, "_bound_stale_probes", lambda self, index, followers: -NEVER)
 
 
+def disable_lease_duration_limit(monkeypatch):
+    """Replicas learn their peers' durations from probes only."""
+    monkeypatch.setattr(ReadLease, "limit_duration", lambda self, peer, duration_s: None)
+
+
 def disable_recovery_exchange(monkeypatch):
     initialize = RecoveryExchange.__init__
     monkeypatch.setattr(

@@ -5,8 +5,10 @@ from itertools import permutations
 import pytest
 
 from tenbridge.replication.messages import Probe, RecoveryReply, RecoveryRequest
+from tests.simulation.shard_log_checkers import GuaranteeViolationError
 from tests.simulation.shard_log_cluster import SimulatedCluster
 from tests.simulation.shard_log_lease_changes import run_seed
+from tests.simulation.shard_log_mutations import disable_lease_duration_limit
 from tests.simulation.test_shard_log_scenarios import SEEDS, run_reads, write_entry
 
 SHORT_S, LONG_S = 2.5, 20.0
@@ -62,7 +64,7 @@ def test_barrier_outlasts_every_lease_during_a_rolling_change(old_s, new_s, rest
         check_barrier_outlasts_lease(cluster, nodes[isolated_index])
 
 
-def test_lease_ends_when_all_peers_restart_with_a_shorter_duration():
+def restart_all_peers_with_a_shorter_duration():
     for seed in SEEDS:
         cluster, holder, *peers = start_cluster(seed, [LONG_S] * 3)
         cluster.filter_message = lambda sender, recipient, message: (
@@ -72,6 +74,13 @@ def test_lease_ends_when_all_peers_restart_with_a_shorter_duration():
             restart_node(cluster, peer, SHORT_S)
         cluster.run_for(0.1)
         check_barrier_outlasts_lease(cluster, holder)
+
+
+def test_lease_ends_when_all_peers_restart_with_a_shorter_duration(monkeypatch):
+    restart_all_peers_with_a_shorter_duration()
+    disable_lease_duration_limit(monkeypatch)
+    with pytest.raises(GuaranteeViolationError, match="barrier_visibility"):
+        restart_all_peers_with_a_shorter_duration()
 
 
 @pytest.mark.parametrize("seed", SEEDS)
