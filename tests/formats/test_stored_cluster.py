@@ -134,8 +134,8 @@ def test_audit_logs_are_continued(cluster, stored_directory):
 
 def test_registry_holds_the_signed_versions(stored_directory):
     registry = SqliteRegistry(stored_directory / "data/coordinator-0/registry.sqlite")
-    history = History(None, asyncio.run(registry.read_prefix("")))
     verifier = Verifier((stored_directory / content.PUBLIC_KEY_FILE).read_text())
+    history = History(None, asyncio.run(registry.read_prefix("")), verifier)
     versions = [verifier.open_manifest(signed).model.version for signed in history.signed_manifests.values()]
     assert sorted(versions) == [1, content.ACTIVE_VERSION]
     assert history.checkpoint.record.active.version == content.ACTIVE_VERSION

@@ -157,3 +157,58 @@ def test_etcd_lease_survives_a_paused_member(etcd_cluster, monkeypatch):
                 etcd_cluster.processes[0].send_signal(signal.SIGCONT)
 
     asyncio.run(pause_first_member())
+
+
+def test_etcd_is_read_in_pages_of_one_revision(etcd_cluster, monkeypatch):
+    entries = {f"key-{index:03d}": b"old" for index in range(10 * MAX_WRITES_PER_TRANSACTION)}
+    keys, page_sizes = list(entries), []
+
+    async def write_between_pages():
+        async with open_etcd(etcd_cluster) as reader, open_etcd(etcd_cluster) as writer:
+            for start in range(0, len(keys), MAX_WRITES_PER_TRANSACTION):
+                batch = dict.fromkeys(keys[start : start + MAX_WRITES_PER_TRANSACTION], b"old")
+                assert await writer.compare_and_swap(keys[start], None, batch)
+            call = reader._call
+
+            async def call_and_write(operation, request):
+                reply = await call(operation, request)
+                page_sizes.append(len(reply["kvs"]))
+                assert await writer.compare_and_swap(keys[-1], b"old", {keys[-1]: b"new", "later": b"new"})
+                return reply
+
+            monkeypatch.setattr(reader, "_call", call_and_write)
+            assert await reader.read_prefix("") == entries
+
+    asyncio.run(write_between_pages())
+    assert max(page_sizes) < sum(page_sizes) == len(entries)
+
+
+def test_slow_read_of_all_entries_does_not_block_renewals(run_contract, monkeypatch):
+    async def renew_during_read(registry):
+        lease = await Election(registry, "leader").acquire_lease()
+        await lease.commit({"value": b"1"})
+        read_prefix = registry.read_prefix
+
+        async def read_and_renew(prefix):
+            entries = await read_prefix(prefix)
+            if not prefix:
+                await asyncio.wait_for(lease.commit({}), 20)
+            return entries
+
+        monkeypatch.setattr(registry, "read_prefix", read_and_renew)
+        assert (await lease.read_entries())["value"] == b"1"
+
+    run_contract(renew_during_read)
+
+
+def test_suspension_of_the_machine_counts_as_an_interruption(tmp_path, monkeypatch):
+    async def suspend_machine():
+        monkeypatch.setattr(leadership, "read_clock", lambda: clock_s)
+        clock_s = 0
+        lease = await Election(SqliteRegistry(tmp_path / "registry.sqlite"), "leader").acquire_lease()
+        await lease.commit({})
+        clock_s = 60
+        await lease.commit({})
+        assert lease.interruption_count == 1
+
+    asyncio.run(suspend_machine())

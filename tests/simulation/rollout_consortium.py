@@ -47,7 +47,10 @@ class VirtualTimeLoop(asyncio.SelectorEventLoop):
 
 
 def run_in_virtual_time(coroutine):
-    with asyncio.Runner(loop_factory=VirtualTimeLoop) as runner:
+    with (
+        patch("tenbridge.registry.leadership.read_clock", read_time),
+        asyncio.Runner(loop_factory=VirtualTimeLoop) as runner,
+    ):
         return runner.run(coroutine)
 
 

@@ -1,14 +1,18 @@
 """The leader's copy of the registry, and the layout of the registry's keys."""
 
+import logging
 from collections.abc import Mapping, Sequence
 
 import msgspec
 
+from tenbridge.errors import CorruptionError
 from tenbridge.protocol.coordinator_api import RoundInfo
 from tenbridge.protocol.versions import Manifest, Signed
 from tenbridge.registry.leadership import Lease
-from tenbridge.rollout.signing import decode_signed
+from tenbridge.rollout.signing import Verifier, decode_signed
 from tenbridge.rollout.state import Checkpoint
+
+logger = logging.getLogger(__name__)
 
 _decode = msgspec.msgpack.decode
 
@@ -18,10 +22,12 @@ class History:
 
     `request_results` maps the digest of an idempotency key to the round or version that it created.
     `schedule_time` is the time from which `round_interval_s` is counted.
+    An entry that fails to decode or to verify counts as absent, so the takeover restores it from the sites.
     """
 
-    def __init__(self, lease: Lease, entries: Mapping[str, bytes]) -> None:
+    def __init__(self, lease: Lease, entries: Mapping[str, bytes], verifier: Verifier) -> None:
         self.lease = lease
+        self._verifier = verifier
         self.signed_manifests: dict[int, Signed] = {}
         self.manifests: dict[int, Manifest] = {}
         self.rounds: dict[int, RoundInfo] = {}
@@ -52,15 +58,23 @@ class History:
 
     def _load_entries(self, entries: Mapping[str, bytes]) -> None:
         for key, value in entries.items():
-            match key.split("/"):
-                case ["models", version]:
-                    signed = self.signed_manifests[int(version)] = _decode(value, type=Signed)
-                    self.manifests[int(version)] = decode_signed(signed, Manifest)
-                case ["rounds", number]:
-                    self.rounds[int(number)] = _decode(value, type=RoundInfo)
-                case ["requests", request_key]:
-                    self.request_results[request_key] = _decode(value, type=int)
-                case ["checkpoint"]:
-                    self.checkpoint = _decode(value, type=Checkpoint)
-                case ["schedule"]:
-                    self.schedule_time = _decode(value, type=float)
+            try:
+                self._load_entry(key, value)
+            except (ValueError, CorruptionError) as error:
+                logger.error("ignoring the corrupt registry entry with key=%r: %s", key, error)
+
+    def _load_entry(self, key: str, value: bytes) -> None:
+        match key.split("/"):
+            case ["models", _]:
+                signed = _decode(value, type=Signed)
+                manifest = self._verifier.open_manifest(signed)
+                self.manifests[manifest.model.version] = manifest
+                self.signed_manifests[manifest.model.version] = signed
+            case ["rounds", number]:
+                self.rounds[int(number)] = _decode(value, type=RoundInfo)
+            case ["requests", request_key]:
+                self.request_results[request_key] = _decode(value, type=int)
+            case ["checkpoint"]:
+                self.checkpoint = _decode(value, type=Checkpoint)
+            case ["schedule"]:
+                self.schedule_time = _decode(value, type=float)

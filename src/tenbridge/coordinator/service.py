@@ -79,7 +79,7 @@ class CoordinatorService:
     async def _run_term(self, lease: Lease, tasks: TaskSet) -> None:
         """Lead, and return only to resign."""
         loop = asyncio.get_running_loop()
-        history = History(lease, await lease.read_entries())
+        history = History(lease, await lease.read_entries(), self.context.verifier)
         witnesses = Witnesses(self.context, lease, tasks)
         contact_time = loop.time()
         while not self.context.has_standby or loop.time() - contact_time < ISOLATION_TIMEOUT_S:

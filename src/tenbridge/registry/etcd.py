@@ -17,6 +17,8 @@ from tenbridge.errors import ConfigurationError, UnavailableError
 
 KEY_PREFIX = "tenbridge/"
 MEMBER_TIMEOUT_S = 1.5
+# A reply must arrive within MEMBER_TIMEOUT_S, and early 3.4 releases limit it to 4 MiB.
+KEYS_PER_PAGE = 256
 # etcd keeps every revision by default, and the leader writes one per second: without compaction the
 # storage quota would eventually make the cluster read-only.
 RETAINED_REVISIONS = 10_000
@@ -43,8 +45,16 @@ class EtcdRegistry:
     async def read_prefix(self, prefix: str) -> dict[str, bytes]:
         # No UTF-8 key contains the byte 0xff. A range is linearizable unless `serializable` is set.
         range_end = _encode_bytes((KEY_PREFIX + prefix).encode() + b"\xff")
-        reply = await self._call("range", {"key": _encode_key(prefix), "range_end": range_end})
-        return _decode_entries(reply)
+        request = {"key": _encode_key(prefix), "range_end": range_end, "limit": str(KEYS_PER_PAGE)}
+        entries: dict[str, bytes] = {}
+        while True:
+            reply = await self._call("range", request)
+            entries |= _decode_entries(reply)
+            if not reply.get("more"):
+                return entries
+            # Later pages read the first one's revision, so the result is one snapshot.
+            request.setdefault("revision", reply["header"]["revision"])
+            request["key"] = _encode_bytes(b64decode(reply["kvs"][-1]["key"]) + b"\0")
 
     async def compare_and_swap(self, key: str, expected: bytes | None, writes: Mapping[str, bytes]) -> bool:
         # A VALUE comparison always fails for an absent key, whose creation revision is 0.

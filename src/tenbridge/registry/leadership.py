@@ -11,6 +11,7 @@ import logging
 import secrets
 from collections.abc import Mapping
 
+from tenbridge.clock import read_clock
 from tenbridge.errors import NotLeaderError, UnavailableError
 from tenbridge.registry.base import Registry
 
@@ -23,6 +24,8 @@ TAKEOVER_TIMEOUT_S = 3.5
 COMMIT_TIMEOUT_S = 10.0
 INTERRUPTION_THRESHOLD_S = 2.0
 
+_FENCE_MISMATCH = "the registry was taken over, wiped or rolled back"
+
 
 class LeadershipLostError(NotLeaderError):
     """The leader's state may be stale: it must discard it and win another election."""
@@ -30,8 +33,9 @@ class LeadershipLostError(NotLeaderError):
     code = "leadership_lost"
 
 
-def _create_fence(name: str) -> bytes:
-    return f"{name} {secrets.token_hex(16)}".encode()
+def _create_fence(lease_id: str) -> bytes:
+    """`lease_id` is the coordinator's name, a space and a token that is unique to one lease."""
+    return f"{lease_id} {secrets.token_hex(16)}".encode()
 
 
 class Lease:
@@ -41,23 +45,32 @@ class Lease:
     have come and the registry may have been restored to its earlier state, which the fence cannot reveal.
     """
 
-    def __init__(self, registry: Registry, name: str, fence: bytes) -> None:
+    def __init__(self, registry: Registry, lease_id: str, fence: bytes) -> None:
         self.interruption_count = 0
         self._registry = registry
-        self._name = name
+        self._id = lease_id
         self._fence = fence
-        self._read_time = asyncio.get_running_loop().time
-        self._check_time = self._read_time()
+        self._check_time = read_clock()
         self._lock = asyncio.Lock()
         self._is_lost = asyncio.Event()
         self._loss_reason = ""
 
     async def read_entries(self) -> dict[str, bytes]:
-        return await self._read_fenced("")
+        """Return the registry as it was at some time during this call. Renewals continue meanwhile."""
+        entries = await self._registry.read_prefix("")
+        if not entries.get(LEADER_KEY, b"").startswith(self._id.encode()):
+            raise self.revoke(_FENCE_MISMATCH)
+        await self.confirm()
+        return entries
 
     async def confirm(self) -> None:
         """Return only if nobody else has changed the registry since this leader's last write."""
-        await self._read_fenced(LEADER_KEY)
+        async with self._lock:
+            start_time = read_clock()
+            entries = await self._registry.read_prefix(LEADER_KEY)
+            if self._is_lost.is_set() or entries.get(LEADER_KEY) != self._fence:
+                raise self.revoke(_FENCE_MISMATCH)
+            self._record_check(start_time)
 
     async def commit(self, writes: Mapping[str, bytes]) -> None:
         """Apply `writes` atomically. If cancelled, they are still applied, before those of later calls."""
@@ -83,23 +96,14 @@ class Lease:
         self._is_lost.set()
         return LeadershipLostError(self._loss_reason)
 
-    async def _read_fenced(self, prefix: str) -> dict[str, bytes]:
-        async with self._lock:
-            start_time = self._read_time()
-            entries = await self._registry.read_prefix(prefix)
-            if self._is_lost.is_set() or entries.get(LEADER_KEY) != self._fence:
-                raise self.revoke("the registry was taken over, wiped or rolled back")
-            self._record_check(start_time)
-            return entries
-
     def _record_check(self, start_time: float) -> None:
-        self.interruption_count += self._read_time() - self._check_time > INTERRUPTION_THRESHOLD_S
+        self.interruption_count += read_clock() - self._check_time > INTERRUPTION_THRESHOLD_S
         self._check_time = start_time
 
     async def _commit_in_order(self, writes: Mapping[str, bytes]) -> None:
         async with self._lock:
-            start_time = self._read_time()
-            fenced_writes = {**writes, LEADER_KEY: _create_fence(self._name)}
+            start_time = read_clock()
+            fenced_writes = {**writes, LEADER_KEY: _create_fence(self._id)}
             while not self._is_lost.is_set():
                 try:
                     if not await self._registry.compare_and_swap(LEADER_KEY, self._fence, fenced_writes):
@@ -108,10 +112,10 @@ class Lease:
                     self._record_check(start_time)
                     return
                 except UnavailableError as error:
-                    if self._read_time() - start_time >= COMMIT_TIMEOUT_S:
+                    if read_clock() - start_time >= COMMIT_TIMEOUT_S:
                         raise self.revoke(error.detail) from error
                     await asyncio.sleep(POLL_INTERVAL_S)
-            raise self.revoke("the registry was taken over, wiped or rolled back")
+            raise self.revoke(_FENCE_MISMATCH)
 
 
 class Election:
@@ -136,13 +140,14 @@ class Election:
                 if fence != observed_fence or not is_registry_available:
                     observed_fence, observation_time = fence, loop.time()
                 is_registry_available = True
-                self.leader = None if fence is None else fence.decode().partition(" ")[0]
+                self.leader = None if fence is None else fence.decode(errors="replace").partition(" ")[0]
                 is_expired = loop.time() - observation_time >= TAKEOVER_TIMEOUT_S
                 if (is_expired or self.leader in (None, self._name)) and loop.time() >= earliest_time:
-                    new_fence = _create_fence(self._name)
+                    lease_id = f"{self._name} {secrets.token_hex(8)}"
+                    new_fence = _create_fence(lease_id)
                     if await self._registry.compare_and_swap(LEADER_KEY, fence, {LEADER_KEY: new_fence}):
                         self.leader = self._name
-                        return Lease(self._registry, self._name, new_fence)
+                        return Lease(self._registry, lease_id, new_fence)
             except UnavailableError as error:
                 if is_registry_available:
                     logger.warning("the registry is unavailable: %s", error)
