@@ -3,8 +3,14 @@ BIN := .venv/bin
 NATIVE_SOURCES := $(shell find src/tenbridge/_native -name '*.[ch]')
 # Process tests start about 15 servers each, so one pytest worker gets four cores.
 TEST_WORKERS ?= $(shell $(PYTHON) -c "import os; print(min(8, max(1, len(os.sched_getaffinity(0)) // 4)))")
+LOWEST_ENVIRONMENT := build/lowest-versions
+# Together, these tests call every dependency of the package and of its langchain and parquet extras.
+LOWEST_TESTS ?= tests/audit tests/cli/test_commands.py tests/cluster/test_certificates.py \
+	tests/encoder/test_loading.py tests/index/test_version_index.py tests/integrations tests/loading \
+	tests/security/test_oidc.py tests/storage/test_database.py \
+	tests/training/test_secure_aggregation.py tests/transport tests/web
 
-.PHONY: install demo test test-sanitizers lint format
+.PHONY: install demo test test-lowest-versions test-sanitizers lint format
 
 install: .venv/installed
 
@@ -18,6 +24,15 @@ demo: install
 
 test: install
 	OMP_NUM_THREADS=1 OPENBLAS_NUM_THREADS=1 $(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile
+
+test-lowest-versions: install
+	$(BIN)/uv venv --quiet --clear --python $(BIN)/python $(LOWEST_ENVIRONMENT)
+	$(BIN)/uv pip compile --quiet pyproject.toml --extra langchain --extra parquet \
+		--resolution lowest-direct --output-file $(LOWEST_ENVIRONMENT)/constraints.txt
+	$(BIN)/uv pip install --quiet --python $(LOWEST_ENVIRONMENT) \
+		--constraints $(LOWEST_ENVIRONMENT)/constraints.txt --editable '.[test]'
+	OMP_NUM_THREADS=1 OPENBLAS_NUM_THREADS=1 $(LOWEST_ENVIRONMENT)/bin/pytest \
+		--numprocesses 2 --dist loadfile $(LOWEST_TESTS)
 
 test-sanitizers: install
 	PYTHON=$(BIN)/python sh tests/index/run_sanitizers.sh

@@ -35,7 +35,7 @@ def test_initial_model_is_deterministic_and_readable_by_safetensors(load_content
 
 
 BAD_FILES = {
-    "header too small": b"",
+    "(?i:header ?too ?small)": b"",
     "not a valid safetensors": create_content()[:-1],
     "not a Tenbridge model": safetensors.numpy.save(TENSORS),
     "'tenbridge' is missing or malformed": create_content(buckets=8),

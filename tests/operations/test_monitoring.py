@@ -1,6 +1,7 @@
 """The alert rules, the dashboard and the runbook, against the metrics of a real cluster."""
 
 import json
+import os
 import re
 import shutil
 import subprocess
@@ -16,7 +17,9 @@ ROOT = Path(__file__).parents[2]
 RULES_FILE = ROOT / "deploy/alerts.yml"
 DASHBOARD = json.loads((ROOT / "deploy/grafana-dashboard.json").read_text())
 
-requires_promtool = pytest.mark.skipif(shutil.which("promtool") is None, reason="promtool is not on PATH")
+requires_promtool = pytest.mark.skipif(
+    shutil.which("promtool") is None and os.environ.get("CI") != "true", reason="promtool is not on PATH"
+)
 
 
 @pytest.fixture(scope="module")
