@@ -65,7 +65,7 @@ def test_load_saves_valid_lines_and_locates_the_others(directory, tmp_path):
     ("name", "content", "expected_message"),
     [
         ("a.json", b'[{"id": "a"}]', "JSON array"),
-        ("a.jsonl", '{"id": "a"}'.encode("utf-16"), "UTF-16"),
+        ("a.jsonl", '{"id": "a"}'.encode("utf-16-le"), "UTF-16"),
         ("a.gz", gzip.compress(b"{}")[:-4], "invalid gzip"),
     ],
     ids=["array", "utf-16", "truncated"],

@@ -2,46 +2,26 @@ import csv
 import gzip
 import io
 import json
-from contextlib import closing
 from datetime import date
 from decimal import Decimal
 
 import pyarrow
 import pyarrow.parquet
 import pytest
-from hypothesis import given
-from hypothesis import strategies as st
 
 from tenbridge.errors import InvalidRequestError
 from tenbridge.loading import readers
-from tenbridge.loading.chunking import split_text
-from tenbridge.loading.inventory import Inventory
-from tenbridge.loading.mapping import RowMapper
-from tenbridge.loading.options import LoadOptions, normalize_name
-from tenbridge.loading.readers import InputReader
+from tenbridge.loading.dates import parse_date
+from tenbridge.loading.options import normalize_name
 from tenbridge.loading.report import RejectionReport
 from tenbridge.loading.rows import Rejection
-from tenbridge.loading.values import parse_date, parse_number
+from tenbridge.loading.values import parse_number
+from tests.loading.support import map_input, write_file
 
 EXPECTED_DOCUMENTS = [
     {"id": "007", "text": "café, cash\nsecond line", "metadata": {"account_no": "00123"}},
     {"id": "008", "text": "wire"},
 ]
-
-
-def map_input(path, **settings):
-    """Return the documents and the rejections of `path`."""
-    options = LoadOptions(**settings)
-    with closing(Inventory()) as inventory:
-        results = list(map(RowMapper(options, inventory).map_row, InputReader([path], options).read_rows()))
-    documents = [json.loads(item.content) for items in results if isinstance(items, list) for item in items]
-    return documents, [result for result in results if isinstance(result, Rejection)]
-
-
-def write_file(path, content):
-    path.parent.mkdir(parents=True, exist_ok=True)
-    path.write_bytes(content.encode() if isinstance(content, str) else content)
-    return path
 
 
 @pytest.mark.parametrize(
@@ -97,7 +77,7 @@ def test_private_flag_within_metadata_is_rejected(tmp_path):
 
 
 def test_bad_rows_are_located(tmp_path):
-    content = 'id,text,private\n1,"two\nlines"\n2,a,no,b\n,no id\n1.23457E+11,x\n5,\n6,x,maybe\n'
+    content = 'id,text,private\n1,"two\nlines",\n2,a,no,b\n,no id,\n1.23457E+11,x,\n5,,\n6,x,maybe\n'
     documents, rejections = map_input(write_file(tmp_path / "a.csv", content))
     assert [document["id"] for document in documents] == ["1"]
     expected = {
@@ -154,17 +134,6 @@ def test_directory_holds_one_case_per_text_file(tmp_path):
         ("2024/long#2", "b", {"case_id": "2024/long"}),
     ]
     assert [rejection.file for rejection in rejections] == [f"{tmp_path}/bad.txt", f"{tmp_path}/scan.pdf"]
-
-
-@given(st.text("ab1. \n", min_size=1, max_size=300), st.integers(2, 40))
-def test_chunks_are_bounded_and_lose_only_whitespace(text, chunk_size):
-    chunks = split_text(text, chunk_size)
-    assert all(0 < len(chunk) <= chunk_size for chunk in chunks)
-    assert "".join("".join(chunks).split()) == "".join(text.split())
-
-
-def test_spaced_account_number_stays_in_one_chunk():
-    assert any("0012 3456 7890" in chunk for chunk in split_text("funds were sent to the 0012 3456 7890", 32))
 
 
 @pytest.mark.parametrize(

@@ -20,6 +20,7 @@ from tenbridge.loading.options import (
     DecimalSeparator,
     InputFormat,
     LoadOptions,
+    Quoting,
     normalize_name,
 )
 
@@ -76,7 +77,12 @@ def load_files(
     input_format: Annotated[
         InputFormat | None, Option("--format", help="Default: by suffix, else jsonl.")
     ] = None,
-    encoding: Annotated[str, Option(help="Encoding of text input.")] = LoadOptions.encoding,
+    encoding: Annotated[
+        str, Option(help="Encoding of text without a byte order mark.")
+    ] = LoadOptions.encoding,
+    quoting: Annotated[
+        Quoting | None, Option(help="Whether quotes enclose CSV values. Default: reject ambiguous lines.")
+    ] = None,
     training_pairs: Annotated[
         bool, Option("--training-pairs", help="Rows are training pairs: query and document_id.")
     ] = False,
@@ -99,6 +105,7 @@ def load_files(
     options = LoadOptions(
         input_format=input_format,
         encoding=encoding,
+        quoting=quoting,
         training_pairs=training_pairs,
         id_column=id_column and normalize_name(id_column),
         text_columns=_normalize_names(text),

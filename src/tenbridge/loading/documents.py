@@ -33,14 +33,13 @@ class DocumentFactory:
     def create_items(
         self,
         row: Row,
-        row_id: str | None,
+        row_id: str,
         case_id: str | None,
         text: str,
         metadata: dict[str, Any],
         private: bool | None,
     ) -> list[Item]:
-        """Without `row_id`, the id is derived from `case_id`. Raise ValueError to reject the row."""
-        row_id = row_id or self._derive_row_id(str(case_id))
+        """Raise ValueError to reject the row."""
         chunk_size = self._options.chunk_size or (DEFAULT_CHUNK_SIZE if row.is_text_file else None)
         case_id = case_id or (row_id if chunk_size else None)
         if case_id is not None:
@@ -52,7 +51,7 @@ class DocumentFactory:
         self._inventory.add_row(row_id, case_id, len(items))
         return items
 
-    def _derive_row_id(self, case_id: str) -> str:
+    def derive_row_id(self, case_id: str) -> str:
         if self._options.append:
             raise ValueError("--append needs an id column: numbering the rows would overwrite earlier ones")
         return f"{case_id}/{self._inventory.allocate_row_number(case_id)}"

@@ -10,11 +10,12 @@ from typing import Any, TypeVar
 
 from tenbridge.errors import InvalidRequestError
 from tenbridge.limits import MAX_ID_BYTES
+from tenbridge.loading.dates import parse_date
 from tenbridge.loading.documents import DocumentFactory, Item, encode_line
 from tenbridge.loading.inventory import Inventory
 from tenbridge.loading.options import LoadOptions, normalize_name
 from tenbridge.loading.rows import Rejection, Row, UnreadableRow
-from tenbridge.loading.values import parse_boolean, parse_date, parse_number
+from tenbridge.loading.values import parse_boolean, parse_number
 from tenbridge.protocol.api import TrainingPairLine
 
 T = TypeVar("T")
@@ -55,23 +56,27 @@ class RowMapper:
         options = self._options
         row_id = case_id = None
         try:
+            if not options.training_pairs:
+                case_id = self._read_case_id(row.values)
+            row_id = _read_identifier(row.values, options.id_name)
+            # A rejected row takes its number too, so that the later rows keep their ids.
+            if case_id is not None and not (options.id_column or "id" in row.values):
+                row_id = self._factory.derive_row_id(case_id)
+            row_id = _require_value(row_id, options.id_name)
+            if row.defect:
+                raise ValueError(row.defect)
             if options.training_pairs:
-                row_id = _require_value(_read_identifier(row.values, options.id_name), options.id_name)
                 pair = TrainingPairLine(self._read_text(row.values), row_id)
                 return [Item(row.file, row.line, row_id, None, encode_line(pair))]
-            case_id = self._read_case_id(row.values)
-            row_id = _read_identifier(row.values, options.id_name)
-            if case_id is None or options.id_column or "id" in row.values:
-                _require_value(row_id, options.id_name)
-            text, metadata = self._read_text(row.values), self._read_metadata(row.values)
+            text, metadata = self._read_text(row.values), self._read_metadata(row)
             private = self._read_private_flag(row.values)
             return self._factory.create_items(row, row_id, case_id, text, metadata, private)
         except (ValueError, TypeError, RecursionError) as error:
-            if case_id is not None:
+            if case_id is not None and not row.defect:
                 self._inventory.exclude_case(case_id)
             elif not row.is_text_file:
                 self._inventory.has_unattributed_rejection = True
-            return Rejection(row.file, row.line, row_id, InvalidRequestError.code, str(error))
+            return Rejection(row.file, row.line, row_id, InvalidRequestError.code, row.defect or str(error))
 
     def _read_case_id(self, values: dict[str, Any]) -> str | None:
         case_id = _read_identifier(values, self._options.case_name)
@@ -89,11 +94,16 @@ class RowMapper:
                 parts.append(str(value))
         return _require_value("\n\n".join(parts), " or ".join(self._options.text_names))
 
-    def _read_metadata(self, values: dict[str, Any]) -> dict[str, Any]:
+    def _read_metadata(self, row: Row) -> dict[str, Any]:
+        values = row.values
         names = self._selected_columns or [name for name in values if name not in self._used_columns]
-        metadata = {name: values[name] for name in names if values.get(name) is not None}
-        if isinstance(metadata.get("metadata"), dict):
-            nested_fields = metadata.pop("metadata")
+        metadata = {
+            name: values[name]
+            for name in names
+            if name in values and (row.has_explicit_nulls or values[name] is not None)
+        }
+        if isinstance(metadata.get("metadata"), dict | None):
+            nested_fields = metadata.pop("metadata", None) or {}
             metadata |= nested_fields
         for name, parse in self._parsers.items():
             if not isinstance(value := metadata.get(name), str):
@@ -104,15 +114,16 @@ class RowMapper:
                 metadata[name] = _parse_value(name, value, parse)
         return metadata
 
-    def _read_private_flag(self, values: dict[str, Any]) -> bool:
-        """A missing or misspelled column is an error: ignoring it would share the document."""
+    def _read_private_flag(self, values: dict[str, Any]) -> bool | None:
+        """None keeps the stored flag. A misspelled column is an error: a new document would be shared."""
         name = self._options.private_name
-        if name in values:
-            return values[name] is not None and _parse_value(name, str(values[name]), parse_boolean)
-        if self._options.private_column:
-            raise ValueError(f"{name} is missing")
-        self._reject_misplaced_flag(values)
-        return False
+        if name not in values:
+            if self._options.private_column:
+                raise ValueError(f"{name} is missing")
+            self._reject_misplaced_flag(values)
+        if (value := values.get(name)) in (None, ""):
+            return None
+        return _parse_value(name, str(value), parse_boolean)
 
     def _reject_misplaced_flag(self, values: dict[str, Any]) -> None:
         for name in filter(_resembles_private, values):

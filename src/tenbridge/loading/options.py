@@ -19,6 +19,11 @@ class InputFormat(StrEnum):
     TEXT = "text"
 
 
+class Quoting(StrEnum):
+    STANDARD = "standard"
+    NONE = "none"
+
+
 class DateOrder(StrEnum):
     DAY_FIRST = "dmy"
     MONTH_FIRST = "mdy"
@@ -41,6 +46,7 @@ class LoadOptions:
 
     input_format: InputFormat | None = None
     encoding: str = "utf-8-sig"
+    quoting: Quoting | None = None
     training_pairs: bool = False
     id_column: str | None = None
     text_columns: tuple[str, ...] = ()

@@ -1,7 +1,9 @@
 """Turns files and directories into one stream of rows, in the same order on every run."""
 
+import codecs
 import gzip
 import io
+import json
 import sys
 import zlib
 from collections.abc import Iterator, Sequence
@@ -11,24 +13,32 @@ from typing import IO, Any
 
 import msgspec
 
-from tenbridge.errors import InvalidRequestError, LimitExceededError
+from tenbridge.errors import ConfigurationError, InvalidRequestError, LimitExceededError
 from tenbridge.limits import MAX_BODY_BYTES
+from tenbridge.loading.delimited import read_csv
+from tenbridge.loading.directories import (
+    FORMATS_BY_SUFFIX,
+    STDIN_PATH,
+    find_format,
+    list_files,
+    read_partitions,
+    remove_gzip_suffix,
+)
 from tenbridge.loading.options import InputFormat, LoadOptions, normalize_name
-from tenbridge.loading.rows import Row, UnreadableRow
-from tenbridge.loading.tables import read_csv, read_parquet
+from tenbridge.loading.rows import InputFile, Row, UnreadableRow
+from tenbridge.loading.values import BOOLEANS
 
-STDIN_PATH = Path("-")
 MAX_ROW_CHARACTERS = MAX_BODY_BYTES
-FORMATS_BY_SUFFIX = {
-    ".jsonl": InputFormat.JSONL,
-    ".ndjson": InputFormat.JSONL,
-    ".json": InputFormat.JSONL,
-    ".csv": InputFormat.CSV,
-    ".tsv": InputFormat.CSV,
-    ".parquet": InputFormat.PARQUET,
-    ".txt": InputFormat.TEXT,
-    ".md": InputFormat.TEXT,
+
+# The little-endian mark of UTF-32 starts with that of UTF-16, so it comes first.
+_ENCODINGS_BY_MARK = {
+    codecs.BOM_UTF8: "utf-8-sig",
+    codecs.BOM_UTF32_LE: "utf-32",
+    codecs.BOM_UTF32_BE: "utf-32",
+    codecs.BOM_UTF16_LE: "utf-16",
+    codecs.BOM_UTF16_BE: "utf-16",
 }
+_WORKBOOK_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")
 
 _decode_object = msgspec.json.Decoder(dict[str, Any]).decode
 
@@ -46,9 +56,7 @@ class InputReader:
         """Return None when an input is a pipe."""
         if not is_repeatable(self._paths):
             return None
-        return sum(
-            file.stat().st_size for path in self._paths for file in _list_files(path) if file.is_file()
-        )
+        return sum(file.stat().st_size for path in self._paths for file in list_files(path) if file.is_file())
 
     def count_read_bytes(self) -> int:
         file = self._current_file
@@ -58,9 +66,9 @@ class InputReader:
         """Raise InvalidRequestError, naming the file, when the rest of a table cannot be read."""
         for root in self._paths:
             is_directory = root != STDIN_PATH and root.is_dir()
-            for path in _list_files(root):
-                name = _remove_gzip_suffix(path.relative_to(root) if is_directory else PurePath(path.name))
-                input_format = self._options.input_format or FORMATS_BY_SUFFIX.get(name.suffix.lower())
+            for path in list_files(root):
+                name = remove_gzip_suffix(path.relative_to(root) if is_directory else PurePath(path.name))
+                input_format = self._options.input_format or find_format(path)
                 # A file name need not be valid Unicode, but reports are.
                 file = str(path).encode(errors="backslashreplace").decode()
                 if is_directory and not (input_format and path.is_file()):
@@ -75,32 +83,21 @@ class InputReader:
                     yield UnreadableRow(file, 1, error.detail, is_own_case=True)
 
     def _read_file(
-        self, path: Path, file: str, name: PurePath, input_format: InputFormat
+        self, path: Path, file_name: str, name: PurePath, input_format: InputFormat
     ) -> Iterator[Row | UnreadableRow]:
-        options = self._options
+        file = InputFile(file_name, read_partitions(path))
         with ExitStack() as stack:
             stream: Any = sys.stdin.buffer if path == STDIN_PATH else stack.enter_context(path.open("rb"))
             self._current_file = stream
             if path.suffix.lower() == ".gz":
                 stream = stack.enter_context(gzip.open(stream))
             try:
-                if input_format == InputFormat.PARQUET:
-                    yield from read_parquet(file, stream, options)
-                else:
-                    text = stack.enter_context(io.TextIOWrapper(stream, options.encoding))
-                    if input_format == InputFormat.TEXT:
-                        yield _read_text_file(file, name, text, options)
-                    elif input_format == InputFormat.CSV:
-                        yield from read_csv(file, _read_lines(text), options)
-                    else:
-                        yield from _read_json_lines(file, _read_lines(text))
+                for row in _read_stream(file, name, stream, input_format, self._options):
+                    if file.partitions and isinstance(row, Row):
+                        _add_partitions(row, file, self._options)
+                    yield row
             except (EOFError, gzip.BadGzipFile, zlib.error) as error:
                 raise InvalidRequestError(f"invalid gzip data: {error}") from error
-            except UnicodeError as error:
-                raise InvalidRequestError(
-                    f"the file is not text in encoding={options.encoding}; save it as UTF-8, "
-                    "or pass --encoding, such as cp1252 or UTF-16"
-                ) from error
         self._finished_bytes += path.stat().st_size if path.is_file() else 0
 
 
@@ -109,19 +106,63 @@ def is_repeatable(paths: Sequence[Path]) -> bool:
     return all(path != STDIN_PATH and (path.is_file() or path.is_dir()) for path in paths)
 
 
-def _list_files(path: Path) -> Iterator[Path]:
-    """Hidden entries and the `_SUCCESS` marker of batch jobs are skipped. No directory link is followed."""
-    if path == STDIN_PATH or not path.is_dir():
-        yield path
+def _read_stream(
+    file: InputFile,
+    name: PurePath,
+    stream: io.BufferedReader,
+    input_format: InputFormat,
+    options: LoadOptions,
+) -> Iterator[Row | UnreadableRow]:
+    if input_format == InputFormat.PARQUET:
+        try:
+            from tenbridge.loading.parquet import read_parquet
+        except ImportError as error:
+            raise ConfigurationError('Parquet needs the "parquet" extra: pip install ".[parquet]"') from error
+        yield from read_parquet(file, stream, options)
         return
-    for child in sorted(path.iterdir()):
-        if child.name.startswith(".") or child.name == "_SUCCESS":
-            continue
-        yield from [child] if child.is_symlink() else _list_files(child)
+    encoding = _select_encoding(stream.peek(4), options)
+    try:
+        with io.TextIOWrapper(stream, encoding) as text:
+            if input_format == InputFormat.TEXT:
+                yield _read_text_file(file.name, name, text, options)
+            elif input_format == InputFormat.CSV:
+                yield from read_csv(file, _read_lines(text), options)
+            else:
+                yield from _read_json_lines(file.name, _read_lines(text), options)
+    except UnicodeError as error:
+        raise InvalidRequestError(
+            f"the file is not text in encoding={encoding}; save it as UTF-8, "
+            "or pass --encoding, such as cp1252 or UTF-16LE"
+        ) from error
 
 
-def _remove_gzip_suffix(name: PurePath) -> PurePath:
-    return name.with_suffix("") if name.suffix.lower() == ".gz" else name
+def _select_encoding(prefix: bytes, options: LoadOptions) -> str:
+    """A byte order mark in the file's `prefix` overrides `options.encoding`."""
+    if prefix.startswith(_WORKBOOK_SIGNATURES):
+        raise InvalidRequestError("the file is an Excel workbook or a ZIP archive; save each sheet as CSV")
+    return next(
+        (name for mark, name in _ENCODINGS_BY_MARK.items() if prefix.startswith(mark)), options.encoding
+    )
+
+
+def _add_partitions(row: Row, file: InputFile, options: LoadOptions) -> None:
+    """Fill in the values that `row` lacks. Its own private flag must agree with that of the path."""
+    for name, value in file.partitions.items():
+        if (own_value := row.values.get(name)) in (None, ""):
+            row.values[name] = value
+        elif (
+            name == options.private_name
+            and value is not None
+            and BOOLEANS.get(str(own_value).lower()) != BOOLEANS.get(value.lower())
+        ):
+            row.defect = f"{name} differs from {name}={value!r} in the path"
+
+
+def _check_text(text: str) -> str:
+    """UTF-16 without a byte order mark is valid in other encodings, where it has NUL characters."""
+    if "\0" in text:
+        raise UnicodeError("the text has NUL characters")
+    return text
 
 
 def _read_lines(text: IO[str]) -> Iterator[str]:
@@ -130,7 +171,8 @@ def _read_lines(text: IO[str]) -> Iterator[str]:
             raise LimitExceededError(
                 f"line={line_number} exceeds the limit of {MAX_ROW_CHARACTERS} characters"
             )
-        yield line
+        # Concatenated files repeat their byte order mark.
+        yield (_check_text(line) if line_number == 1 else line).removeprefix("\ufeff")
 
 
 def _read_text_file(file: str, name: PurePath, text: IO[str], options: LoadOptions) -> Row:
@@ -138,13 +180,13 @@ def _read_text_file(file: str, name: PurePath, text: IO[str], options: LoadOptio
         raise InvalidRequestError("a text file has no columns; pass --format csv if it is a table")
     if not name.name or name.name == STDIN_PATH.name:
         raise InvalidRequestError("a text file is identified by its name, so it cannot be stdin")
-    content = text.read(MAX_ROW_CHARACTERS + 1)
+    content = _check_text(text.read(MAX_ROW_CHARACTERS + 1))
     if len(content) > MAX_ROW_CHARACTERS:
         raise LimitExceededError(f"the file exceeds the limit of {MAX_ROW_CHARACTERS} characters")
     return Row(file, 1, {"id": name.with_suffix("").as_posix(), "text": content.strip()}, is_text_file=True)
 
 
-def _read_json_lines(file: str, lines: Iterator[str]) -> Iterator[Row | UnreadableRow]:
+def _read_json_lines(file: str, lines: Iterator[str], options: LoadOptions) -> Iterator[Row | UnreadableRow]:
     for line_number, line in enumerate(lines, 1):
         if line.isspace():
             continue
@@ -158,5 +200,15 @@ def _read_json_lines(file: str, lines: Iterator[str]) -> Iterator[Row | Unreadab
         values = {normalize_name(name): value for name, value in record.items()}
         if len(values) < len(record):
             yield UnreadableRow(file, line_number, "two field names differ only in case or punctuation")
+        elif options.private_name in values and _repeats_field(line, record, options.private_name):
+            yield UnreadableRow(file, line_number, f"field={options.private_name!r} appears twice")
         else:
-            yield Row(file, line_number, values)
+            yield Row(file, line_number, values, has_explicit_nulls=True)
+
+
+def _repeats_field(line: str, record: dict[str, Any], name: str) -> bool:
+    """`record`, decoded from `line`, has only the last value of a repeated field."""
+    key = next(key for key in record if normalize_name(key) == name)
+    if line.count(f'"{key}"') < 2:
+        return False
+    return sum(other_key == key for other_key, _ in json.loads(line, object_pairs_hook=list)) > 1

@@ -1,0 +1,115 @@
+"""Reads CSV and TSV: finds the header, and rejects rows whose cells may be in the wrong columns."""
+
+import csv
+from collections.abc import Iterator
+from contextlib import suppress
+from itertools import chain, islice, pairwise, zip_longest
+
+from tenbridge.errors import InvalidRequestError
+from tenbridge.limits import MAX_BODY_BYTES
+from tenbridge.loading.options import LoadOptions, normalize_name
+from tenbridge.loading.records import Header, Record, create_reader, read_records
+from tenbridge.loading.rows import InputFile, Row, UnreadableRow, check_columns
+from tenbridge.loading.values import BOOLEANS
+
+DELIMITERS = ",;\t|"
+MAX_HEADER_LINE = 50
+_MAX_NAME_LENGTH = 1_000
+
+
+def read_csv(file: InputFile, lines: Iterator[str], options: LoadOptions) -> Iterator[Row | UnreadableRow]:
+    """Every value is a string, so an account number keeps its leading zeros."""
+    first_lines = list(islice(lines, MAX_HEADER_LINE))
+    if not any(map(str.strip, first_lines)):
+        if any(map(str.strip, lines)):
+            raise InvalidRequestError(f"the header is not within the first {MAX_HEADER_LINE} lines")
+        return
+    csv.field_size_limit(MAX_BODY_BYTES)
+    header = _find_header(file, first_lines, options)
+    check_columns(file, header.columns, options)
+    records = read_records(chain(first_lines[header.last_line :], lines), header, options.quoting)
+    previous = boundary = Record(0, [])
+    for record, following in pairwise(chain(_skip_repeated_headers(records, header), [boundary])):
+        defect = record.defect
+        if defect is None and len(record.cells) > len(header.columns):
+            defect = _describe_long_row(record.cells, (previous.cells, following.cells), header)
+        if defect:
+            yield UnreadableRow(file.name, record.line, defect)
+        else:
+            if len(record.cells) < header.min_width:
+                defect = _describe_short_row(record.cells, (previous.cells, following.cells), header)
+            values = {name: cell or None for name, cell in zip_longest(header.columns, record.cells) if name}
+            yield Row(file.name, record.line, values, defect=defect)
+        previous = record
+
+
+def _find_header(file: InputFile, lines: list[str], options: LoadOptions) -> Header:
+    """Return the first record with the most expected columns."""
+    candidates = []
+    for index in range(len(lines)):
+        for delimiter in DELIMITERS:
+            with suppress(csv.Error):
+                reader = create_reader(lines[index:], delimiter, options.quoting)
+                header = Header(next(reader, []), delimiter, index + reader.line_num, options)
+                missing_count = len(options.find_missing_columns([*header.columns, *file.partitions]))
+                if missing_count == 0:
+                    return header
+                candidates.append(((missing_count, sum(map(bool, header.columns)) < 2), header))
+    if not candidates:
+        raise InvalidRequestError("the header has an unbalanced quote")
+    return min(candidates, key=lambda candidate: candidate[0])[1]
+
+
+def _skip_repeated_headers(records: Iterator[Record], header: Header) -> Iterator[Record]:
+    """Concatenated exports repeat their header, which must name the same columns."""
+    spellings = {
+        spell(name)
+        for name in (header.cells[header.text_index], header.columns[header.text_index])
+        for spell in (str, str.lower, str.upper, str.title)
+    }
+    for record in records:
+        if not spellings.isdisjoint(record.cells):
+            columns = [normalize_name(cell[:_MAX_NAME_LENGTH]) for cell in record.cells]
+            if all(left == right for left, right in zip_longest(columns, header.columns, fillvalue="")):
+                continue
+            if header.key_columns.issubset(columns):
+                raise InvalidRequestError(
+                    f"line={record.line} is a second header with other columns; save each table in one file"
+                )
+        yield record
+
+
+def _describe_short_row(cells: list[str], neighbors: tuple[list[str], ...], header: Header) -> str | None:
+    """Return None if the row can only have omitted its empty last cells, as some exports do."""
+    if header.private_index is not None and len(cells) <= header.private_index:
+        problem = f"it ends before column={header.columns[header.private_index]!r}"
+    elif any(
+        0 < len(neighbor) < header.min_width and len(neighbor) + len(cells) - 1 <= len(header.columns)
+        for neighbor in neighbors
+    ):
+        problem = "it and an adjacent line may be fragments of one row"
+    else:
+        return None
+    return (
+        f"the row has {len(cells)} fields and the header {len(header.columns)}, so {problem}; "
+        "quote values that contain a line break, or add the missing fields"
+    )
+
+
+def _describe_long_row(cells: list[str], neighbors: tuple[list[str], ...], header: Header) -> str | None:
+    """Return None if the surplus cells are padding. An unquoted delimiter shifts the later cells right."""
+    width, index = len(header.columns), header.private_index
+    possible_flags = [] if index is None else cells[index : index + len(cells) - width + 1]
+    flags = [BOOLEANS.get(cell.lower()) for cell in possible_flags] or [None]
+    if any(cells[width:]) or (any(flags) and not flags[0]):
+        is_shifted = True
+    else:
+        is_shifted = (
+            flags[0] is None and any(cells[header.text_index + 1 :]) and len(cells) not in map(len, neighbors)
+        )
+    if not is_shifted:
+        return None
+    return (
+        f"the row has {len(cells)} fields and the header {width}; "
+        f"quote values that contain {header.delimiter!r}"
+    )

@@ -1,0 +1,133 @@
+"""Splits the lines of a CSV or TSV file into records, without letting a stray quote merge rows."""
+
+import csv
+import re
+from collections.abc import Iterable, Iterator
+from typing import TYPE_CHECKING
+
+from msgspec import Struct
+
+from tenbridge.errors import InvalidRequestError
+from tenbridge.loading.options import LoadOptions, Quoting, normalize_name
+from tenbridge.loading.values import BOOLEANS
+
+if TYPE_CHECKING:
+    from _csv import Reader
+
+# With these delimiters, spreadsheets quote values, and database dumps write quotes as plain characters.
+_DUMP_DELIMITERS = "\t|"
+# Exports write ="00123" to keep a spreadsheet from removing the leading zeros.
+_TEXT_FORMULA = re.compile(r'="([^"]*)"')
+
+
+class Header:
+    """`min_width` excludes the unnamed last columns. `text_index` is that of the first text column."""
+
+    def __init__(self, cells: list[str], delimiter: str, last_line: int, options: LoadOptions) -> None:
+        self.cells = [cell.strip() for cell in cells]
+        self.columns = [normalize_name(cell) for cell in cells]
+        self.delimiter = delimiter
+        self.last_line = last_line
+        indexes = {name: index for index, name in enumerate(self.columns) if name}
+        self.min_width = max(indexes.values(), default=0) + 1
+        self.text_index = min(indexes.get(name, 0) for name in options.text_names)
+        self.private_index = indexes.get(options.private_name)
+        id_name = options.id_name if options.id_name in indexes else options.case_name
+        self.key_columns = {id_name, *options.text_names}
+
+
+class Record(Struct, gc=False):
+    """`defect` says why the line has no usable cells."""
+
+    line: int
+    cells: list[str]
+    defect: str | None = None
+
+
+def create_reader(lines: Iterable[str], delimiter: str, quoting: Quoting | None) -> "Reader":
+    return csv.reader(
+        lines,
+        delimiter=delimiter,
+        quoting=csv.QUOTE_NONE if quoting == Quoting.NONE else csv.QUOTE_MINIMAL,
+        skipinitialspace=True,
+        strict=True,
+    )
+
+
+def read_records(lines: Iterator[str], header: Header, quoting: Quoting | None) -> Iterator[Record]:
+    """Yield the records that are not empty. `lines` start after the header."""
+    record_lines: list[str] = []
+
+    def collect_lines() -> Iterator[str]:
+        for line in lines:
+            record_lines.append(line)
+            yield line
+
+    reader = create_reader(collect_lines(), header.delimiter, quoting)
+    may_be_dump = quoting is None and header.delimiter in _DUMP_DELIMITERS
+    first_line = header.last_line + 1
+    while True:
+        first_line += len(record_lines)
+        record_lines.clear()
+        try:
+            rows = [next(reader)]
+        except StopIteration:
+            return
+        except csv.Error as error:
+            if not may_be_dump:
+                raise InvalidRequestError(
+                    f"line={first_line}: {error}; a quote within a quoted value must be doubled. "
+                    "Pass --quoting none if the file quotes no values"
+                ) from error
+            rows = _split_lines(record_lines, header)
+        else:
+            if len(record_lines) > 1 and quoting is None and _absorbs_rows(rows[0], record_lines, header):
+                yield from _reject_lines(range(first_line, first_line + len(record_lines)))
+                continue
+            if may_be_dump and len(rows[0]) < header.min_width:
+                literal_rows = _split_lines(record_lines, header)
+                rows = literal_rows if all(_is_complete(cells, header) for cells in literal_rows) else rows
+        for line_number, raw_cells in enumerate(rows, first_line):
+            if any(cells := [_clean_cell(cell) for cell in raw_cells]):
+                yield Record(line_number, cells)
+
+
+def _absorbs_rows(quoted_cells: list[str], lines: list[str], header: Header) -> bool:
+    """Whether the `lines` of one quoted record are also valid as several rows with plain quotes."""
+    literal_rows = _split_lines(lines, header)
+    complete_rows = [cells for cells in literal_rows if _is_complete(cells, header)]
+    if header.delimiter in _DUMP_DELIMITERS:
+        return len(complete_rows) > 1
+    # Prose has commas and semicolons, so only an additional private flag is evidence of another row.
+    flags = [_get_flag_cell(cells, header) for cells in complete_rows]
+    return (
+        _is_complete(literal_rows[0], header)
+        and (not flags[0] or flags[0] in BOOLEANS)
+        and sum(flag in BOOLEANS for flag in flags) > bool(_get_flag_cell(quoted_cells, header))
+    )
+
+
+def _reject_lines(line_numbers: range) -> Iterator[Record]:
+    defect = (
+        f"lines {line_numbers[0]} to {line_numbers[-1]} are either separate rows with plain quotes or one "
+        "row with a quoted value; pass --quoting none or --quoting standard"
+    )
+    return (Record(line_number, [], defect) for line_number in line_numbers)
+
+
+def _split_lines(lines: list[str], header: Header) -> list[list[str]]:
+    return [line.split(header.delimiter) for line in lines]
+
+
+def _is_complete(cells: list[str], header: Header) -> bool:
+    return len(cells) >= header.min_width and not any(map(str.strip, cells[len(header.columns) :]))
+
+
+def _get_flag_cell(cells: list[str], header: Header) -> str:
+    index = header.private_index
+    return cells[index].strip().lower() if index is not None and index < len(cells) else ""
+
+
+def _clean_cell(cell: str) -> str:
+    cell = cell.strip()
+    return match[1] if cell[:1] == "=" and (match := _TEXT_FORMULA.fullmatch(cell)) else cell
