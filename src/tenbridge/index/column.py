@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from tenbridge._native import scan
 from tenbridge.errors import InvalidRequestError
+from tenbridge.files import sync_path
 from tenbridge.index.bitmaps import (
     MAX_INTEGER_BITS,
     Bitmap,
@@ -38,6 +39,21 @@ def get_vector_path(directory: Path, shard: int) -> Path:
     return directory / f"shard-{shard}.vectors"
 
 
+def _get_checksum_path(directory: Path, shard: int) -> Path:
+    return directory / f"shard-{shard}.checksums"
+
+
+def truncate_column(directory: Path, shard: int, dimension: int, row_count: int) -> None:
+    """Durably remove the rows from `row_count` on. The column must not be open."""
+    for path, row_bytes in (
+        (get_vector_path(directory, shard), 2 * dimension),
+        (_get_checksum_path(directory, shard), _CHECKSUM_BYTES),
+    ):
+        if path.exists():
+            os.truncate(path, row_count * row_bytes)
+            sync_path(path)
+
+
 def map_vectors(path: Path, dimension: int) -> NDArray[np.float16]:
     content = map_file(path)
     return content[: len(content) - len(content) % (2 * dimension)].view(np.float16).reshape(-1, dimension)
@@ -51,7 +67,7 @@ class VectorColumn:
         self._dimension = dimension
         self._row_bytes = 2 * dimension
         self._path = get_vector_path(directory, shard)
-        checksum_path = self._path.with_suffix(".checksums")
+        checksum_path = _get_checksum_path(directory, shard)
         self._vector_file = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600)
         self._checksum_file = os.open(checksum_path, os.O_RDWR | os.O_CREAT, 0o600)
         self._close_lock = threading.Lock()
