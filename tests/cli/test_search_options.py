@@ -24,3 +24,7 @@ def test_quoted_value_may_start_with_an_operator_character():
 def test_repeated_bound_is_refused():
     with pytest.raises(InvalidRequestError, match="already has a >= bound"):
         parse_filter(["amount>=9", "amount>=5"], [])
+
+
+def test_whole_decimal_keeps_all_its_digits():
+    assert parse_filter(["acct>=6222020000123456789.00"], []) == {"acct": {"gte": 6222020000123456789}}

@@ -55,12 +55,15 @@ def encode_word_ranges(hashes: Iterable[int]) -> bytes:
     return b"".join([_pack_range(_WORD_FIELD, value, value) for value in hashes])
 
 
-def encode_value_ranges(field_name: str, values: Iterable[Scalar]) -> bytes:
+def encode_value_ranges(field_name: str, values: Sequence[Scalar]) -> bytes:
     """Match rows whose field equals any of `values`."""
-    ranges = set()
-    for value in values:
-        field, low = _list_keys(field_name, value)[-1]
-        ranges.add((field, low, low + _count_key_values(field, value) - 1))
+    keys = _list_keys(field_name, values)
+    # Each value's last key identifies it.
+    last_keys = [key for key, (field, _) in pairwise([*keys, (0, 0)]) if field & _KIND_MASK != _DIGITS_KIND]
+    ranges = {
+        (field, low, low + _count_key_values(field, value) - 1)
+        for value, (field, low) in zip(values, last_keys, strict=True)
+    }
     return _pack_ranges(sorted(ranges))
 
 
@@ -142,8 +145,8 @@ def _pack_ranges(ranges: Iterable[_KeyRange]) -> bytes:
     return b"".join([_pack_range(*key_range) for key_range in ranges])
 
 
-def _list_keys(field_name: str, value: Scalar) -> list[tuple[int, int]]:
-    """Return (field, value) pairs: one, or several for a number with many digits."""
+def _list_keys(field_name: str, value: Scalar | Sequence[Scalar]) -> list[tuple[int, int]]:
+    """Return (field, value) pairs in order: one per scalar, or several for a number with many digits."""
     return native.list_metadata_keys(msgspec.json.encode({field_name: value}))
 
 

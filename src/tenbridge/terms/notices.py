@@ -85,9 +85,9 @@ def _explain_filter(
     sites_by_cause: dict[Notice, set[str]] = defaultdict(set)
     for index, (field_name, clause) in enumerate(list_field_clauses(request)):
         field, clause_kinds = reprlib.repr(field_name), get_clause_kinds(clause)
-        for site, masks in field_kinds.items():
-            for cause in _explain_clause(field, clause_kinds, FieldKinds(masks[index])):
-                sites_by_cause[cause].add(site)
+        for mask in sorted({masks[index] for masks in field_kinds.values()}):
+            for cause in _explain_clause(field, clause_kinds, FieldKinds(mask)):
+                sites_by_cause[cause] |= {site for site, masks in field_kinds.items() if masks[index] == mask}
     return [
         Notice(cause.code, f"At {_format_sites(sites, searched_sites)}, {cause.detail}")
         for cause, sites in sites_by_cause.items()
