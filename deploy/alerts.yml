@@ -96,6 +96,15 @@ groups:
           summary: "{{ $labels.node }} reports a problem"
           runbook: docs/runbook.md#nodeproblem
 
+      - alert: ErasureOverdue
+        expr: >-
+          max by (node) (tenbridge_erasure_overdue_seconds) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} has missed its erasure deadline"
+          runbook: docs/runbook.md#erasureoverdue
+
       - alert: LeasesLapsing
         expr: >-
           max by (node) (increase(tenbridge_lease_lapses_total[15m])) > 20

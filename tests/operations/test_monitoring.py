@@ -118,6 +118,11 @@ def test_rules_and_dashboard_queries_are_valid(tmp_path):
             {'node_up{node="a",instance="0"}': "0x90", 'node_up{node="a",instance="1"}': "0x90"},
         ),
         (
+            "ErasureOverdue",
+            {'erasure_overdue_seconds{node="a"}': "0x90"},
+            {'erasure_overdue_seconds{node="a"}': "0x80 0+60x10"},
+        ),
+        (
             "BuildStalled",
             {'build_fraction{version="1"}': "1x90", 'build_fraction{version="2"}': "0+0.003x90"},
             {'build_fraction{version="1"}': "1x90", 'build_fraction{version="2"}': "0.4x90"},
