@@ -7,14 +7,13 @@ import resource
 import signal
 import sys
 from collections.abc import Awaitable, Callable, Coroutine
-from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
-import msgspec
 import uvloop
 
 from tenbridge.errors import ConfigurationError, TenbridgeError
+from tenbridge.logs import configure_logging, log_event_loop_error
 from tenbridge.machine_load import machine_load
 
 logger = logging.getLogger(__name__)
@@ -24,32 +23,6 @@ GIL_SWITCH_INTERVAL_S = 0.0005
 TIMER_GRID_S = 0.25
 # The interval of a task whose every known cause sets its `wake_event`.
 FALLBACK_INTERVAL_S = 5.0
-
-
-class JsonFormatter(logging.Formatter):
-    def __init__(self, process_name: str) -> None:
-        super().__init__()
-        self._process_name = process_name
-
-    def format(self, record: logging.LogRecord) -> str:
-        line = {
-            "time": datetime.fromtimestamp(record.created, UTC),
-            "level": record.levelname.lower(),
-            "process": self._process_name,
-            "logger": record.name,
-            "message": record.getMessage(),
-        }
-        if hasattr(record, "request_id"):
-            line["request_id"] = record.request_id
-        if record.exc_info:
-            line["exception"] = self.formatException(record.exc_info)
-        return msgspec.json.encode(line).decode()
-
-
-def configure_logging(process_name: str) -> None:
-    handler = logging.StreamHandler()
-    handler.setFormatter(JsonFormatter(process_name))
-    logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
 
 
 def run_module(run: Callable[[Path], None]) -> None:
@@ -76,6 +49,7 @@ def run_service(name: str, serve: Callable[[asyncio.Event], Awaitable[None]]) ->
     """Run `serve` until it returns. SIGTERM and SIGINT set the event that it receives."""
 
     async def run_until_stopped() -> None:
+        asyncio.get_running_loop().set_exception_handler(log_event_loop_error)
         stop_requested = asyncio.Event()
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
@@ -173,6 +147,6 @@ class TaskSet:
 
 def _log_failure(task_name: str, error: BaseException) -> None:
     if isinstance(error, TenbridgeError | TimeoutError):
-        logger.warning("task=%r failed: %r", task_name, error)
+        logger.warning("task=%r failed: %s", task_name, error)
     else:
         logger.error("task=%r failed", task_name, exc_info=error)

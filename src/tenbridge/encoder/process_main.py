@@ -16,7 +16,7 @@ from tenbridge.encoder import process_protocol as protocol
 from tenbridge.encoder.base import Encoder, InvalidModelError
 from tenbridge.encoder.loading import load_encoder
 from tenbridge.encoder.process_protocol import pack_array, receive_frame, send_message, unpack_texts
-from tenbridge.service import configure_logging
+from tenbridge.logs import configure_logging
 
 logger = logging.getLogger(__name__)
 

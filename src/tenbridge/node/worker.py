@@ -15,6 +15,7 @@ from tenbridge.encoder.base import Encoder
 from tenbridge.encoder.loading import load_encoder
 from tenbridge.errors import TenbridgeError, UnavailableError
 from tenbridge.index.jobs import IndexJob, run_index_job
+from tenbridge.logs import configure_logging
 from tenbridge.node.jobs import (
     BUILD_JOB_THREAD_COUNT,
     EMBED_JOB_THREAD_COUNT,
@@ -24,7 +25,6 @@ from tenbridge.node.jobs import (
     JobReply,
 )
 from tenbridge.protocol.documents import Document
-from tenbridge.service import configure_logging
 from tenbridge.training.jobs import TrainingJob, run_training_job
 from tenbridge.transport.frames import encode_error
 
