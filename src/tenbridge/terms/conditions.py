@@ -30,12 +30,13 @@ _MICROSECONDS_PER_DAY = 86_400_000_000
 _RANGE = struct.Struct("=QQQ")
 _pack_range = _RANGE.pack
 _decode_metadata = msgspec.json.Decoder(dict).decode
+_FIELD_KINDS_LIMIT = 1 << 8
 
 _KeyRange = tuple[int, int, int]
 
 
 class FieldKinds(IntFlag):
-    """What some rows hold in the field of a clause. Bit n stands for key kind n."""
+    """Kinds of value in a metadata field. Bit n stands for key kind n."""
 
     STRING = 1 << _STRING_KIND
     NUMBER = 1 << _NUMBER_KIND
@@ -43,9 +44,7 @@ class FieldKinds(IntFlag):
     BOOLEAN = 1 << _BOOLEAN_KIND
     NULL = 1 << _NULL_KIND
     # A string that differs from one of the clause only in letter case, spaces or punctuation.
-    OTHER_SPELLING = 1 << 8
-    # There is a row, with or without the field.
-    ANY_ROW = 1 << 9
+    OTHER_SPELLING = 1 << 7
 
 
 VALUE_KINDS = FieldKinds.STRING | FieldKinds.NUMBER | FieldKinds.DATE | FieldKinds.BOOLEAN
@@ -100,19 +99,19 @@ def is_clause_within(clause: bytes, field_names: Iterable[str]) -> bool:
     )
 
 
-def get_clause_kinds(clause: bytes) -> FieldKinds:
-    """Return the VALUE_KINDS that `clause` can match."""
-    kinds = {field & _KIND_MASK for field, _, _ in _RANGE.iter_unpack(clause)}
-    return VALUE_KINDS & sum({1 << (_NUMBER_KIND if kind == _DIGITS_KIND else kind) for kind in kinds})
-
-
 def find_field_kinds(view: TermView, rows: RowSnapshot, clause: bytes) -> int:
-    """Return the FieldKinds of the live `rows`. An empty clause has no field, and gives 0."""
+    """Return a mask for `split_field_kinds`, or 0 without a clause or a live row. Masks combine with OR."""
     if not clause or not rows.live_count:
         return 0
-    ranges, kinds = _create_probes(clause)
+    ranges, kinds, clause_kinds = _create_probes(clause)
     flags = native.probe_ranges(view.get_segments(), ranges, rows.liveness, rows.row_count)
-    return sum({FieldKinds.ANY_ROW, *compress(kinds, flags)})
+    return clause_kinds * _FIELD_KINDS_LIMIT + sum(set(compress(kinds, flags)))
+
+
+def split_field_kinds(mask: int) -> tuple[FieldKinds, FieldKinds]:
+    """Return the kinds that the clause can match, and those that the live rows hold in its field."""
+    clause_kinds, stored_kinds = divmod(mask, _FIELD_KINDS_LIMIT)
+    return FieldKinds(clause_kinds), FieldKinds(stored_kinds)
 
 
 def select_rows(view: TermView, rows: RowSnapshot, ranges: bytes) -> RowSnapshot | None:
@@ -175,8 +174,8 @@ def _split_range(field: int, lowest: list[int], highest: list[int]) -> Iterator[
 
 
 @lru_cache(maxsize=128)
-def _create_probes(clause: bytes) -> tuple[bytes, tuple[FieldKinds, ...]]:
-    """Return key ranges in the field of `clause`, and the kind that a row in each of them holds."""
+def _create_probes(clause: bytes) -> tuple[bytes, tuple[FieldKinds, ...], int]:
+    """Return key ranges in the field of `clause`, the kind of each range, and the kinds of `clause`."""
     ranges = sorted(_RANGE.iter_unpack(clause))
     name_hash = ranges[0][0] & ~_KIND_MASK
     probes = {
@@ -188,4 +187,6 @@ def _create_probes(clause: bytes) -> tuple[bytes, tuple[FieldKinds, ...]]:
         for previous, following in pairwise([start - 1, *spellings, start + _SPELLING_MASK + 1]):
             if following - previous > 1:
                 probes[string_field, previous + 1, following - 1] = FieldKinds.OTHER_SPELLING
-    return _pack_ranges(probes), tuple(probes.values())
+    key_kinds = {field & _KIND_MASK for field, _, _ in ranges}
+    clause_kinds = sum({1 << (_NUMBER_KIND if kind == _DIGITS_KIND else kind) for kind in key_kinds})
+    return _pack_ranges(probes), tuple(probes.values()), clause_kinds

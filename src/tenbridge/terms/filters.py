@@ -18,10 +18,13 @@ _BOUND_OPERATORS = ("gt", "gte", "lt", "lte")
 # A bound sends every site one key range per three digits.
 _MAX_INTEGER_DIGITS = 100
 
+# Alternative values, or bounds by operator.
+_Operands = list[Any] | dict[str, Any]
+
 
 def create_selection(request: SearchRequest) -> Selection | None:
     """Return None if every document is eligible. Raises InvalidRequestError."""
-    clauses = tuple(clause for _, clause in list_field_clauses(request))
+    clauses = tuple(_encode_condition(*condition) for condition in list_conditions(request))
     phrases = _hash_terms(request.terms or [])
     check_phrase_operators(request.query, request.terms or [])
     if not clauses and not phrases and request.group_by is None:
@@ -29,18 +32,18 @@ def create_selection(request: SearchRequest) -> Selection | None:
     return Selection(phrases, clauses, group_by_case=request.group_by is not None)
 
 
-def list_field_clauses(request: SearchRequest) -> list[tuple[str, bytes]]:
-    """Return each clause of the selection with its metadata field's name. Raises InvalidRequestError."""
+def list_conditions(request: SearchRequest) -> list[tuple[str, _Operands]]:
+    """Return the field name and operands of each clause of the selection. Raises InvalidRequestError."""
     conditions = request.filter or {}
     if len(conditions) > MAX_FILTER_FIELDS:
         raise LimitExceededError(
             f"filter has {len(conditions)} fields, above the limit of {MAX_FILTER_FIELDS}"
         )
-    field_clauses = []
+    clauses = []
     for key in sorted(conditions.keys() - {SITE_KEY}):
         field_name = key.removeprefix(METADATA_PREFIX)
-        field_clauses += [(field_name, clause) for clause in _encode_condition(field_name, conditions[key])]
-    return field_clauses
+        clauses += [(field_name, operands) for operands in _split_condition(field_name, conditions[key])]
+    return clauses
 
 
 def read_site_filter(request: SearchRequest) -> frozenset[str] | None:
@@ -70,29 +73,31 @@ def _hash_terms(terms: list[str]) -> tuple[tuple[int, ...], ...]:
     return phrases
 
 
-def _encode_condition(field_name: str, condition: Any) -> list[bytes]:
-    if not isinstance(condition, dict):
-        return [_encode_values(field_name, condition)]
+def _split_condition(field_name: str, condition: Any) -> list[_Operands]:
+    condition = condition if isinstance(condition, dict) else {"in": condition}
     if not condition or not condition.keys() <= {"eq", "in", *_BOUND_OPERATORS}:
         raise InvalidRequestError(
             f"filter.{field_name}={reprlib.repr(condition)}: the operators are eq, in, gt, gte, lt and lte"
         )
-    clauses = [_encode_values(field_name, condition[name]) for name in ("eq", "in") if name in condition]
-    bounds = [
-        (name, _check_scalar(field_name, condition[name])) for name in _BOUND_OPERATORS if name in condition
-    ]
-    if not bounds:
-        return clauses
-    if not (bound_range := encode_bound_range(field_name, bounds)):
+    operands = [condition[name] for name in ("eq", "in") if name in condition]
+    clauses: list[_Operands] = [each if isinstance(each, list) else [each] for each in operands]
+    bounds = {name: condition[name] for name in _BOUND_OPERATORS if name in condition}
+    return [*clauses, bounds] if bounds else clauses
+
+
+def _encode_condition(field_name: str, operands: _Operands) -> bytes:
+    if isinstance(operands, list):
+        return _encode_values(field_name, operands)
+    bounds = [(name, _check_scalar(field_name, bound)) for name, bound in operands.items()]
+    if not (clause := encode_bound_range(field_name, bounds)):
         raise InvalidRequestError(
-            f"filter.{field_name}={reprlib.repr(dict(bounds))} is an empty range, so nothing can match: "
+            f"filter.{field_name}={reprlib.repr(operands)} is an empty range, so nothing can match: "
             "the lower bound must be below the upper bound"
         )
-    return [*clauses, bound_range]
+    return clause
 
 
-def _encode_values(field_name: str, values: Any) -> bytes:
-    values = values if isinstance(values, list) else [values]
+def _encode_values(field_name: str, values: list[Any]) -> bytes:
     if not values:
         raise InvalidRequestError(f"filter.{field_name}=[] has no value, so nothing can match")
     if len(values) > MAX_FILTER_VALUES:

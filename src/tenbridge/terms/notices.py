@@ -5,8 +5,8 @@ from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 
 from tenbridge.protocol.api import Notice, SearchRequest
-from tenbridge.terms.conditions import VALUE_KINDS, FieldKinds, get_clause_kinds
-from tenbridge.terms.filters import list_field_clauses
+from tenbridge.terms.conditions import VALUE_KINDS, FieldKinds, split_field_kinds
+from tenbridge.terms.filters import list_conditions
 from tenbridge.terms.syntax import find_operators, find_quoted_phrases, has_unquoted_words, has_wildcard
 
 _KIND_NAMES = {
@@ -83,10 +83,9 @@ def _explain_filter(
 ) -> list[Notice]:
     """Return one notice per cause, which names all the sites that it applies to."""
     sites_by_cause: dict[Notice, set[str]] = defaultdict(set)
-    for index, (field_name, clause) in enumerate(list_field_clauses(request)):
-        field, clause_kinds = reprlib.repr(field_name), get_clause_kinds(clause)
+    for index, (field_name, _) in enumerate(list_conditions(request)):
         for mask in sorted({masks[index] for masks in field_kinds.values()}):
-            for cause in _explain_clause(field, clause_kinds, FieldKinds(mask)):
+            for cause in _explain_clause(reprlib.repr(field_name), *split_field_kinds(mask)):
                 sites_by_cause[cause] |= {site for site, masks in field_kinds.items() if masks[index] == mask}
     return [
         Notice(cause.code, f"At {_format_sites(sites, searched_sites)}, {cause.detail}")
@@ -95,7 +94,7 @@ def _explain_filter(
 
 
 def _explain_clause(field: str, clause_kinds: FieldKinds, stored_kinds: FieldKinds) -> Iterator[Notice]:
-    if stored_kinds == FieldKinds.ANY_ROW:
+    if clause_kinds and not stored_kinds:
         yield Notice(
             "unknown_field",
             f"no document has a value in the field {field}, so the filter cannot match. "
@@ -107,6 +106,7 @@ def _explain_clause(field: str, clause_kinds: FieldKinds, stored_kinds: FieldKin
             f"the field {field} holds text that differs from the filter's value only in letter case, "
             f"spaces, punctuation or decimal zeros, and did not match. {_KIND_HINTS[FieldKinds.STRING]}",
         )
+    clause_kinds &= VALUE_KINDS
     skipped_kinds = stored_kinds & VALUE_KINDS & ~clause_kinds
     # A field of codes may mix strings and integers, and a filter on one of its strings is complete.
     if clause_kinds and skipped_kinds and FieldKinds.STRING not in clause_kinds & stored_kinds:
