@@ -9,11 +9,10 @@ from hypothesis import strategies as st
 from tenbridge.errors import CorruptionError
 from tenbridge.index.hits import (
     check_hit_block,
-    compute_score_floors,
-    find_hit_rows,
     list_hit_rows,
     merge_hit_blocks,
     select_hits,
+    split_hit_block,
 )
 
 QUERY_COUNT = 2
@@ -104,23 +103,9 @@ def test_mutated_block_is_refused_or_usable(queries, offset, inserted, removed_c
 
 
 @settings(deadline=None)
-@given(blocks, limit_lists)
-def test_floor_is_the_score_at_the_limit(block, limits):
-    expected = [
-        hits[limit - 1][0] if 0 < limit <= len(hits) else -math.inf
-        for hits, limit in zip(block, limits, strict=True)
-    ]
-    assert compute_score_floors(encode_block(block), limits) == struct.pack("<2f", *expected)
-
-
-@settings(deadline=None)
-@given(blocks, st.sets(st.text(max_size=1)), st.integers(1, 20))
-def test_rows_are_found_by_id_and_truncated_blocks_are_refused(block, ids, missing_byte_count):
+@given(blocks, st.integers(1, 20))
+def test_block_is_split_by_query_and_truncated_blocks_are_refused(block, missing_byte_count):
     content = encode_block(block)
-    assert find_hit_rows(content, ids) == {
-        hit[1]: (7, hit[2]) for hits in block for hit in hits if hit[1] in ids
-    }
+    assert split_hit_block(content) == [encode_block([query_hits]) for query_hits in block]
     with pytest.raises(CorruptionError):
-        find_hit_rows(content[:-missing_byte_count], ids)
-    with pytest.raises(CorruptionError):
-        compute_score_floors(content[:-missing_byte_count], [1, 1])
+        split_hit_block(content[:-missing_byte_count])

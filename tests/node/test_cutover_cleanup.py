@@ -8,11 +8,11 @@ from msgspec.structs import replace
 
 from tenbridge.config import Settings, SiteEntry
 from tenbridge.gateway import models
+from tenbridge.gateway.search.versions import VersionTracker
 from tenbridge.machine_load import machine_load
 from tenbridge.node import slots
 from tenbridge.node.shards import LocalShards
 from tenbridge.rollout.signing import Verifier, sign_message
-from tenbridge.search.versions import VersionTracker
 from tenbridge.service import TaskSet
 from tests.search.support import KEY, PUBLIC_KEY, create_record
 from tests.support.async_waiting import wait_until

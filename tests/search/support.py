@@ -14,7 +14,6 @@ from tenbridge.protocol.method import Identity
 from tenbridge.protocol.search import PING_SEARCH
 from tenbridge.protocol.versions import ModelReference, RolloutRecord
 from tenbridge.transport.flushing import Flusher
-from tenbridge.transport.paced_reader import PacedReader
 
 KEY = Ed25519PrivateKey.generate()
 PUBLIC_KEY = KEY.public_key().public_bytes(Encoding.PEM, PublicFormat.SubjectPublicKeyInfo).decode()
@@ -31,26 +30,44 @@ def create_record(version, site_count=4, required=3):
     )
 
 
+def run_steps(steps):
+    """Return the result of a scan's generator."""
+    while True:
+        try:
+            next(steps)
+        except StopIteration as stop:
+            return stop.value
+
+
 class FakePeer:
     """`handler(request)` returns a reply, an error, or None to stay silent."""
 
     def __init__(self, name, handler):
         self.name, self.handler = name, handler
         self.is_connected, self.last_receive_time, self.round_trip_s = True, 0.0, 0.0
-        self.requests, self.open_calls = [], {}
+        self.requests, self.notifications, self.open_calls = [], [], {}
+        self.latency_s = 0.0
         self._call_ids = itertools.count()
 
-    def start_call(self, method, body, timeout_s, callback, is_timed=True):
+    def start_call(self, method, body, timeout_s, callback):
         call_id = next(self._call_ids)
         if method is not PING_SEARCH:
             self.requests.append(method.decode_request(body))
             self.open_calls[call_id] = callback
             if (result := self.handler(self.requests[-1])) is not None:
-                asyncio.get_running_loop().call_soon(self._deliver_result, call_id, result)
+                asyncio.get_running_loop().call_later(self.latency_s, self._deliver_result, call_id, result)
         return call_id
 
     def cancel_call(self, call_id):
         self.open_calls.pop(call_id, None)
+
+    forget_call = cancel_call
+
+    def notify(self, method, request):
+        self.notifications.append(request)
+
+    def connect(self):
+        self.is_connected = True
 
     def _deliver_result(self, call_id, result):
         self.last_receive_time = read_clock()
@@ -64,7 +81,7 @@ class FakeNetwork:
     def __init__(self, identity, site_count, create_handler):
         self.identity = identity
         self.handlers = {}
-        self.paced_reader, self.flusher = PacedReader(), Flusher()
+        self.flusher = Flusher()
         names = [f"site-{index:02}" for index in range(site_count)]
         self.sites = {
             site: [FakePeer(f"{site}-node-{index}", create_handler(site)) for index in range(3)]
@@ -111,9 +128,11 @@ class FakeCall:
     def is_open(self):
         return not self.future.done()
 
-    @property
-    def is_abandoned(self):
-        return self.future.done()
+    def discard(self):
+        self.future.cancel()
+
+    def run_handler(self, handler):
+        handler()
 
     def cancel(self):
         self.future.cancel()

@@ -1,27 +1,33 @@
 import asyncio
+import itertools
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from prometheus_client import CollectorRegistry
 
 from tenbridge.clock import read_clock
 from tenbridge.errors import (
     InsufficientCoverageError,
+    LimitExceededError,
     OverloadedError,
     PermissionDeniedError,
     UnreachableError,
     VersionNotReadyError,
+    VersionUnconfirmedError,
 )
-from tenbridge.gateway.hits import fetch_own_documents
+from tenbridge.gateway.search.coverage import count_required_sites
+from tenbridge.gateway.search.engine import SearchEngine
+from tenbridge.gateway.search.metrics import SearchMetrics
+from tenbridge.gateway.search.queries import Scope
+from tenbridge.gateway.search.responses import ResponseBudget
+from tenbridge.gateway.search.versions import VersionTracker
 from tenbridge.protocol.api import MissingSite, SearchRequest
-from tenbridge.protocol.documents import Document
+from tenbridge.protocol.audit import QueryOrigin
 from tenbridge.protocol.method import Identity
-from tenbridge.protocol.search import SiteReply
+from tenbridge.protocol.search import BatchHits, SearchOptions, SiteReply
 from tenbridge.protocol.versions import Signed
 from tenbridge.rollout.signing import Verifier, sign_message
-from tenbridge.search.engine import SearchEngine, count_required_sites
-from tenbridge.search.metrics import SearchMetrics
-from tenbridge.search.versions import VersionTracker
 from tenbridge.service import TaskSet
 from tests.index.support import create_vectors
 from tests.search.support import KEY, PUBLIC_KEY, FakeNetwork, create_record
@@ -69,26 +75,25 @@ class Gateway:
             return SiteReply(version)
         queries = np.frombuffer(batch.vectors, np.float32).reshape(-1, 16)
         return SiteReply(
-            version, self.shards.index.search(self.shards.get_snapshots(), queries, batch.limits, True)
+            version,
+            BatchHits(self.shards.index.search(self.shards.get_snapshots(), queries, batch.limits, True)),
         )
 
     async def search(self, query="q", timeout_ms=LONG_TIMEOUT_MS, **options):
-        return await self.engine.search(SearchRequest(query, timeout_ms=timeout_ms, **options), read_clock())
+        request = SearchRequest(query, timeout_ms=timeout_ms, **options)
+        return await self.engine.search(request, QueryOrigin(b"", b"", None), read_clock(), ResponseBudget())
+
+    async def confirm_version(self, timeout_s):
+        return (await self.engine.prober.confirm_active_version(timeout_s))[0]
 
     def list_requests(self, site):
         return [request for peer in self.network.sites[site] for request in peer.requests]
 
 
-@pytest.fixture(params=["timed", "untimed"])
-def run_scenario(indexed_shards, request, monkeypatch):
-    """Under load, most batches are untimed, and their first attempts bypass `Fanout`."""
-
+@pytest.fixture
+def run_scenario(indexed_shards):
     async def run(scenario):
-        gateway = Gateway(indexed_shards)
-        if request.param == "untimed":
-            monkeypatch.setattr(gateway.engine.routes.pacer, "open_batch", lambda _: False)
-            gateway.versions.site_versions.update(gateway.site_versions)
-        await scenario(gateway)
+        await scenario(Gateway(indexed_shards))
 
     return lambda scenario: asyncio.run(run(scenario))
 
@@ -96,9 +101,9 @@ def run_scenario(indexed_shards, request, monkeypatch):
 def test_concurrent_queries_share_one_batch_and_ties_break_by_site(run_scenario):
     async def scenario(gateway):
         first, second = await asyncio.gather(gateway.search("a", k=6), gateway.search("bb", k=1))
-        assert [site for site, _, _ in first.hits] == [0, 1, 2, 3, 0, 1]
+        assert [int(hit.site[-1]) for hit in first.hits] == [0, 1, 2, 3, 0, 1]
         expected_hits = gateway.shards.search(FakeEncoder(1).encode_queries(["bb"]), 1, exact=True)[0]
-        assert [hit[1:] for hit in second.hits] == expected_hits
+        assert [(hit.id, hit.score) for hit in second.hits] == expected_hits
         assert {tuple(request.batch.limits) for request in gateway.list_requests("site-02")} == {(6, 1)}
 
     run_scenario(scenario)
@@ -113,7 +118,7 @@ def test_concurrent_queries_share_one_batch_and_ties_break_by_site(run_scenario)
         (SiteReply(1, failure="incomplete"), "incomplete"),
         (SiteReply(1, failure="version_not_ready"), "version_not_ready"),
         (SiteReply(1, failure="version_not_ready", record=Signed(b"forged", b"")), "version_not_ready"),
-        (SiteReply(1, b"malformed block"), "incomplete"),
+        (SiteReply(1, BatchHits(b"malformed block")), "incomplete"),
     ],
 )
 def test_failed_site_is_listed_and_each_query_keeps_its_own_minimum(run_scenario, reply, reason):
@@ -122,8 +127,8 @@ def test_failed_site_is_listed_and_each_query_keeps_its_own_minimum(run_scenario
         result, error = await asyncio.gather(
             gateway.search(min_coverage=0.1), gateway.search(min_coverage=0.76), return_exceptions=True
         )
-        assert result.outcome.missing_sites == [MissingSite("site-01", reason)]
-        assert result.outcome.covered_sites == ["site-00", "site-02", "site-03"]
+        assert result.missing_sites == [MissingSite("site-01", reason)]
+        assert {hit.site for hit in result.hits} == {"site-00", "site-02", "site-03"}
         assert isinstance(error, InsufficientCoverageError)
         assert error.fields["coverage"] == {"fraction": 0.75, "covered_site_count": 3, "site_count": 4}
 
@@ -132,20 +137,21 @@ def test_failed_site_is_listed_and_each_query_keeps_its_own_minimum(run_scenario
 
 def test_min_coverage_is_exact_and_never_lowers_the_minimum():
     record = create_record(1, site_count=25, required=5)
-    assert [count_required_sites(record, value) for value in (None, 0.0, 0.28, 1.0)] == [5, 5, 7, 25]
+    scopes = [Scope(SearchOptions(), None, value) for value in (None, 0.0, 0.28, 1.0)]
+    assert [count_required_sites(record, scope, 0.2) for scope in scopes] == [5, 5, 7, 25]
 
 
 def test_silent_site_is_listed_until_it_answers_again(run_scenario):
     async def scenario(gateway):
         gateway.scripted_replies["site-03"] = None
         result = await gateway.search(timeout_ms=2000)
-        assert result.outcome.missing_sites == [MissingSite("site-03", "timeout")]
+        assert result.missing_sites == [MissingSite("site-03", "timeout")]
         assert gateway.engine.routes.is_unresponsive("site-03")
         async with asyncio.timeout(30):
             while any(peer.open_calls for peer in gateway.network.sites["site-03"]):
                 await asyncio.sleep(0.05)
         del gateway.scripted_replies["site-03"]
-        assert not (await gateway.search()).outcome.missing_sites
+        assert not (await gateway.search()).missing_sites
         assert not gateway.engine.routes.is_unresponsive("site-03")
 
     run_scenario(scenario)
@@ -156,8 +162,10 @@ def test_superseded_query_is_encoded_again_and_held_until_the_retirement_quorum(
         gateway.site_versions["site-02"] = 2
         with pytest.raises(VersionNotReadyError, match="retired"):
             await gateway.search(timeout_ms=500)
-        assert await gateway.engine.confirm_active_version(0.2) is None
-        rerun = next(each for each in gateway.list_requests("site-01") if each.batch.version == 2)
+        assert await gateway.confirm_version(0.2) is None
+        rerun = next(
+            each for each in gateway.list_requests("site-01") if each.batch.version == 2 and each.batch.limits
+        )
         assert rerun.batch.vectors == FakeEncoder(2).encode_queries(["q"]).tobytes()
         assert rerun.record == gateway.versions.signed_record
         assert all(
@@ -168,8 +176,8 @@ def test_superseded_query_is_encoded_again_and_held_until_the_retirement_quorum(
         await asyncio.sleep(0.05)
         assert not search.done()
         gateway.site_versions["site-01"] = 2
-        assert (await search).outcome.record.active.version == 2
-        assert await gateway.engine.confirm_active_version(30) == 2
+        assert (await search).model_version == 2
+        assert await gateway.confirm_version(30) == 2
 
     run_scenario(scenario)
 
@@ -177,9 +185,9 @@ def test_superseded_query_is_encoded_again_and_held_until_the_retirement_quorum(
 def test_status_discovers_a_newer_version_and_is_null_without_coverage(run_scenario):
     async def scenario(gateway):
         gateway.site_versions.update({"site-01": 2, "site-02": 2})
-        assert await gateway.engine.confirm_active_version(30) == 2
+        assert await gateway.confirm_version(30) == 2
         gateway.scripted_replies = dict.fromkeys(["site-01", "site-02"], UnreachableError("down"))
-        assert await gateway.engine.confirm_active_version(30) is None
+        assert await gateway.confirm_version(30) is None
 
     run_scenario(scenario)
 
@@ -189,7 +197,7 @@ def test_min_version_is_awaited_or_refused(run_scenario):
         with pytest.raises(VersionNotReadyError, match="min_version=2"):
             await gateway.search(min_version=2, timeout_ms=100)
         gateway.site_versions.update({"site-01": 2, "site-02": 2})
-        assert (await gateway.search(min_version=2)).outcome.record.active.version == 2
+        assert (await gateway.search(min_version=2)).model_version == 2
 
     run_scenario(scenario)
 
@@ -208,19 +216,25 @@ def test_a_site_filter_searches_its_sites_and_only_probes_the_others(run_scenari
     async def scenario(gateway):
         gateway.scripted_replies["site-03"] = None
         result = await gateway.search(filter={"site": "site-01"})
-        assert (result.outcome.covered_sites, result.outcome.missing_sites) == (["site-01"], [])
+        assert ({hit.site for hit in result.hits}, result.missing_sites) == ({"site-01"}, [])
         assert [request.batch.vectors for request in gateway.list_requests("site-02")] == [b""]
 
     run_scenario(scenario)
 
 
-@pytest.mark.parametrize("failed_sites", [["site-01"], ["site-02", "site-03"]])
-def test_a_site_filter_needs_its_sites_and_the_version_quorum(run_scenario, failed_sites):
+@pytest.mark.parametrize(
+    ("failed_sites", "error_type", "field"),
+    [
+        (["site-01"], InsufficientCoverageError, "missing_sites"),
+        (["site-02", "site-03"], VersionUnconfirmedError, "unconfirmed_sites"),
+    ],
+)
+def test_a_site_filter_needs_its_sites_and_the_version_quorum(run_scenario, failed_sites, error_type, field):
     async def scenario(gateway):
         gateway.scripted_replies = dict.fromkeys(failed_sites, UnreachableError("down"))
-        with pytest.raises(InsufficientCoverageError) as caught:
+        with pytest.raises(error_type) as caught:
             await gateway.search(filter={"site": ["site-00", "site-01"]})
-        assert [missing["site"] for missing in caught.value.fields["missing_sites"]] == failed_sites
+        assert [missing["site"] for missing in caught.value.fields[field]] == failed_sites
 
     run_scenario(scenario)
 
@@ -229,29 +243,103 @@ def test_a_site_filter_cannot_keep_a_gateway_on_a_retired_version(run_scenario):
     async def scenario(gateway):
         gateway.site_versions |= {"site-02": 2, "site-03": 2}
         result = await gateway.search(filter={"site": "site-01"})
-        assert result.outcome.record.active.version == 2
+        assert result.model_version == 2
 
     run_scenario(scenario)
 
 
-def test_own_documents_are_read_once_while_the_last_site_answers(run_scenario):
+def test_slow_site_is_asked_once_for_the_whole_k(indexed_shards):
+    async def search_slow_site():
+        gateway = Gateway(indexed_shards, site_count=16)
+        for peer in gateway.network.sites["site-00"]:
+            peer.latency_s = 0.5
+        result = await gateway.search(k=100, timeout_ms=None)
+        assert (result.missing_sites, result.hits[0].site) == ([], "site-00")
+        assert {request.batch.limits for request in gateway.list_requests("site-00")} == {(100,)}
+
+    asyncio.run(search_slow_site())
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_slow_or_silent_sites_cause_no_refusal(run_scenario, is_silent):
     async def scenario(gateway):
-        answer_search, ids, read_rows = gateway.answer, gateway.shards.ids, []
+        if is_silent:
+            gateway.scripted_replies["site-03"] = None
+        for peer in itertools.chain(*gateway.network.sites.values()):
+            peer.latency_s = 0.2
+        searches = []
+        for step in range(40):
+            searches += [asyncio.create_task(gateway.search(timeout_ms=5000)) for _ in range(1 + step // 2)]
+            await asyncio.sleep(0.05)
+        assert {len(result.missing_sites) for result in await asyncio.gather(*searches)} == {is_silent}
 
-        def answer(site, request):
-            if isinstance(request, dict):
-                read_rows.append(request)
-                return [Document(ids[shard][row], "text") for shard, rows in request.items() for row in rows]
-            return answer_search(site, request) if site != "site-03" or read_rows else None
+    run_scenario(scenario)
 
-        gateway.answer = answer
-        gateway.engine._ordinary_batcher.get_read_interval = lambda now: 0.001
-        result = await gateway.search(k=8)
-        assert result.outcome.missing_sites == []
-        assert await fetch_own_documents(gateway.engine.routes, "site-00", result)
-        own_ids = {hit_id for site, hit_id, _ in result.hits if site == 0}
-        assert len(own_ids) == 2
-        assert own_ids < result.outcome.documents["site-00"].keys()
-        assert all(rows == read_rows[0] for rows in read_rows)
+
+@pytest.mark.parametrize(("queued_site_count", "is_refused"), [(1, False), (2, True)])
+def test_only_queues_at_required_sites_cause_refusals(run_scenario, queued_site_count, is_refused):
+    async def scenario(gateway):
+        answer = gateway.answer
+        gateway.answer = lambda site, request: replace(
+            answer(site, request), queue_delay_s=0.2 * (int(site[-1]) < queued_site_count)
+        )
+        for peer in itertools.chain(*gateway.network.sites.values()):
+            peer.latency_s = 0.2
+        searches = []
+        for _ in range(30):
+            searches += [asyncio.create_task(gateway.search()) for _ in range(10)]
+            await asyncio.sleep(0.05)
+        results = await asyncio.gather(*searches, return_exceptions=True)
+        assert any(isinstance(result, OverloadedError) for result in results) == is_refused
+
+    run_scenario(scenario)
+
+
+def test_search_beyond_the_read_limit_fails_alone_and_names_the_cause(run_scenario):
+    async def scenario(gateway):
+        answer, failing_vector = gateway.answer, FakeEncoder(1).encode_queries(["giant"]).tobytes()
+        gateway.answer = lambda site, request: (
+            SiteReply(1, failure="limit_exceeded")
+            if failing_vector in request.batch.vectors
+            else answer(site, request)
+        )
+        searches = [gateway.search(query, group_by="case_id") for query in ("a", "bb", "giant")]
+        *results, error = await asyncio.gather(*searches, return_exceptions=True)
+        assert [len(result.hits) for result in results] == [10, 10]
+        assert isinstance(error, LimitExceededError) and "group_by" in error.detail
+
+    run_scenario(scenario)
+
+
+def test_only_distant_sites_get_a_backup_which_can_answer_for_them(run_scenario):
+    async def scenario(gateway):
+        answer = gateway.answer
+        gateway.answer = lambda site, request: (
+            answer(site, request) if site != "site-02" or (request.tie and request.tie.is_backup) else None
+        )
+        for site, round_trip_s in (("site-01", 10), ("site-02", 30)):
+            for peer in gateway.network.sites[site]:
+                peer.round_trip_s = round_trip_s
+        assert not (await gateway.search()).missing_sites
+        assert [request.tie for request in gateway.list_requests("site-01")] == [None]
+        ties = {peer.name: peer.requests[0].tie for peer in gateway.network.sites["site-02"] if peer.requests}
+        assert sorted(tie.is_backup for tie in ties.values()) == [False, True]
+        assert all(ties[tie.partner].partner == name for name, tie in ties.items())
+        assert not any(peer.open_calls for peer in gateway.network.sites["site-02"])
+
+    run_scenario(scenario)
+
+
+def test_trace_accounts_for_the_latency_and_names_the_slow_site(run_scenario):
+    async def scenario(gateway):
+        for peer in gateway.network.sites["site-02"]:
+            peer.latency_s = 0.2
+        result = await gateway.search(trace=True)
+        trace = result.trace
+        stages_ms = [trace.batch_ms, trace.encode_ms, trace.scatter_ms, trace.merge_ms, trace.respond_ms]
+        assert sum(stages_ms) == pytest.approx(result.took_ms, abs=0.05)
+        slowest = max(trace.sites, key=lambda site: site.took_ms)
+        assert slowest.site == "site-02" and slowest.took_ms >= 199
+        assert slowest.attempt_count == len(gateway.list_requests("site-02"))
 
     run_scenario(scenario)

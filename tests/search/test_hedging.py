@@ -1,10 +1,11 @@
+import math
 import random
 from dataclasses import dataclass
 
 import pytest
 
-from tenbridge.search.hedging import AttemptKind, Fanout
-from tenbridge.search.routing import HedgePolicy, Route, Target
+from tenbridge.fanout.routing import HEDGE_BUDGET_RATIO, HedgePolicy, Route, Target
+from tenbridge.fanout.state import AttemptKind, Fanout, Subrequest
 
 START = 100.0
 
@@ -17,52 +18,54 @@ class FakeLink:
 
 
 class Harness:
-    """Nodes a, b and c each host every unit."""
+    """One route over nodes a, b and c."""
 
-    def __init__(self, unit_count=1, max_hedges=2, **options):
-        self.policy = HedgePolicy(max_hedges=max_hedges, min_delay_s=0.01, failover_silence_s=0.3, **options)
+    def __init__(self, max_hedges=2, max_saved_hedges=256):
         self.pings, self.sent, self.cancelled = [], [], []
         self.targets = {
             name: Target(name, FakeLink(), lambda name=name: self.pings.append(name)) for name in "abc"
         }
-        self.routes = [Route(list(self.targets.values()), self.policy, spread=3) for _ in range(unit_count)]
+        policy = HedgePolicy(max_hedges, 0.01, 0.3, max_saved_hedges)
+        self.route = Route([self.targets[name] for name in "cab"], policy)
 
-    def start_fanout(self, now=START, query_count=1):
+    def start_fanout(self, now=START, backup_round_trip_s=math.inf, rotates=False):
         self.sent, self.cancelled = [], []
-        fanout = Fanout(self.routes, self.policy, self, query_count)
-        fanout.start(now)
+        if not rotates:
+            self.route.request_count = 0
+        self.subrequest = Subrequest(frozenset(range(5)), self.route)
+        fanout = Fanout([self.subrequest])
+        fanout.send_attempt = self.send_attempt
+        fanout.send_first_attempts(now, backup_round_trip_s)
         return fanout
 
     def send_attempt(self, attempt):
         self.sent.append(attempt)
-
-    def cancel_attempt(self, attempt):
-        self.cancelled.append(attempt.target.name)
+        return lambda: self.cancelled.append(attempt)
 
     def describe_attempts(self):
         return [f"{attempt.target.name}:{attempt.kind.name}" for attempt in self.sent]
 
+    def list_cancelled_names(self):
+        return sorted(attempt.target.name for attempt in self.cancelled)
 
-def test_units_with_one_target_share_one_attempt():
-    harness = Harness(unit_count=8)
-    fanout = harness.start_fanout()
-    assert [attempt.units for attempt in harness.sent] == [list(range(8))]
-    assert fanout.record_success(harness.sent[0], range(8), START + 0.001)
-    assert (fanout.pending, fanout.failures, harness.cancelled) == ({}, {}, [])
+    def select_names(self, now=START, count=6):
+        names = []
+        for self.route.request_count in range(1, count + 1):
+            names.append(self.route.select_target(now).name)
+        return "".join(names)
 
 
 def test_two_hedges_follow_their_delays_and_losers_are_cancelled():
     harness = Harness()
-    harness.targets["a"].link.round_trip_s = 0.005
+    for target in harness.targets.values():
+        target.link.round_trip_s = 0.03
     fanout = harness.start_fanout()
-    first_time = fanout.send_hedges(START + 0.01)
-    assert (first_time, len(harness.sent)) == (pytest.approx(START + 0.015), 1)
-    second_time = fanout.send_hedges(first_time)
-    assert second_time == pytest.approx(START + 0.0225)
-    fanout.send_hedges(second_time)
+    for delay_s, expected_count in ((0.039, 1), (0.041, 2), (0.06, 2), (0.062, 3)):
+        fanout.send_hedges(START + delay_s)
+        assert len(harness.sent) == expected_count
     assert harness.describe_attempts() == ["a:FIRST", "b:HEDGE", "c:HEDGE"]
-    assert fanout.record_success(harness.sent[1], [0], START + 0.03)
-    assert harness.cancelled == ["a", "c"]
+    fanout.record_success(harness.sent[1], START + 0.07)
+    assert (harness.list_cancelled_names(), fanout.pending) == (["a", "c"], {})
 
 
 @pytest.mark.parametrize("max_hedges", [0, 1, 2])
@@ -74,49 +77,45 @@ def test_max_hedges_is_respected(max_hedges):
     assert len(harness.sent) == 1 + max_hedges
 
 
-def test_only_the_stalled_unit_is_hedged():
-    harness = Harness(unit_count=3)
-    fanout = harness.start_fanout()
-    fanout.record_success(harness.sent[0], [0, 2], START + 0.001)
-    fanout.send_hedges(START + 0.011)
-    assert harness.sent[1].units == [1]
-
-
 def test_budget_limits_hedges_to_its_ratio():
-    harness = Harness(max_hedges=1, budget_depth=5)
+    harness = Harness(max_hedges=1, max_saved_hedges=5)
     hedge_count = 0
     for index in range(1000):
-        fanout = harness.start_fanout(START + index)
-        fanout.send_hedges(START + index + 0.02)
+        harness.start_fanout(START + index, rotates=True).send_hedges(START + index + 0.02)
         hedge_count += sum(attempt.kind is AttemptKind.HEDGE for attempt in harness.sent)
-    assert 100 <= hedge_count <= 105
-
-
-def test_hedge_costs_one_token_per_query():
-    harness = Harness(budget_depth=100)
-    fanout = harness.start_fanout(query_count=64)
-    for step in range(1, 5):
-        fanout.send_hedges(START + 0.02 * step)
-    assert harness.describe_attempts() == ["a:FIRST", "b:HEDGE"]
+    assert hedge_count == pytest.approx(HEDGE_BUDGET_RATIO * 1000, abs=5)
 
 
 def test_failover_needs_no_budget_and_reports_the_most_specific_reason():
-    harness = Harness(max_hedges=0, budget_depth=0)
+    harness = Harness(max_hedges=0, max_saved_hedges=0)
     fanout = harness.start_fanout()
-    for reason in ("unreachable", "version_not_ready", "unreachable"):
-        fanout.record_failure(harness.sent[-1], [0], reason, START)
+    for failure in ("unreachable", "version_not_ready", "unreachable"):
+        fanout.record_failure(harness.sent[-1], failure, START)
     assert harness.describe_attempts() == ["a:FIRST", "b:FAILOVER", "c:FAILOVER"]
-    assert (fanout.pending, fanout.failures) == ({}, {0: "version_not_ready"})
+    assert (fanout.pending, harness.subrequest.failure) == ({}, "version_not_ready")
 
 
-def test_long_silence_fails_over_without_hedges():
+@pytest.mark.parametrize(("failure", "max_saved_hedges"), [("overloaded", 0), ("limit_exceeded", 9)])
+def test_useless_failover_is_not_sent(failure, max_saved_hedges):
+    harness = Harness(max_saved_hedges=max_saved_hedges)
+    fanout = harness.start_fanout()
+    fanout.record_failure(harness.sent[0], failure, START)
+    assert (len(harness.sent), fanout.pending, harness.subrequest.failure) == (1, {}, failure)
+
+
+@pytest.mark.parametrize(("answers_pings", "expected"), [(False, ["b:FAILOVER"]), (True, [])])
+def test_only_long_silence_fails_over_without_hedges(answers_pings, expected):
     harness = Harness(max_hedges=0)
     fanout = harness.start_fanout()
+    fanout.send_hedges(START + 0.1)
+    assert harness.pings == ["a"]
+    if answers_pings:
+        harness.targets["a"].link.last_receive_time = START + 0.11
     fanout.send_hedges(START + 0.31)
-    assert harness.describe_attempts() == ["a:FIRST", "b:FAILOVER"]
+    assert harness.describe_attempts()[1:] == expected
 
 
-def test_silent_node_is_avoided_and_pinged_until_it_speaks():
+def test_silent_node_is_avoided_and_pinged_until_it_answers():
     harness = Harness()
     harness.start_fanout()
     harness.start_fanout(START + 0.05)
@@ -126,101 +125,87 @@ def test_silent_node_is_avoided_and_pinged_until_it_speaks():
     assert harness.describe_attempts() == ["a:FIRST"]
 
 
-def test_rotation_spreads_requests_and_skips_disconnected_nodes():
+def test_slow_node_gets_few_requests_until_it_recovers():
     harness = Harness()
-    harness.targets["c"].link.is_connected = False
-    assert [harness.routes[0].select_target(START, rotation).name for rotation in range(3)] == ["a", "b", "a"]
+    route, shares = harness.route, []
+    for slow_latency_s in (0.03, 0.002):
+        names = []
+        for route.request_count in range(600):
+            target = route.select_target(START)
+            latency_s = slow_latency_s if target.name == "a" else 0.002
+            target.record_service_time(latency_s)
+            route.record_success(latency_s, START)
+            names.append(target.name)
+        shares.append(names[300:].count("a") / 300)
+    assert shares[0] < 0.05 and shares[1] > 0.3
 
 
 def test_deferring_targets_are_retried_together_as_a_last_resort():
     harness = Harness()
     fanout = harness.start_fanout()
     for defer in (True, False, True):
-        fanout.record_failure(harness.sent[-1], [0], "incomplete", START, defer)
+        fanout.record_failure(harness.sent[-1], "incomplete", START, defer)
     assert harness.describe_attempts()[3:] == ["a:RETRY", "c:RETRY"]
-    assert fanout.record_success(harness.sent[-1], [0], START)
-    assert (fanout.failures, harness.cancelled) == ({}, ["a"])
+    fanout.record_success(harness.sent[-1], START)
+    assert (harness.subrequest.failure, harness.list_cancelled_names()) == (None, ["a"])
+
+
+def test_backup_is_not_awaited_because_its_target_may_have_discarded_it():
+    harness = Harness()
+    fanout = harness.start_fanout(backup_round_trip_s=-1)
+    assert harness.targets["b"].measure_overdue_time(START + 1) == 0
+    fanout.record_failure(harness.sent[0], "unreachable", START)
+    assert harness.describe_attempts() == ["a:FIRST", "b:BACKUP", "b:FAILOVER"]
 
 
 def test_hedge_delay_follows_the_service_time_but_not_one_stall():
-    route = Harness().routes[0]
-    route.record_service_time(0.2)
-    assert route.allowance_s == 0.01
+    route = Harness().route
+    route.record_success(0.2, START)
+    assert route.compute_hedge_delay() < 0.012
     for _ in range(200):
-        route.record_service_time(0.04)
-    assert route.allowance_s == pytest.approx(0.08, rel=0.01)
+        route.record_success(0.04, START)
+    assert route.compute_hedge_delay() == pytest.approx(0.09, rel=0.01)
 
 
 @pytest.mark.parametrize("seed", range(200))
-def test_random_results_settle_every_unit_once_and_leave_no_attempt_open(seed):
-    generator = random.Random(seed)
-    harness = Harness(unit_count=5)
-    for route in harness.routes:
-        generator.shuffle(route.targets)
-    fanout, now = harness.start_fanout(), START
-    requested_units, accepted_units = {}, []
-    while fanout.pending:
-        for attempt in harness.sent:
-            requested_units.setdefault(attempt, list(attempt.units))
-        attempt = generator.choice([attempt for attempt in harness.sent if attempt.units])
-        unreported = requested_units[attempt]
-        units = generator.sample(unreported, generator.randint(1, len(unreported)))
-        requested_units[attempt] = [unit for unit in unreported if unit not in units]
-        if generator.random() < 0.5:
+def test_random_results_settle_every_shard_once_and_leave_no_attempt_open(seed):
+    generator, harness, now = random.Random(seed), Harness(), START
+    fanout, subrequest = harness.start_fanout(), harness.subrequest
+    requested, accepted, answered = {}, [], []
+    while open_attempts := [each for each in harness.sent if each not in answered + harness.cancelled]:
+        for attempt in open_attempts:
+            requested.setdefault(attempt, subrequest.unit)
+        answered.append(attempt := generator.choice(open_attempts))
+        shards = generator.sample(sorted(requested[attempt]), generator.randint(0, len(requested[attempt])))
+        accepted += shards
+        if remaining := requested[attempt].difference(shards):
+            if shards:
+                fanout.narrow_subrequest(attempt, remaining)
             defer = attempt.kind is not AttemptKind.RETRY and generator.random() < 0.5
-            fanout.record_failure(attempt, units, "incomplete", now, defer)
-        elif fanout.record_success(attempt, units, now):
-            accepted_units += units
-        now += generator.random() * 0.01
+            fanout.record_failure(attempt, "incomplete", now, defer)
+        else:
+            fanout.record_success(attempt, now)
+        now += generator.random() * 0.02
         fanout.send_hedges(now)
-    assert sorted([*accepted_units, *fanout.failures]) == list(range(5))
-    assert not any(attempt.units for attempt in harness.sent)
+    assert not fanout.pending
+    assert sorted([*accepted, *(subrequest.unit if subrequest.failure else ())]) == list(range(5))
 
 
-def test_units_that_are_late_together_are_hedged_only_once_few_remain():
-    harness = Harness(unit_count=5, max_late_count=2)
-    fanout = harness.start_fanout()
-    assert fanout.send_hedges(START + 0.02) > START + 0.02
-    assert harness.describe_attempts() == ["a:FIRST"]
-    fanout.record_success(harness.sent[0], [0, 1, 2], START + 0.03)
-    fanout.send_hedges(START + 0.03)
-    assert (harness.describe_attempts()[1:], harness.sent[1].units) == (["b:HEDGE"], [3, 4])
-
-
-def test_units_that_are_late_together_keep_their_node_until_it_has_been_silent_for_long():
-    harness = Harness(unit_count=5, max_late_count=2)
-    fanout = harness.start_fanout()
-    harness.start_fanout(START + 0.05)
-    assert harness.describe_attempts() == ["a:FIRST"]
-    harness.sent.clear()
-    fanout.send_hedges(START + 0.31)
-    assert harness.describe_attempts() == ["b:FAILOVER"]
-    harness.start_fanout(START + 0.31)
-    assert harness.describe_attempts() == ["b:FIRST"]
-
-
-def select_names(route, now=START):
-    return "".join(route.select_target(now, rotation).name for rotation in range(6))
-
-
-@pytest.mark.parametrize(("spread", "expected_names"), [(1, "bcbcbc"), (3, "bbccbc")])
-def test_peers_share_the_requests_of_a_node_until_it_has_caught_up(spread, expected_names):
+def test_node_that_was_disconnected_is_avoided_until_it_has_caught_up():
     harness = Harness()
-    route, target = harness.routes[0], harness.targets["a"]
-    route.spread = spread
+    target = harness.targets["a"]
     target.link.is_connected = False
-    select_names(route)
+    assert sorted(harness.select_names()) == list("bbbccc")
     target.link.is_connected = True
-    assert (select_names(route), harness.pings) == (expected_names, ["a"])
-    assert (select_names(route, START + 1), harness.pings) == (expected_names, ["a", "a"])
+    assert ("a" in harness.select_names(), harness.pings) == (False, ["a"])
+    assert ("a" in harness.select_names(START + 1), harness.pings) == (False, ["a", "a"])
     target.is_catching_up = False
-    assert select_names(route)[0] == "a"
+    assert harness.select_names() == "abcabc"
 
 
 def test_node_that_catches_up_ranks_between_brief_and_long_silence():
     harness = Harness()
-    route = harness.routes[0]
     harness.targets["a"].is_catching_up = harness.targets["b"].is_catching_up = True
     harness.targets["c"].record_request(START)
-    assert route.select_target(START + 0.1, 0).name == "c"
-    assert route.select_target(START + 0.4, 0).name == "a"
+    assert set(harness.select_names(START + 0.1)) == {"c"}
+    assert "c" not in harness.select_names(START + 0.4)

@@ -1,5 +1,4 @@
 import asyncio
-import itertools
 import math
 import threading
 from dataclasses import replace
@@ -9,37 +8,30 @@ import msgspec
 import numpy as np
 import pytest
 
-from tenbridge.errors import ConfigurationError, InvalidRequestError, OverloadedError, UnreachableError
+from tenbridge.config import Settings
+from tenbridge.errors import UnreachableError
 from tenbridge.index.hits import list_hit_rows, select_hits
-from tenbridge.node import (
-    hit_documents,
-    lease_queue,
-    loop_load,
-    scan_pool,
-    search_local,
-    search_router,
-    search_service,
-)
-from tenbridge.node.scan_pool import ScanPool
-from tenbridge.node.search_local import STALL_VARIABLE, read_stall_fraction
-from tenbridge.node.search_service import SearchService
+from tenbridge.node.search import documents, local
+from tenbridge.node.search.executor import ScanExecutor
+from tenbridge.node.search.service import SearchService
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.policy import SitePolicy
 from tenbridge.protocol.search import (
+    CANCEL_BACKUP,
     SEARCH_SITE,
+    BatchHits,
     QueryBatch,
     SearchOptions,
-    ShardRequest,
-    ShardResult,
+    ShardReply,
     SiteRequest,
+    Tie,
 )
 from tenbridge.protocol.versions import Signed
 from tests.index.support import create_vectors
 from tests.search.support import FakeNetwork, create_record
 
 QUERY = create_vectors(1, 16, seed=7)
-BATCH = QueryBatch(1, "digest-1", QUERY.tobytes(), (10,), SearchOptions())
 
 
 class FakeReplica:
@@ -49,7 +41,7 @@ class FakeReplica:
         self.log, self.record, self.fenced_below = self, create_record(1), 0
         self.rows = self.shared_rows = shards.get_snapshots()[shard]
         self.is_leased, self.confirmation = True, asyncio.Event()
-        self._ids = shards.ids[shard]
+        self.shard, self._ids = shard, shards.ids[shard]
 
     @property
     def lease(self):
@@ -73,7 +65,7 @@ class FakeReplica:
 class Node:
     """One real search service. Its two peers search the same data, or return `peer_failure`."""
 
-    def __init__(self, shards):
+    def __init__(self, shards, max_hedges):
         self.shards, self.peer_failure = shards, None
         self.expected_ids = [hit_id for hit_id, _ in shards.search(QUERY, 10, exact=True)[0]]
         self.network = FakeNetwork(Identity("site-00", "node", "site-00-node-0"), 1, lambda _: self.answer)
@@ -83,8 +75,12 @@ class Node:
         self.search_cache = {}
         self.shard_count = self.network.consortium.get_site("site-00").shard_count
         self.add_record = self.audit_records.append
-        self.get_index = {"digest-1": shards.index}.get
-        SearchService(self.network, self.network.consortium, self, None, self, self)
+        self.indexes = {"digest-1": shards.index}
+        self.get_index = self.indexes.get
+        consortium = msgspec.structs.replace(
+            self.network.consortium, settings=Settings(max_hedges=max_hedges)
+        )
+        SearchService(self.network, consortium, self, None, self, self)
 
     def admit_queries(self, site, query_count):
         return self.policy.is_serving(site)
@@ -93,15 +89,19 @@ class Node:
         snapshots = self.shards.get_snapshots(request.shards)
         vectors = np.frombuffer(request.batch.vectors, np.float32).reshape(-1, 16)
         block = self.shards.index.search(snapshots, vectors, request.batch.limits, True)
-        return self.peer_failure or [ShardResult(request.shards, block)]
+        return self.peer_failure or ShardReply(request.shards, BatchHits(block))
 
-    def start_search(self, caller_site="site-01", version=1, vectors=QUERY, timeout_s=30, limits=(10,)):
+    def start_search(
+        self, caller_site="site-01", version=1, vectors=QUERY, timeout_s=30, limits=(10,), tie=None
+    ):
         batch = QueryBatch(version, f"digest-{version}", vectors.tobytes(), limits, SearchOptions())
-        return self.network.start_incoming_call(SEARCH_SITE, SiteRequest(batch), caller_site, timeout_s)
+        return self.network.start_incoming_call(
+            SEARCH_SITE, SiteRequest(batch, tie=tie), caller_site, timeout_s
+        )
 
     def check_reply(self, reply):
         assert reply.failure is None
-        assert [hit_id for _, hit_id, _ in select_hits([reply.block], [10])[0]] == self.expected_ids
+        assert [hit_id for _, hit_id, _ in select_hits([reply.hits.block], [10])[0]] == self.expected_ids
 
     def list_peer_requests(self):
         return [request for peer in self.network.sites["site-00"] for request in peer.requests]
@@ -109,10 +109,10 @@ class Node:
 
 @pytest.fixture
 def run_scenario(indexed_shards):
-    async def run(scenario):
-        await scenario(Node(indexed_shards))
+    async def run(scenario, max_hedges):
+        await scenario(Node(indexed_shards, max_hedges))
 
-    return lambda scenario: asyncio.run(run(scenario))
+    return lambda scenario, max_hedges=0: asyncio.run(run(scenario, max_hedges))
 
 
 def test_search_admitted_under_an_outdated_policy_is_not_answered(run_scenario):
@@ -129,13 +129,13 @@ def test_search_admitted_under_an_outdated_policy_is_not_answered(run_scenario):
     run_scenario(scenario)
 
 
-def test_local_search_is_inline_and_only_the_own_site_gets_text(run_scenario):
+def test_only_the_own_site_gets_text(run_scenario):
     async def scenario(node):
         foreign, own = await asyncio.gather(node.start_search().future, node.start_search("site-00").future)
         node.check_reply(foreign)
-        assert foreign.documents == []
-        assert (list_hit_rows(foreign.block), len(list_hit_rows(own.block))) == ([(0, 0)], 10)
-        assert {document.id for document in own.documents} == set(node.expected_ids)
+        assert foreign.hits.documents is None
+        assert (list_hit_rows(foreign.hits.block), len(list_hit_rows(own.hits.block))) == ([(0, 0)], 10)
+        assert set(own.hits.documents) == set(node.expected_ids)
 
     run_scenario(scenario)
 
@@ -146,14 +146,12 @@ def test_cached_plan_is_not_used_after_a_lease_lapses(run_scenario):
         assert node.search_cache and not node.list_peer_requests()
         node.replicas[1].is_leased = False
         node.check_reply(await node.start_search().future)
-        assert [request.shards for request in node.list_peer_requests()] == [[1]]
+        assert [request.shards for request in node.list_peer_requests()] == [(1,)]
 
     run_scenario(scenario)
 
 
-def test_search_waits_for_a_dropped_lease_instead_of_failing_over(run_scenario, monkeypatch):
-    monkeypatch.setattr(lease_queue, "MAX_WAIT_S", 60)
-
+def test_search_waits_for_a_dropped_lease_instead_of_failing_over(run_scenario):
     async def scenario(node):
         replica = node.replicas[1]
         replica.is_leased, replica.granted_expiry = False, math.inf
@@ -168,38 +166,11 @@ def test_search_waits_for_a_dropped_lease_instead_of_failing_over(run_scenario, 
     run_scenario(scenario)
 
 
-def test_inline_searches_earn_the_tokens_of_later_hedges(run_scenario, monkeypatch):
-    """One stall in 20 searches is within the budget, but 600 of them exceed the tokens saved at the start."""
-    stalls = itertools.cycle([[0]] + [[]] * 19)
-    monkeypatch.setattr(search_local.LocalSearcher, "draw_stalls", lambda self, shards: next(stalls))
-    monkeypatch.setattr(search_router, "STALL_S", 1_000)
-    monkeypatch.setattr(search_service, "MIN_LOCAL_HEDGE_DELAY_S", 0.001)
-    monkeypatch.setattr(search_router, "RANKING_INTERVAL_S", 0)
-
-    async def scenario(node):
-        for _ in range(20 * 600):
-            assert (await node.start_search(timeout_s=5).future).failure is None
-        assert [request.is_hedge for request in node.list_peer_requests()] == [True] * 600
-
-    run_scenario(scenario)
-
-
-@pytest.mark.parametrize("stalled_shards", [(), [1]])
-def test_threaded_search_gives_the_same_hits(run_scenario, monkeypatch, stalled_shards):
-    monkeypatch.setattr(loop_load, "MAX_INLINE_S", -1)
-    monkeypatch.setattr(search_local.LocalSearcher, "draw_stalls", lambda *_: stalled_shards)
-
-    async def scenario(node):
-        node.check_reply(await node.start_search().future)
-
-    run_scenario(scenario)
-
-
 def test_replica_without_a_lease_fails_over(run_scenario):
     async def scenario(node):
         node.replicas[1].is_leased = False
         node.check_reply(await node.start_search().future)
-        assert [1] in [request.shards for request in node.list_peer_requests()]
+        assert (1,) in [request.shards for request in node.list_peer_requests()]
 
     run_scenario(scenario)
 
@@ -223,7 +194,7 @@ def test_fenced_search_sees_a_retirement_that_its_confirmation_applies(run_scena
         node.record = node.replicas[0].record = create_record(2)
         node.replicas[0].confirmation.set()
         reply = await call.future
-        assert (reply.active_version, reply.record, reply.block) == (2, node.signed_record, b"")
+        assert (reply.active_version, reply.record, reply.hits.block) == (2, node.signed_record, b"")
 
     run_scenario(scenario)
 
@@ -236,212 +207,129 @@ def test_unknown_version_is_refused(run_scenario):
     run_scenario(scenario)
 
 
-@pytest.mark.parametrize("vectors", [QUERY[:, :8], QUERY * np.float32("nan")])
-def test_malformed_vectors_are_refused(run_scenario, vectors):
+@pytest.mark.parametrize("vectors", [QUERY[:, :8], QUERY * np.float32("nan"), QUERY * np.float32(1e9)])
+def test_malformed_vectors_are_refused_and_fail_no_other_search(run_scenario, vectors):
     async def scenario(node):
-        assert (await node.start_search(vectors=vectors).future).failure == "refused"
-        node.replicas[1].is_leased = False
-        with pytest.raises(InvalidRequestError, match="vectors"):
-            await node.start_search(vectors=vectors).future
+        for peer in node.network.sites["site-00"]:
+            peer.handler = lambda _: ShardReply(failure="refused")
+        calls = [node.start_search(), node.start_search(vectors=vectors), node.start_search()]
+        first, malformed, last = await asyncio.gather(*(call.future for call in calls))
+        node.check_reply(first)
+        node.check_reply(last)
+        assert malformed.failure == "refused"
 
     run_scenario(scenario)
 
 
-def test_stalled_shards_are_hedged_to_a_peer(run_scenario, monkeypatch):
-    monkeypatch.setenv(STALL_VARIABLE, "1")
-    monkeypatch.setattr(search_local, "STALL_S", 60)
+def test_stalled_local_scan_is_hedged_to_a_peer_and_cancelled(run_scenario, monkeypatch):
+    stalled_jobs = []
+    monkeypatch.setattr(ScanExecutor, "submit_job", lambda _, job: stalled_jobs.append(job))
 
     async def scenario(node):
         node.check_reply(await node.start_search().future)
-        assert (node.list_peer_requests()[0].shards, node.list_peer_requests()[0].is_hedge) == ([0, 1], True)
+        assert (node.list_peer_requests()[0].shards, node.list_peer_requests()[0].is_hedge) == ((0, 1), True)
+        assert [job.callback for job in stalled_jobs] == [None]
 
-    run_scenario(scenario)
-
-
-def test_stall_injection_is_off_by_default_and_validated(monkeypatch):
-    monkeypatch.delenv(STALL_VARIABLE, raising=False)
-    assert read_stall_fraction() == 0
-    monkeypatch.setenv(STALL_VARIABLE, "2")
-    with pytest.raises(ConfigurationError, match=STALL_VARIABLE):
-        read_stall_fraction()
+    run_scenario(scenario, max_hedges=2)
 
 
-def test_scan_pool_refuses_work_beyond_its_queue_delay():
-    pool, release, result = ScanPool(1, 0.25), threading.Event(), ShardResult([0])
-    request = ShardRequest(QueryBatch(1, "digest-1", QUERY.tobytes(), (10,), SearchOptions()), [0], False)
-    blocked = pool.submit_scan(lambda _: release.wait() and result, request, 1.0)
-    with pytest.raises(OverloadedError):
-        pool.submit_scan(lambda _: result, request, 0.01)
-    release.set()
-    assert blocked.result() is result
-    assert pool.submit_scan(lambda _: result, request, 0.01).result() is result
-
-
-@pytest.mark.parametrize("path", ["inline", "divided", "hedged"])
-@pytest.mark.parametrize("caller_sites", [["site-00"] * 3, ["site-01", "site-02", "site-03"]])
-def test_merged_batches_get_only_their_own_hits(run_scenario, monkeypatch, path, caller_sites):
-    draws = []
-    monkeypatch.setattr(
-        search_local.LocalSearcher,
-        "draw_stalls",
-        lambda _, shards: draws.append(shards) or [1] * (path == "hedged"),
-    )
-    if path == "divided":
-        monkeypatch.setattr(loop_load, "MAX_INLINE_S", -1)
-        monkeypatch.setattr(scan_pool, "PART_S", 1e-9)
+@pytest.mark.parametrize("is_leased", [True, False])
+def test_divided_batch_gives_each_query_its_own_hits(run_scenario, monkeypatch, is_leased):
+    monkeypatch.setattr(local, "TIME_SLICE_S", 1e-9)
 
     async def scenario(node):
-        all_limits = [(3, 7), (1,), (5, 2, 9)]
-        queries = [create_vectors(len(limits), 16, seed=seed) for seed, limits in enumerate(all_limits)]
-        calls = [
-            node.start_search(site, vectors=vectors, limits=limits)
-            for site, vectors, limits in zip(caller_sites, queries, all_limits, strict=True)
-        ]
-        for call, vectors, limits in zip(calls, queries, all_limits, strict=True):
-            reply = await call.future
-            ids = [[hit[1] for hit in hits] for hits in select_hits([reply.block], limits)]
-            exact_hits = node.shards.search(vectors, 10, exact=True)
-            assert ids == [[hit[0] for hit in hits[:k]] for hits, k in zip(exact_hits, limits, strict=True)]
-            if call.caller.site != "site-00":
-                assert reply.documents == []
-            elif path != "hedged":
-                assert sorted(each.id for each in reply.documents) == sorted(set(itertools.chain(*ids)))
-        assert len(draws) == 1
+        node.replicas[1].is_leased = is_leased
+        limits = (3, 7, 1, 5, 2, 9) * 3
+        vectors = create_vectors(len(limits), 16, seed=2)
+        reply = await node.start_search(vectors=vectors, limits=limits).future
+        ids = [[hit[1] for hit in hits] for hits in select_hits([reply.hits.block], limits)]
+        exact_hits = node.shards.search(vectors, 10, exact=True)
+        assert ids == [[hit[0] for hit in hits[:k]] for hits, k in zip(exact_hits, limits, strict=True)]
 
     run_scenario(scenario)
 
 
 @pytest.mark.parametrize("caller_site", ["site-00", "site-01"])
-def test_divided_scan_omits_only_documents_that_the_gateway_can_fetch(run_scenario, monkeypatch, caller_site):
-    monkeypatch.setattr(loop_load, "MAX_INLINE_S", -1)
-    monkeypatch.setattr(scan_pool, "PART_S", 1e-9)
-    monkeypatch.setattr(search_local.os, "sched_getaffinity", lambda _: range(8))
-    monkeypatch.setattr(hit_documents, "MAX_REPLY_DOCUMENT_BYTES", 50)
+def test_reply_has_the_documents_of_the_best_hits_up_to_its_size_limit(
+    run_scenario, monkeypatch, caller_site
+):
+    monkeypatch.setattr(documents, "MAX_REPLY_DOCUMENT_BYTES", 70)
 
     async def scenario(node):
         node.policy = SitePolicy(released_fields=frozenset({"kind"}))
-        limits = (10,) * 4
-        reply = await node.start_search(
-            caller_site, vectors=create_vectors(4, 16, seed=1), limits=limits
-        ).future
-        hit_ids = {hit[1] for hits in select_hits([reply.block], limits) for hit in hits}
-        if caller_site == "site-00":
-            assert sum(len(each.text) + len(each.metadata) for each in reply.documents) <= 50
-        else:
-            assert {document.id for document in reply.documents} == hit_ids
+        received = (await node.start_search(caller_site).future).hits.documents
+        assert 0 < sum(map(len, received.values())) <= 70
+        assert list(received) == node.expected_ids[: len(received)]
+        assert {b"text" in each for each in received.values()} == {caller_site == "site-00"}
 
     run_scenario(scenario)
 
 
-@pytest.mark.parametrize("is_leased", [True, False])
-@pytest.mark.parametrize("vectors", [QUERY[:, :8], QUERY * np.float32("nan"), QUERY * np.float32(1e9)])
-def test_malformed_batch_does_not_fail_the_batches_merged_with_it(run_scenario, vectors, is_leased):
-    async def scenario(node):
-        node.replicas[1].is_leased = is_leased
-        if not is_leased:
-            answer = node.answer
-            for peer in node.network.sites["site-00"]:
-                peer.handler = lambda request: refuse_invalid_request(answer, request)
-        node.replicas[1].confirmation.set()
-        calls = [node.start_search(), node.start_search(vectors=vectors), node.start_search()]
-        first, malformed, last = await asyncio.gather(
-            *(call.future for call in calls), return_exceptions=True
-        )
-        node.check_reply(first)
-        node.check_reply(last)
-        assert isinstance(malformed, InvalidRequestError) or malformed.failure == "refused"
-
-    def refuse_invalid_request(answer, request):
-        try:
-            return answer(request)
-        except InvalidRequestError:
-            return [ShardResult(request.shards, failure="refused")]
-
-    run_scenario(scenario)
-
-
-def test_merged_search_runs_until_its_last_caller_cancels(run_scenario):
+def test_cancellation_reaches_the_peers(run_scenario):
     async def scenario(node):
         node.replicas[1].is_leased = False
         peers = node.network.sites["site-00"]
         for peer in peers:
             peer.handler = lambda _: None
-        calls = [node.start_search(), node.start_search("site-02")]
+        call = node.start_search()
         while not node.list_peer_requests():
             await asyncio.sleep(0)
-        calls[0].cancel()
-        assert any(peer.open_calls for peer in peers)
-        calls[1].cancel()
+        call.cancel()
         assert not any(peer.open_calls for peer in peers)
 
     run_scenario(scenario)
 
 
-@pytest.mark.parametrize("has_private_row", [False, True])
-def test_own_search_joins_a_foreign_scan_and_still_finds_private_rows(run_scenario, has_private_row):
+def test_only_the_own_site_finds_a_private_row(run_scenario):
     async def scenario(node):
-        node.network.paced_reader.interval_s = 1_000
-        best_shard, best_row = list_hit_rows(
-            node.answer(SimpleNamespace(shards=[0, 1], batch=BATCH))[0].block
-        )[0]
-        if has_private_row:
-            rows = node.replicas[best_shard].rows
-            liveness = rows.liveness.copy()
-            liveness[best_row >> 3] ^= 1 << (best_row & 7)
-            node.replicas[best_shard].shared_rows = replace(
-                rows, liveness=liveness, live_count=rows.live_count - 1
-            )
-        own_call = node.network.start_incoming_call(
-            SEARCH_SITE, SiteRequest(BATCH, omits_documents=True), "site-00"
-        )
-        await asyncio.sleep(0.01)
-        assert own_call.is_open
-        foreign, own = await asyncio.gather(node.start_search().future, own_call.future)
+        own = await node.start_search("site-00").future
+        shard, row = list_hit_rows(own.hits.block)[0]
+        rows = node.replicas[shard].rows
+        liveness = rows.liveness.copy()
+        liveness[row >> 3] ^= 1 << (row & 7)
+        node.replicas[shard].shared_rows = replace(rows, liveness=liveness, live_count=rows.live_count - 1)
+        node.search_cache.clear()
+        foreign, own = await asyncio.gather(node.start_search().future, node.start_search("site-00").future)
         node.check_reply(own)
-        assert (own.documents, list_hit_rows(own.block)[0]) == ([], (best_shard, best_row))
-        assert list_hit_rows(foreign.block) == [(0, 0)]
-        assert (select_hits([foreign.block], [1])[0][0][1] != node.expected_ids[0]) == has_private_row
+        assert select_hits([foreign.hits.block], [1])[0][0][1] == node.expected_ids[1]
 
     run_scenario(scenario)
 
 
-def start_joined_search(node):
-    node.network.paced_reader.interval_s = 0.01
-    return node.network.start_incoming_call(SEARCH_SITE, SiteRequest(BATCH, omits_documents=True), "site-00")
-
-
-def test_own_search_is_repeated_if_a_peer_skips_private_rows(run_scenario):
-    async def scenario(node):
-        node.replicas[1].is_leased = False
-        # The fake peers' results leave `skips_private_rows` set.
-        node.check_reply(await start_joined_search(node).future)
-        assert [request.is_own_site for request in node.list_peer_requests()] == [False, True]
-
-    run_scenario(scenario)
-
-
-def test_policy_change_does_not_fail_a_waiting_own_search(run_scenario):
-    async def scenario(node):
-        node.peer_failure = UnreachableError("down")
-        call = start_joined_search(node)
-        node.policy = SitePolicy(revision=1)
-        node.check_reply(await call.future)
-
-    run_scenario(scenario)
-
-
-def test_documents_of_a_large_node_are_not_read_in_the_event_loop(run_scenario, monkeypatch):
-    monkeypatch.setattr(search_local, "MAX_RESIDENT_ROWS", 0)
+def test_documents_are_not_read_in_the_event_loop(run_scenario, monkeypatch):
     reading_threads = set()
 
-    def collect_documents(*arguments):
+    def read_hit_documents(*arguments):
         reading_threads.add(threading.current_thread())
-        return hit_documents.collect_documents(*arguments)
+        return documents.read_hit_documents(*arguments)
 
     async def scenario(node):
-        reply = await node.start_search("site-00").future
-        assert {document.id for document in reply.documents} == set(node.expected_ids)
+        assert set((await node.start_search("site-00").future).hits.documents) == set(node.expected_ids)
 
-    monkeypatch.setattr(search_local, "collect_documents", collect_documents)
+    monkeypatch.setattr(local, "read_hit_documents", read_hit_documents)
     run_scenario(scenario)
     assert reading_threads and threading.current_thread() not in reading_threads
+
+
+@pytest.mark.parametrize("is_cancelled_first", [False, True])
+def test_cancelled_backup_is_neither_run_nor_audited(run_scenario, is_cancelled_first):
+    async def scenario(node):
+        if is_cancelled_first:
+            node.network.start_incoming_call(CANCEL_BACKUP, ("gateway", 7), "site-00")
+        cancelled, other = (node.start_search(tie=Tie(tie_id, "site-00-node-1", True)) for tie_id in (7, 8))
+        if not is_cancelled_first:
+            node.network.start_incoming_call(CANCEL_BACKUP, ("gateway", 7), "site-00")
+        node.check_reply(await other.future)
+        assert cancelled.future.cancelled() and len(node.audit_records) == 1
+
+    run_scenario(scenario)
+
+
+def test_only_a_success_cancels_the_backup(run_scenario):
+    async def scenario(node):
+        node.peer_failure = UnreachableError("down")
+        for version in (1, 2):
+            await node.start_search(version=version, tie=Tie(version, "site-00-node-2", False)).future
+        assert node.network.get_peer("site-00-node-2").notifications == [("gateway", 1)]
+
+    run_scenario(scenario)

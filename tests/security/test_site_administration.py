@@ -113,7 +113,7 @@ def test_node_that_missed_a_block_answers_no_search(cluster, admin, with_shard_z
                 cluster.resume(name)
             return await asyncio.gather(*calls)
 
-    assert all(reply.failure and not reply.block for reply in asyncio.run(search_across_block()))
+    assert all(reply.failure and not reply.hits.block for reply in asyncio.run(search_across_block()))
 
 
 def test_nodes_with_empty_disks_learn_the_policy_before_they_answer(cluster, admin):

@@ -14,6 +14,7 @@ from tenbridge.protocol.search import QueryBatch, SearchOptions
 from tenbridge.terms import scan
 from tenbridge.terms.filters import create_selection
 from tests.index.support import create_vectors
+from tests.search.support import run_steps
 from tests.terms.support import TermShard
 
 ROW_COUNT = 100_000
@@ -48,12 +49,13 @@ def search(tmp_path_factory):
     def search(exact=False, **options):
         selection = create_selection(SearchRequest("query", **options))
         views, readers = {0: shard.terms.get_view()}, {0: shard.open_reader()}
-        term_scan = scan.TermScan(
+        term_scan = scan.ShardScan(
             index, index.prepare_scan(snapshots, exact), exact, selection, snapshots, views, readers
         )
         batch = QueryBatch(1, "", QUERIES.tobytes(), (10,) * len(QUERIES), SearchOptions(exact, selection))
         return [
-            [int(hit[1]) for hit in hits] for hits in select_hits([term_scan.search(batch)], batch.limits)
+            [int(hit[1]) for hit in hits]
+            for hits in select_hits([run_steps(term_scan.find_hits(batch)).block], batch.limits)
         ]
 
     return search

@@ -20,14 +20,14 @@ from tenbridge.gateway.console_routes import ConsoleRoutes
 from tenbridge.gateway.document_routes import DocumentRoutes
 from tenbridge.gateway.erasure_route import ErasureRoute
 from tenbridge.gateway.models import ModelSlots
+from tenbridge.gateway.search.engine import SearchEngine
+from tenbridge.gateway.search.metrics import SearchMetrics
+from tenbridge.gateway.search.versions import VersionTracker
 from tenbridge.gateway.search_route import SearchRoute
 from tenbridge.gateway.status_routes import StatusRoutes
 from tenbridge.operations.metrics import ProcessMonitor
 from tenbridge.operations.reloading import Reloader
 from tenbridge.rollout.signing import Verifier
-from tenbridge.search.engine import SearchEngine
-from tenbridge.search.metrics import SearchMetrics
-from tenbridge.search.versions import VersionTracker
 from tenbridge.service import TaskSet, run_service
 from tenbridge.transport.network import Network
 from tenbridge.web.routes import create_application
@@ -50,18 +50,12 @@ def create_gateway(
     registry = CollectorRegistry()
     metrics = SearchMetrics(registry)
     engine = SearchEngine(network, consortium, versions, metrics, tasks)
-    engine.routes.connect_entry_nodes()
-
-    def update_routes(_: GatewayConfig, reloaded_consortium: Consortium) -> None:
-        engine.create_routes(network, reloaded_consortium)
-        engine.routes.connect_entry_nodes()
-
-    reloader.callbacks.append(update_routes)
+    reloader.callbacks.append(lambda _, reloaded: engine.create_routes(network, reloaded))
     monitor = ProcessMonitor(config.data_directory, network, reloader)
     ModelSlots(config.data_directory, site, versions, len(consortium.sites)).start(tasks)
     named_tokens = NamedTokens(site, tasks)
     routes = [
-        *SearchRoute(engine, site, metrics, SearchAuditor(config)).list_routes(),
+        *SearchRoute(engine, metrics, SearchAuditor(config)).list_routes(),
         *AdminRoutes(config, network, site, named_tokens, audit).list_routes(),
         *ConsoleRoutes(network, consortium).list_routes(),
         *AuditRoutes(audit, site).list_routes(),

@@ -9,10 +9,10 @@ from pathlib import Path
 from tenbridge.clock import read_clock
 from tenbridge.encoder.loading import load_encoder
 from tenbridge.errors import UnavailableError
+from tenbridge.gateway.search.versions import VersionTracker
 from tenbridge.machine_load import draw_cleanup_delay, machine_load
 from tenbridge.protocol.status import SEND_GATEWAY_HEARTBEAT, GatewayHeartbeat
 from tenbridge.protocol.versions import READ_MODEL
-from tenbridge.search.versions import VersionTracker
 from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
 from tenbridge.storage.models import ModelStore
 from tenbridge.storage.record_file import RecordFile

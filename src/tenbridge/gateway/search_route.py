@@ -7,8 +7,10 @@ from aiohttp import web
 from tenbridge.audit.origins import SearchAuditor
 from tenbridge.clock import read_clock
 from tenbridge.errors import LimitExceededError, TenbridgeError
-from tenbridge.gateway.hits import create_hits, fetch_own_documents
 from tenbridge.gateway.parsing import check_query
+from tenbridge.gateway.search.engine import SearchEngine
+from tenbridge.gateway.search.metrics import SearchMetrics
+from tenbridge.gateway.search.responses import ResponseBudget
 from tenbridge.limits import MAX_BATCH_K
 from tenbridge.protocol.api import (
     BatchSearchRequest,
@@ -19,23 +21,19 @@ from tenbridge.protocol.api import (
     SearchResponse,
 )
 from tenbridge.protocol.audit import QueryOrigin
-from tenbridge.search.engine import SearchEngine, SearchResult
-from tenbridge.search.metrics import SearchMetrics
-from tenbridge.transport.network import SiteClient
 from tenbridge.web.json import create_json_response, decode_json
 from tenbridge.web.routes import Route, annotate_request, get_request_id, get_token, read_body
 
 MAX_SEARCH_BODY_BYTES = 1024 * 1024
 MAX_BATCH_BODY_BYTES = 8 * 1024 * 1024
+MAX_SHORT_QUERY_CHARACTERS = 2_048
 
 
 class SearchRoute:
-    def __init__(
-        self, engine: SearchEngine, site: SiteClient, metrics: SearchMetrics, auditor: SearchAuditor
-    ) -> None:
+    def __init__(self, engine: SearchEngine, metrics: SearchMetrics, auditor: SearchAuditor) -> None:
         self._auditor = auditor
         self._engine = engine
-        self._site = site
+        self._turn_lock = asyncio.Lock()
         self._metrics = metrics
 
     def list_routes(self) -> list[Route]:
@@ -62,7 +60,7 @@ class SearchRoute:
             check_query(search.query)
             origin = self._create_origin(request, search)
             annotate_request(request, **self._auditor.describe_query(origin, search.query))
-            response = await self._create_response(search, origin, arrival_time)
+            response = await self._create_response(search, origin, arrival_time, ResponseBudget())
         except TenbridgeError as error:
             self._metrics.errors.labels(error.code).inc()
             raise
@@ -76,13 +74,14 @@ class SearchRoute:
             raise LimitExceededError(f"the searches' k add up to {total_k}, above the limit of {MAX_BATCH_K}")
         audit_entries: list[dict[str, object]] = [{} for _ in searches]
         annotate_request(request, searches=audit_entries)
+        budget = ResponseBudget()
 
         async def run_search(search: SearchRequest, audit_entry: dict[str, object]) -> BatchSearchResult:
             try:
                 check_query(search.query)
                 origin = self._create_origin(request, search)
                 audit_entry.update(self._auditor.describe_query(origin, search.query))
-                response = await self._create_response(search, origin, arrival_time)
+                response = await self._create_response(search, origin, arrival_time, budget)
             except TenbridgeError as error:
                 self._metrics.errors.labels(error.code).inc()
                 audit_entry["code"] = error.code
@@ -99,39 +98,16 @@ class SearchRoute:
         return self._auditor.create_origin(get_request_id(request), get_token(request).name, search.purpose)
 
     async def _create_response(
-        self, search: SearchRequest, origin: QueryOrigin, arrival_time: float
+        self, search: SearchRequest, origin: QueryOrigin, arrival_time: float, budget: ResponseBudget
     ) -> SearchResponse:
-        result = await self._search_with_documents(search, origin, arrival_time)
-        outcome, own_site = result.outcome, self._site.entry.name
-        hits = create_hits(search, outcome, result.hits, own_site)
-        identifier_hits = None
-        if result.identifier_hits is not None:
-            identifier_hits = create_hits(search, outcome, result.identifier_hits, own_site)
-        latency_s = read_clock() - arrival_time
-        self._metrics.latency.observe(latency_s)
-        self._metrics.coverage.observe(outcome.coverage.fraction)
-        return SearchResponse(
-            outcome.record.active.version,
-            hits,
-            outcome.coverage,
-            outcome.missing_sites,
-            round(1000 * latency_s, 2),
-            origin.request_id.hex(),
-            identifier_hits,
-            outcome.withheld_sites,
-        )
-
-    async def _search_with_documents(
-        self, search: SearchRequest, origin: QueryOrigin, arrival_time: float
-    ) -> SearchResult:
-        """A score is never shown beside another revision's text. The deadline ends the repetitions."""
-        is_rerun = False
-        while True:
-            result = await self._engine.search(search, arrival_time, origin, needs_documents=is_rerun)
-            if await fetch_own_documents(self._engine.routes, self._site.entry.name, result):
-                return result
-            self._metrics.reruns.inc()
-            is_rerun = True
+        if search.terms or search.filter or search.group_by or len(search.query) > MAX_SHORT_QUERY_CHARACTERS:
+            # These cost the event loop the most, so only one starts per turn.
+            async with self._turn_lock:
+                await asyncio.sleep(0)
+        response = await self._engine.search(search, origin, arrival_time, budget)
+        self._metrics.latency.observe(response.took_ms / 1000)
+        self._metrics.coverage.observe(response.coverage.fraction)
+        return response
 
 
 def _describe_response(response: SearchResponse) -> dict[str, object]:

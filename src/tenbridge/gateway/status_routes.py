@@ -9,15 +9,15 @@ from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_l
 from tenbridge.clock import read_clock
 from tenbridge.config import ALL_ROLES
 from tenbridge.errors import TenbridgeError, UnavailableError
+from tenbridge.gateway.search.engine import SearchEngine
+from tenbridge.gateway.search.versions import VersionTracker
 from tenbridge.gateway.site_metrics import SiteScrape
 from tenbridge.operations.metrics import ProcessMonitor
 from tenbridge.protocol.api import NodeSummary, ReadinessResponse, StatusResponse
 from tenbridge.protocol.method import Empty
-from tenbridge.protocol.search import GET_SEARCH_COUNTERS, SearchCounters
+from tenbridge.protocol.search import GET_SEARCH_COUNTERS
 from tenbridge.protocol.status import GET_SITE_STATUS, NodeStatus, SiteStatus
-from tenbridge.search.engine import SearchEngine
-from tenbridge.search.versions import VersionTracker
-from tenbridge.transport.network import Peer, SiteClient
+from tenbridge.transport.network import SiteClient
 from tenbridge.transport.peer import MAX_RECONNECT_DELAY_S
 from tenbridge.web.json import create_json_response
 from tenbridge.web.routes import Route
@@ -69,8 +69,8 @@ class StatusRoutes:
         ]
 
     async def _get_status(self, request: web.Request) -> web.Response:
-        active_version, status = await asyncio.gather(
-            self._engine.confirm_active_version(VERSION_TIMEOUT_S), self._fetch_site_status()
+        (active_version, _), status = await asyncio.gather(
+            self._engine.prober.confirm_active_version(VERSION_TIMEOUT_S), self._fetch_site_status()
         )
         builds = status.progress.builds if status else []
         nodes = {node.name: node for node in status.nodes} if status else {}
@@ -112,16 +112,9 @@ class StatusRoutes:
         return create_json_response(ReadinessResponse(ready=True))
 
     async def _get_metrics(self, request: web.Request) -> web.Response:
-        counters_by_node: dict[str, SearchCounters] = {}
-
-        async def fetch_counters(peer: Peer) -> None:
-            with contextlib.suppress(TenbridgeError):
-                counters_by_node[peer.name] = await peer.call(
-                    GET_SEARCH_COUNTERS, Empty(), COUNTERS_TIMEOUT_S
-                )
-
-        counter_fetches = asyncio.gather(*map(fetch_counters, self._site.peers))
-        status, _ = await asyncio.gather(self._fetch_site_status(), counter_fetches)
+        status, counters_by_node = await asyncio.gather(
+            self._fetch_site_status(), self._site.call_all(GET_SEARCH_COUNTERS, Empty(), COUNTERS_TIMEOUT_S)
+        )
         figures = self._monitor.read_named_figures()
         scrape = SiteScrape(
             self._site.entry, status, counters_by_node, figures, self._versions.released_version

@@ -7,6 +7,7 @@ order and ids.
 
 import struct
 from collections.abc import Callable, Sequence
+from itertools import pairwise
 from typing import TypeVar, TypeVarTuple
 
 from tenbridge._native import hits
@@ -17,8 +18,6 @@ Result = TypeVar("Result")
 
 _COUNT = struct.Struct("<I")
 NO_HITS = _COUNT.pack(1) + _COUNT.pack(0)
-# A block is this header, followed by any of the byte ranges that `list_query_offsets` delimits.
-encode_query_count = _COUNT.pack
 
 
 def merge_hit_blocks(blocks: Sequence[bytes], limits: Sequence[int]) -> bytes:
@@ -36,19 +35,10 @@ def list_hit_rows(block: bytes) -> list[tuple[int, int]]:
     return list(dict.fromkeys(_call_parser(hits.list_rows, block)))
 
 
-def find_hit_rows(block: bytes, ids: set[str]) -> dict[str, tuple[int, int]]:
-    """Return the shard and row of each of `ids` that is a hit."""
-    return _call_parser(hits.find_rows, block, ids)
-
-
-def compute_score_floors(block: bytes, limits: Sequence[int]) -> bytes:
-    """Return one float32 per query: the score that a further hit must reach to be within its limit."""
-    return _call_parser(hits.compute_floors, block, tuple(limits))
-
-
-def list_query_offsets(block: bytes) -> list[int]:
-    """Return the byte offset of each query's hits, and then the size of the block."""
-    return _call_parser(hits.list_offsets, block)
+def split_hit_block(block: bytes) -> list[bytes]:
+    """Return a block for each query."""
+    offsets = _call_parser(hits.list_offsets, block)
+    return [_COUNT.pack(1) + block[start:stop] for start, stop in pairwise(offsets)]
 
 
 def join_hit_blocks(blocks: Sequence[bytes]) -> bytes:

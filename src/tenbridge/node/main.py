@@ -25,7 +25,7 @@ from tenbridge.node.policy import PolicyService
 from tenbridge.node.repair import DatabaseRepair, restart_process
 from tenbridge.node.samples import SiteSampler
 from tenbridge.node.scrubbing import VectorScrubber
-from tenbridge.node.search_service import SearchService
+from tenbridge.node.search.service import SearchService
 from tenbridge.node.segment_sharing import SegmentSharing
 from tenbridge.node.shards import LocalShards
 from tenbridge.node.slots import VersionSlots

@@ -1,23 +1,35 @@
 """Search messages. The unit of fan-out is a batch of queries under one model version."""
 
-from typing import Annotated
+import enum
+from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from tenbridge.limits import MAX_FILTER_FIELDS, MAX_K, MAX_QUERY_BYTES, MAX_TERM_WORDS
 from tenbridge.protocol.api import MissingReason
-from tenbridge.protocol.documents import Document, EncodedDocument
 from tenbridge.protocol.method import Caller, Empty, Method
 from tenbridge.protocol.versions import Signed
 
 MAX_BATCH_QUERIES = 64
-# A query with identifiers takes two rows.
-MAX_BATCH_ROWS = 2 * MAX_BATCH_QUERIES
 # A purpose has at most 1,024 characters of up to four bytes.
 MAX_ORIGINS_BYTES = MAX_BATCH_QUERIES * (4 * 1024 + 64)
+# Beyond either of these, a query costs as much as about ten at the default k.
+MAX_SHORT_K = 250
+MAX_SHORT_IDENTIFIERS = 64
 
-_Row = Annotated[int, Meta(ge=0, lt=2**32)]
-_Hashes = Annotated[tuple[Annotated[int, Meta(ge=0)], ...], Meta(max_length=MAX_QUERY_BYTES // 4)]
+Failure = Literal[MissingReason, "limit_exceeded"]
+
+_Hashes = Annotated[tuple[Annotated[int, Meta(ge=0)], ...], Meta(max_length=MAX_QUERY_BYTES)]
+_MAX_BATCH_LENGTH = Meta(max_length=MAX_BATCH_QUERIES)
+
+
+class CostClass(enum.IntEnum):
+    """Each class has its own admission limit, hedge policy and scan threads, so none waits for another."""
+
+    SHORT = 0
+    LONG = 1
+    EXACT = 2
 
 
 class Selection(Struct, frozen=True, array_like=True, gc=False):
@@ -36,18 +48,26 @@ class Selection(Struct, frozen=True, array_like=True, gc=False):
 
 
 class SearchOptions(Struct, frozen=True, array_like=True, gc=False):
-    """What all queries of a batch have in common. Queries with different options never share a batch."""
+    """What all queries of a batch have in common. Queries with different options never share a batch.
+
+    `is_bulk` raises the size limit of the hits' documents, and moves the batch to the bulk connections.
+    """
 
     exact: bool = False
     selection: Selection | None = None
+    is_bulk: bool = False
+
+    def classify_cost(self, k: int, identifier_count: int) -> CostClass:
+        if self.exact:
+            return CostClass.EXACT
+        is_large = self.is_bulk or k > MAX_SHORT_K or identifier_count > MAX_SHORT_IDENTIFIERS
+        return CostClass.LONG if is_large or self.selection is not None else CostClass.SHORT
 
 
 class QueryBatch(Struct, frozen=True, array_like=True, gc=False):
     """`vectors` holds one float32 row per element of `limits`, which are the queries' k.
 
-    The last `len(identifiers)` rows repeat the queries that hold identifiers. Their hits contain one of them.
-
-    Between a site's nodes, `floors` may hold a float32 per row, below which a hit cannot survive the merge.
+    `identifiers` is empty, or holds the identifier hashes of each query.
 
     A batch without queries is a version probe. It succeeds at a site that has not retired `version`.
     """
@@ -55,50 +75,90 @@ class QueryBatch(Struct, frozen=True, array_like=True, gc=False):
     version: int
     sha256: str
     vectors: bytes
-    limits: Annotated[tuple[Annotated[int, Meta(ge=1, le=MAX_K)], ...], Meta(max_length=MAX_BATCH_ROWS)]
+    limits: Annotated[tuple[Annotated[int, Meta(ge=1, le=MAX_K)], ...], _MAX_BATCH_LENGTH]
     options: SearchOptions
-    identifiers: tuple[_Hashes, ...] = ()
-    floors: bytes = b""
+    identifiers: Annotated[tuple[_Hashes, ...], _MAX_BATCH_LENGTH] = ()
 
-    @property
-    def query_count(self) -> int:
-        return len(self.limits) - len(self.identifiers)
+    def classify_cost(self) -> CostClass:
+        identifier_count = max(map(len, self.identifiers)) if self.identifiers else 0
+        return self.options.classify_cost(max(self.limits) if self.limits else 0, identifier_count)
 
-    def slice_floors(self, start: int, stop: int) -> bytes:
-        return self.floors[4 * start : 4 * stop]
+    def slice_queries(self, start: int, stop: int) -> "QueryBatch":
+        row_size = len(self.vectors) // len(self.limits)
+        return replace(
+            self,
+            vectors=self.vectors[start * row_size : stop * row_size],
+            limits=self.limits[start:stop],
+            identifiers=self.identifiers[start:stop],
+        )
+
+    def compute_merge_limits(self, shard_count: int) -> tuple[int, ...]:
+        """Return how many hits of each query a merge must keep. A grouped case may repeat once per shard."""
+        selection = self.options.selection
+        if selection is None or not selection.group_by_case:
+            return self.limits
+        return tuple([limit * shard_count for limit in self.limits])
+
+
+class BatchHits(Struct, frozen=True, array_like=True, gc=False):
+    """What some shards of one site hold for a batch.
+
+    `identifier_block` and `identifier_counts` are set if the batch has identifiers. They give each query's
+    best hits among the documents that contain one of its identifiers, and the number of those documents.
+
+    `documents` maps the hits' ids to encoded `Document`s, as far as the size limit allows: whole for the own
+    site, and the released fields for others. It is None if no field is released.
+
+    `field_kinds` says for each clause what the documents hold in its field (`terms/conditions.py`).
+    The site's policy may forbid the filter, so that it `is_withheld`, or the grouping, so that it
+    `is_ungrouped`.
+    """
+
+    block: bytes = b""
+    documents: dict[str, bytes] | None = None
+    identifier_block: bytes = b""
+    identifier_counts: tuple[int, ...] = ()
+    field_kinds: tuple[int, ...] = ()
+    is_withheld: bool = False
+    is_ungrouped: bool = False
+
+
+class Tie(Struct, frozen=True, array_like=True, gc=False):
+    """Links the two copies of a request that a gateway has sent to this node and to `partner`.
+
+    The copy that `is_backup` runs only if the other is not answered promptly.
+    """
+
+    id: int
+    partner: str
+    is_backup: bool
 
 
 class SiteRequest(Struct, frozen=True, array_like=True, gc=False):
     """`record` is attached until the site reports that `batch.version` is active there.
 
-    `origins` is an encoded list of `audit.QueryOrigin`, one per query. With `omits_documents`, the own site
-    sends hits only, and the gateway uses `READ_ROWS` for those that survive its merge.
+    `origins` is an encoded list of `audit.QueryOrigin`, one per query.
     """
 
     batch: QueryBatch
     record: Signed | None = None
     origins: Annotated[bytes, Meta(max_length=MAX_ORIGINS_BYTES)] = b""
-    omits_documents: bool = False
+    tie: Tie | None = None
 
 
 class SiteReply(Struct, frozen=True, array_like=True, gc=False):
     """The site has retired every version below `active_version`.
 
-    Without a `failure`, every shard answered and `block` is the merged hit block. `record` is set when it
-    supersedes the requested version. The site's own gateways get whole `documents`, which may omit some hits
-    when they are very large. Other sites get them without text, if any metadata field is released.
-    `is_withheld` means that there are no hits because the filter needs a field that is not released.
-    `utilization` is the number of cores that the node recently used or waited for.
+    Without a `failure`, `hits` covers every shard. `record` is set when it supersedes the requested version.
+    `queue_delay_s` is the time that the batch waited for event loops and scan threads.
     While a node `is_catching_up`, it still answers, but the site's other nodes do so faster.
     """
 
     active_version: int
-    block: bytes = b""
-    documents: list[Document] = []
-    failure: MissingReason | None = None
+    hits: BatchHits = BatchHits()
+    failure: Failure | None = None
     record: Signed | None = None
-    is_withheld: bool = False
-    utilization: float = 0.0
+    queue_delay_s: Annotated[float, Meta(ge=0)] = 0.0
     is_catching_up: bool = False
 
 
@@ -107,33 +167,29 @@ class PingReply(Struct, frozen=True):
 
 
 class ShardRequest(Struct, frozen=True, array_like=True, gc=False):
-    """A replica without a read lease reports `needs_lease`, unless `wait_for_lease` is set.
+    """`policy_revision` is None for a search of the own site, which sees private rows and whole documents.
+    For another `calling_site`, only a node with that revision may serve the search.
 
-    `policy_revision` is set for another member's search, which only a node with that revision may serve.
-    `is_own_site` includes private rows and, unless `omits_documents` is set, the hits' whole documents.
+    A replica without a read lease reports `needs_lease`, unless `wait_for_lease` is set.
     """
 
     batch: QueryBatch
-    shards: list[int]
-    is_own_site: bool
+    shards: tuple[int, ...]
+    calling_site: str
+    policy_revision: int | None
     is_hedge: bool = False
     wait_for_lease: bool = False
-    policy_revision: int | None = None
-    omits_documents: bool = False
 
 
-class ShardResult(Struct, frozen=True, array_like=True, gc=False):
-    """The common outcome of some of a request's shards. The other fields are as in `SiteReply`."""
+class ShardReply(Struct, frozen=True, array_like=True, gc=False):
+    """`hits` covers `shards`. The request's other shards have `failure`. See also `SiteReply`."""
 
-    shards: list[int]
-    block: bytes = b""
-    documents: list[EncodedDocument] = []
-    failure: MissingReason | None = None
-    record: Signed | None = None
+    shards: tuple[int, ...] = ()
+    hits: BatchHits = BatchHits()
+    queue_delay_s: float = 0.0
+    failure: Failure | None = None
     needs_lease: bool = False
-    is_withheld: bool = False
-    # Only a scan that saw every live row clears it, so it is set in a failure.
-    skips_private_rows: bool = True
+    record: Signed | None = None
 
 
 class SearchCounters(Struct):
@@ -143,16 +199,15 @@ class SearchCounters(Struct):
     hedged_shard_scans: int = 0
     shard_hedges: int = 0
     shard_failovers: int = 0
-    injected_stalls: int = 0
 
 
 _GATEWAYS = Caller.OWN_GATEWAY | Caller.FOREIGN_GATEWAY
 SEARCH_SITE = Method("search_site", SiteRequest, SiteReply, _GATEWAYS)
-# Like `SEARCH_SITE`, for the shards that the node hosts. The node fails over, and the gateway hedges.
-SEARCH_GROUP = Method("search_group", SiteRequest, SiteReply, Caller.OWN_GATEWAY)
-SEARCH_SHARDS = Method("search_shards", ShardRequest, list[ShardResult], Caller.OWN_NODE)
-# Takes rows by shard. The reply lacks rows that are not live at a caught-up replica, or beyond its size.
-READ_ROWS = Method("read_rows", dict[int, list[_Row]], list[Document], Caller.OWN_GATEWAY)
+SEARCH_SITE_BULK = Method("search_site_bulk", SiteRequest, SiteReply, _GATEWAYS, bulk=True)
+SEARCH_SHARDS = Method("search_shards", ShardRequest, ShardReply, Caller.OWN_NODE)
+SEARCH_SHARDS_BULK = Method("search_shards_bulk", ShardRequest, ShardReply, Caller.OWN_NODE, bulk=True)
+# Takes the gateway's name and the id of a `Tie` whose request has been answered.
+CANCEL_BACKUP = Method("cancel_backup", tuple[str, int], Empty, Caller.OWN_NODE)
 # Returns a silent or recovered node to the rotation without risking a query on it.
 PING_SEARCH = Method("ping_search", Empty, PingReply, _GATEWAYS | Caller.OWN_NODE)
 GET_SEARCH_COUNTERS = Method("get_search_counters", Empty, SearchCounters, Caller.OWN_GATEWAY)

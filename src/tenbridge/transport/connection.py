@@ -4,7 +4,6 @@ import asyncio
 import logging
 import socket
 import ssl
-from collections.abc import Callable
 from typing import Any, cast
 
 import msgspec
@@ -15,7 +14,6 @@ from tenbridge.security.tls import TrustStore
 from tenbridge.security.tls_session import TlsSession
 from tenbridge.transport.flushing import Flusher
 from tenbridge.transport.frames import WIRE_PROTOCOL, FrameParser
-from tenbridge.transport.paced_reader import PacedReader
 
 logger = logging.getLogger(__name__)
 
@@ -45,7 +43,6 @@ class Connection(asyncio.Protocol):
         self._queue: list[bytes] = []
         self._flusher = flusher
         self.unhandled_frames: list[Any] = []
-        self._paced_reader: PacedReader | None = None
 
     def accept_identity(self, identity: Identity) -> None:
         """Raise AuthenticationError to refuse the other end."""
@@ -61,10 +58,8 @@ class Connection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        self.write_bytes: Callable[[bytes], None] = self._transport.write
         is_server = self._context.protocol == ssl.PROTOCOL_TLS_SERVER
-        self._tls = TlsSession(self._context, self.write_bytes, server_side=is_server)
-        self.store_bytes = self._tls.store_bytes
+        self._tls = TlsSession(self._context, self._transport.write, server_side=is_server)
         self._transport.set_write_buffer_limits(MAX_QUEUED_BYTES, MAX_QUEUED_BYTES // 2)
         self._handshake_timer = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self.close)
         for option in _SOCKET_OPTIONS:
@@ -74,7 +69,6 @@ class Connection(asyncio.Protocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self.is_open = False
         self._handshake_timer.cancel()
-        self._leave_paced_reader()
 
     def pause_writing(self) -> None:
         self.is_congested = True
@@ -83,11 +77,11 @@ class Connection(asyncio.Protocol):
         self.is_congested = False
 
     def data_received(self, data: bytes) -> None:
-        self.store_bytes(data)
+        self._tls.store_bytes(data)
         with self._flusher:
-            self.handle_plaintext(self.decrypt_bytes(len(data)))
+            self._handle_plaintext(self._decrypt_bytes(len(data)))
 
-    def decrypt_bytes(self, byte_count: int) -> bytes:
+    def _decrypt_bytes(self, byte_count: int) -> bytes:
         """Return the plaintext of all complete records, of which `byte_count` bytes were just stored."""
         if not self.is_open and not self._continue_handshake():
             return b""
@@ -98,7 +92,7 @@ class Connection(asyncio.Protocol):
             self.close()
         return plaintext
 
-    def handle_plaintext(self, plaintext: bytes) -> None:
+    def _handle_plaintext(self, plaintext: bytes) -> None:
         try:
             self._parser.feed_bytes(plaintext)
         except (TenbridgeError, msgspec.DecodeError) as error:
@@ -108,30 +102,22 @@ class Connection(asyncio.Protocol):
 
     def send_frame(self, header: bytes, body: bytes) -> None:
         if not self._queue:
-            self._flusher.add_sender(self)
+            self._flusher.add_writer(self._write_queue)
         self._queue += (header, body)
 
-    def encrypt_queue(self) -> bytes:
-        """Empty the queue, and return the records that remain to be written."""
+    def _write_queue(self) -> None:
         plaintext = b"".join(self._queue)
         self._queue.clear()
-        return self._tls.encrypt_bytes(plaintext) if self.is_open else b""
+        try:
+            if self.is_open and (records := self._tls.encrypt_bytes(plaintext)):
+                self._transport.write(records)
+        # A transport that has failed raises RuntimeError until it has reported the loss of its connection.
+        except (OSError, RuntimeError):
+            self.close()
 
     def close(self) -> None:
         self.is_open = False
-        self._leave_paced_reader()
         self._transport.abort()
-
-    def pace_reading(self, reader: PacedReader) -> None:
-        """Let `reader` do all further reading. The transport still writes."""
-        self._transport.pause_reading()
-        self._descriptor = reader.add_socket(self._transport.get_extra_info("socket").fileno(), self)
-        self._paced_reader = reader
-
-    def _leave_paced_reader(self) -> None:
-        if self._paced_reader is not None:
-            self._paced_reader.remove_socket(self._descriptor)
-            self._paced_reader = None
 
     def _continue_handshake(self) -> bool:
         """Return whether the connection is now open."""

@@ -1,55 +1,31 @@
-"""Writes the frames that a process has queued, for all of its connections together."""
+"""Writes the frames that a process has queued, in one write per connection."""
 
 import asyncio
-from typing import Protocol
-
-# A transport that has failed raises RuntimeError until it has reported the loss of its connection.
-_WRITE_ERRORS = (OSError, RuntimeError)
-
-
-class Sender(Protocol):
-    """Each step runs for all connections before the next, so that its code stays in the CPU's caches."""
-
-    def encrypt_queue(self) -> bytes: ...
-
-    def write_bytes(self, data: bytes, /) -> None: ...
-
-    def close(self) -> None: ...
+from collections.abc import Callable
 
 
 class Flusher:
-    """Queued frames leave at the end of the event-loop turn, or earlier with `flush_senders`."""
+    """Queued frames leave at the end of the event-loop turn, or on leaving a `with` block."""
 
     def __init__(self) -> None:
-        self._senders: list[Sender] = []
+        self._writers: list[Callable[[], None]] = []
         self._is_flush_due = False
 
-    def add_sender(self, sender: Sender) -> None:
-        self._senders.append(sender)
+    def add_writer(self, write_queue: Callable[[], None]) -> None:
+        self._writers.append(write_queue)
         if not self._is_flush_due:
             self._is_flush_due = True
-            asyncio.get_running_loop().call_soon(self.flush_senders)
+            asyncio.get_running_loop().call_soon(self._run_writers)
 
     def __enter__(self) -> None:
-        """Flush on leaving the block, which saves scheduling a callback."""
         self._is_flush_due = True
 
     def __exit__(self, *_: object) -> None:
-        self.flush_senders()
+        self._run_writers()
 
-    def flush_senders(self) -> None:
+    def _run_writers(self) -> None:
         self._is_flush_due = False
-        if not (senders := self._senders):
-            return
-        self._senders, records = [], {}
-        for sender in senders:
-            try:
-                records[sender] = sender.encrypt_queue()
-            except _WRITE_ERRORS:
-                sender.close()
-        for sender, content in records.items():
-            try:
-                if content:
-                    sender.write_bytes(content)
-            except _WRITE_ERRORS:
-                sender.close()
+        if writers := self._writers:
+            self._writers = []
+            for write_queue in writers:
+                write_queue()

@@ -10,12 +10,11 @@ from cryptography import x509
 
 from tenbridge.config import OPERATOR, Consortium, ProcessConfig, split_address
 from tenbridge.errors import AuthenticationError, ConfigurationError
-from tenbridge.protocol.method import Caller, Identity, Method, ReplyT, RequestT, classify_caller
+from tenbridge.protocol.method import Identity, Method, ReplyT, RequestT
 from tenbridge.security.tls import TrustStore
 from tenbridge.transport.connection import Connection
 from tenbridge.transport.flushing import Flusher
 from tenbridge.transport.frames import WIRE_PROTOCOL
-from tenbridge.transport.paced_reader import PacedReader
 from tenbridge.transport.peer import Peer
 from tenbridge.transport.server import Dispatcher, IncomingCall, ServerConnection
 from tenbridge.transport.site_client import SiteClient
@@ -32,9 +31,8 @@ class Network:
         self.trust_store = TrustStore(consortium)
         self.identity = self.trust_store.read_identity(config)
         self.consortium = consortium
-        self.paced_reader = PacedReader()
         self.flusher = Flusher()
-        self._dispatcher = Dispatcher(self.identity, self.paced_reader, self.flusher)
+        self._dispatcher = Dispatcher(self.identity, self.flusher)
         self._server: asyncio.AbstractServer | None = None
         self._peers: dict[str, Peer] = {}
         self._sites: dict[str, SiteClient] = {}
@@ -92,11 +90,7 @@ class Network:
         for identity, address in endpoints.items():
             known_peer = self._peers.get(identity.name)
             if known_peer is None or known_peer.is_closed:
-                peer = self._peers[identity.name] = Peer(
-                    identity, address, self.trust_store, context, self.flusher
-                )
-                if classify_caller(self.identity, identity) is Caller.FOREIGN_GATEWAY:
-                    peer.paced_reader = self.paced_reader
+                self._peers[identity.name] = Peer(identity, address, self.trust_store, context, self.flusher)
             else:
                 known_peer.update_endpoint(address, context)
         for site in self.consortium.sites:

@@ -26,7 +26,6 @@ from tenbridge.security.tls import TrustStore
 from tenbridge.transport.connection import Connection
 from tenbridge.transport.flushing import Flusher
 from tenbridge.transport.frames import CANCEL, ERROR, HEADER, NOTIFICATION, REPLY, REQUEST, decode_error
-from tenbridge.transport.paced_reader import PacedReader
 
 MIN_RECONNECT_DELAY_S = 0.05
 MAX_RECONNECT_DELAY_S = 0.5
@@ -48,8 +47,6 @@ class ClientConnection(Connection):
     def accept_identity(self, identity: Identity) -> None:
         if identity != self._peer.identity:
             raise AuthenticationError(f"expected {self._peer.identity}, found {identity}")
-        if self._peer.paced_reader is not None:
-            self.pace_reading(self._peer.paced_reader)
         self.handshake_ended.set()
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -67,8 +64,8 @@ class ClientConnection(Connection):
         call = self._calls.pop(call_id, None)
         if call is None:
             return
-        method, callback, is_timed = call
-        if is_timed:
+        method, callback = call
+        if not method.bulk:
             peer.record_round_trip(now - clock)
         try:
             result = method.decode_reply(body) if kind == REPLY else decode_error(body)
@@ -83,7 +80,7 @@ class Channel:
     def __init__(self, peer: "Peer", trust_store: TrustStore, context: ssl.SSLContext) -> None:
         self.peer = peer
         self.connection: ClientConnection | None = None
-        self.calls: dict[int, tuple[Method[Any, Any], Callable[[Any], None], bool]] = {}
+        self.calls: dict[int, tuple[Method[Any, Any], Callable[[Any], None]]] = {}
         self.unsent_frames: dict[int, tuple[bytes, bytes]] = {}
         self.has_failed = False
         self.context = context
@@ -169,7 +166,6 @@ class Peer:
         self.is_closed = False
         self.last_receive_time = 0.0
         self.round_trip_s = 0.0
-        self.paced_reader: PacedReader | None = None
         self.on_disconnect: Callable[[str], None] | None = None
         # Indexed by `Method.bulk`, which is also the lowest bit of a call id.
         self._channels = (Channel(self, trust_store, context), Channel(self, trust_store, context))
@@ -213,16 +209,14 @@ class Peer:
         body: bytes,
         timeout_s: float,
         callback: Callable[[ReplyT | TenbridgeError], None],
-        is_timed: bool = True,
     ) -> int:
         """Send the encoded request. `callback` runs once, never synchronously, unless the call is cancelled.
 
-        No timer is set: the caller must call `cancel_call` when it stops waiting. Only a call that
-        `is_timed` contributes to `round_trip_s`.
+        No timer is set: the caller must call `cancel_call` when it stops waiting.
         """
         channel = self._channels[method.bulk]
         call_id = (next(self._call_ids) & 0xFFFFFFFF) | method.bulk
-        channel.calls[call_id] = (method, callback, is_timed)
+        channel.calls[call_id] = (method, callback)
         header = HEADER.pack(len(body), REQUEST, method.code, call_id, max(timeout_s, 0), read_clock())
         connection = channel.connection
         error: TenbridgeError
@@ -242,14 +236,15 @@ class Peer:
         asyncio.get_running_loop().call_soon(channel.fail_call, call_id, error)
         return call_id
 
-    def cancel_call(self, call_id: int) -> None:
+    def forget_call(self, call_id: int) -> bool:
+        """Stop waiting for the reply without telling the peer. Returns whether the call was open."""
         channel = self._channels[call_id & 1]
-        if channel.calls.pop(call_id, None) is None:
-            return
-        if channel.connection is None:
-            channel.unsent_frames.pop(call_id, None)
-        else:
-            channel.connection.send_frame(HEADER.pack(0, CANCEL, 0, call_id, 0, 0), b"")
+        channel.unsent_frames.pop(call_id, None)
+        return channel.calls.pop(call_id, None) is not None
+
+    def cancel_call(self, call_id: int) -> None:
+        if self.forget_call(call_id) and (connection := self._channels[call_id & 1].connection):
+            connection.send_frame(HEADER.pack(0, CANCEL, 0, call_id, 0, 0), b"")
 
     async def call(self, method: Method[RequestT, ReplyT], request: RequestT, timeout_s: float) -> ReplyT:
         """If this raises or is cancelled, the request may still have been executed."""

@@ -19,12 +19,11 @@ from tenbridge.errors import (
     TenbridgeError,
     UnavailableError,
 )
-from tenbridge.protocol.method import Caller, Identity, Method, classify_caller
+from tenbridge.protocol.method import Identity, Method, classify_caller
 from tenbridge.security.tls import TrustStore
 from tenbridge.transport.connection import Connection
 from tenbridge.transport.flushing import Flusher
 from tenbridge.transport.frames import CANCEL, ERROR, HEADER, NOTIFICATION, REPLY, REQUEST, encode_error
-from tenbridge.transport.paced_reader import PacedReader
 
 logger = logging.getLogger(__name__)
 
@@ -55,15 +54,22 @@ class IncomingCall:
     def is_open(self) -> bool:
         return self._call_id in self._connection.calls
 
-    @property
-    def is_abandoned(self) -> bool:
-        return not self.is_open or read_clock() > self.deadline
-
     def reply(self, message: object) -> None:
         self._finish_call(REPLY, _encode(message))
 
     def fail(self, error: TenbridgeError) -> None:
         self._finish_call(ERROR, encode_error(error))
+
+    def discard(self) -> None:
+        """End the call without a reply, which the caller must not depend on."""
+        self._connection.calls.pop(self._call_id, None)
+
+    def run_handler(self, handler: Callable[..., None], *arguments: object) -> None:
+        """An exception of `handler` fails the call."""
+        try:
+            handler(*arguments)
+        except Exception as error:
+            self.fail(translate_error(self.method_name, error))
 
     def answer_in_task(self, compute_reply: Callable[[], Awaitable[object]]) -> None:
         """The task is cancelled at the deadline, or when the caller stops waiting."""
@@ -99,10 +105,9 @@ CallHandler = Callable[[IncomingCall, Any], None]
 class Dispatcher:
     """The methods that one process serves."""
 
-    def __init__(self, identity: Identity, paced_reader: PacedReader, flusher: Flusher) -> None:
+    def __init__(self, identity: Identity, flusher: Flusher) -> None:
         self.flusher = flusher
         self.identity = identity
-        self.paced_reader = paced_reader
         self.handlers: dict[int, tuple[Method[Any, Any], CallHandler]] = {}
         self.connections: set[ServerConnection] = set()
         self.on_sender_clock: Callable[[str, float], None] | None = None
@@ -144,8 +149,6 @@ class ServerConnection(Connection):
         self.caller = identity
         self._sender = f"{identity.site}/{identity.name}"
         self._dispatcher.connections.add(self)
-        if classify_caller(identity, self._dispatcher.identity) is Caller.FOREIGN_GATEWAY:
-            self.pace_reading(self._dispatcher.paced_reader)
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
@@ -190,10 +193,7 @@ class ServerConnection(Connection):
             call.fail(InvalidRequestError(f"malformed request: {error}"))
             return
         call.method_name = method.name
-        try:
-            handler(call, request)
-        except Exception as error:
-            call.fail(translate_error(method.name, error))
+        call.run_handler(handler, call, request)
 
     def _authorize_method(self, method_code: int) -> tuple[Method[Any, Any], CallHandler]:
         entry = self._dispatcher.handlers.get(method_code)

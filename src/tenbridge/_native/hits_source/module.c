@@ -219,52 +219,6 @@ static PyObject *list_rows(PyObject *Py_UNUSED(module), PyObject *block) {
     return rows;
 }
 
-/* Returns false with an exception set. */
-static bool add_row_if_listed(PyObject *rows, PyObject *ids, Hit hit) {
-    PyObject *id = PyUnicode_DecodeUTF8(hit.id, hit.header.id_length, NULL), *row = NULL;
-    int status = id ? PySet_Contains(ids, id) : -1;
-    if (status == 1) {
-        row = Py_BuildValue("HI", hit.header.shard, hit.header.row);
-        status = row ? PyDict_SetItem(rows, id, row) : -1;
-    }
-    Py_XDECREF(id);
-    Py_XDECREF(row);
-    return status == 0;
-}
-
-static PyObject *find_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
-    PyObject *block, *ids;
-    if (!PyArg_ParseTuple(arguments, "OO!", &block, &PySet_Type, &ids) || !validate_block(block, -1, false))
-        return NULL;
-    PyObject *rows = PyDict_New();
-    const char *position = PyBytes_AS_STRING(block);
-    for (uint32_t query_count = read_count(&position); rows && query_count; query_count--)
-        for (uint32_t hit_count = read_count(&position); rows && hit_count; hit_count--)
-            if (!add_row_if_listed(rows, ids, read_hit(&position))) Py_CLEAR(rows);
-    return rows;
-}
-
-static PyObject *compute_floors(PyObject *Py_UNUSED(module), PyObject *arguments) {
-    PyObject *block, *limits;
-    if (!PyArg_ParseTuple(arguments, "OO!", &block, &PyTuple_Type, &limits) ||
-        !validate_block(block, PyTuple_GET_SIZE(limits), false))
-        return NULL;
-    const char *position = PyBytes_AS_STRING(block);
-    uint32_t query_count = read_count(&position);
-    PyObject *floors = PyBytes_FromStringAndSize(NULL, query_count * sizeof(float));
-    for (uint32_t query = 0; floors && query < query_count; query++) {
-        size_t limit = PyLong_AsSize_t(PyTuple_GET_ITEM(limits, query));
-        float floor = -INFINITY;
-        for (size_t rank = 1, hit_count = read_count(&position); rank <= hit_count; rank++) {
-            float score = read_hit(&position).header.score;
-            if (rank == limit) floor = score;
-        }
-        memcpy(PyBytes_AS_STRING(floors) + query * sizeof floor, &floor, sizeof floor);
-        if (PyErr_Occurred()) Py_CLEAR(floors);
-    }
-    return floors;
-}
-
 static PyObject *list_offsets(PyObject *Py_UNUSED(module), PyObject *block) {
     if (!validate_block(block, -1, false)) return NULL;
     const char *start = PyBytes_AS_STRING(block), *position = start;
@@ -309,8 +263,6 @@ static PyMethodDef methods[] = {
     {"merge_blocks", merge_blocks, METH_VARARGS, NULL},
     {"select_hits", select_hits, METH_VARARGS, NULL},
     {"list_rows", list_rows, METH_O, NULL},
-    {"find_rows", find_rows, METH_VARARGS, NULL},
-    {"compute_floors", compute_floors, METH_VARARGS, NULL},
     {"list_offsets", list_offsets, METH_O, NULL},
     {"clear_rows", clear_rows, METH_O, NULL},
     {"check_block", check_block, METH_VARARGS, NULL},

@@ -1,0 +1,124 @@
+"""Runs a fan-out on the event loop and the transport."""
+
+import asyncio
+import math
+from collections.abc import Callable, Iterable
+from functools import partial
+from typing import Generic
+
+import msgspec
+
+from tenbridge.clock import read_clock
+from tenbridge.errors import TenbridgeError
+from tenbridge.fanout.routing import Target
+from tenbridge.fanout.state import Attempt, AttemptKind, Fanout, Subrequest, UnitT, classify_error
+from tenbridge.loop_lag import TIMER_RESOLUTION_S
+from tenbridge.protocol.method import Empty, Method, ReplyT, RequestT
+from tenbridge.protocol.search import PING_SEARCH, PingReply
+from tenbridge.transport.network import Network, Peer
+
+_LATE_TIMER_S = 3 * TIMER_RESOLUTION_S
+_PING_TIMEOUT_S = 60.0
+
+_encode = msgspec.msgpack.Encoder().encode
+
+
+class FanoutDriver(Fanout[UnitT], Generic[UnitT, ReplyT]):
+    """Calls `report_result` once: when `is_complete`, or at `deadline`. It does not after `stop_fanout`."""
+
+    def __init__(
+        self,
+        network: Network,
+        subrequests: Iterable[Subrequest[UnitT]],
+        relative_cost: float,
+        deadline: float,
+    ) -> None:
+        super().__init__(subrequests, relative_cost)
+        self.deadline = deadline
+        self._network = network
+        self._timer: asyncio.TimerHandle | None = None
+
+    def record_reply(self, attempt: Attempt[UnitT], reply: ReplyT, now: float) -> None:
+        """Call `record_success` or `record_failure`."""
+        raise NotImplementedError
+
+    def is_complete(self, now: float) -> bool:
+        """Return whether the result is decided, although subrequests are pending."""
+        raise NotImplementedError
+
+    def report_result(self) -> None:
+        raise NotImplementedError
+
+    def start_fanout(self, now: float, backup_round_trip_s: float = math.inf) -> None:
+        self.send_first_attempts(now, backup_round_trip_s)
+        if self.pending:
+            self._schedule_timer(now)
+        else:
+            self.report_result()
+
+    def stop_fanout(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+            self._timer = None
+        if self.pending:
+            self.cancel_pending(read_clock())
+
+    def call_target(
+        self, attempt: Attempt[UnitT], method: Method[RequestT, ReplyT], request: RequestT
+    ) -> Callable[[], object]:
+        """Implement `send_attempt` for a remote target."""
+        peer = self._network.get_peer(attempt.target.name)
+        timeout_s = self.deadline - attempt.send_time
+        call_id = peer.start_call(method, _encode(request), timeout_s, partial(self.handle_result, attempt))
+        return partial(peer.forget_call if attempt.kind is AttemptKind.BACKUP else peer.cancel_call, call_id)
+
+    def handle_result(self, attempt: Attempt[UnitT], result: ReplyT | TenbridgeError) -> None:
+        now = read_clock()
+        if isinstance(result, TenbridgeError):
+            self.record_failure(attempt, classify_error(result), now)
+        else:
+            self.record_reply(attempt, result, now)
+        if not self.pending or self.is_complete(now):
+            self._finish_fanout()
+
+    def _schedule_timer(self, now: float) -> None:
+        due_time = min(self.deadline, *[subrequest.due_time for subrequest in self.pending])
+        delay_s = max(due_time - now, TIMER_RESOLUTION_S)
+        self._timer = asyncio.get_running_loop().call_later(delay_s, self._handle_timer, now + delay_s)
+
+    def _handle_timer(self, due_time: float) -> None:
+        now = read_clock()
+        if now - due_time > _LATE_TIMER_S:
+            # After a pause of this process, timers run before the sockets with the replies are read.
+            self._timer = asyncio.get_running_loop().call_later(
+                TIMER_RESOLUTION_S, self._handle_timer, math.inf
+            )
+        elif now >= self.deadline or self.is_complete(now):
+            self._finish_fanout()
+        else:
+            self.send_hedges(now)
+            self._schedule_timer(now)
+
+    def _finish_fanout(self) -> None:
+        self.stop_fanout()
+        self.report_result()
+
+
+def create_peer_target(peer: Peer) -> Target:
+    """Return a target that keeps at most one ping outstanding."""
+    is_ping_outstanding = False
+
+    def finish_ping(result: object) -> None:
+        nonlocal is_ping_outstanding
+        is_ping_outstanding = False
+        if isinstance(result, PingReply):
+            target.is_catching_up = result.is_catching_up
+
+    def send_ping() -> None:
+        nonlocal is_ping_outstanding
+        if not is_ping_outstanding:
+            is_ping_outstanding = True
+            peer.start_call(PING_SEARCH, _encode(Empty()), _PING_TIMEOUT_S, finish_ping)
+
+    target = Target(peer.name, peer, send_ping)
+    return target

@@ -1,0 +1,182 @@
+"""Which node to ask, and when a hedge is due and affordable. No I/O: the caller passes the time."""
+
+import math
+from collections.abc import Callable, Container, Sequence
+from dataclasses import dataclass
+from typing import Protocol
+
+from tenbridge.protocol.search import CostClass
+
+READINESS_POLL_INTERVAL_S = 0.25
+# A hedge is due, and a target counts as slow, at this multiple of the route's typical service time.
+SLOW_FACTOR = 2.0
+# Differences below the resolution of the event loop's timers are noise.
+MIN_SLOW_DELAY_S = 0.001
+# Each request earns this share of a hedge.
+HEDGE_BUDGET_RATIO = 0.25
+_ROUTE_SMOOTHING = 0.05
+_TARGET_SMOOTHING = 0.2
+_AVOIDANCE_DECAY = 0.95
+
+
+@dataclass(frozen=True, slots=True)
+class HedgePolicy:
+    """A hedge waits for the round trip, `min_delay_s`, and `SLOW_FACTOR` times the typical service time.
+
+    A route saves up at most `max_saved_hedges`. A target that has sent nothing for `receive_timeout_s` is
+    replaced outside that budget.
+    """
+
+    max_hedges: int
+    min_delay_s: float
+    receive_timeout_s: float
+    max_saved_hedges: float
+
+
+def create_hedge_policy(cost_class: CostClass, max_hedges: int, min_delay_s: float) -> HedgePolicy:
+    """`min_delay_s` applies to short searches. The others vary more, and cost more to duplicate."""
+    match cost_class:
+        case CostClass.SHORT:
+            return HedgePolicy(max_hedges, min_delay_s, receive_timeout_s=0.3, max_saved_hedges=128)
+        case CostClass.LONG:
+            return HedgePolicy(max_hedges, 5 * min_delay_s, receive_timeout_s=0.3, max_saved_hedges=8)
+        case CostClass.EXACT:
+            return HedgePolicy(max_hedges, 2.0, receive_timeout_s=5.0, max_saved_hedges=2)
+
+
+class Link(Protocol):
+    """What routing observes of the connection to a node."""
+
+    last_receive_time: float
+    round_trip_s: float
+
+    @property
+    def is_connected(self) -> bool: ...
+
+
+class Target:
+    """A node. `wait_start_time` is the send time of the first request after its last message.
+
+    `service_time_s` is its recent latency beyond the round trip. The answer to `send_ping` ends its silence,
+    and updates `is_catching_up`. A node that was disconnected may have restarted, which sets that flag.
+    """
+
+    __slots__ = (
+        "_next_poll_time",
+        "is_catching_up",
+        "link",
+        "name",
+        "send_ping",
+        "service_time_s",
+        "wait_start_time",
+    )
+
+    def __init__(self, name: str, link: Link, send_ping: Callable[[], None]) -> None:
+        self.name = name
+        self.link = link
+        self.send_ping = send_ping
+        self.wait_start_time = 0.0
+        self.service_time_s = 0.0
+        self.is_catching_up = False
+        self._next_poll_time = 0.0
+
+    def record_request(self, send_time: float) -> None:
+        if self.wait_start_time <= self.link.last_receive_time:
+            self.wait_start_time = send_time
+
+    def record_service_time(self, sample_s: float) -> None:
+        self.service_time_s += _TARGET_SMOOTHING * (sample_s - self.service_time_s)
+
+    def measure_overdue_time(self, now: float) -> float:
+        """Return for how long beyond the round trip the oldest request in flight has had no message."""
+        link = self.link
+        if self.wait_start_time <= link.last_receive_time:
+            return 0.0
+        return now - self.wait_start_time - link.round_trip_s
+
+    def estimate_delay(self, now: float, catch_up_delay_s: float) -> float:
+        """Return the expected latency of a request beyond the round trip."""
+        if not self.link.is_connected:
+            self.is_catching_up = True
+            return math.inf
+        overdue_s = self.measure_overdue_time(now)
+        delay_s = overdue_s if overdue_s > self.service_time_s else self.service_time_s
+        return delay_s + catch_up_delay_s if self.is_catching_up else delay_s
+
+    def record_avoidance(self, now: float) -> None:
+        """An avoided node gets no search that would show its recovery, so decay its latency, and ping it."""
+        self.service_time_s *= _AVOIDANCE_DECAY
+        if self.measure_overdue_time(now) > 0 or (self.is_catching_up and now >= self._next_poll_time):
+            self._next_poll_time = now + READINESS_POLL_INTERVAL_S
+            self.send_ping()
+
+
+class Route:
+    """The interchangeable nodes of a site or of some shards, with their hedge budget and typical latency.
+
+    Requests rotate over the targets. A `preferred_target` is asked first instead, unless it is slow.
+    """
+
+    def __init__(
+        self, targets: Sequence[Target], policy: HedgePolicy, preferred_target: Target | None = None
+    ) -> None:
+        self.targets = tuple(targets)
+        self.policy = policy
+        self.request_count = 0
+        self.last_success_time = 0.0
+        self.service_time_s = 0.0
+        others = [target for target in targets if target is not preferred_target]
+        first = [target for target in targets if target is preferred_target]
+        rotations = [others[start:] + others[:start] for start in range(len(others))]
+        # Both directions, so that two targets share the requests of an avoided one.
+        rotations += [rotation[:1] + rotation[:0:-1] for rotation in rotations]
+        self._orders = [first + rotation for rotation in rotations] or [first]
+        self._hedge_tokens = policy.max_saved_hedges
+        self._credited_request_count = 0
+
+    def select_target(self, now: float, excluded: Container[Target] = ()) -> Target | None:
+        """Return the first target in the rotation that is not slow, unless an earlier one is still faster."""
+        slow_delay_s = SLOW_FACTOR * self.service_time_s + MIN_SLOW_DELAY_S
+        best_target, best_latency_s = None, math.inf
+        for target in self._orders[self.request_count % len(self._orders)]:
+            if target in excluded:
+                continue
+            delay_s = target.estimate_delay(now, self.policy.receive_timeout_s)
+            if (latency_s := delay_s + target.link.round_trip_s) < best_latency_s or best_target is None:
+                best_target, best_latency_s = target, latency_s
+            if delay_s <= slow_delay_s:
+                break
+            target.record_avoidance(now)
+        return best_target
+
+    def compute_hedge_delay(self, relative_cost: float = 1.0) -> float:
+        """Return how much longer than the round trip a healthy node may take."""
+        return self.policy.min_delay_s + SLOW_FACTOR * self.service_time_s * relative_cost
+
+    def record_success(self, service_time_s: float, now: float) -> None:
+        self.last_success_time = now
+        # Clipping keeps a stall from raising the delay of the hedges that are meant to hide it.
+        sample_s = min(service_time_s, SLOW_FACTOR * self.service_time_s + self.policy.min_delay_s)
+        self.service_time_s += _ROUTE_SMOOTHING * (sample_s - self.service_time_s)
+
+    def spend_hedge_token(self) -> bool:
+        earned = HEDGE_BUDGET_RATIO * (self.request_count - self._credited_request_count)
+        self._credited_request_count = self.request_count
+        self._hedge_tokens = min(self._hedge_tokens + earned, self.policy.max_saved_hedges)
+        if self._hedge_tokens < 1:
+            return False
+        self._hedge_tokens -= 1
+        return True
+
+
+class BatchCostMeter:
+    """Relates a batch to the recent ones, so that a large batch is not taken for a stalled one."""
+
+    def __init__(self) -> None:
+        self._typical_hit_count = 0.0
+
+    def compute_relative_cost(self, hit_count: int) -> float:
+        """Return at least 1, because part of every request's latency is independent of its size."""
+        typical_count = self._typical_hit_count or hit_count
+        self._typical_hit_count = typical_count + _ROUTE_SMOOTHING * (hit_count - typical_count)
+        return max(hit_count / max(self._typical_hit_count, 1), 1.0)

@@ -1,0 +1,53 @@
+"""Load shedding: a concurrency limit that applies while searches wait in a standing queue. No I/O."""
+
+import math
+
+from tenbridge.errors import OverloadedError
+
+MIN_LIMIT = 8
+# A queue is standing if no batch has met the target for this many target delays. A stall is shorter.
+INTERVAL_FACTOR = 5
+# The limit is lifted after this many intervals without a batch above the target.
+RESET_INTERVAL_COUNT = 4
+# The limit grows by this share per round trip while batches meet the target.
+GROWTH_PER_QUERY = 0.1
+
+
+class AdmissionController:
+    """Judges by queueing delay alone. A distant, slow or silent site adds latency, but no queue."""
+
+    def __init__(self, target_delay_s: float, max_limit: int) -> None:
+        self._target_delay_s = target_delay_s
+        self._interval_s = INTERVAL_FACTOR * target_delay_s
+        self._max_limit = max_limit
+        self._limit = float(max_limit)
+        self._in_flight_count = 0
+        self._reduction_time = self._reset_time = math.inf
+
+    def admit_query(self, now: float) -> None:
+        """Raise OverloadedError, or count a query that `release_query` must end."""
+        if now >= self._reset_time:
+            self._limit, self._reduction_time, self._reset_time = self._max_limit, math.inf, math.inf
+        if self._in_flight_count >= self._limit:
+            raise OverloadedError(
+                f"in_flight_count={self._in_flight_count} searches reached the limit of {self._limit:.0f}"
+            )
+        self._in_flight_count += 1
+
+    def release_query(self) -> None:
+        self._in_flight_count -= 1
+
+    def record_batch(self, query_count: int, queue_delay_s: float, latency_s: float, now: float) -> None:
+        if (excess_s := min(queue_delay_s, latency_s) - self._target_delay_s) <= 0:
+            self._reduction_time = math.inf
+            self._limit = min(self._limit + GROWTH_PER_QUERY * query_count, self._max_limit)
+            return
+        self._reset_time = now + RESET_INTERVAL_COUNT * self._interval_s
+        if now >= self._reduction_time:
+            # By Little's law, this concurrency removes the excess delay at the present throughput.
+            concurrency = min(self._in_flight_count, self._limit)
+            self._limit = max(concurrency * (1 - excess_s / latency_s), MIN_LIMIT)
+            # The queries that were admitted under the previous limit take this long to leave.
+            self._reduction_time = now + max(latency_s, self._interval_s)
+        elif self._reduction_time == math.inf:
+            self._reduction_time = now + self._interval_s

@@ -1,0 +1,77 @@
+"""The batching rule: batches leave at least one interval apart, because each costs a message per site.
+
+A query that arrives after that interval leaves at once, so only load makes queries wait.
+"""
+
+import asyncio
+import math
+from collections.abc import Callable, Iterator
+
+from tenbridge.clock import read_clock
+from tenbridge.gateway.search.queries import Query, Scope
+from tenbridge.loop_lag import TIMER_RESOLUTION_S
+from tenbridge.protocol.search import MAX_BATCH_QUERIES
+
+# The share of the event loop that sending may take. The replies take about twice as much again.
+SEND_UTILIZATION = 0.15
+# The share of its remaining time that a query may lose: by waiting, and by its batch's earlier deadline.
+MAX_TIMEOUT_LOSS = 0.05
+# Bounds the size of a reply and the time that one batch takes from an event loop.
+MAX_BATCH_HITS = 2_000
+_SMOOTHING = 0.05
+
+
+class Batcher:
+    """The interval keeps sending within `SEND_UTILIZATION`, and grows by the time that batches queue."""
+
+    def __init__(self, dispatch: Callable[[list[Query]], object]) -> None:
+        self._dispatch = dispatch
+        self._queries: dict[Scope, list[Query]] = {}
+        self._send_cpu_s = self._queue_delay_s = 0.0
+        self._last_flush_time = -math.inf
+        self._flush_time = math.inf
+        self._handle: asyncio.Handle | None = None
+
+    def add_query(self, query: Query, now: float) -> None:
+        if not query.can_share_batch:
+            self._dispatch([query])
+            return
+        self._queries.setdefault(query.scope, []).append(query)
+        interval_s = self._send_cpu_s / SEND_UTILIZATION + self._queue_delay_s
+        flush_time = min(self._last_flush_time + interval_s, now + MAX_TIMEOUT_LOSS * (query.deadline - now))
+        if flush_time < self._flush_time - TIMER_RESOLUTION_S:
+            self._flush_time, loop = flush_time, asyncio.get_running_loop()
+            if self._handle is not None:
+                self._handle.cancel()
+            if flush_time <= now:
+                self._handle = loop.call_soon(self._flush_queries)
+            else:
+                self._handle = loop.call_later(max(flush_time - now, TIMER_RESOLUTION_S), self._flush_queries)
+
+    def record_batch(self, send_cpu_s: float, queue_delay_s: float) -> None:
+        self._send_cpu_s += _SMOOTHING * (send_cpu_s - self._send_cpu_s)
+        self._queue_delay_s += _SMOOTHING * (queue_delay_s - self._queue_delay_s)
+
+    def _flush_queries(self) -> None:
+        groups, self._queries = self._queries, {}
+        self._last_flush_time, self._flush_time, self._handle = read_clock(), math.inf, None
+        for queries in groups.values():
+            for batch in _divide_queries(queries, self._last_flush_time):
+                self._dispatch(batch)
+
+
+def _divide_queries(queries: list[Query], now: float) -> Iterator[list[Query]]:
+    """Yield batches of similar deadlines, of which the first query's is the earliest."""
+    batch: list[Query] = []
+    hit_count = 0
+    for query in sorted(queries, key=lambda query: query.deadline):
+        if batch and (
+            len(batch) == MAX_BATCH_QUERIES
+            or hit_count + query.request.k > MAX_BATCH_HITS
+            or query.deadline - batch[0].deadline > MAX_TIMEOUT_LOSS * (query.deadline - now)
+        ):
+            yield batch
+            batch, hit_count = [], 0
+        batch.append(query)
+        hit_count += query.request.k
+    yield batch

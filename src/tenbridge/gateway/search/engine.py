@@ -1,0 +1,181 @@
+"""A query's path through the gateway: admit, batch, encode, scatter, merge."""
+
+import asyncio
+import time
+
+import msgspec
+
+from tenbridge.clock import read_clock
+from tenbridge.config import Consortium
+from tenbridge.errors import DeadlineExceededError, InvalidRequestError, VersionNotReadyError
+from tenbridge.gateway.search.admission import AdmissionController
+from tenbridge.gateway.search.batching import Batcher
+from tenbridge.gateway.search.coverage import check_coverage, count_required_sites, list_missing_sites
+from tenbridge.gateway.search.metrics import SearchMetrics
+from tenbridge.gateway.search.outcome import Outcome
+from tenbridge.gateway.search.probing import VersionProber
+from tenbridge.gateway.search.queries import DEFAULT_EXACT_TIMEOUT_MS, DEFAULT_TIMEOUT_MS, Query
+from tenbridge.gateway.search.responses import (
+    DocumentOmittedError,
+    ResponseBudget,
+    ResponseBuilder,
+    create_size_error,
+)
+from tenbridge.gateway.search.scatter import Scatter, ScatterContext
+from tenbridge.gateway.search.sites import SiteRoutes
+from tenbridge.gateway.search.tracing import SlowSearchLog
+from tenbridge.gateway.search.versions import VersionTracker
+from tenbridge.loop_lag import LoopLagMeter
+from tenbridge.protocol.api import SearchRequest, SearchResponse
+from tenbridge.protocol.audit import QueryOrigin
+from tenbridge.protocol.search import CostClass, QueryBatch, SiteRequest
+from tenbridge.service import TaskSet
+from tenbridge.transport.network import Network
+
+# The share of the default timeout that searches may spend in queues before some are refused.
+TARGET_DELAY_FRACTION = 0.05
+MAX_ADMITTED_QUERIES = 4_096
+MAX_ADMITTED_EXACT_QUERIES = 256
+MAX_INLINE_ENCODE_CHARACTERS = 32 * 1024
+
+_encode = msgspec.msgpack.Encoder().encode
+
+
+class SearchEngine:
+    def __init__(
+        self,
+        network: Network,
+        consortium: Consortium,
+        versions: VersionTracker,
+        metrics: SearchMetrics,
+        tasks: TaskSet,
+    ) -> None:
+        self._versions = versions
+        self._metrics = metrics
+        self._tasks = tasks
+        self._min_coverage = consortium.settings.min_coverage
+        self._responses = ResponseBuilder(network.identity.site, self._min_coverage)
+        self._batcher = Batcher(lambda queries: tasks.spawn(self._answer_batch(queries), "search a batch"))
+        self._lag_meter = LoopLagMeter()
+        self._slow_log = SlowSearchLog()
+        self._admissions = [_create_admission(cost_class) for cost_class in CostClass]
+        self.prober = VersionProber(lambda: self._contexts[CostClass.SHORT], versions, tasks)
+        self.create_routes(network, consortium)
+        tasks.repeat(lambda: self.routes.ping_nodes(), 0.1, "ping nodes")
+
+    def create_routes(self, network: Network, consortium: Consortium) -> None:
+        """Route to the sites of `consortium`. Batches in flight keep their earlier routes."""
+        self._contexts = [
+            ScatterContext(SiteRoutes(network, consortium, cost_class), self._versions, self._metrics)
+            for cost_class in CostClass
+        ]
+        self.routes = self._contexts[CostClass.SHORT].routes
+        self.routes.connect_nodes()
+
+    async def search(
+        self, request: SearchRequest, origin: QueryOrigin, arrival_time: float, budget: ResponseBudget
+    ) -> SearchResponse:
+        """Return hits under one released version from enough sites, or raise a TenbridgeError."""
+        query = Query(request, origin, arrival_time)
+        admission = self._admissions[query.classify_cost()]
+        admission.admit_query(arrival_time)
+        try:
+            while (response := await self._try_query(query, budget)) is None:
+                query.rerun_count += 1
+                self._metrics.reruns.inc()
+            return response
+        finally:
+            admission.release_query()
+
+    async def _try_query(self, query: Query, budget: ResponseBudget) -> SearchResponse | None:
+        """Return None if the query must be repeated: under a newer version, or for its large documents."""
+        await self.prober.wait_for_model(query.request.min_version or 0, query.deadline)
+        query.future = asyncio.get_running_loop().create_future()
+        self._batcher.add_query(query, read_clock())
+        if (answer := await query.future) is None:
+            return None
+        outcome, index = answer
+        try:
+            for missing in list_missing_sites(outcome.failures):
+                self._metrics.missing_sites.labels(missing.site, missing.reason).inc()
+            check_coverage(outcome, count_required_sites(outcome.record, query.scope, self._min_coverage))
+            version = outcome.record.active.version
+            if not await self.prober.wait_for_release(version, query.deadline):
+                raise VersionNotReadyError(
+                    f"too few sites had retired the versions below model_version={version} at the deadline"
+                )
+            return self._responses.create_response(query, outcome, index, budget)
+        except DocumentOmittedError:
+            if query.scope.options.is_bulk:
+                raise create_size_error() from None
+            query.mark_as_bulk()
+            return None
+        finally:
+            self._slow_log.record_search(query, outcome, read_clock())
+
+    async def _answer_batch(self, queries: list[Query]) -> None:
+        if not (queries := [query for query in queries if not query.future.done()]):
+            return
+        try:
+            outcome = await self._search_batch(queries)
+        except Exception as error:
+            for query in queries:
+                if not query.future.done():
+                    query.future.set_exception(error)
+        else:
+            for index, query in enumerate(queries):
+                if not query.future.done():
+                    query.future.set_result(None if outcome is None else (outcome, index))
+
+    async def _search_batch(self, queries: list[Query]) -> Outcome | None:
+        dispatch_time, scope, deadline = read_clock(), queries[0].scope, queries[0].deadline
+        if deadline <= dispatch_time:
+            raise DeadlineExceededError("timeout_ms elapsed before the fan-out")
+        # The version is picked once, here, for the encoder and for every request (P4).
+        record, encoder = self._versions.record, self._versions.get_active_encoder()
+        if record is None or encoder is None:
+            return None
+        if scope.sites is not None and (unknown_sites := scope.sites.difference(record.members)):
+            raise InvalidRequestError(f"filter.site={min(unknown_sites)!r} is not a member site")
+        texts = [query.request.query for query in queries]
+        if encoder.is_fast and sum(map(len, texts)) <= MAX_INLINE_ENCODE_CHARACTERS:
+            vectors = encoder.encode_queries(texts)
+        else:
+            vectors = await asyncio.to_thread(encoder.encode_queries, texts)
+        identifiers = tuple([query.identifiers.hashes for query in queries])
+        batch = QueryBatch(
+            record.active.version,
+            record.active.sha256,
+            vectors.tobytes(),
+            tuple([query.request.k for query in queries]),
+            scope.options,
+            identifiers if any(identifiers) else (),
+        )
+        request = SiteRequest(batch, None, _encode([query.origin for query in queries]))
+        cost_class, required_count = (
+            batch.classify_cost(),
+            count_required_sites(record, scope, self._min_coverage),
+        )
+        send_time, start_cpu_s = read_clock(), time.thread_time()
+        scatter = Scatter(self._contexts[cost_class], record, request, scope.sites, required_count, deadline)
+        result = scatter.send_requests()
+        send_cpu_s = time.thread_time() - start_cpu_s
+        if (outcome := await result) is None:
+            return None
+        now = read_clock()
+        outcome.stage_times = (dispatch_time, send_time, outcome.end_time, now)
+        queue_delay_s = outcome.measure_queue_delay(required_count) + self._lag_meter.read_lag(now)
+        queue_delay_s = min(queue_delay_s, latency_s := now - queries[0].arrival_time)
+        self._admissions[cost_class].record_batch(len(queries), queue_delay_s, latency_s, now)
+        if cost_class is CostClass.SHORT:
+            self._batcher.record_batch(send_cpu_s, queue_delay_s)
+        self._metrics.record_batch((queries[0].arrival_time, *outcome.stage_times), queue_delay_s, outcome)
+        return outcome
+
+
+def _create_admission(cost_class: CostClass) -> AdmissionController:
+    if cost_class is CostClass.EXACT:
+        return AdmissionController(
+            TARGET_DELAY_FRACTION * DEFAULT_EXACT_TIMEOUT_MS / 1000, MAX_ADMITTED_EXACT_QUERIES
+        )
+    return AdmissionController(TARGET_DELAY_FRACTION * DEFAULT_TIMEOUT_MS / 1000, MAX_ADMITTED_QUERIES)

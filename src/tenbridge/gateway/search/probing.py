@@ -1,0 +1,85 @@
+"""Asks the sites for their versions, on behalf of searches that wait for one and of the status route."""
+
+import asyncio
+from collections.abc import Callable
+
+from tenbridge.clock import read_clock
+from tenbridge.errors import VersionNotReadyError
+from tenbridge.gateway.search.coverage import list_missing_sites
+from tenbridge.gateway.search.outcome import Outcome
+from tenbridge.gateway.search.scatter import Scatter, ScatterContext, create_probe
+from tenbridge.gateway.search.versions import VersionTracker
+from tenbridge.protocol.api import MissingSite
+from tenbridge.protocol.search import SiteRequest
+from tenbridge.protocol.versions import RolloutRecord
+from tenbridge.service import TaskSet
+
+PROBE_INTERVAL_S = 0.025
+PROBE_TIMEOUT_S = 0.25
+
+
+class VersionProber:
+    def __init__(
+        self, get_context: Callable[[], ScatterContext], versions: VersionTracker, tasks: TaskSet
+    ) -> None:
+        self._get_context = get_context
+        self._versions = versions
+        self._tasks = tasks
+        self._waiter_count = 0
+        self._probe_task: asyncio.Task[None] | None = None
+
+    async def confirm_active_version(self, timeout_s: float) -> tuple[int | None, list[MissingSite]]:
+        """Return the version that a search sent now would be answered under, and the sites that are silent.
+
+        The version is None if it is unknown.
+        """
+        deadline = read_clock() + timeout_s
+        while (record := self._versions.record) is not None and read_clock() < deadline:
+            if (outcome := await self._probe_sites(record, deadline)) is not None:
+                version = record.active.version
+                is_current = len(outcome.replies) >= record.confirmation_count
+                is_released = is_current and await self.wait_for_release(version, deadline)
+                return version if is_released else None, list_missing_sites(outcome.failures)
+        return None, []
+
+    async def wait_for_model(self, min_version: int, deadline: float) -> None:
+        """Raises VersionNotReadyError unless a version from `min_version` on is active and loaded in time."""
+        versions = self._versions
+
+        def is_recent() -> bool:
+            return versions.record is None or versions.record.active.version >= min_version
+
+        def is_usable() -> bool:
+            return is_recent() and versions.get_active_encoder() is not None
+
+        if is_usable():
+            return
+        if not await self._probe_until(is_recent, deadline):
+            raise VersionNotReadyError(f"min_version={min_version} was not active at the deadline")
+        if not await versions.wait_until(is_usable, deadline):
+            raise VersionNotReadyError("this gateway had not loaded the active model at the deadline")
+
+    async def wait_for_release(self, version: int, deadline: float) -> bool:
+        return await self._probe_until(lambda: self._versions.released_version >= version, deadline)
+
+    async def _probe_until(self, condition: Callable[[], bool], deadline: float) -> bool:
+        """Wait for `condition` while one shared task asks the sites for their versions."""
+        if condition():
+            return True
+        self._waiter_count += 1
+        try:
+            if self._probe_task is None or self._probe_task.done():
+                self._probe_task = self._tasks.spawn(self._probe_repeatedly(), "probe site versions")
+            return await self._versions.wait_until(condition, deadline)
+        finally:
+            self._waiter_count -= 1
+
+    async def _probe_repeatedly(self) -> None:
+        # Each reply updates the tracker as it arrives, so a slow site must not hold up the next probe.
+        while self._waiter_count and (record := self._versions.record) is not None:
+            self._probe_sites(record, read_clock() + PROBE_TIMEOUT_S)
+            await asyncio.sleep(PROBE_INTERVAL_S)
+
+    def _probe_sites(self, record: RolloutRecord, deadline: float) -> "asyncio.Future[Outcome | None]":
+        request = SiteRequest(create_probe(record))
+        return Scatter(self._get_context(), record, request, None, record.required, deadline).send_requests()

@@ -1,0 +1,77 @@
+"""A search request in the form in which it is batched and sent."""
+
+import asyncio
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from tenbridge.gateway.search.outcome import Outcome
+from tenbridge.protocol.api import SearchRequest
+from tenbridge.protocol.audit import QueryOrigin
+from tenbridge.protocol.search import MAX_SHORT_IDENTIFIERS, MAX_SHORT_K, CostClass, SearchOptions
+from tenbridge.terms.filters import create_selection, read_site_filter
+from tenbridge.terms.text import find_identifiers
+
+DEFAULT_TIMEOUT_MS = 1_000
+DEFAULT_EXACT_TIMEOUT_MS = 60_000
+# A partial answer must reach the client before its deadline, so the fan-out ends this much earlier.
+DEADLINE_MARGIN_FRACTION = 0.05
+MAX_DEADLINE_MARGIN_S = 0.05
+
+
+class Scope(NamedTuple):
+    """Only queries with equal scopes share a batch. `sites` is None for all members."""
+
+    options: SearchOptions
+    sites: frozenset[str] | None = None
+    min_coverage: float | None = None
+
+
+class Query:
+    """`future` gets the outcome of the query's batch and its index there, or None if it must be repeated."""
+
+    __slots__ = (
+        "arrival_time",
+        "deadline",
+        "future",
+        "identifiers",
+        "origin",
+        "request",
+        "rerun_count",
+        "scope",
+    )
+
+    future: "asyncio.Future[tuple[Outcome, int] | None]"
+
+    def __init__(self, request: SearchRequest, origin: QueryOrigin, arrival_time: float) -> None:
+        """Raises InvalidRequestError."""
+        self.request = request
+        self.origin = origin
+        self.arrival_time = arrival_time
+        timeout_s = (
+            request.timeout_ms or (DEFAULT_EXACT_TIMEOUT_MS if request.exact else DEFAULT_TIMEOUT_MS)
+        ) / 1000
+        self.deadline = (
+            arrival_time + timeout_s - min(DEADLINE_MARGIN_FRACTION * timeout_s, MAX_DEADLINE_MARGIN_S)
+        )
+        options = SearchOptions(request.exact, create_selection(request))
+        self.scope = Scope(options, read_site_filter(request), request.min_coverage)
+        self.identifiers = find_identifiers(request.query)
+        self.rerun_count = 0
+
+    @property
+    def can_share_batch(self) -> bool:
+        """False for a query that could delay or fail the others of its batch."""
+        options = self.scope.options
+        return not (
+            self.request.k > MAX_SHORT_K
+            or len(self.identifiers.hashes) > MAX_SHORT_IDENTIFIERS
+            or options.is_bulk
+            or (options.selection is not None and options.selection.needs_documents)
+        )
+
+    def classify_cost(self) -> CostClass:
+        return self.scope.options.classify_cost(self.request.k, len(self.identifiers.hashes))
+
+    def mark_as_bulk(self) -> None:
+        self.scope = self.scope._replace(options=replace(self.scope.options, is_bulk=True))

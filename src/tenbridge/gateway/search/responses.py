@@ -1,0 +1,117 @@
+"""Turns one query's part of an outcome into its response."""
+
+import msgspec
+
+from tenbridge.clock import read_clock
+from tenbridge.errors import LimitExceededError
+from tenbridge.gateway.search.coverage import describe_read_limit, list_limited_sites, list_missing_sites
+from tenbridge.gateway.search.outcome import Outcome, RankedId
+from tenbridge.gateway.search.queries import Query
+from tenbridge.gateway.search.tracing import create_trace
+from tenbridge.limits import MAX_RESPONSE_DOCUMENT_BYTES
+from tenbridge.protocol.api import Hit, IdentifierSite, Notice, SearchRequest, SearchResponse
+from tenbridge.protocol.documents import decode_document
+from tenbridge.terms.conditions import get_case_id
+from tenbridge.terms.notices import explain_search
+
+_decode_metadata = msgspec.json.Decoder(dict).decode
+
+
+class DocumentOmittedError(Exception):
+    """A site's reply had no room for the document of a hit."""
+
+
+def create_size_error() -> LimitExceededError:
+    return LimitExceededError(
+        f"the hits' texts and metadata exceed the limit of {MAX_RESPONSE_DOCUMENT_BYTES} bytes per response; "
+        "lower k"
+    )
+
+
+class ResponseBudget:
+    """The document bytes that one HTTP response may still take. The searches of a batch request share it."""
+
+    def __init__(self) -> None:
+        self.remaining_bytes = MAX_RESPONSE_DOCUMENT_BYTES
+
+
+class ResponseBuilder:
+    def __init__(self, own_site: str, min_coverage: float) -> None:
+        self._own_site = own_site
+        self._min_coverage = min_coverage
+
+    def create_response(
+        self, query: Query, outcome: Outcome, index: int, budget: ResponseBudget
+    ) -> SearchResponse:
+        """Raises DocumentOmittedError or LimitExceededError, and then leaves `budget` unchanged."""
+        request, remaining_bytes = query.request, budget.remaining_bytes
+        hits, remaining_bytes = self._create_hits(request, outcome, outcome.rankings[index], remaining_bytes)
+        identifier_hits, identifier_sites = None, []
+        if query.identifiers.hashes:
+            ranking = outcome.identifier_rankings[index]
+            identifier_hits, remaining_bytes = self._create_hits(request, outcome, ranking, remaining_bytes)
+            identifier_sites = [
+                IdentifierSite(site, count)
+                for site, site_hits in zip(outcome.covered_sites, outcome.site_hits, strict=True)
+                if (count := site_hits.identifier_counts[index])
+            ]
+        budget.remaining_bytes = remaining_bytes
+        # Only a selection can be withheld, ungrouped or empty.
+        selected = {}
+        if query.scope.options.selection is not None:
+            selected = dict(zip(outcome.covered_sites, outcome.site_hits, strict=True))
+        withheld_sites = [site for site, each in selected.items() if each.is_withheld]
+        notices = explain_search(
+            request,
+            min_coverage=self._min_coverage,
+            field_kinds={site: each.field_kinds for site, each in selected.items() if each.field_kinds},
+            ungrouped_sites=sorted({hit.site for hit in hits if selected[hit.site].is_ungrouped})
+            if selected
+            else [],
+            searched_sites=[site for site in selected if site not in withheld_sites]
+            if selected
+            else outcome.covered_sites,
+        )
+        if limited_sites := list_limited_sites(outcome):
+            notices.append(Notice("read_limit", describe_read_limit(limited_sites)))
+        now = read_clock()
+        return SearchResponse(
+            outcome.record.active.version,
+            hits,
+            outcome.coverage,
+            list_missing_sites(outcome.failures),
+            round(1000 * (now - query.arrival_time), 2),
+            query.origin.request_id.hex(),
+            identifier_hits,
+            withheld_sites,
+            list(query.identifiers.spellings),
+            identifier_sites,
+            notices,
+            create_trace(query, outcome, now) if request.trace else None,
+        )
+
+    def _create_hits(
+        self, request: SearchRequest, outcome: Outcome, ranking: list[RankedId], remaining_bytes: int
+    ) -> tuple[list[Hit], int]:
+        """With `group_by`, keep each case's best hit. A hit without a visible `case_id` stands alone."""
+        hits: list[Hit] = []
+        listed_cases = set()
+        for site_index, document_id, score in ranking:
+            if len(hits) == request.k:
+                break
+            site, documents = outcome.covered_sites[site_index], outcome.site_hits[site_index].documents
+            if documents is None:
+                hits.append(Hit(site, document_id, score, {}))
+                continue
+            if (record := documents.get(document_id)) is None:
+                raise DocumentOmittedError
+            document = decode_document(record)
+            if request.group_by is not None and (case_id := get_case_id(document.metadata)) is not None:
+                if (site, case_id) in listed_cases:
+                    continue
+                listed_cases.add((site, case_id))
+            if (remaining_bytes := remaining_bytes - len(record)) < 0:
+                raise create_size_error()
+            text = document.text if site == self._own_site else None
+            hits.append(Hit(site, document_id, score, _decode_metadata(document.metadata), text))
+        return hits, remaining_bytes

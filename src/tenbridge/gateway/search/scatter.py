@@ -1,0 +1,189 @@
+"""The gateway's level of the scatter-gather: one batch, to one node of every member site."""
+
+import asyncio
+import itertools
+import logging
+import secrets
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from tenbridge.clock import read_clock
+from tenbridge.errors import CorruptionError
+from tenbridge.fanout.driver import FanoutDriver
+from tenbridge.fanout.state import Attempt, AttemptKind, Subrequest, combine_failures
+from tenbridge.gateway.search.metrics import SearchMetrics
+from tenbridge.gateway.search.outcome import Outcome
+from tenbridge.gateway.search.sites import SiteRoutes
+from tenbridge.gateway.search.versions import VersionTracker
+from tenbridge.protocol.search import (
+    SEARCH_SITE,
+    SEARCH_SITE_BULK,
+    CostClass,
+    QueryBatch,
+    SearchOptions,
+    SiteReply,
+    SiteRequest,
+    Tie,
+)
+from tenbridge.protocol.versions import RolloutRecord, Signed
+
+logger = logging.getLogger(__name__)
+
+# A site that answers nothing for this multiple of `receive_timeout_s` is unresponsive until it succeeds.
+OVERDUE_FACTOR = 2
+# The share of its timeout that a batch spends on unresponsive sites, if they cannot change its success.
+UNRESPONSIVE_TIMEOUT_FRACTION = 0.1
+
+# A random start keeps the ids of a restarted gateway apart from its earlier ones.
+_tie_ids = itertools.count(secrets.randbits(62))
+
+
+@dataclass(frozen=True, slots=True)
+class ScatterContext:
+    routes: SiteRoutes
+    versions: VersionTracker
+    metrics: SearchMetrics
+
+
+def create_probe(record: RolloutRecord) -> QueryBatch:
+    return QueryBatch(record.active.version, record.active.sha256, b"", (), SearchOptions())
+
+
+class Scatter(FanoutDriver[str, SiteReply]):
+    """Members outside `searched_sites` get a version probe, because P5 needs their confirmations.
+
+    `required_count` of the searched sites must answer.
+    """
+
+    def __init__(
+        self,
+        context: ScatterContext,
+        record: RolloutRecord,
+        request: SiteRequest,
+        searched_sites: frozenset[str] | None,
+        required_count: int,
+        deadline: float,
+    ) -> None:
+        routes = context.routes
+        self._subrequests = [Subrequest(site, routes.get_route(site)) for site in sorted(record.members)]
+        relative_cost = routes.cost_meter.compute_relative_cost(sum(request.batch.limits))
+        super().__init__(routes.network, self._subrequests, relative_cost, deadline)
+        self._context = context
+        self._record = record
+        self._request = request
+        self._method = SEARCH_SITE_BULK if request.batch.options.is_bulk else SEARCH_SITE
+        self._searched_sites = searched_sites
+        self._required_count = required_count
+        self._result: asyncio.Future[Outcome | None] = asyncio.get_running_loop().create_future()
+        self._replies: dict[str, SiteReply] = {}
+        self._tie_id = next(_tie_ids)
+        self._is_superseded = False
+        self._start_time = read_clock()
+        self._unresponsive_deadline = self._start_time + UNRESPONSIVE_TIMEOUT_FRACTION * (
+            deadline - self._start_time
+        )
+
+    def send_requests(self) -> "asyncio.Future[Outcome | None]":
+        """The result is what has arrived when every site is settled, or at the deadline.
+
+        It is None if the version is superseded.
+        """
+        routes, metrics, now = self._context.routes, self._context.metrics, self._start_time
+        with routes.network.flusher:
+            self.start_fanout(now, routes.compute_backup_round_trip(now))
+        metrics.batches.inc()
+        metrics.site_requests.inc(len(self.pending))
+        metrics.site_backups.inc(len([each for each in self.pending if each.backup]))
+        return self._result
+
+    def send_attempt(self, attempt: Attempt[str]) -> Callable[[], object]:
+        subrequest, request, versions = attempt.subrequest, self._request, self._context.versions
+        site, batch, tie = subrequest.unit, request.batch, None
+        if subrequest.attempt_count > 1:
+            self._context.metrics.count_attempt(attempt.kind)
+        elif attempt.kind is AttemptKind.BACKUP:
+            tie = Tie(self._tie_id, subrequest.tried_targets[0].name, True)
+        elif subrequest.backup is not None:
+            tie = Tie(self._tie_id, subrequest.backup.target.name, False)
+        if self._searched_sites is not None and site not in self._searched_sites:
+            request = SiteRequest(create_probe(self._record))
+        record = versions.signed_record if versions.site_versions.get(site, 0) < batch.version else None
+        return self.call_target(
+            attempt, self._method, SiteRequest(request.batch, record, request.origins, tie)
+        )
+
+    def record_reply(self, attempt: Attempt[str], reply: SiteReply, now: float) -> None:
+        site = attempt.subrequest.unit
+        attempt.target.is_catching_up = reply.is_catching_up
+        self._context.versions.report_site_version(site, reply.active_version)
+        if reply.record is not None and self._adopt_superseding_record(reply.record):
+            self._is_superseded = True
+        elif reply.failure is None:
+            self._replies[site] = reply
+            self.record_success(attempt, now)
+        else:
+            self.record_failure(attempt, reply.failure, now)
+
+    def is_complete(self, now: float) -> bool:
+        if self._is_superseded:
+            return True
+        if self._searched_sites is not None and self._has_all_needed_replies(self._searched_sites):
+            return True
+        return now >= self._unresponsive_deadline and self._skip_unresponsive_sites(now)
+
+    def report_result(self) -> None:
+        if not self._result.done():
+            self._result.set_result(None if self._is_superseded else self._merge_replies())
+
+    def _merge_replies(self) -> Outcome:
+        batch, shard_count = self._request.batch, self._context.routes.max_shard_count
+        return Outcome(
+            self._record, batch, self._searched_sites, self._subrequests, self._replies, shard_count
+        )
+
+    def _has_all_needed_replies(self, searched_sites: frozenset[str]) -> bool:
+        return len(self._replies) >= self._record.confirmation_count and searched_sites.isdisjoint(
+            [subrequest.unit for subrequest in self.pending]
+        )
+
+    def _skip_unresponsive_sites(self, now: float) -> bool:
+        """Report the result if only such sites are pending and cannot change it.
+
+        Their attempts outlive the report, because a late success ends that state. Returns whether to stop.
+        """
+        routes, elapsed_s = self._context.routes, now - self._start_time
+        overdue_s = OVERDUE_FACTOR * routes.policy.receive_timeout_s
+        if elapsed_s >= overdue_s:
+            for subrequest in self.pending:
+                if self._is_overdue(subrequest, now):
+                    routes.overdue_times[subrequest.unit] = now
+        if not all(routes.is_unresponsive(each.unit) for each in self.pending) or self._depends_on_pending():
+            return self._result.done()
+        for subrequest in self.pending:
+            subrequest.failure, subrequest.end_time = combine_failures("timeout", subrequest.failure), now
+        self.report_result()
+        return elapsed_s >= 2 * overdue_s
+
+    def _is_overdue(self, subrequest: Subrequest[str], now: float) -> bool:
+        """A long search may be slow by itself, so only silent nodes then count against the site."""
+        route = subrequest.route
+        if self._request.batch.classify_cost() is CostClass.SHORT:
+            return route.last_success_time < self._start_time
+        last_receive_time = max([target.link.last_receive_time for target in route.targets])
+        return now - last_receive_time > route.policy.receive_timeout_s
+
+    def _depends_on_pending(self) -> bool:
+        pending_sites, answered_sites = {subrequest.unit for subrequest in self.pending}, set(self._replies)
+        if 0 < self._record.confirmation_count - len(answered_sites) <= len(pending_sites):
+            return True
+        if self._searched_sites is not None:
+            pending_sites &= self._searched_sites
+            answered_sites &= self._searched_sites
+        return 0 < self._required_count - len(answered_sites) <= len(pending_sites)
+
+    def _adopt_superseding_record(self, signed: Signed) -> bool:
+        try:
+            return self._context.versions.adopt_record(signed).active.version > self._record.active.version
+        except CorruptionError as error:
+            logger.warning("a site sent an invalid rollout record: %s", error)
+            return False

@@ -1,0 +1,1 @@
+"""A search at a node: route, scan, merge."""

@@ -1,0 +1,59 @@
+"""The documents that a reply carries with its hits."""
+
+from collections.abc import Callable, Iterable, Iterator
+from itertools import chain
+
+import msgspec
+
+from tenbridge.index.hits import list_hit_rows, split_hit_block
+from tenbridge.limits import MAX_RESPONSE_DOCUMENT_BYTES
+from tenbridge.protocol.documents import decode_document
+from tenbridge.protocol.search import BatchHits, QueryBatch
+from tenbridge.terms.release import release_document
+from tenbridge.terms.scan import ShardScan
+
+HITS_PER_READ = 64
+# A larger reply would delay the others on its connection. The gateway then repeats the query as bulk.
+MAX_REPLY_DOCUMENT_BYTES = 4 * 1024 * 1024
+
+_encode = msgspec.msgpack.Encoder().encode
+
+
+def select_documents(
+    batch: QueryBatch, hits: BatchHits, read_documents: Callable[[bytes], Iterable[tuple[str, bytes]]]
+) -> dict[str, bytes]:
+    """Return the documents of each query's best hits, as far as they fit in its share of the reply.
+
+    `read_documents` yields the id and the document of each hit of one query's block.
+    """
+    max_bytes = MAX_RESPONSE_DOCUMENT_BYTES if batch.options.is_bulk else MAX_REPLY_DOCUMENT_BYTES
+    bytes_per_hit = max_bytes / sum(batch.limits)
+    blocks = [split_hit_block(block) for block in (hits.block, hits.identifier_block) if block]
+    documents: dict[str, bytes] = {}
+    for limit, query_blocks in zip(batch.limits, zip(*blocks, strict=True), strict=True):
+        remaining_bytes = limit * bytes_per_hit
+        for document_id, document in chain.from_iterable(map(read_documents, query_blocks)):
+            if (remaining_bytes := remaining_bytes - len(document)) < 0:
+                break
+            documents[document_id] = document
+    return documents
+
+
+def read_hit_documents(
+    scan: ShardScan, released_fields: frozenset[str] | None, block: bytes
+) -> Iterator[tuple[str, bytes]]:
+    """`released_fields` is None for the own site."""
+    hit_rows = list_hit_rows(block)
+    for start in range(0, len(hit_rows), HITS_PER_READ):
+        step_rows = hit_rows[start : start + HITS_PER_READ]
+        rows_by_shard: dict[int, list[int]] = {}
+        for shard, row in step_rows:
+            rows_by_shard.setdefault(shard, []).append(row)
+        records = {
+            shard: iter(scan.readers[shard].read_records(rows)) for shard, rows in rows_by_shard.items()
+        }
+        for shard, row in step_rows:
+            record = next(records[shard])
+            if released_fields is not None:
+                record = _encode(release_document(decode_document(record), released_fields))
+            yield scan.snapshots[shard].get_id(row).decode(), record

@@ -1,0 +1,128 @@
+"""The threads that run one cost class of scans, fairly among the calling sites."""
+
+import asyncio
+import heapq
+import itertools
+import math
+import threading
+from collections.abc import Callable, Generator
+from contextlib import suppress
+from typing import Any, Generic, TypeVar
+
+from tenbridge.clock import read_clock
+from tenbridge.errors import DeadlineExceededError, OverloadedError
+
+ResultT = TypeVar("ResultT")
+
+MAX_QUEUED_JOBS_PER_SITE = 1_024
+# A job that has not started after this share of its timeout is refused, so that a replica can still answer.
+MAX_WAIT_FRACTION = 0.25
+TIME_SLICE_S = 0.002
+# A site's jobs run in order of arrival, except that one yields to those that have run for much less time.
+SERVICE_LEVEL_FACTOR = 4
+
+
+class Job(Generic[ResultT]):
+    """`steps` yields wherever the work may be suspended or stopped, and returns the result.
+
+    Unless the job is cancelled, `callback` gets the result or the exception in the event loop, with the time
+    that the job waited before its first step.
+    """
+
+    __slots__ = ("callback", "deadline", "queue_delay_s", "service_s", "site", "steps", "submit_time")
+
+    def __init__(
+        self,
+        steps: Generator[None, None, ResultT],
+        site: str,
+        deadline: float,
+        callback: Callable[[ResultT | Exception, float], None],
+    ) -> None:
+        self.steps = steps
+        self.site = site
+        self.deadline = deadline
+        self.callback: Callable[[ResultT | Exception, float], None] | None = callback
+        self.submit_time = read_clock()
+        self.service_s = self.queue_delay_s = 0.0
+
+    def cancel(self) -> None:
+        self.callback = None
+
+    def run_time_slice(self) -> None:
+        """Raises StopIteration with the result."""
+        start_time = now = read_clock()
+        if not self.service_s:
+            self.queue_delay_s = now - self.submit_time
+            if self.queue_delay_s > MAX_WAIT_FRACTION * (self.deadline - self.submit_time):
+                raise OverloadedError(f"the scan waited for queue_delay_s={self.queue_delay_s:.3g}")
+        while self.callback is not None and now - start_time < TIME_SLICE_S:
+            if now > self.deadline:
+                raise DeadlineExceededError("the scan did not finish before its deadline")
+            next(self.steps)
+            now = read_clock()
+        self.service_s += now - start_time
+
+    def deliver_result(self, result: ResultT | Exception) -> None:
+        callback, self.callback = self.callback, None
+        if callback is not None:
+            callback(result, self.queue_delay_s)
+
+
+class ScanExecutor:
+    """Sites take turns, one time slice each. Threads start on demand, up to `thread_count`."""
+
+    def __init__(self, thread_count: int) -> None:
+        self.thread_count = self._unstarted_count = thread_count
+        self._loop = asyncio.get_running_loop()
+        self._lock = threading.Lock()
+        # Heaps of (service level, sequence number, job), in the order of the sites' turns.
+        self._queues: dict[str, list[tuple[int, int, Job[Any]]]] = {}
+        self._sequence_numbers = itertools.count()
+        # Each idle thread waits for its own lock. The last one to become idle has the warmest caches.
+        self._idle_locks: list[threading.Lock] = []
+
+    def submit_job(self, job: Job[Any]) -> None:
+        with self._lock:
+            queue = self._queues.setdefault(job.site, [])
+            if len(queue) >= MAX_QUEUED_JOBS_PER_SITE:
+                error = OverloadedError(f"site={job.site} has {len(queue)} queued scans")
+                self._loop.call_soon(job.deliver_result, error)
+                return
+            heapq.heappush(queue, (0, next(self._sequence_numbers), job))
+            idle_lock = self._idle_locks.pop() if self._idle_locks else None
+        if idle_lock is not None:
+            idle_lock.release()
+        elif self._unstarted_count:
+            self._unstarted_count -= 1
+            threading.Thread(target=self._run_jobs, name="scan", daemon=True).start()
+
+    def _run_jobs(self) -> None:
+        idle_lock = threading.Lock()
+        # The event loop raises RuntimeError once it is closed.
+        with suppress(RuntimeError):
+            while idle_lock.acquire():
+                while self._run_next_job(idle_lock):
+                    pass
+
+    def _run_next_job(self, idle_lock: threading.Lock) -> bool:
+        """Return False, with `idle_lock` registered, if no job is queued."""
+        with self._lock:
+            if not self._queues:
+                self._idle_locks.append(idle_lock)
+                return False
+            queue = self._queues.pop(next(iter(self._queues)))
+            _, sequence_number, job = heapq.heappop(queue)
+            if queue:
+                self._queues[job.site] = queue
+        try:
+            job.run_time_slice()
+        except StopIteration as stop:
+            self._loop.call_soon_threadsafe(job.deliver_result, stop.value)
+        except Exception as error:
+            self._loop.call_soon_threadsafe(job.deliver_result, error)
+        else:
+            if job.callback is not None:
+                level = 1 + int(math.log(job.service_s / TIME_SLICE_S, SERVICE_LEVEL_FACTOR))
+                with self._lock:
+                    heapq.heappush(self._queues.setdefault(job.site, []), (level, sequence_number, job))
+        return True

@@ -1,0 +1,162 @@
+"""Searches of the replicas that this node hosts. The event loop plans them, and scan threads run them."""
+
+import asyncio
+import logging
+import math
+import os
+from collections.abc import Callable
+from functools import partial
+from itertools import pairwise
+
+from msgspec.structs import replace
+
+from tenbridge.errors import TenbridgeError
+from tenbridge.fanout.state import classify_error
+from tenbridge.node.search.documents import read_hit_documents, select_documents
+from tenbridge.node.search.executor import TIME_SLICE_S, Job, ScanExecutor
+from tenbridge.node.search.merging import join_queries
+from tenbridge.node.search.planning import SearchPlan, plan_search
+from tenbridge.node.shards import LocalShards
+from tenbridge.protocol.search import (
+    BatchHits,
+    CostClass,
+    QueryBatch,
+    SearchCounters,
+    ShardReply,
+    ShardRequest,
+)
+from tenbridge.service import TaskSet
+from tenbridge.terms.scan import ShardScan, Steps
+
+logger = logging.getLogger(__name__)
+
+# Each further thread also competes with the event loop for the GIL (journal/site-profile.md).
+MAX_SCAN_THREADS = 16
+# A part's native scan cannot be interrupted, so this bounds the work that outlives a cancellation.
+MAX_PART_QUERIES = 8
+
+
+class LocalSearcher:
+    def __init__(self, shards: LocalShards, counters: SearchCounters) -> None:
+        self.shards = shards
+        self.counters = counters
+        # Every task belongs to a search, and is cancelled with it.
+        self.tasks = TaskSet()
+        core_count = min(len(os.sched_getaffinity(0)), MAX_SCAN_THREADS)
+        self.executors = [
+            ScanExecutor(core_count if cost_class is CostClass.SHORT else max(core_count // 2, 1))
+            for cost_class in CostClass
+        ]
+
+    def start_search(
+        self, request: ShardRequest, deadline: float, report: Callable[[ShardReply], None]
+    ) -> Callable[[], None]:
+        """Return a function that cancels the search. Otherwise `report` is called once, in a later turn."""
+        search = _LocalSearch(self, request, deadline, report)
+        search.run_plan(())
+        return search.cancel
+
+
+class _LocalSearch:
+    def __init__(
+        self,
+        searcher: LocalSearcher,
+        request: ShardRequest,
+        deadline: float,
+        report: Callable[[ShardReply], None],
+    ) -> None:
+        self._searcher = searcher
+        self._request = request
+        self._deadline = deadline
+        self._report = report
+        self._operations: list[Job[BatchHits] | asyncio.Task[None] | asyncio.Handle] = []
+        self._results: dict[int, BatchHits] = {}
+        self._queue_delay_s = math.inf
+
+    def run_plan(self, confirmed_shards: tuple[int, ...]) -> None:
+        plan = plan_search(self._searcher.shards, self._request, confirmed_shards)
+        if plan.unconfirmed_shards:
+            confirmation = self._confirm_shards(plan.unconfirmed_shards, confirmed_shards)
+            self._operations = [self._searcher.tasks.spawn(confirmation, "confirm shards for a search")]
+        elif plan.scan is None:
+            reply = ShardReply(
+                plan.shards, BatchHits(), 0.0, plan.failure, plan.needs_lease, plan.superseding_record
+            )
+            self._operations = [asyncio.get_running_loop().call_soon(self._send_reply, reply)]
+        else:
+            self._submit_scan(plan, plan.scan)
+
+    def cancel(self) -> None:
+        while self._operations:
+            self._operations.pop().cancel()
+
+    async def _confirm_shards(self, shards: tuple[int, ...], confirmed_shards: tuple[int, ...]) -> None:
+        replicas = self._searcher.shards.replicas
+        try:
+            await asyncio.gather(*[replicas[shard].log.confirm_read() for shard in shards])
+        except TenbridgeError as error:
+            self._send_reply(ShardReply(failure=classify_error(error)))
+        else:
+            self.run_plan(confirmed_shards + shards)
+
+    def _submit_scan(self, plan: SearchPlan, scan: ShardScan) -> None:
+        request, batch, counters = self._request, self._request.batch, self._searcher.counters
+        scan_count = len(plan.shards) * len(batch.limits)
+        counters.shard_scans += scan_count
+        if request.is_hedge:
+            counters.hedged_shard_scans += scan_count
+        executor = self._searcher.executors[batch.classify_cost()]
+        self._operations = []
+        for index, part in enumerate(_divide_batch(batch, scan, executor.thread_count)):
+            steps = _scan_shards(part, scan, plan.released_fields)
+            job = Job(steps, request.calling_site, self._deadline, partial(self._collect_part, plan, index))
+            self._operations.append(job)
+            executor.submit_job(job)
+
+    def _collect_part(
+        self, plan: SearchPlan, index: int, result: BatchHits | Exception, delay_s: float
+    ) -> None:
+        """A local failure becomes a failed reply, so that another replica answers."""
+        # The later parts also wait for the earlier ones, which is not queueing.
+        self._queue_delay_s = delay_s = min(self._queue_delay_s, delay_s)
+        if isinstance(result, BatchHits):
+            self._results[index] = result
+            if len(self._results) == len(self._operations):
+                hits = join_queries([self._results[index] for index in range(len(self._results))])
+                self._send_reply(ShardReply(plan.shards, hits, delay_s, plan.failure, plan.needs_lease))
+        elif isinstance(result, TenbridgeError):
+            self._send_reply(ShardReply(queue_delay_s=delay_s, failure=classify_error(result)))
+        else:
+            logger.error("search failed: shards=%s", plan.shards, exc_info=result)
+            self._send_reply(ShardReply(failure="incomplete"))
+
+    def _send_reply(self, reply: ShardReply) -> None:
+        self.cancel()
+        self._report(reply)
+
+
+def _divide_batch(batch: QueryBatch, scan: ShardScan, thread_count: int) -> list[QueryBatch]:
+    """Return parts for several threads, so that a large batch takes no longer than a small one."""
+    query_count = len(batch.limits)
+    if query_count == 1:
+        return [batch]
+    part_count = min(
+        math.ceil(scan.unfiltered_scan.estimate_seconds(batch.limits) / TIME_SLICE_S),
+        # Each part would evaluate the selection again.
+        max(1 if scan.selection else thread_count, math.ceil(query_count / MAX_PART_QUERIES)),
+        query_count,
+    )
+    if part_count <= 1:
+        return [batch]
+    bounds = [query_count * index // part_count for index in range(part_count + 1)]
+    return [batch.slice_queries(start, stop) for start, stop in pairwise(bounds)]
+
+
+def _scan_shards(
+    batch: QueryBatch, scan: ShardScan, released_fields: frozenset[str] | None
+) -> Steps[BatchHits]:
+    hits = yield from scan.find_hits(batch)
+    if released_fields is not None and not released_fields:
+        return hits
+    read_documents = partial(read_hit_documents, scan, released_fields)
+    return replace(hits, documents=select_documents(batch, hits, read_documents))

@@ -1,0 +1,123 @@
+"""Decides which of this node's replicas may serve a request, and what the caller may see of them."""
+
+from dataclasses import dataclass, field
+
+from tenbridge.clock import read_clock
+from tenbridge.fanout.state import combine_failures
+from tenbridge.node.shards import LocalShards, ShardReplica
+from tenbridge.protocol.search import Failure, QueryBatch, ShardRequest
+from tenbridge.protocol.versions import Signed
+from tenbridge.replication.leases import ReadLease
+from tenbridge.terms.release import restrict_selection
+from tenbridge.terms.scan import ShardScan
+
+MAX_CACHED_PLANS = 256
+
+
+@dataclass(slots=True)
+class SearchPlan:
+    """`shards` can serve now, `unconfirmed_shards` must confirm their log first, and the rest have `failure`.
+
+    `scan` is None for a version probe. `released_fields` is None for whole documents.
+    """
+
+    shards: tuple[int, ...] = ()
+    unconfirmed_shards: tuple[int, ...] = ()
+    failure: Failure | None = None
+    needs_lease: bool = False
+    superseding_record: Signed | None = None
+    scan: ShardScan | None = None
+    released_fields: frozenset[str] | None = None
+    leases: list[ReadLease] = field(default_factory=list)
+
+
+def plan_search(local: LocalShards, request: ShardRequest, confirmed_shards: tuple[int, ...]) -> SearchPlan:
+    """Leases are checked after the request arrived and before the liveness bitmaps are read (P3).
+
+    A plan in which every shard serves under its lease stays valid until the node's state changes.
+    """
+    batch = request.batch
+    if confirmed_shards or batch.options.selection is not None:
+        return _create_plan(local, request, confirmed_shards)
+    key = (
+        batch.version,
+        batch.sha256,
+        batch.options.exact,
+        not batch.limits,
+        not batch.identifiers,
+        request.policy_revision,
+        request.shards,
+    )
+    plan: SearchPlan | None = local.search_cache.get(key)
+    if plan is None or read_clock() >= min([lease.expiry for lease in plan.leases]):
+        plan = _create_plan(local, request, ())
+        if plan.shards == request.shards and len(local.search_cache) < MAX_CACHED_PLANS:
+            local.search_cache[key] = plan
+    return plan
+
+
+def _create_plan(local: LocalShards, request: ShardRequest, confirmed_shards: tuple[int, ...]) -> SearchPlan:
+    batch, now = request.batch, read_clock()
+    if local.record is not None and local.record.active.version > batch.version:
+        return SearchPlan(failure="version_not_ready", superseding_record=local.signed_record)
+    if request.policy_revision not in (None, local.policy.revision):
+        return SearchPlan(failure="incomplete")
+    plan = SearchPlan(
+        released_fields=None if request.policy_revision is None else local.policy.released_fields
+    )
+    for shard in request.shards:
+        replica = local.replicas[shard]
+        has_lease = replica.log.has_lease(now)
+        if shard in confirmed_shards or (has_lease and batch.version >= replica.fenced_below):
+            if failure := _check_replica(local, replica, batch):
+                plan.failure = combine_failures(failure, plan.failure)
+            else:
+                plan.shards += (shard,)
+                plan.leases.append(replica.log.lease)
+        # A lease that was dropped as a precaution returns in one round trip. After a backlog the peers have
+        # dropped theirs too, and a failover would sustain it (journal/overload-collapse.md).
+        elif has_lease or request.wait_for_lease or now < replica.log.lease.granted_expiry:
+            plan.unconfirmed_shards += (shard,)
+        else:
+            plan.failure, plan.needs_lease = combine_failures("incomplete", plan.failure), True
+    if plan.shards and batch.limits and not plan.unconfirmed_shards:
+        plan.scan = _create_scan(local, batch, plan)
+    return plan
+
+
+def _check_replica(local: LocalShards, replica: ShardReplica, batch: QueryBatch) -> Failure | None:
+    record, index = replica.record, local.get_index(batch.sha256)
+    if not batch.limits:
+        return None if record is None or record.active.version <= batch.version else "version_not_ready"
+    if (
+        record is None
+        or not any(each.version == batch.version and each.sha256 == batch.sha256 for each in record.models)
+        or index is None
+        or not index.is_complete(replica.shard, replica.rows)
+    ):
+        return "version_not_ready"
+    return "incomplete" if _needs_terms(batch) and not replica.terms.get_view().is_searchable else None
+
+
+def _needs_terms(batch: QueryBatch) -> bool:
+    return batch.options.selection is not None or bool(batch.identifiers)
+
+
+def _create_scan(local: LocalShards, batch: QueryBatch, plan: SearchPlan) -> ShardScan:
+    replicas = {shard: local.replicas[shard] for shard in plan.shards}
+    index, exact, selection = local.indexes[batch.sha256], batch.options.exact, batch.options.selection
+    if plan.released_fields is None:
+        snapshots = {shard: replica.rows for shard, replica in replicas.items()}
+    else:
+        snapshots = {shard: replica.shared_rows for shard, replica in replicas.items()}
+        selection = selection and restrict_selection(selection, plan.released_fields)
+    needs_readers = plan.released_fields != frozenset() or (selection and selection.needs_documents)
+    return ShardScan(
+        index,
+        index.prepare_scan(snapshots, exact),
+        exact,
+        selection,
+        snapshots,
+        {shard: replica.terms.get_view() for shard, replica in replicas.items() if _needs_terms(batch)},
+        {shard: replica.open_reader() for shard, replica in replicas.items() if needs_readers},
+    )

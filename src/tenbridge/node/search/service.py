@@ -1,0 +1,137 @@
+"""A node's search methods: what each caller may ask, and what it gets."""
+
+import time
+from functools import partial
+
+from msgspec.structs import replace
+
+from tenbridge.audit.log import AuditLog
+from tenbridge.clock import read_clock
+from tenbridge.config import Consortium
+from tenbridge.errors import InvalidRequestError
+from tenbridge.fanout.routing import create_hedge_policy
+from tenbridge.index.hits import clear_hit_rows
+from tenbridge.loop_lag import LoopLagMeter
+from tenbridge.node.control import SiteControl
+from tenbridge.node.policy import PolicyService
+from tenbridge.node.search.backups import BackupRequests
+from tenbridge.node.search.local import LocalSearcher
+from tenbridge.node.search.readiness import ReadinessMonitor
+from tenbridge.node.search.router import DEADLINE_FRACTION, MIN_SHARD_HEDGE_DELAY_S, ShardRoutes, SiteSearch
+from tenbridge.node.shards import LocalShards
+from tenbridge.protocol.audit import ServedBatch
+from tenbridge.protocol.method import Identity
+from tenbridge.protocol.search import (
+    GET_SEARCH_COUNTERS,
+    PING_SEARCH,
+    SEARCH_SHARDS,
+    SEARCH_SHARDS_BULK,
+    SEARCH_SITE,
+    SEARCH_SITE_BULK,
+    CostClass,
+    PingReply,
+    SearchCounters,
+    ShardReply,
+    ShardRequest,
+    SiteReply,
+    SiteRequest,
+)
+from tenbridge.transport.network import IncomingCall, Network
+
+
+class SearchService:
+    def __init__(
+        self,
+        network: Network,
+        consortium: Consortium,
+        shards: LocalShards,
+        control: SiteControl,
+        site_policy: PolicyService,
+        audit: AuditLog,
+    ) -> None:
+        site, max_hedges = consortium.get_site(network.identity.site), consortium.settings.max_hedges
+        self._site_name = site.name
+        self._flusher = network.flusher
+        self._shards = shards
+        self._control = control
+        self._site_policy = site_policy
+        self._audit = audit
+        self._searcher = searcher = LocalSearcher(shards, SearchCounters())
+        self._readiness = ReadinessMonitor(shards)
+        self._lag_meter = LoopLagMeter()
+        self._backups = BackupRequests(network)
+        self._routes = [
+            ShardRoutes(
+                network, site, searcher, create_hedge_policy(each, max_hedges, MIN_SHARD_HEDGE_DELAY_S)
+            )
+            for each in CostClass
+        ]
+        network.register_callback(SEARCH_SITE, self._receive_site_request)
+        network.register_callback(SEARCH_SITE_BULK, self._receive_site_request)
+        network.register_callback(SEARCH_SHARDS, self._search_shards)
+        network.register_callback(SEARCH_SHARDS_BULK, self._search_shards)
+        network.register_callback(
+            PING_SEARCH, lambda call, _: call.reply(PingReply(self._readiness.is_catching_up()))
+        )
+        network.register_callback(GET_SEARCH_COUNTERS, lambda call, _: call.reply(searcher.counters))
+
+    def _receive_site_request(self, call: IncomingCall, request: SiteRequest) -> None:
+        batch = request.batch
+        query_count = len(batch.limits)
+        if len(batch.identifiers) not in (0, query_count) or len(batch.vectors) % (query_count or 1):
+            raise InvalidRequestError(f"vectors or identifiers does not fit query_count={query_count}")
+        if request.record is not None:
+            self._control.offer_record(request.record)
+        routes = self._routes[batch.classify_cost()]
+        if request.tie is not None and request.tie.is_backup:
+            start = partial(self._search_site, call, request, routes)
+            self._backups.hold_backup(call, request.tie, routes.estimate_hedge_time(), start)
+        else:
+            self._search_site(call, request, routes)
+
+    def _search_site(self, call: IncomingCall, request: SiteRequest, routes: ShardRoutes) -> None:
+        # Text never leaves the site (P9). The certificate decides this, not the request.
+        # A refused member's version probes are still answered, because its P5 depends on them.
+        is_foreign = bool(request.batch.limits) and call.caller.site != self._site_name
+        if is_foreign and not self._admit_foreign_batch(call.caller, request):
+            self._send_reply(call, request, ShardReply(failure="refused"))
+            return
+        policy_revision = self._shards.policy.revision if is_foreign else None
+        is_backup = request.tie is not None and request.tie.is_backup
+        shard_request = ShardRequest(request.batch, (), call.caller.site, policy_revision, is_backup)
+        now = read_clock()
+        deadline = now + DEADLINE_FRACTION * (call.deadline - now)
+        search = SiteSearch(routes, shard_request, deadline, partial(self._send_reply, call, request))
+        call.on_cancel = search.stop_fanout
+        search.start_fanout(now)
+
+    def _admit_foreign_batch(self, caller: Identity, request: SiteRequest) -> bool:
+        query_count = len(request.batch.limits)
+        is_admitted = self._site_policy.admit_queries(caller.site, query_count)
+        self._audit.add_record(
+            ServedBatch(time.time(), caller.site, caller.name, is_admitted, query_count, request.origins)
+        )
+        return is_admitted
+
+    def _search_shards(self, call: IncomingCall, request: ShardRequest) -> None:
+        if not request.shards or not self._shards.replicas.keys() >= set(request.shards):
+            raise InvalidRequestError(f"this node does not host shards={request.shards}")
+        call.on_cancel = self._searcher.start_search(request, call.deadline, call.reply)
+
+    def _send_reply(self, call: IncomingCall, request: SiteRequest, result: ShardReply) -> None:
+        hits, record = result.hits, self._shards.record
+        if hits.block and call.caller.site != self._site_name:
+            identifier_block = hits.identifier_block and clear_hit_rows(hits.identifier_block)
+            hits = replace(hits, block=clear_hit_rows(hits.block), identifier_block=identifier_block)
+        reply = SiteReply(
+            0 if record is None else record.active.version,
+            hits,
+            result.failure,
+            result.record,
+            result.queue_delay_s + self._lag_meter.read_lag(read_clock()),
+            self._readiness.is_catching_up(),
+        )
+        with self._flusher:
+            call.reply(reply)
+            if request.tie is not None and not request.tie.is_backup and result.failure is None:
+                self._backups.cancel_backup(call, request.tie)

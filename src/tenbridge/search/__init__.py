@@ -1,1 +1,0 @@
-"""Fan-out, hedging and coverage."""

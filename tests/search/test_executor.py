@@ -1,0 +1,94 @@
+import asyncio
+import threading
+import time
+
+from tenbridge.clock import read_clock
+from tenbridge.errors import DeadlineExceededError, OverloadedError
+from tenbridge.node.search import executor
+from tenbridge.node.search.executor import Job, ScanExecutor
+
+
+def submit_steps(scan_executor, steps, site="site-00", timeout_s=600):
+    future = asyncio.get_running_loop().create_future()
+    job = Job(steps, site, read_clock() + timeout_s, lambda result, _: future.set_result(result))
+    scan_executor.submit_job(job)
+    return job, future
+
+
+def run_forever(started=None, closed=None):
+    try:
+        while True:
+            if started:
+                started.set()
+            time.sleep(0.001)
+            yield
+    finally:
+        if closed:
+            closed.set()
+
+
+def call_function(function):
+    yield from ()
+    return function()
+
+
+def test_short_job_overtakes_long_ones_of_the_same_site():
+    async def submit_jobs():
+        scan_executor = ScanExecutor(1)
+        long_jobs = [submit_steps(scan_executor, run_forever())[0] for _ in range(20)]
+        assert await submit_steps(scan_executor, call_function(lambda: 7))[1] == 7
+        for job in long_jobs:
+            job.cancel()
+
+    asyncio.run(submit_jobs())
+
+
+def test_sites_take_turns_and_each_has_its_own_queue_limit(monkeypatch):
+    monkeypatch.setattr(executor, "MAX_QUEUED_JOBS_PER_SITE", 3)
+
+    async def submit_jobs():
+        scan_executor, release, order = ScanExecutor(1), threading.Event(), []
+        submit_steps(scan_executor, call_function(release.wait))
+        futures = [
+            submit_steps(scan_executor, call_function(lambda site=site: order.append(site)), site)[1]
+            for site in "aaaabb"
+        ]
+        release.set()
+        results = await asyncio.gather(*futures)
+        assert order == list("ababa") and isinstance(results[3], OverloadedError)
+
+    asyncio.run(submit_jobs())
+
+
+def test_running_job_stops_when_it_is_cancelled():
+    async def cancel_job():
+        started, closed = threading.Event(), threading.Event()
+        job, future = submit_steps(ScanExecutor(1), run_forever(started, closed))
+        assert await asyncio.to_thread(started.wait, 60)
+        job.cancel()
+        del job
+        assert await asyncio.to_thread(closed.wait, 60) and not future.done()
+
+    asyncio.run(cancel_job())
+
+
+def test_job_stops_at_its_deadline_and_one_that_waited_too_long_is_refused():
+    async def submit_jobs():
+        scan_executor = ScanExecutor(1)
+        assert isinstance(
+            await submit_steps(scan_executor, run_forever(), timeout_s=2)[1], DeadlineExceededError
+        )
+        submit_steps(scan_executor, call_function(lambda: time.sleep(0.5)))
+        assert isinstance(await submit_steps(scan_executor, run_forever(), timeout_s=0.1)[1], OverloadedError)
+
+    asyncio.run(submit_jobs())
+
+
+def test_unexpected_exception_fails_only_its_job():
+    async def submit_jobs():
+        scan_executor = ScanExecutor(1)
+        futures = [submit_steps(scan_executor, call_function(lambda n=n: 1 / n))[1] for n in (0, 1)]
+        error, result = await asyncio.gather(*futures)
+        assert isinstance(error, ZeroDivisionError) and result == 1
+
+    asyncio.run(submit_jobs())
