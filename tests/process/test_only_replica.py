@@ -11,6 +11,7 @@ from tests.process.support import (
     create_cluster,
     create_texts,
     get_data_directory,
+    publish_permutation,
     put_texts,
 )
 
@@ -41,3 +42,24 @@ def test_node_refuses_a_manifest_without_its_tail_and_deletes_no_table_file(clus
     manifest_path.write_bytes(content)
     cluster.start()
     ScoreChecker(cluster).check_site(Gateway(cluster), texts)
+
+
+@pytest.mark.parametrize("is_retired_before_loss", [True, False])
+def test_rollback_reuses_no_vector_of_a_lost_row(cluster, is_retired_before_loss):
+    coordinator, texts = cluster.create_coordinator_client(), create_texts("kept", 10)
+    put_texts(cluster, texts)
+    path = max(get_data_directory(cluster, NODE).glob("log/shard-0/log/*.log"))
+    content = path.read_bytes()
+    put_texts(cluster, create_texts("lost", 10))
+    if is_retired_before_loss:
+        coordinator.wait_for_version(publish_permutation(coordinator), 120)
+    cluster.kill(NODE)
+    path.write_bytes(content)
+    cluster.start()
+    if not is_retired_before_loss:
+        coordinator.wait_for_version(publish_permutation(coordinator), 120)
+    new_texts = create_texts("new", 10)
+    put_texts(cluster, new_texts)
+
+    coordinator.wait_for_version(coordinator.roll_back_model(1), 120)
+    ScoreChecker(cluster).check_site(Gateway(cluster), texts | new_texts)

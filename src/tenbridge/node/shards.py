@@ -202,9 +202,6 @@ class LocalShards:
         """A vector that is not stored here counts as missing, and the backfill copies it from a peer."""
         for sha256, index in self.indexes.items():
             try:
-                if len(self.replicas[shard].members) == 1:
-                    # The only replica assigns row numbers again after it has lost the tail of its log.
-                    index.erase_vectors(shard, np.arange(first_row, first_row + row_count))
                 if sha256 in vectors:
                     content = np.frombuffer(vectors[sha256], np.float16).reshape(row_count, -1)
                     index.append_vectors(shard, first_row, content)

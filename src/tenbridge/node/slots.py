@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import shutil
+from collections.abc import Mapping
 from pathlib import Path
 
 from tenbridge.config import Settings
@@ -10,12 +11,14 @@ from tenbridge.encoder.base import Encoder
 from tenbridge.encoder.loading import load_encoder
 from tenbridge.errors import VersionNotReadyError
 from tenbridge.files import sync_path
+from tenbridge.index.column import truncate_column
 from tenbridge.index.version_index import VersionIndex
 from tenbridge.node.models import NodeModels
 from tenbridge.node.shards import LocalShards
 from tenbridge.rollout.signing import Verifier
 from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
 from tenbridge.storage.record_file import RecordFile
+from tenbridge.storage.rows import RowSnapshot
 
 SLOT_COUNT = 2
 
@@ -49,7 +52,14 @@ class VersionSlots:
 
     async def start(self, tasks: TaskSet) -> None:
         """Open the indexes before the log is replayed, so that they receive the vectors in its entries."""
+        # A shard's only replica may have lost the tail of its log, and then reassigns those rows.
+        replicas = self._shards.replicas.values()
+        snapshots = {each.shard: each.rows for each in replicas if len(each.members) == 1}
+        if snapshots:
+            await asyncio.to_thread(self._discard_newer_vectors, snapshots)
         await self._update_indexes()
+        for index in self._shards.indexes.values():
+            index.discard_newer_segments(snapshots)
         for function, name, retry_s in (
             (self._update_indexes, "update index slots", 2.0),
             (self._save_record, "save record", 2.0),
@@ -74,6 +84,17 @@ class VersionSlots:
         for path in [*directory.glob("*"), directory]:
             with contextlib.suppress(FileNotFoundError):
                 await asyncio.to_thread(sync_path, path)
+
+    def _discard_newer_vectors(self, snapshots: Mapping[int, RowSnapshot]) -> None:
+        """Remove the vectors of rows beyond `snapshots`, and any retired index. Blocks; no index is open."""
+        dimensions = self._get_dimensions()
+        for path in self.directory.iterdir():
+            if path.name in dimensions:
+                for shard, snapshot in snapshots.items():
+                    truncate_column(path, shard, dimensions[path.name], snapshot.row_count)
+            else:
+                shutil.rmtree(path)
+        sync_path(self.directory)
 
     async def _save_record(self) -> None:
         await self._shards.cleanup_allowed.wait()
@@ -114,10 +135,6 @@ class VersionSlots:
                     list(self._shards.replicas),
                     self._settings.recall_target,
                 )
-                # A shard's only replica may have lost the tail of its log, and then reassigns those rows.
-                replicas = self._shards.replicas.values()
-                if snapshots := {each.shard: each.rows for each in replicas if len(each.members) == 1}:
-                    indexes[sha256].discard_newer_segments(snapshots)
                 self._shards.report_change()
 
     async def _update_encoders(self) -> None:
