@@ -191,24 +191,28 @@ def _read_json_lines(file: str, lines: Iterator[str], options: LoadOptions) -> I
         if line.isspace():
             continue
         try:
-            record = _decode_object(line)
-        except (msgspec.DecodeError, RecursionError) as error:
+            values = _decode_fields(line, options.private_name)
+        except (ValueError, RecursionError) as error:
             if line_number == 1 and line.lstrip().startswith("["):
                 raise InvalidRequestError("the file is a JSON array; expected one object per line") from error
             yield UnreadableRow(file, line_number, f"expected one JSON object per line: {error}")
-            continue
-        values = {normalize_name(name): value for name, value in record.items()}
-        if len(values) < len(record):
-            yield UnreadableRow(file, line_number, "two field names differ only in case or punctuation")
-        elif options.private_name in values and _repeats_field(line, record, options.private_name):
-            yield UnreadableRow(file, line_number, f"field={options.private_name!r} appears twice")
         else:
             yield Row(file, line_number, values, has_explicit_nulls=True)
 
 
+def _decode_fields(line: str, private_name: str) -> dict[str, Any]:
+    record = _decode_object(line)
+    values = {normalize_name(name): value for name, value in record.items()}
+    if len(values) < len(record):
+        raise ValueError("two field names differ only in case or punctuation")
+    if private_name in values and _repeats_field(line, record, private_name):
+        raise ValueError(f"field={private_name!r} appears twice")
+    return values
+
+
 def _repeats_field(line: str, record: dict[str, Any], name: str) -> bool:
     """`record`, decoded from `line`, has only the last value of a repeated field."""
-    key = next(key for key in record if normalize_name(key) == name)
+    key = name if name in record else next(key for key in record if normalize_name(key) == name)
     if line.count(f'"{key}"') < 2:
         return False
     return sum(other_key == key for other_key, _ in json.loads(line, object_pairs_hook=list)) > 1

@@ -95,16 +95,16 @@ def read_records(lines: Iterator[str], header: Header, quoting: Quoting | None) 
 def _absorbs_rows(quoted_cells: list[str], lines: list[str], header: Header) -> bool:
     """Whether the `lines` of one quoted record are also valid as several rows with plain quotes."""
     literal_rows = _split_lines(lines, header)
-    complete_rows = [cells for cells in literal_rows if _is_complete(cells, header)]
+    complete_rows = (cells for cells in literal_rows if _is_complete(cells, header))
     if header.delimiter in _DUMP_DELIMITERS:
-        return len(complete_rows) > 1
+        return len(list(complete_rows)) > 1
     # Prose has commas and semicolons, so only an additional private flag is evidence of another row.
+    if not _is_complete(literal_rows[0], header):
+        return False
     flags = [_get_flag_cell(cells, header) for cells in complete_rows]
-    return (
-        _is_complete(literal_rows[0], header)
-        and (not flags[0] or flags[0] in BOOLEANS)
-        and sum(flag in BOOLEANS for flag in flags) > bool(_get_flag_cell(quoted_cells, header))
-    )
+    if flags[0] and flags[0] not in BOOLEANS:
+        return False
+    return sum(flag in BOOLEANS for flag in flags) > bool(_get_flag_cell(quoted_cells, header))
 
 
 def _reject_lines(line_numbers: range) -> Iterator[Record]:
