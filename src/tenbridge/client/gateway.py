@@ -14,22 +14,26 @@ from tenbridge.client.drivers import AsyncDriver, SyncDriver, create_async_metho
 from tenbridge.client.pacing import BatchPacer
 from tenbridge.client.session import Call, Operation, Session, create_write
 from tenbridge.errors import InvalidRequestError, TenbridgeError
-from tenbridge.limits import MAX_BATCH_K, MAX_BATCH_SEARCHES, MAX_CASE_IDS
+from tenbridge.limits import MAX_BATCH_K, MAX_BATCH_SEARCHES, MAX_CASE_IDS, MAX_LOOKUP_IDS
 from tenbridge.protocol.api import (
     BatchSearchRequest,
     BatchSearchResponse,
     BatchSearchResult,
     BulkResponse,
+    ChunkIdsResponse,
     DeletionRequest,
     DeletionResponse,
     DocumentLine,
+    DocumentReadResponse,
     DocumentResponse,
+    IdListRequest,
     LineError,
     PutDocumentRequest,
     PutDocumentResponse,
     SearchRequest,
     SearchResponse,
     StatusResponse,
+    StoredDocument,
     TrainingPairLine,
 )
 from tenbridge.protocol.overview import CallerIdentity, ConsortiumOverview
@@ -141,9 +145,12 @@ def put_document(
     text: str,
     metadata: dict[str, Any] | None = None,
     *,
-    private: bool = False,
+    private: bool | None = None,
 ) -> Operation[PutDocumentResponse]:
-    """Create or replace one document. Other sites and training never see a `private` one."""
+    """Create or replace one document. Other sites and training never see a `private` one.
+
+    With `private=None`, a live document keeps its flag, and a new one is shared.
+    """
     body = encode_json(PutDocumentRequest(text, metadata, private))
     return session.fetch_json(create_write("PUT", _get_document_path(document_id), body), PutDocumentResponse)
 
@@ -151,6 +158,31 @@ def put_document(
 def get_document(session: Session, /, document_id: str) -> Operation[DocumentResponse]:
     """Return a document of the client's own site, or raise NotFoundError."""
     return session.fetch_json(Call("GET", _get_document_path(document_id)), DocumentResponse)
+
+
+def read_documents(session: Session, /, document_ids: Iterable[str]) -> Operation[list[StoredDocument]]:
+    """Return those of the own site's documents that exist, in any order. Retries as long as a write."""
+    check_bulk_arguments(document_ids, MAX_LOOKUP_IDS)
+    remaining_ids = iter(document_ids)
+    documents: list[StoredDocument] = []
+    batch: list[str] = []
+    while batch := [*batch, *islice(remaining_ids, MAX_LOOKUP_IDS - len(batch))]:
+        call = create_write("POST", "/v1/document-reads", encode_json(IdListRequest(batch)))
+        response = yield from session.fetch_json(call, DocumentReadResponse)
+        documents += response.documents
+        batch = response.unread_ids
+    return documents
+
+
+def find_chunk_ids(session: Session, /, document_ids: Iterable[str]) -> Operation[list[str]]:
+    """Return the stored ids that consist of one of `document_ids`, `#` and digits. Retries as a write."""
+    check_bulk_arguments(document_ids, MAX_LOOKUP_IDS)
+    remaining_ids = iter(document_ids)
+    chunk_ids: list[str] = []
+    while batch := list(islice(remaining_ids, MAX_LOOKUP_IDS)):
+        call = create_write("POST", "/v1/chunk-ids", encode_json(IdListRequest(batch)))
+        chunk_ids += (yield from session.fetch_json(call, ChunkIdsResponse)).ids
+    return chunk_ids
 
 
 def delete_document(session: Session, /, document_id: str) -> Operation[None]:
@@ -172,23 +204,25 @@ def delete_documents(
 
 
 def delete_cases(
-    session: Session, /, case_ids: Iterable[str], except_ids: Iterable[str] = ()
+    session: Session, /, case_ids: Iterable[str], except_ids: Iterable[str] = (), *, dry_run: bool = False
 ) -> Operation[DeletionResponse]:
     """Delete every document whose `metadata["case_id"]` is in `case_ids`, other than `except_ids`.
 
     The guarantee is that of `delete_document`. `acknowledged` counts the cases.
+    `dry_run` deletes nothing, and reports the number of those documents as `document_count`.
     """
     check_bulk_arguments(case_ids, MAX_CASE_IDS)
     check_bulk_arguments(except_ids, MAX_CASE_IDS)
     remaining_ids, kept_ids = iter(case_ids), list(except_ids)
-    acknowledged = 0
+    acknowledged = document_count = 0
     while batch := list(islice(remaining_ids, MAX_CASE_IDS)):
-        body = encode_json(DeletionRequest(case_ids=batch, except_ids=kept_ids))
+        body = encode_json(DeletionRequest(case_ids=batch, except_ids=kept_ids, dry_run=dry_run))
         response = yield from session.fetch_json(
             create_write("POST", "/v1/deletions", body), DeletionResponse
         )
         acknowledged += response.acknowledged
-    return DeletionResponse(acknowledged)
+        document_count += response.document_count or 0
+    return DeletionResponse(acknowledged, document_count if dry_run else None)
 
 
 def get_status(session: Session, /) -> Operation[StatusResponse]:
@@ -297,6 +331,8 @@ class Client(SyncDriver):
     put_training_pairs = create_sync_method(put_training_pairs)
     put_document = create_sync_method(put_document)
     get_document = create_sync_method(get_document)
+    read_documents = create_sync_method(read_documents)
+    find_chunk_ids = create_sync_method(find_chunk_ids)
     delete_document = create_sync_method(delete_document)
     delete_documents = create_sync_method(delete_documents)
     delete_cases = create_sync_method(delete_cases)
@@ -330,6 +366,8 @@ class AsyncClient(AsyncDriver):
     put_training_pairs = create_async_method(put_training_pairs)
     put_document = create_async_method(put_document)
     get_document = create_async_method(get_document)
+    read_documents = create_async_method(read_documents)
+    find_chunk_ids = create_async_method(find_chunk_ids)
     delete_document = create_async_method(delete_document)
     delete_documents = create_async_method(delete_documents)
     delete_cases = create_async_method(delete_cases)

@@ -222,7 +222,9 @@ class BackupRoutes:
 def _parse_document(key: bytes, value: bytes) -> tuple[str, Document]:
     document = msgspec.msgpack.decode(value, type=Document)
     metadata = decode_json(document.metadata, dict)
-    return document.id, create_document(document.id, document.text, metadata, document.private)
+    return document.id, create_document(
+        document.id, document.text, metadata, document.private, document.is_chunk
+    )
 
 
 def _parse_pair(key: bytes, value: bytes) -> tuple[str, TrainingPair]:

@@ -169,6 +169,6 @@ class DocumentRoutes:
         metadata = msgspec.json.decode(reply.document.metadata)
         return create_json_response(
             DocumentResponse(
-                document_id, reply.document.text, metadata, reply.revision, reply.document.private
+                document_id, reply.document.text, metadata, reply.revision, bool(reply.document.private)
             )
         )

@@ -47,17 +47,23 @@ def decode_path_id(encoded_id: str) -> str:
     return document_id
 
 
-def create_document(document_id: str, text: str, metadata: dict[str, Any] | None, private: bool) -> Document:
+def create_document(
+    document_id: str,
+    text: str,
+    metadata: dict[str, Any] | None,
+    private: bool | None,
+    is_chunk: bool | None = False,
+) -> Document:
     check_id(document_id)
     check_size("text", text, MAX_TEXT_BYTES)
-    return Document(document_id, text, _encode_metadata(metadata) if metadata else b"{}", private)
+    return Document(document_id, text, _encode_metadata(metadata) if metadata else b"{}", private, is_chunk)
 
 
 def parse_document_line(line: bytes) -> tuple[str, Document, int]:
     """Return the id that selects the shard, the item, and an upper bound of the item's size in bytes."""
     _check_line_size(line)
     parsed = decode_json(line, DocumentLine)
-    document = create_document(parsed.id, parsed.text, parsed.metadata, parsed.private)
+    document = create_document(parsed.id, parsed.text, parsed.metadata, parsed.private, parsed.is_chunk)
     return document.id, document, len(line) + len(document.metadata)
 
 

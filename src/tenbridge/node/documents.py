@@ -7,6 +7,7 @@ from contextlib import contextmanager
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from tenbridge.clock import read_clock
 from tenbridge.encoder.base import Encoder
@@ -30,7 +31,13 @@ from tenbridge.protocol.documents import (
 )
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.service import TaskSet
-from tenbridge.storage.commands import AddPairsCommand, AdvanceKeyEpochCommand, DeleteCommand, PutCommand
+from tenbridge.storage.commands import (
+    AddPairsCommand,
+    AdvanceKeyEpochCommand,
+    DeleteCommand,
+    PutCommand,
+    PutKeepingFlagsCommand,
+)
 from tenbridge.transport.network import Network
 
 # A key is remembered for its own epoch and the next, so for at least this long.
@@ -73,6 +80,7 @@ class DocumentService:
         await self.wait_for_term_index(replica, request.documents)
         command = await self.create_put_command(replica, request.key, request.documents)
         # A private document may replace a shared one, which must disappear as if it were deleted.
+        # An absent flag needs no barrier, because it never hides a shared document.
         first_row = await replica.commit_command(command, barrier=bool(command.private_indexes))
         return PutReply(first_row + 1)
 
@@ -91,7 +99,9 @@ class DocumentService:
         vectors = await self._embed_documents(replica, [document.text for document in documents])
         ids = [document.id.encode() for document in documents]
         private_indexes = [index for index, document in enumerate(documents) if document.private]
-        return PutCommand(key, ids, list(map(_encode, documents)), vectors, private_indexes)
+        absent_flag_indexes = [index for index, document in enumerate(documents) if document.private is None]
+        records = [_encode(replace(document, private=bool(document.private))) for document in documents]
+        return PutKeepingFlagsCommand(key, ids, records, vectors, private_indexes, absent_flag_indexes)
 
     async def _embed_documents(self, replica: ShardReplica, texts: list[str]) -> dict[str, bytes]:
         """A write does not wait for the building model's weights: the backfill covers such rows."""

@@ -7,7 +7,7 @@ from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct, field
 
-from tenbridge.limits import MAX_BATCH_SEARCHES, MAX_CASE_IDS, MAX_K, MAX_TIMEOUT_MS
+from tenbridge.limits import MAX_BATCH_SEARCHES, MAX_CASE_IDS, MAX_K, MAX_LOOKUP_IDS, MAX_TIMEOUT_MS
 from tenbridge.protocol.status import BuildProgress, ReplicaStatus
 
 MissingReason = Literal["unreachable", "timeout", "incomplete", "version_not_ready", "overloaded", "refused"]
@@ -151,12 +151,17 @@ class BatchSearchResponse(Struct, frozen=True):
 
 
 class DocumentLine(RequestBody, frozen=True):
-    """One line of `POST /v1/documents`. Other sites and training never see a `private` document."""
+    """One line of `POST /v1/documents`. Other sites and training never see a `private` document.
+
+    Without `private`, a live document keeps its flag, and a new one is shared. `is_chunk` says that the
+    document `ID#N` continues the text of `ID`, so that `tenbridge load` replaces it together with that row.
+    """
 
     id: str
     text: str
     metadata: dict[str, Any] | None = None
-    private: bool = False
+    private: bool | None = None
+    is_chunk: bool = False
 
 
 class TrainingPairLine(RequestBody, frozen=True):
@@ -183,9 +188,11 @@ class BulkResponse(Struct, frozen=True):
 
 
 class PutDocumentRequest(RequestBody, frozen=True):
+    """Without `private`, a live document keeps its flag, and a new one is shared."""
+
     text: str
     metadata: dict[str, Any] | None = None
-    private: bool = False
+    private: bool | None = None
 
 
 class PutDocumentResponse(Struct, frozen=True):
@@ -201,18 +208,53 @@ class DocumentResponse(Struct, frozen=True, omit_defaults=True):
     private: bool = False
 
 
+class IdListRequest(RequestBody, frozen=True):
+    ids: Annotated[list[str], Meta(max_length=MAX_LOOKUP_IDS)]
+
+
+class ChunkIdsResponse(Struct, frozen=True):
+    """The live documents whose id is a requested one followed by `#` and digits, in no particular order."""
+
+    ids: list[str]
+
+
+class StoredDocument(Struct, frozen=True, gc=False):
+    """`is_chunk` is null for a document that was stored before that field existed."""
+
+    id: str
+    text: str
+    metadata: dict[str, Any]
+    private: bool
+    is_chunk: bool | None
+
+
+class DocumentReadResponse(Struct, frozen=True):
+    """Unknown ids are left out. `unread_ids` did not fit into this response, and must be requested again."""
+
+    documents: list[StoredDocument]
+    unread_ids: list[str]
+
+
 class DeletionRequest(RequestBody, frozen=True):
-    """Deletes `ids`, and the documents whose `metadata.case_id` is in `case_ids`, other than `except_ids`."""
+    """Deletes `ids`, and the documents whose `metadata.case_id` is in `case_ids`, other than `except_ids`.
+
+    `dry_run` only counts the documents that `case_ids` would delete.
+    """
 
     ids: list[str] | None = None
     case_ids: Annotated[list[str], Meta(max_length=MAX_CASE_IDS)] | None = None
     except_ids: list[str] = []
+    dry_run: bool = False
 
 
-class DeletionResponse(Struct, frozen=True):
-    """`acknowledged` counts the ids and case ids of the request, unknown ones included."""
+class DeletionResponse(Struct, frozen=True, omit_defaults=True):
+    """`acknowledged` counts the ids and case ids of the request, unknown ones included.
+
+    `document_count` is the result of a `dry_run`.
+    """
 
     acknowledged: int
+    document_count: int | None = None
 
 
 class NodeSummary(Struct, frozen=True, kw_only=True):

@@ -18,12 +18,17 @@ def compute_shard(document_id: str, shard_count: int) -> int:
 
 
 class Document(Struct, frozen=True, array_like=True, gc=False):
-    """`metadata` is a compact JSON object in UTF-8. A `private` document is for its own site only."""
+    """`metadata` is a compact JSON object in UTF-8. A `private` document is for its own site only.
+
+    `private` is None only in a `PutRequest`, where it keeps the flag of the replaced document.
+    `is_chunk` is None in the records that were stored before that field existed.
+    """
 
     id: str
     text: str
     metadata: bytes = b"{}"
-    private: bool = False
+    private: bool | None = False
+    is_chunk: bool | None = None
 
 
 # A `Document` as it is stored. Nodes pass it on in place of one, which spares them its decoding and encoding.

@@ -23,6 +23,12 @@ class PutCommand(BaseCommand, tag=1):
     private_indexes: list[int] = []
 
 
+class PutKeepingFlagsCommand(PutCommand, tag=16):
+    """The records at `absent_flag_indexes` become private if the documents that they replace are."""
+
+    absent_flag_indexes: list[int] = []
+
+
 class DeleteCommand(BaseCommand, tag=2):
     key: bytes
     ids: list[bytes]
@@ -87,7 +93,7 @@ class DecideAccessRequestCommand(BaseCommand, tag=31):
 class RestoreDocumentsCommand(BaseCommand, tag=32):
     """Yields None, and saves nothing, if the shard holds or has deleted any of the ids."""
 
-    put: PutCommand
+    put: PutCommand | PutKeepingFlagsCommand
 
 
 class RestoreReferencesCommand(BaseCommand, tag=33):
@@ -99,6 +105,7 @@ class RestoreReferencesCommand(BaseCommand, tag=33):
 
 Command = (
     PutCommand
+    | PutKeepingFlagsCommand
     | RestoreDocumentsCommand
     | RestoreReferencesCommand
     | AddAccessRequestCommand

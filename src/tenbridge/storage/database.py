@@ -17,6 +17,8 @@ from rocksdict import (
     DBCompressionType,
     Options,
     Rdict,
+    RdictIter,
+    ReadOptions,
     WriteOptions,
 )
 
@@ -123,11 +125,24 @@ def verify_database(database: Rdict) -> None:
         iterator.status()
 
 
+def open_iterator(database: Rdict, stop_key: bytes) -> RdictIter:
+    """Without an upper bound, the step after a range's last key visits every deleted key that follows it."""
+    options = ReadOptions()
+    options.set_iterate_upper_bound(stop_key)
+    return database.iter(options)
+
+
+def compute_stop_key(prefix: bytes) -> bytes:
+    """Return the lowest key above all that start with `prefix`."""
+    prefix = prefix.rstrip(b"\xff")
+    return prefix[:-1] + bytes([prefix[-1] + 1])
+
+
 def scan_prefix(database: Rdict, prefix: bytes, start: bytes = b"") -> Iterator[tuple[bytes, bytes]]:
-    iterator = database.iter()
+    iterator = open_iterator(database, compute_stop_key(prefix))
     iterator.seek(prefix + start)
-    while iterator.valid() and (key := iterator.key()).startswith(prefix):
-        yield key[len(prefix) :], iterator.value()
+    while iterator.valid():
+        yield iterator.key()[len(prefix) :], iterator.value()
         iterator.next()
     with translate_errors(Path(database.path())):
         iterator.status()

@@ -6,6 +6,7 @@ Changes collect in one batch, which `commit` writes atomically together with the
 import hashlib
 import struct
 from collections.abc import Iterator, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -23,6 +24,7 @@ from tenbridge.storage.database import (
     verify_database,
 )
 from tenbridge.storage.export import DatabaseExport
+from tenbridge.storage.hash_filter import HashFilter
 from tenbridge.storage.read_snapshots import ReadSnapshots, RevocableSnapshot
 from tenbridge.storage.row_table import RowTable
 
@@ -104,6 +106,8 @@ class DocumentStore:
             raise ConfigurationError(f"{directory} has format={format_version}, expected {FORMAT_VERSION}")
         self.write_value("format", FORMAT_VERSION)
         self.applied_index, self.applied_term = _read_position(self._database)
+        # A seek reads a block of every level, so a delete seeks only if its document may have pairs.
+        self._pair_filter = HashFilter(partial(scan_prefix, self._database, _PAIR))
         self._table = RowTable()
         for _, ids in scan_prefix(self._database, _IDS):
             self._table.append_rows(msgspec.msgpack.decode(ids))
@@ -151,13 +155,15 @@ class DocumentStore:
 
     def delete_documents(self, ids: Sequence[bytes]) -> None:
         """Also deletes the documents' training pairs."""
-        for document_id in dict.fromkeys(ids):
+        ids = list(dict.fromkeys(ids))
+        self._pair_filter.read_stored_keys(len(ids))
+        for document_id, row in zip(ids, self._table.find_live_rows(ids), strict=True):
             self._batch.put(_TOMBSTONE + document_id, b"")
-            if (row := self._find_row(document_id)) is not None:
+            if row is not None:
                 self._remove_row(row)
-                prefix = _PAIR + _hash_key(document_id)
-                for key, _ in scan_prefix(self._database, prefix):
-                    self._batch.delete(prefix + key)
+                if self._pair_filter.may_contain(id_hash := _hash_key(document_id)):
+                    for key, _ in scan_prefix(self._database, _PAIR + id_hash):
+                        self._batch.delete(_PAIR + id_hash + key)
 
     def add_pairs(self, pairs: Sequence[TrainingPair]) -> list[int]:
         """Return the indexes of the pairs whose document does not exist."""
@@ -166,8 +172,9 @@ class DocumentStore:
             if self.find_row(pair.document_id) is None:
                 unknown_indexes.append(index)
             else:
-                key = _PAIR + _hash_key(pair.document_id.encode()) + _hash_key(pair.query.encode())
-                self._batch.put(key, _encode(pair))
+                id_hash = _hash_key(pair.document_id.encode())
+                self._pair_filter.add_hash(id_hash)
+                self._batch.put(_PAIR + id_hash + _hash_key(pair.query.encode()), _encode(pair))
         return unknown_indexes
 
     def knows_id(self, document_id: bytes) -> bool:
@@ -185,6 +192,13 @@ class DocumentStore:
 
     def find_row(self, document_id: str) -> int | None:
         return self._find_row(document_id.encode())
+
+    def find_private_ids(self, ids: list[bytes]) -> set[bytes]:
+        """Return those of `ids` whose live document is private."""
+        if self.shared_rows is self.rows:
+            return set()
+        rows = zip(ids, self._table.find_live_rows(ids), strict=True)
+        return {each for each, row in rows if row is not None and not self.shared_rows.is_live(row)}
 
     def scan_pairs(self, start_key: bytes) -> Iterator[tuple[bytes, TrainingPair]]:
         """Keys are hashes, so any key range is a uniform sample of documents."""

@@ -26,6 +26,7 @@ from tenbridge.storage.commands import (
     DeleteRowsCommand,
     FenceCommand,
     PutCommand,
+    PutKeepingFlagsCommand,
     ReserveCommand,
     RestoreDocumentsCommand,
     RestoreReferencesCommand,
@@ -36,6 +37,7 @@ from tenbridge.storage.commands import (
 )
 from tenbridge.storage.database import DatabaseDirectory, translate_errors
 from tenbridge.storage.document_store import DocumentStore
+from tenbridge.storage.private_flags import resolve_private_flags
 
 logger = logging.getLogger(__name__)
 
@@ -154,6 +156,8 @@ class ShardState:
         if isinstance(command, PutCommand):
             if self.record is None or self.record.active.sha256 not in command.vectors:
                 return VersionNotReadyError("the active version changed while the documents were embedded")
+            if isinstance(command, PutKeepingFlagsCommand):
+                command = resolve_private_flags(command, self.store)
             result = self.store.put_documents(command.ids, command.records, command.private_indexes)
             self.access_requests.handle_puts(command)
             self.on_records(result, command.records)

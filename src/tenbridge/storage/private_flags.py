@@ -1,0 +1,27 @@
+"""Resolves the absent `private` flags of a put against the documents that it replaces."""
+
+import msgspec
+from msgspec.structs import replace
+
+from tenbridge.protocol.documents import decode_document
+from tenbridge.storage.commands import PutCommand, PutKeepingFlagsCommand
+from tenbridge.storage.document_store import DocumentStore
+
+
+def resolve_private_flags(command: PutKeepingFlagsCommand, store: DocumentStore) -> PutCommand:
+    """Return the command with explicit flags. A repeated id inherits from its previous occurrence."""
+    private_ids = store.find_private_ids(command.ids)
+    if not private_ids and not command.private_indexes:
+        return command
+    records = list(command.records)
+    private_indexes, absent_indexes = set(command.private_indexes), set(command.absent_flag_indexes)
+    for index, document_id in enumerate(command.ids):
+        if index in private_indexes:
+            private_ids.add(document_id)
+        elif index not in absent_indexes:
+            private_ids.discard(document_id)
+        elif document_id in private_ids:
+            # Reads and backups take the flag from the record.
+            records[index] = msgspec.msgpack.encode(replace(decode_document(records[index]), private=True))
+            private_indexes.add(index)
+    return replace(command, records=records, private_indexes=sorted(private_indexes))
