@@ -25,6 +25,8 @@ GATEWAY_ROUTES = PUBLIC_ROUTES | {
     "DELETE /v1/documents/{id}": "loader",
     "POST /v1/documents": "loader",
     "POST /v1/deletions": "loader",
+    "POST /v1/chunk-ids": "loader",
+    "POST /v1/document-reads": "loader",
     "POST /v1/training-pairs": "loader",
     "GET /v1/status": "analyst loader approver auditor admin",
     "GET /v1/identity": "analyst loader approver auditor admin",
@@ -79,7 +81,7 @@ NODE_METHODS = {
     """,
     "own_gateway": """
         put_documents delete_documents delete_cases add_pairs get_document search_site ping_search read_rows
-        search_group
+        find_chunk_ids read_documents search_group
         get_search_counters get_site_status gateway_heartbeat adopt_record read_model
         read_policy commit_policy read_tokens add_token revoke_token read_audit
         review_access_request decide_access_request list_access_requests

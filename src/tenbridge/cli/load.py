@@ -69,7 +69,11 @@ def load_files(
             help="Split text into chunks of up to this many characters. Default: 2000, for text files only.",
         ),
     ] = None,
-    append: Annotated[bool, Option("--append", help="Keep the other documents of the loaded cases.")] = False,
+    replace_cases: Annotated[
+        bool, Option("--replace-cases", help="Delete the documents of the loaded cases that the input lacks.")
+    ] = False,
+    append: Annotated[bool, Option("--append", help="Keep those documents, which is the default.")] = False,
+    dry_run: Annotated[bool, Option("--dry-run", help="Report the counts, and change nothing.")] = False,
     resume: Annotated[bool, Option("--resume", help="Skip what an interrupted run has saved.")] = False,
     rejects: Annotated[
         Path | None, Option(dir_okay=False, help="Write all rejected rows to this CSV.")
@@ -92,14 +96,16 @@ def load_files(
 ) -> None:
     """Load documents or training pairs from JSON Lines, CSV, Parquet or text files, also gzipped.
 
-    A case in the input replaces the stored case with that case_id, unless --append is given. Valid rows
-    are saved even when others are rejected; the exit code is then 1.
+    A row replaces the stored row with its id, with all of its chunks. Valid rows are saved even when others
+    are rejected; the exit code is then 1.
     """
     from tenbridge.loading.checkpoints import get_checkpoint_path
     from tenbridge.loading.loader import Loader
     from tenbridge.loading.readers import InputReader, is_repeatable
 
     _check_arguments(paths, encoding, rejects)
+    if append and replace_cases:
+        raise typer.BadParameter("it contradicts --replace-cases", param_hint="--append")
     if resume and not is_repeatable(paths):
         raise typer.BadParameter("a pipe cannot be resumed; pass files or directories", param_hint="--resume")
     options = LoadOptions(
@@ -117,7 +123,8 @@ def load_files(
         date_order=date_order,
         decimal_separator=decimal_separator,
         chunk_size=chunk_size,
-        append=append,
+        replace_cases=replace_cases,
+        dry_run=dry_run,
         batch_size=batch_size,
         concurrency=concurrency,
     )
@@ -126,22 +133,22 @@ def load_files(
     with ExitStack() as stack:
         client = stack.enter_context(connection.open_gateway("loader"))
         target = connection.identify_gateway()
-        checkpoint_path = get_checkpoint_path(target, paths) if is_repeatable(paths) else None
+        checkpoint_path = get_checkpoint_path(target, paths) if is_repeatable(paths) and not dry_run else None
         record_rejection = stack.enter_context(_collect_rejections(errors, rejects))
         loader = Loader(client, options, record_rejection, stack.enter_context(_show_progress(reader)))
         try:
             summary = loader.load_rows(reader.read_rows(), checkpoint_path, resume)
         except BaseException:
-            if saved_count := loader.summary.acknowledged:
+            if not dry_run and (saved_count := loader.summary.acknowledged):
                 advice = " Repeat the command with --resume to continue." if checkpoint_path else ""
                 print_diagnostic(f"Stopped after saving at least {saved_count:,} items.{advice}")
             raise
     if not (summary.acknowledged or errors):
         print_diagnostic("warning: the input has no rows")
     if as_json:
-        print_json({**dataclasses.asdict(summary), "errors": errors})
+        print_json({**dataclasses.asdict(summary), "dry_run": dry_run, "errors": errors})
     else:
-        _print_summary(summary, errors, "training pairs" if training_pairs else "documents", rejects)
+        _print_summary(summary, errors, options, rejects)
     if errors:
         raise typer.Exit(1)
 
@@ -192,18 +199,21 @@ def _show_progress(reader: "InputReader") -> "Iterator[Callable[[LoadSummary], N
 
 
 def _print_summary(
-    summary: "LoadSummary", errors: "list[Rejection]", noun: str, report_path: Path | None
+    summary: "LoadSummary", errors: "list[Rejection]", options: LoadOptions, report_path: Path | None
 ) -> None:
     for error in errors[:_MAX_PRINTED_ERRORS]:
         print_diagnostic(f"{error.file}:{error.line}: {error.detail}")
     if (omitted_count := summary.rejected_count - _MAX_PRINTED_ERRORS) > 0:
         print_diagnostic(f"{omitted_count:,} more errors; {report_path or '--rejects FILE'} lists them all.")
-    print_text(f"Saved {noun}: {summary.acknowledged:,}. Rejected rows: {summary.rejected_count:,}.")
+    noun = "training pairs" if options.training_pairs else "documents"
+    saved, deleted = ("Dry run. Would save", "Would delete") if options.dry_run else ("Saved", "Deleted")
+    print_text(f"{saved} {noun}: {summary.acknowledged:,}. Rejected rows: {summary.rejected_count:,}.")
+    if options.replace_cases:
+        print_text(f"{deleted} documents: {summary.deleted_count:,}. Cases: {summary.replaced_case_count:,}.")
     for count, description in (
         (summary.resumed_count, "Of these, saved before the interruption"),
         (summary.duplicate_count, "Rows that replaced an earlier row of the input with the same id"),
-        (summary.replaced_case_count, "Cases that now hold only the loaded documents"),
-        (summary.incomplete_case_count, "Cases that keep their old chunks until the rejected rows are fixed"),
+        (summary.incomplete_case_count, "Cases that are not replaced until the rejected rows are fixed"),
     ):
         if count:
             print_text(f"{description}: {count:,}.")

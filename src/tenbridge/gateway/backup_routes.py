@@ -11,9 +11,9 @@ from msgspec.structs import replace
 
 from tenbridge.errors import CorruptionError, InvalidRequestError, TenbridgeError, UnavailableError
 from tenbridge.gateway.bodies import WriteAdmission
-from tenbridge.gateway.parsing import check_id, check_query, create_document
+from tenbridge.gateway.parsing import SLICE_LINES, check_query
 from tenbridge.gateway.pipeline import Chunk, ItemT, WritePipeline
-from tenbridge.gateway.writes import BULK_WRITE_TIMEOUT_S, MAX_CHUNKS_IN_FLIGHT, SLICE_LINES
+from tenbridge.gateway.writes import BULK_WRITE_TIMEOUT_S, MAX_CHUNKS_IN_FLIGHT
 from tenbridge.protocol import backup
 from tenbridge.protocol.backup import (
     SECTIONS,
@@ -27,6 +27,7 @@ from tenbridge.protocol.backup import (
     ShardEntries,
     SiteHeader,
 )
+from tenbridge.protocol.document_limits import check_id, create_document
 from tenbridge.protocol.documents import Document, TrainingPair
 from tenbridge.protocol.versions import READ_MODEL, ReadModelRequest
 from tenbridge.transport.network import SiteClient

@@ -1,15 +1,17 @@
 """The routes that read and write the own site's documents."""
 
-import asyncio
 from collections.abc import Awaitable, Callable
+from itertools import islice
 
 import msgspec
 from aiohttp import web
 
-from tenbridge.errors import InvalidRequestError, NotFoundError
+from tenbridge.errors import NotFoundError
 from tenbridge.gateway.bodies import WriteAdmission, WriteRequest
-from tenbridge.gateway.parsing import check_id, create_document, decode_path_id
-from tenbridge.gateway.writes import SLICE_LINES, DocumentWriter
+from tenbridge.gateway.id_lists import parse_deletion
+from tenbridge.gateway.lookup_routes import LookupRoutes
+from tenbridge.gateway.parsing import decode_path_id, parse_document_body
+from tenbridge.gateway.writes import DocumentWriter
 from tenbridge.protocol.api import (
     BulkResponse,
     DeletionRequest,
@@ -22,7 +24,7 @@ from tenbridge.protocol.api import (
 )
 from tenbridge.protocol.documents import GET_DOCUMENT, GetRequest, compute_shard
 from tenbridge.transport.network import SiteClient
-from tenbridge.web.json import JSON_MEDIA_TYPE, create_json_response, decode_json
+from tenbridge.web.json import JSON_MEDIA_TYPE, create_json_response
 from tenbridge.web.routes import Route, annotate_request
 
 NDJSON_MEDIA_TYPE = "application/x-ndjson"
@@ -91,6 +93,7 @@ class DocumentRoutes:
                 ("analyst", "loader"),
                 response_type=DocumentResponse,
             ),
+            *LookupRoutes(self._site, self._admission).list_routes(),
         ]
 
     def _create_write_route(
@@ -131,8 +134,7 @@ class DocumentRoutes:
         return await self._writer.add_training_pairs(write)
 
     async def _put_document(self, request: web.Request, write: WriteRequest) -> PutDocumentResponse:
-        body = decode_json(write.body, PutDocumentRequest)
-        document = create_document(_read_path_id(request), body.text, body.metadata, body.private)
+        document = parse_document_body(_read_path_id(request), write.body)
         return PutDocumentResponse(document.id, await self._writer.put_document(write, document))
 
     async def _delete_document(self, request: web.Request, write: WriteRequest) -> DeletionResponse:
@@ -140,25 +142,23 @@ class DocumentRoutes:
         return DeletionResponse(1)
 
     async def _delete_documents(self, request: web.Request, write: WriteRequest) -> DeletionResponse:
-        body = decode_json(write.body, DeletionRequest)
-        if body.case_ids is None and (body.ids is None or body.except_ids):
-            raise InvalidRequestError("expected ids or case_ids; except_ids needs case_ids")
-        ids, case_ids = body.ids or [], body.case_ids or []
-        for field_name, values in (("ids", ids), ("case_ids", case_ids), ("except_ids", body.except_ids)):
-            for index, value in enumerate(values):
-                check_id(value, f"{field_name}[{index}]")
-                if index % SLICE_LINES == 0:
-                    await asyncio.sleep(0)
+        deletion = await parse_deletion(write.body)
+        case_ids, dry_run = list(deletion.case_ids), deletion.dry_run
+        id_count = deletion.ids.id_count + len(case_ids)
         annotate_request(
             request,
-            id_count=len(ids) + len(case_ids),
-            ids=ids[:MAX_AUDITED_IDS],
+            id_count=id_count,
+            ids=list(islice(deletion.ids, MAX_AUDITED_IDS)),
             case_ids=case_ids[:MAX_AUDITED_IDS],
+            dry_run=dry_run,
         )
-        await self._writer.delete_documents(write, ids)
+        await self._writer.delete_documents(write, deletion.ids)
+        document_count = 0
         if case_ids:
-            await self._writer.delete_cases(write, case_ids, body.except_ids)
-        return DeletionResponse(len(ids) + len(case_ids))
+            document_count = await self._writer.delete_cases(
+                write, case_ids, deletion.except_ids, dry_run=dry_run
+            )
+        return DeletionResponse(id_count, document_count if dry_run else None)
 
     async def _get_document(self, request: web.Request) -> web.Response:
         document_id = _read_path_id(request)

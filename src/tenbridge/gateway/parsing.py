@@ -1,33 +1,29 @@
-"""Validation of ids, documents and NDJSON lines against the limits of the public interface."""
+"""Decodes ids, documents and NDJSON lines. Sizes are checked first, because decoding holds the event loop."""
 
 import reprlib
-from typing import Any
 from urllib.parse import unquote
 
 import msgspec
 
 from tenbridge.errors import InvalidRequestError, LimitExceededError
-from tenbridge.limits import MAX_ID_BYTES, MAX_METADATA_BYTES, MAX_QUERY_BYTES, MAX_TEXT_BYTES
-from tenbridge.protocol.api import DocumentLine, TrainingPairLine
+from tenbridge.limits import MAX_METADATA_BYTES, MAX_QUERY_BYTES, MAX_TEXT_BYTES
+from tenbridge.protocol.api import DocumentLine, PutDocumentRequest, TrainingPairLine
+from tenbridge.protocol.document_limits import check_id as check_id
+from tenbridge.protocol.document_limits import check_size as check_size
+from tenbridge.protocol.document_limits import create_document
 from tenbridge.protocol.documents import Document, TrainingPair
 from tenbridge.web.json import decode_json
 
-MAX_METADATA_DEPTH = 64
 # A valid line is shorter than this even if every byte of it is written as a six-byte escape.
 MAX_LINE_BYTES = 2 * 1024 * 1024
-
-_encode_json = msgspec.json.Encoder().encode
-
-
-def check_size(field_name: str, value: str, max_bytes: int) -> None:
-    if 4 * len(value) > max_bytes and (size := len(value.encode())) > max_bytes:
-        raise LimitExceededError(f"{field_name} has {size} bytes, above the limit of {max_bytes} bytes")
+MAX_ESCAPED_METADATA_BYTES = 6 * MAX_METADATA_BYTES
+# The event loop serves searches between slices, which take about a millisecond to parse.
+SLICE_LINES = 512
+SLICE_BYTES = 256 * 1024
 
 
-def check_id(document_id: str, field_name: str = "id") -> None:
-    if not document_id:
-        raise InvalidRequestError(f"{field_name}='' must not be empty")
-    check_size(field_name, document_id, MAX_ID_BYTES)
+class _EncodedMetadata(msgspec.Struct):
+    metadata: msgspec.Raw = msgspec.Raw(b"null")
 
 
 def check_query(query: str) -> None:
@@ -47,21 +43,15 @@ def decode_path_id(encoded_id: str) -> str:
     return document_id
 
 
-def create_document(
-    document_id: str,
-    text: str,
-    metadata: dict[str, Any] | None,
-    private: bool | None,
-    is_chunk: bool | None = False,
-) -> Document:
-    check_id(document_id)
-    check_size("text", text, MAX_TEXT_BYTES)
-    return Document(document_id, text, _encode_metadata(metadata) if metadata else b"{}", private, is_chunk)
+def parse_document_body(document_id: str, body: bytes) -> Document:
+    _check_document_size(body)
+    parsed = decode_json(body, PutDocumentRequest)
+    return create_document(document_id, parsed.text, parsed.metadata, parsed.private)
 
 
 def parse_document_line(line: bytes) -> tuple[str, Document, int]:
     """Return the id that selects the shard, the item, and an upper bound of the item's size in bytes."""
-    _check_line_size(line)
+    _check_document_size(line)
     parsed = decode_json(line, DocumentLine)
     document = create_document(parsed.id, parsed.text, parsed.metadata, parsed.private, parsed.is_chunk)
     return document.id, document, len(line) + len(document.metadata)
@@ -90,39 +80,20 @@ def find_line_id(line: bytes) -> str | None:
     return identity.document_id if identity.id is None else identity.id
 
 
+def _check_document_size(content: bytes) -> None:
+    """Decoded metadata takes up to 30 times its size, so it is measured while still encoded."""
+    if len(content) > MAX_ESCAPED_METADATA_BYTES:
+        _check_line_size(content)
+        size = len(bytes(decode_json(content, _EncodedMetadata).metadata).translate(None, b" \t\r\n"))
+        if size > MAX_ESCAPED_METADATA_BYTES:
+            raise LimitExceededError(
+                f"metadata has {size} bytes, above the limit of {MAX_METADATA_BYTES} bytes"
+            )
+
+
 def _check_line_size(line: bytes) -> None:
     if len(line) > MAX_LINE_BYTES:
         raise LimitExceededError(
-            f"the line has {len(line)} bytes; text has a limit of {MAX_TEXT_BYTES} bytes, "
+            f"the JSON value has {len(line)} bytes; text has a limit of {MAX_TEXT_BYTES} bytes, "
             f"and metadata of {MAX_METADATA_BYTES} bytes"
         )
-
-
-def _encode_metadata(metadata: dict[str, Any]) -> bytes:
-    """The size limit applies to the compact encoding, whatever whitespace and escapes the client used."""
-    depth_error = f"metadata is nested deeper than the limit of {MAX_METADATA_DEPTH} levels"
-    try:
-        encoded = _encode_json(metadata)
-    except RecursionError as error:
-        raise LimitExceededError(depth_error) from error
-    if len(encoded) > MAX_METADATA_BYTES:
-        raise LimitExceededError(
-            f"metadata has {len(encoded)} bytes, above the limit of {MAX_METADATA_BYTES} bytes"
-        )
-    if len(encoded) > 2 * MAX_METADATA_DEPTH and _measure_depth(metadata) > MAX_METADATA_DEPTH:
-        raise LimitExceededError(depth_error)
-    return encoded
-
-
-def _measure_depth(metadata: dict[str, Any]) -> int:
-    depth = 0
-    containers: list[Any] = [metadata]
-    while containers:
-        depth += 1
-        containers = [
-            child
-            for container in containers
-            for child in (container.values() if isinstance(container, dict) else container)
-            if isinstance(child, dict | list)
-        ]
-    return depth

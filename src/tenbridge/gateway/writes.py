@@ -3,7 +3,9 @@
 import asyncio
 import codecs
 import io
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterable
+
+import msgspec
 
 from tenbridge.clock import read_clock
 from tenbridge.errors import (
@@ -14,7 +16,13 @@ from tenbridge.errors import (
     UnavailableError,
 )
 from tenbridge.gateway.bodies import WriteRequest
-from tenbridge.gateway.parsing import find_line_id, parse_document_line, parse_pair_line
+from tenbridge.gateway.parsing import (
+    SLICE_BYTES,
+    SLICE_LINES,
+    find_line_id,
+    parse_document_line,
+    parse_pair_line,
+)
 from tenbridge.gateway.pipeline import Chunk, ItemT, WritePipeline
 from tenbridge.limits import MAX_ENTRY_DOCUMENTS, MAX_ENTRY_ITEMS, MAX_ID_BYTES
 from tenbridge.protocol.api import BulkResponse, LineError
@@ -41,9 +49,6 @@ OVERLOAD_RETRY_DELAY_S = 0.05
 MAX_CHUNKS_IN_FLIGHT = 4
 # A delete waits for a whole lease while a replica is down, so many must wait together.
 MAX_DELETE_CHUNKS_IN_FLIGHT = 64
-# The event loop serves searches between slices, which take about a millisecond to parse.
-SLICE_LINES = 512
-SLICE_BYTES = 256 * 1024
 MAX_LINE_ERRORS = 100_000
 # No chunk of ids in the same request has this number, so their idempotency keys differ.
 CASE_CHUNK_NUMBER = -1
@@ -85,32 +90,43 @@ class DocumentWriter:
 
         return await self._load_lines(write.body, parse_pair_line, send_chunk, MAX_ENTRY_ITEMS)
 
-    async def delete_documents(self, write: WriteRequest, ids: Sequence[str]) -> None:
+    async def delete_documents(self, write: WriteRequest, ids: Iterable[str]) -> None:
         async def send_chunk(chunk: Chunk[str]) -> None:
             request = DeleteRequest(chunk.shard, write.derive_key(chunk.shard, chunk.number), chunk.items)
             await self._call_leader(chunk.shard, DELETE_DOCUMENTS, request, self._delete_timeout_s)
 
+        await self._send_ids(ids, send_chunk)
+
+    async def delete_cases(
+        self, write: WriteRequest, case_ids: list[str], except_ids: Iterable[str], *, dry_run: bool
+    ) -> int:
+        """Return the number of documents. Those of one case are spread over all shards."""
+        requests = [
+            DeleteCasesRequest(shard, write.derive_key(shard, CASE_CHUNK_NUMBER), case_ids, [], dry_run)
+            for shard in range(self._shard_count)
+        ]
+
+        async def add_slice(chunk: Chunk[str]) -> None:
+            requests[chunk.shard].except_id_slices.append(msgspec.msgpack.encode(chunk.items))
+
+        await self._send_ids(except_ids, add_slice)
+        timeout_s = BULK_WRITE_TIMEOUT_S + self._delete_timeout_s
+        calls = (self._call_leader(request.shard, DELETE_CASES, request, timeout_s) for request in requests)
+        document_count = 0
+        for result in await asyncio.gather(*calls, return_exceptions=True):
+            if isinstance(result, BaseException):
+                raise result
+            document_count += result
+        return document_count
+
+    async def _send_ids(
+        self, ids: Iterable[str], send_chunk: Callable[[Chunk[str]], Awaitable[None]]
+    ) -> None:
         async with WritePipeline(self._shard_count, send_chunk, MAX_DELETE_CHUNKS_IN_FLIGHT) as pipeline:
             for position, document_id in enumerate(ids, 1):
                 pipeline.add_item(position, document_id, document_id, MAX_ID_BYTES)
                 if position % SLICE_LINES == 0:
                     await pipeline.send_full_chunks()
-
-    async def delete_cases(self, write: WriteRequest, case_ids: list[str], except_ids: Sequence[str]) -> None:
-        """The documents of a case are spread over all shards."""
-        requests = [
-            DeleteCasesRequest(shard, write.derive_key(shard, CASE_CHUNK_NUMBER), case_ids, [])
-            for shard in range(self._shard_count)
-        ]
-        for position, document_id in enumerate(except_ids, 1):
-            requests[compute_shard(document_id, self._shard_count)].except_ids.append(document_id)
-            if position % SLICE_LINES == 0:
-                await asyncio.sleep(0)
-        timeout_s = BULK_WRITE_TIMEOUT_S + self._delete_timeout_s
-        calls = (self._call_leader(request.shard, DELETE_CASES, request, timeout_s) for request in requests)
-        for result in await asyncio.gather(*calls, return_exceptions=True):
-            if isinstance(result, BaseException):
-                raise result
 
     async def _load_lines(
         self,

@@ -1,5 +1,6 @@
 """The ids and cases of one load. A temporary database holds them, because 30 million exceed memory."""
 
+import json
 import sqlite3
 from collections.abc import Iterator
 from itertools import groupby
@@ -8,16 +9,12 @@ from operator import itemgetter
 _SCHEMA = """
 PRAGMA journal_mode = OFF;
 PRAGMA cache_size = -32768;
-CREATE TABLE rows (id TEXT NOT NULL, case_id TEXT, chunk_count INTEGER NOT NULL);
+CREATE TABLE rows (id TEXT NOT NULL, case_id TEXT);
 CREATE TABLE row_numbers (case_id TEXT PRIMARY KEY, number INTEGER NOT NULL) WITHOUT ROWID;
 CREATE TABLE excluded_cases (case_id TEXT PRIMARY KEY) WITHOUT ROWID;
+CREATE TABLE file_ids (id TEXT PRIMARY KEY, path TEXT NOT NULL) WITHOUT ROWID;
 """
 _INSERT_BATCH_ROWS = 1_000
-
-
-def get_chunk_id(row_id: str, index: int) -> str:
-    """The first chunk keeps the row's id, so references to it stay valid when the text grows."""
-    return f"{row_id}#{index + 1}" if index else row_id
 
 
 class Inventory:
@@ -25,7 +22,7 @@ class Inventory:
 
     def __init__(self) -> None:
         self.has_unattributed_rejection = False
-        self._pending_rows: list[tuple[str, str | None, int]] = []
+        self._pending_rows: list[tuple[str, str | None]] = []
         # SQLite keeps a database without a name in an unlinked temporary file.
         self._database = sqlite3.connect("")
         self._database.executescript(_SCHEMA)
@@ -39,14 +36,23 @@ class Inventory:
                        ON CONFLICT DO UPDATE SET number = number + 1 RETURNING number"""
         return int(self._database.execute(statement, [case_id]).fetchone()[0])
 
-    def add_row(self, row_id: str, case_id: str | None, chunk_count: int) -> None:
-        self._pending_rows.append((row_id, case_id, chunk_count))
+    def claim_file_id(self, row_id: str, path: str) -> str:
+        """Return the path of the first file that has claimed `row_id`."""
+        statement = "INSERT INTO file_ids VALUES (?, ?) ON CONFLICT DO UPDATE SET path = path RETURNING path"
+        return str(self._database.execute(statement, [row_id, path]).fetchone()[0])
+
+    def add_row(self, row_id: str, case_id: str | None) -> None:
+        self._pending_rows.append((row_id, case_id))
         if len(self._pending_rows) == _INSERT_BATCH_ROWS:
             self._flush_rows()
 
     def exclude_case(self, case_id: str) -> None:
-        """Keep the old chunks of a case: one of them may be the only copy of a rejected row."""
+        """Keep the other documents of a case: one of them may be the only copy of a rejected row."""
         self._database.execute("INSERT OR IGNORE INTO excluded_cases VALUES (?)", [case_id])
+
+    def select_excluded_cases(self, case_ids: set[str]) -> set[str]:
+        statement = "SELECT value FROM json_each(?) WHERE value IN excluded_cases"
+        return {row[0] for row in self._database.execute(statement, [json.dumps(list(case_ids))])}
 
     def count_duplicate_rows(self) -> int:
         return self._query_count(
@@ -54,28 +60,27 @@ class Inventory:
         )
 
     def count_incomplete_cases(self) -> int:
-        """Count the cases that have saved rows and keep their old chunks."""
+        """Count the cases that have saved rows and keep their other documents."""
         condition = "1" if self.has_unattributed_rejection else "case_id IN excluded_cases"
         return self._query_count(f"SELECT count(DISTINCT case_id) FROM rows WHERE {condition}")
 
     def list_complete_cases(self) -> Iterator[tuple[str, list[str]]]:
-        """Yield each case without a rejected row, and its document ids. Of equal ids the last wins."""
+        """Yield each case without a rejected row, and the ids of its rows."""
         if self.has_unattributed_rejection:
             return
         self._flush_rows()
-        # With max(), SQLite takes the other columns from the row that holds the maximum.
         rows = self._database.execute(
-            """SELECT case_id, id, chunk_count, max(rowid) FROM rows
+            """SELECT case_id, id FROM rows
                WHERE case_id IS NOT NULL AND case_id NOT IN excluded_cases
                GROUP BY case_id, id ORDER BY case_id, id"""
         )
         for case_id, case_rows in groupby(rows, itemgetter(0)):
-            yield case_id, [get_chunk_id(row[1], index) for row in case_rows for index in range(row[2])]
+            yield case_id, [row[1] for row in case_rows]
 
     def _query_count(self, statement: str) -> int:
         self._flush_rows()
         return int(self._database.execute(statement).fetchone()[0])
 
     def _flush_rows(self) -> None:
-        self._database.executemany("INSERT INTO rows VALUES (?, ?, ?)", self._pending_rows)
+        self._database.executemany("INSERT INTO rows VALUES (?, ?)", self._pending_rows)
         self._pending_rows.clear()

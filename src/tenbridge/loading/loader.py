@@ -1,4 +1,4 @@
-"""Sends rows in concurrent batches, then removes the chunks that the loaded cases no longer have."""
+"""Sends rows in concurrent batches and, on request, deletes the other documents of their cases."""
 
 import hashlib
 from collections import deque
@@ -11,12 +11,16 @@ from pathlib import Path
 
 from tenbridge.client import Client
 from tenbridge.loading.checkpoints import Checkpoints
+from tenbridge.loading.derived_ids import DerivedIdResolver, MappedRow
 from tenbridge.loading.documents import Item
 from tenbridge.loading.inventory import Inventory
 from tenbridge.loading.mapping import RowMapper
 from tenbridge.loading.options import LoadOptions
+from tenbridge.loading.row_writer import write_rows
 from tenbridge.loading.rows import Rejection, Row, UnreadableRow
+from tenbridge.loading.stored_rows import StoredRows
 from tenbridge.protocol.api import BulkResponse
+from tenbridge.protocol.chunk_ids import get_parent_id, remove_leading_zeros
 
 # Below the SDK's own target, so that a batch is usually one request.
 BATCH_BYTES = 3 * 1024 * 1024
@@ -25,25 +29,39 @@ CASE_BATCH_IDS = 5_000
 
 @dataclass
 class LoadSummary:
-    """`acknowledged` includes `resumed_count`, the items that an interrupted run had saved."""
+    """`acknowledged` includes `resumed_count`, the items that an interrupted run had saved.
+
+    `deleted_count` counts the documents of replaced cases that the input lacks.
+    """
 
     acknowledged: int = 0
     resumed_count: int = 0
     rejected_count: int = 0
     duplicate_count: int = 0
     replaced_case_count: int = 0
+    deleted_count: int = 0
     incomplete_case_count: int = 0
 
 
 @dataclass
 class _Batch:
-    """A rejection is paired with the number of items before it, to report all errors in input order."""
+    """A rejection is paired with the number of rows before it, to report all errors in input order."""
 
     number: int
     digest: bytes = b""
-    items: list[Item] = field(default_factory=list)
+    rows: list[list[Item]] = field(default_factory=list)
     rejections: list[tuple[int, Rejection]] = field(default_factory=list)
     ids: set[str] = field(default_factory=set)
+    parent_ids: set[str | None] = field(default_factory=set)
+
+    def add_row(self, items: list[Item]) -> None:
+        self.rows.append(items)
+        self.ids.add(remove_leading_zeros(items[0].id))
+        self.parent_ids.add(get_parent_id(items[0].id))
+
+    def conflicts_with(self, other: "_Batch") -> bool:
+        """Return whether both batches may write one id, as that of a row or of a chunk."""
+        return bool(self.ids & other.ids or self.ids & other.parent_ids or self.parent_ids & other.ids)
 
 
 class Loader:
@@ -66,7 +84,7 @@ class Loader:
     def load_rows(
         self, rows: Iterable[Row | UnreadableRow], checkpoint_path: Path | None = None, resume: bool = False
     ) -> LoadSummary:
-        """Nothing is removed before all input is saved, so an interruption never leaves a case empty."""
+        """Cases are replaced after all input is saved, so an interruption never leaves a case empty."""
         is_finished = False
         # Unlike an executor, this pool does not delay Ctrl-C until the requests in flight have ended.
         with closing(self._inventory), ThreadPool(self._options.concurrency) as pool:
@@ -74,42 +92,34 @@ class Loader:
             try:
                 self._send_batches(self._create_batches(rows), pool, checkpoints, resume)
                 self.summary.duplicate_count = self._inventory.count_duplicate_rows()
-                if not self._options.append:
-                    self._remove_old_chunks(pool)
+                if self._options.replace_cases:
+                    self._replace_cases(pool)
                 is_finished = True
             finally:
                 checkpoints.close(is_finished=is_finished)
         return self.summary
 
     def _create_batches(self, rows: Iterable[Row | UnreadableRow]) -> Iterator[_Batch]:
-        mapper = RowMapper(self._options, self._inventory)
+        resolver = DerivedIdResolver(self._client, self._inventory, replace_cases=self._options.replace_cases)
+        mapped_rows = map(RowMapper(self._options, self._inventory).map_row, rows)
         input_hash = hashlib.sha256()
-        batch, size = _Batch(0), 0
-        for row in rows:
-            result = mapper.map_row(row)
-            for entry in [result] if isinstance(result, Rejection) else result:
-                if isinstance(entry, Rejection):
-                    batch.rejections.append((len(batch.items), entry))
-                else:
-                    batch.items.append(entry)
-                    batch.ids.add(entry.id)
-                    input_hash.update(entry.content)
-                    size += len(entry.content)
-                if (
-                    size >= BATCH_BYTES
-                    or len(batch.items) + len(batch.rejections) == self._options.batch_size
-                ):
-                    batch.digest = input_hash.digest()
-                    yield batch
-                    batch, size = _Batch(batch.number + 1), 0
-        batch.digest = input_hash.digest()
-        yield batch
+        for number, group in enumerate(_group_rows(mapped_rows, self._options.batch_size)):
+            batch = _Batch(number)
+            for row in resolver.resolve_ids(group):
+                if isinstance(row, Rejection):
+                    batch.rejections.append((len(batch.rows), row))
+                    continue
+                batch.add_row(row)
+                if not self._options.training_pairs:
+                    self._inventory.add_row(row[0].id, row[0].case_id)
+                for item in row:
+                    input_hash.update(item.content)
+            batch.digest = input_hash.digest()
+            yield batch
 
     def _send_batches(
         self, batches: Iterator[_Batch], pool: ThreadPool, checkpoints: Checkpoints, resume: bool
     ) -> None:
-        client = self._client
-        put_lines = client.put_training_pairs if self._options.training_pairs else client.put_documents
         in_flight: deque[tuple[_Batch, AsyncResult[BulkResponse]]] = deque()
 
         def finish_oldest_batch() -> None:
@@ -131,21 +141,25 @@ class Loader:
             while in_flight and (
                 len(in_flight) == self._options.concurrency
                 or in_flight[0][1].ready()
-                or not all(batch.ids.isdisjoint(other.ids) for other, _ in in_flight)
+                or any(batch.conflicts_with(other) for other, _ in in_flight)
             ):
                 finish_oldest_batch()
-            in_flight.append((batch, pool.apply_async(put_lines, [[item.content for item in batch.items]])))
+            in_flight.append((batch, pool.apply_async(self._save_rows, [batch.rows])))
         while in_flight:
             finish_oldest_batch()
+
+    def _save_rows(self, rows: list[list[Item]]) -> BulkResponse:
+        if self._options.dry_run:
+            return BulkResponse(sum(map(len, rows)), [])
+        if self._options.training_pairs:
+            return self._client.put_training_pairs([items[0].content for items in rows])
+        return write_rows(self._client, rows)
 
     def _count_batch(self, batch: _Batch, response: BulkResponse) -> None:
         rejections = batch.rejections
         for error in response.errors:
-            item = batch.items[error.line - 1]
-            if item.case_id is not None:
-                self._inventory.exclude_case(item.case_id)
-            hint = "; --chunk-size splits long text" if " text has " in f" {error.detail}" else ""
-            rejection = Rejection(item.file, item.line, item.id, error.code, error.detail + hint)
+            item = batch.rows[error.line - 1][0]
+            rejection = Rejection(item.file, item.line, item.id, error.code, error.detail)
             rejections.append((error.line - 1, rejection))
         for _, rejection in sorted(rejections, key=itemgetter(0)):
             self._on_rejection(rejection)
@@ -153,17 +167,40 @@ class Loader:
         self.summary.rejected_count += len(rejections)
         self._on_progress(self.summary)
 
-    def _remove_old_chunks(self, pool: ThreadPool) -> None:
+    def _replace_cases(self, pool: ThreadPool) -> None:
         self.summary.incomplete_case_count = self._inventory.count_incomplete_cases()
         in_flight: deque[AsyncResult[int]] = deque()
-        for case_ids, document_ids in _group_cases(self._inventory.list_complete_cases()):
+        for case_ids, row_ids in _group_cases(self._inventory.list_complete_cases()):
             if len(in_flight) == self._options.concurrency:
-                self.summary.replaced_case_count += in_flight.popleft().get()
-            in_flight.append(pool.apply_async(self._delete_cases, [case_ids, document_ids]))
-        self.summary.replaced_case_count += sum(result.get() for result in in_flight)
+                self.summary.deleted_count += in_flight.popleft().get()
+            in_flight.append(pool.apply_async(self._delete_other_documents, [case_ids, row_ids]))
+            self.summary.replaced_case_count += len(case_ids)
+        self.summary.deleted_count += sum(result.get() for result in in_flight)
 
-    def _delete_cases(self, case_ids: list[str], except_ids: list[str]) -> int:
-        return self._client.delete_cases(case_ids, except_ids=except_ids).acknowledged
+    def _delete_other_documents(self, case_ids: list[str], row_ids: list[str]) -> int:
+        """Count first: a deletion that is retried would count only its remainder."""
+        stored = StoredRows(self._client)
+        stored.fetch_rows(row_ids)
+        kept_ids = {*row_ids, *(each.id for row_id in row_ids for each in stored.list_documents(row_id))}
+        document_count = self._client.delete_cases(case_ids, kept_ids, dry_run=True).document_count or 0
+        # Also without documents, because the barrier of an interrupted run may be incomplete.
+        if not self._options.dry_run:
+            self._client.delete_cases(case_ids, kept_ids)
+        return document_count
+
+
+def _group_rows(rows: Iterable[MappedRow], max_items: int) -> Iterator[list[MappedRow]]:
+    """A row is never divided, because its chunks are replaced together."""
+    group: list[MappedRow] = []
+    item_count = byte_count = 0
+    for row in rows:
+        group.append(row)
+        item_count += len(row) if isinstance(row, list) else 1
+        byte_count += sum([len(item.content) for item in row]) if isinstance(row, list) else 0
+        if item_count >= max_items or byte_count >= BATCH_BYTES:
+            yield group
+            group, item_count, byte_count = [], 0, 0
+    yield group
 
 
 def _group_cases(cases: Iterator[tuple[str, list[str]]]) -> Iterator[tuple[list[str], list[str]]]:

@@ -3,15 +3,14 @@
 import re
 import reprlib
 from collections.abc import Callable
-from decimal import Decimal
 from difflib import SequenceMatcher
 from functools import lru_cache, partial
 from typing import Any, TypeVar
 
 from tenbridge.errors import InvalidRequestError
-from tenbridge.limits import MAX_ID_BYTES
 from tenbridge.loading.dates import parse_date
 from tenbridge.loading.documents import DocumentFactory, Item, encode_line
+from tenbridge.loading.identifiers import read_case_id, read_row_id
 from tenbridge.loading.inventory import Inventory
 from tenbridge.loading.options import LoadOptions, normalize_name
 from tenbridge.loading.rows import Rejection, Row, UnreadableRow
@@ -20,8 +19,6 @@ from tenbridge.protocol.api import TrainingPairLine
 
 T = TypeVar("T")
 
-# What a spreadsheet makes of a long number, after dropping its last digits.
-_ROUNDED_NUMBER = re.compile(r"\d[.,]\d+E\+\d+")
 _MISSING_VALUES = frozenset(("", "-", "n/a", "na", "#n/a", "nan", "null"))
 _FLAG_AFFIXES = re.compile(r"^(is|has)_?|_?(flag|ind|indicator|yn)$|\W")
 # One wrong, missing or transposed letter of "private" scores at least 0.85, and "pirate" 0.77.
@@ -29,7 +26,7 @@ _MIN_NAME_SIMILARITY = 0.8
 
 
 class RowMapper:
-    """Records each row and each rejection in `inventory`."""
+    """Records each rejection in `inventory`."""
 
     def __init__(self, options: LoadOptions, inventory: Inventory) -> None:
         self._options = options
@@ -57,8 +54,8 @@ class RowMapper:
         row_id = case_id = None
         try:
             if not options.training_pairs:
-                case_id = self._read_case_id(row.values)
-            row_id = _read_identifier(row.values, options.id_name)
+                case_id = read_case_id(row, options.case_name)
+            row_id = read_row_id(row, options.id_name)
             # A rejected row takes its number too, so that the later rows keep their ids.
             if case_id is not None and not (options.id_column or "id" in row.values):
                 row_id = self._factory.derive_row_id(case_id)
@@ -71,18 +68,13 @@ class RowMapper:
             text, metadata = self._read_text(row.values), self._read_metadata(row)
             private = self._read_private_flag(row.values)
             return self._factory.create_items(row, row_id, case_id, text, metadata, private)
-        except (ValueError, TypeError, RecursionError) as error:
+        except (InvalidRequestError, ValueError, TypeError, RecursionError) as error:
             if case_id is not None and not row.defect:
                 self._inventory.exclude_case(case_id)
             elif not row.is_text_file:
                 self._inventory.has_unattributed_rejection = True
-            return Rejection(row.file, row.line, row_id, InvalidRequestError.code, row.defect or str(error))
-
-    def _read_case_id(self, values: dict[str, Any]) -> str | None:
-        case_id = _read_identifier(values, self._options.case_name)
-        if case_id is None and isinstance(metadata := values.get("metadata"), dict):
-            return _read_identifier(metadata, self._options.case_name)
-        return case_id
+            code = error.code if isinstance(error, InvalidRequestError) else InvalidRequestError.code
+            return Rejection(row.file, row.line, row_id, code, row.defect or str(error))
 
     def _read_text(self, values: dict[str, Any]) -> str:
         parts = []
@@ -150,22 +142,6 @@ def _parse_value(name: str, value: str, parse: Callable[[str], T]) -> T:
         return parse(value)
     except ValueError as error:
         raise ValueError(f"{name}={reprlib.repr(value)} {error}") from error
-
-
-def _read_identifier(values: dict[str, Any], name: str) -> str | None:
-    value = values.get(name)
-    if value is None or value == "":
-        return None
-    if type(value) is int or isinstance(value, Decimal):
-        return str(value)
-    if not isinstance(value, str):
-        raise ValueError(f"{name}={reprlib.repr(value)} must be a string or an integer")
-    if "E+" in value and _ROUNDED_NUMBER.fullmatch(value):
-        raise ValueError(f"{name}={value!r} was rounded by a spreadsheet; export that column as text")
-    # A file name may hold surrogates, for which `encode` raises a ValueError.
-    if (size := len(value.encode())) > MAX_ID_BYTES:
-        raise ValueError(f"{name} has {size} bytes, above the limit of {MAX_ID_BYTES} bytes")
-    return value
 
 
 def _require_value(value: str | None, name: str) -> str:

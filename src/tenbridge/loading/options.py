@@ -58,7 +58,8 @@ class LoadOptions:
     date_order: DateOrder | None = None
     decimal_separator: DecimalSeparator | None = None
     chunk_size: int | None = None
-    append: bool = False
+    replace_cases: bool = False
+    dry_run: bool = False
     batch_size: int = 2_000
     concurrency: int = 4
 

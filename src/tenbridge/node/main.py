@@ -14,6 +14,7 @@ from tenbridge.node.backfill import Backfill
 from tenbridge.node.backup import BackupService
 from tenbridge.node.case_deletion import CaseDeletionService
 from tenbridge.node.control import SiteControl
+from tenbridge.node.document_lookups import DocumentLookupService
 from tenbridge.node.documents import DocumentService
 from tenbridge.node.embedding import RowEmbedder
 from tenbridge.node.erasure import ErasureService
@@ -97,6 +98,7 @@ async def _run_services(
     erasure = ErasureService(network, shards, eraser, audit, directory, settings.erasure_deadline_s, tasks)
     BackupService(network, shards, DocumentService(network, shards, slots, control, tasks), tasks)
     CaseDeletionService(network, shards)
+    DocumentLookupService(network, shards)
     SearchService(network, consortium, shards, control, PolicyService(network, shards, tasks), audit)
     ForeignAccessService(network, audit)
     ShardAccessService(network, shards)

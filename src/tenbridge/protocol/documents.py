@@ -71,12 +71,16 @@ class DeleteRequest(Struct, frozen=True):
 
 
 class DeleteCasesRequest(Struct, frozen=True):
-    """Deletes the shard's documents whose `metadata.case_id` is in `case_ids`, other than `except_ids`."""
+    """Deletes the shard's documents whose `metadata.case_id` is in `case_ids`, and replies with their count.
+
+    `except_id_slices` are MessagePack arrays of ids to keep, so that no process decodes all of them at once.
+    """
 
     shard: int
     key: bytes
     case_ids: list[str]
-    except_ids: list[str]
+    except_id_slices: list[bytes]
+    dry_run: bool = False
 
 
 class AddPairsRequest(Struct, frozen=True):
@@ -101,8 +105,22 @@ class GetReply(Struct, frozen=True):
     revision: int
 
 
+class LookupRequest(Struct, frozen=True):
+    shard: int
+    ids: list[str]
+
+
+class ReadReply(Struct, frozen=True):
+    """Reading stops after `MAX_ENTRY_BYTES`."""
+
+    documents: list[Document]
+    unread_ids: list[str]
+
+
 PUT_DOCUMENTS = Method("put_documents", PutRequest, PutReply, Caller.OWN_GATEWAY, bulk=True)
 DELETE_DOCUMENTS = Method("delete_documents", DeleteRequest, Empty, Caller.OWN_GATEWAY)
-DELETE_CASES = Method("delete_cases", DeleteCasesRequest, Empty, Caller.OWN_GATEWAY, bulk=True)
+DELETE_CASES = Method("delete_cases", DeleteCasesRequest, int, Caller.OWN_GATEWAY, bulk=True)
 ADD_TRAINING_PAIRS = Method("add_pairs", AddPairsRequest, AddPairsReply, Caller.OWN_GATEWAY, bulk=True)
+FIND_CHUNK_IDS = Method("find_chunk_ids", LookupRequest, list[str], Caller.OWN_GATEWAY, bulk=True)
+READ_DOCUMENTS = Method("read_documents", LookupRequest, ReadReply, Caller.OWN_GATEWAY, bulk=True)
 GET_DOCUMENT = Method("get_document", GetRequest, GetReply, Caller.OWN_GATEWAY)

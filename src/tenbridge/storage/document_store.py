@@ -193,6 +193,11 @@ class DocumentStore:
     def find_row(self, document_id: str) -> int | None:
         return self._find_row(document_id.encode())
 
+    def find_rows(self, ids: Sequence[str]) -> dict[str, int]:
+        """Return the row of each live document among `ids`."""
+        rows = self._table.find_live_rows([document_id.encode() for document_id in ids])
+        return {document_id: row for document_id, row in zip(ids, rows, strict=True) if row is not None}
+
     def find_private_ids(self, ids: list[bytes]) -> set[bytes]:
         """Return those of `ids` whose live document is private."""
         if self.shared_rows is self.rows:

@@ -33,6 +33,10 @@ class RowSnapshot:
         bits = np.unpackbits(self.liveness[start >> 3 : (stop + 7) >> 3], bitorder="little")
         return np.flatnonzero(bits[start & 7 :][: max(stop - start, 0)]) + start
 
+    def get_live_mask(self, rows: NDArray[np.int64]) -> NDArray[np.bool_]:
+        """All `rows` must be below `row_count`."""
+        return np.asarray(self.liveness[rows >> 3] >> (rows & 7) & 1, np.bool_)
+
     def get_id(self, row: int) -> bytes:
         return self.id_bytes[self.id_offsets[row] : self.id_offsets[row + 1]].tobytes()
 

@@ -1,0 +1,62 @@
+"""Reads ids and case ids as databases, spreadsheets and data frames write them."""
+
+import re
+import reprlib
+from decimal import Decimal
+
+from tenbridge.limits import MAX_ID_BYTES
+from tenbridge.loading.rows import Row
+
+# What a spreadsheet makes of a long number, after dropping its last digits.
+_ROUNDED_NUMBER = re.compile(r"-?\d([.,]\d+)?[Ee]\+\d+")
+_ZERO_FRACTION = re.compile(r"(-?\d+)\.0+")
+_NULL_IDS = frozenset(("", "null", "(null)", "<null>", "[null]", "\\n", "n/a", "#n/a", "<na>", "nan"))
+# These may be real ids, but as a case id they would join unrelated rows.
+_NULL_CASE_IDS = _NULL_IDS | {"-", "na", "none", "nil"}
+_MAX_EXACT_FLOAT = 2**53
+
+
+def read_row_id(row: Row, name: str) -> str | None:
+    if row.is_text_file:
+        return _check_size(name, row.values[name])
+    row_id = _format_identifier(name, row.values.get(name))
+    return None if row_id.strip().lower() in _NULL_IDS else row_id
+
+
+def read_case_id(row: Row, name: str) -> str | None:
+    """A data frame writes the case 81 as `81.0` if another row has no case."""
+    case_id = _format_identifier(name, get_case_value(row, name))
+    if match := _ZERO_FRACTION.fullmatch(case_id):
+        return match[1]
+    return None if case_id.strip().lower() in _NULL_CASE_IDS else case_id
+
+
+def get_case_value(row: Row, name: str) -> object:
+    value = row.values.get(name)
+    if value in (None, "") and isinstance(metadata := row.values.get("metadata"), dict):
+        return metadata.get(name)
+    return value
+
+
+def _format_identifier(name: str, value: object) -> str:
+    if value is None:
+        return ""
+    if isinstance(value, Decimal):
+        whole, _, fraction = format(value, "f").partition(".")
+        return f"{whole}.{fraction.rstrip('0')}".removesuffix(".")
+    if type(value) is int or (type(value) is float and value.is_integer() and abs(value) < _MAX_EXACT_FLOAT):
+        return str(int(value))
+    if not isinstance(value, str):
+        raise ValueError(f"{name}={reprlib.repr(value)} must be a string or an integer")
+    if _ROUNDED_NUMBER.fullmatch(value):
+        raise ValueError(
+            f"{name}={reprlib.repr(value)} was rounded by a spreadsheet; export that column as text"
+        )
+    return _check_size(name, value)
+
+
+def _check_size(name: str, value: str) -> str:
+    # A file name may hold surrogates, for which `encode` raises a ValueError.
+    if (size := len(value.encode())) > MAX_ID_BYTES:
+        raise ValueError(f"{name} has {size} bytes, above the limit of {MAX_ID_BYTES} bytes")
+    return value
