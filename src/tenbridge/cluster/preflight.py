@@ -19,6 +19,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives import serialization
 from msgspec import Struct
 
+from tenbridge.cluster.services import is_writable_in_unit
 from tenbridge.config import (
     OPERATOR,
     CoordinatorConfig,
@@ -66,6 +67,7 @@ def run_checks(config_file: Path, *, contact_peers: bool) -> list[CheckResult]:
 
 class Preflight:
     def __init__(self, config_file: Path) -> None:
+        self._kit = config_file.parent
         self._config = _load_process_config(config_file)
         self._consortium = load_consortium(self._config)
         self._trust_store = TrustStore(self._consortium)
@@ -76,6 +78,8 @@ class Preflight:
         yield "validity", self._check_validity
         yield "private key", self._check_private_key
         yield "data directory", partial(_check_data_directory, config.data_directory)
+        if not isinstance(config, CoordinatorConfig) and config.audit.directory is not None:
+            yield "audit directory", partial(self._check_audit_directory, config.audit.directory)
         if not isinstance(config, GatewayConfig):
             yield "listen address", partial(_check_listen_address, config.listen_address)
         if not isinstance(config, NodeConfig):
@@ -88,6 +92,13 @@ class Preflight:
         if contact_peers and isinstance(config, CoordinatorConfig) and config.etcd is not None:
             for url in config.etcd.urls:
                 yield f"etcd {url}", partial(_check_etcd_member, config.etcd, url)
+
+    def _check_audit_directory(self, directory: Path) -> Outcome:
+        if not is_writable_in_unit(self._kit, self._config.name, directory):
+            return "failed", f"{directory} is not in the unit's ReadWritePaths; run `provision site` again"
+        if not (directory.exists() or is_writable_in_unit(self._kit, self._config.name, directory.parent)):
+            return "failed", f"{directory} does not exist, and the unit does not permit its creation"
+        return _check_data_directory(directory)
 
     def _list_members(self) -> Iterator[tuple[Identity, str]]:
         for coordinator in self._consortium.coordinators:

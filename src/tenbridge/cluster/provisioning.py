@@ -31,7 +31,7 @@ from tenbridge.cluster.organisation import (
     OrganisationDirectory,
 )
 from tenbridge.cluster.placement import place_shards
-from tenbridge.cluster.services import create_unit_file
+from tenbridge.cluster.services import write_unit_file
 from tenbridge.config import (
     ALL_ROLES,
     OPERATOR,
@@ -87,9 +87,8 @@ def provision_site(
                 **common, site=site.name, https_address=address, tokens=tokens, pseudonym_key=pseudonym_key
             )
         )
-        directory.ensure_kit(
-            site, process, {CONFIG_FILE: encode_config(config), **create_unit_file(site, process)}
-        )
+        directory.ensure_kit(site, process, {CONFIG_FILE: encode_config(config)})
+        write_unit_file(site, process, directory.kits_directory)
     for node in site.nodes:
         _write_training_fields(site, directory.kits_directory / node.name / CONFIG_FILE)
     directory.write_entry(entry)
@@ -121,7 +120,8 @@ def provision_operator(
         key_file=Path(KEY_FILE),
     )
     for member in operator.etcd:
-        directory.ensure_kit(operator, member, create_unit_file(operator, member))
+        directory.ensure_kit(operator, member, {})
+        write_unit_file(operator, member, directory.kits_directory)
     for coordinator in operator.coordinators:
         config = CoordinatorConfig(
             **_get_common_fields(operator, coordinator, consortium_file),
@@ -135,7 +135,8 @@ def provision_operator(
             CONFIG_FILE: encode_config(config),
             SIGNING_KEY_FILE: directory.signing_key_file.read_bytes(),
         }
-        directory.ensure_kit(operator, coordinator, files | create_unit_file(operator, coordinator))
+        directory.ensure_kit(operator, coordinator, files)
+        write_unit_file(operator, coordinator, directory.kits_directory)
     directory.write_entry(entry)
     return entry
 

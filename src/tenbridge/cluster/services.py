@@ -1,6 +1,10 @@
 """Command lines and systemd units of the processes."""
 
+import os
+import re
+import shlex
 from collections.abc import Sequence
+from pathlib import Path
 
 from tenbridge.cluster.descriptions import (
     EtcdDescription,
@@ -9,6 +13,8 @@ from tenbridge.cluster.descriptions import (
     ProcessDescription,
 )
 from tenbridge.cluster.organisation import CA_FILE, CERTIFICATE_FILE, CONFIG_FILE, KEY_FILE
+from tenbridge.config import GatewayConfig, NodeConfig, SiteProcessConfig, load_config
+from tenbridge.files import write_atomically
 
 # Each process is one event loop with its own threads. BLAS thread pools would only compete with them.
 # Fixed malloc thresholds return the buffers of a model transfer or a build to the system afterwards.
@@ -21,7 +27,10 @@ PROCESS_ENVIRONMENT = {
 }
 OPEN_FILE_LIMIT = 65_536
 
+_UNIT_FILE = "tenbridge-{name}.service"
+
 # PrivateDevices and ProtectClock are not set, because they would hide a GPU from the transformer.
+# The default OOMPolicy would stop the process when the kernel kills only its worker or encoder.
 _UNIT_TEMPLATE = """\
 [Unit]
 Description=Tenbridge {role} {name}
@@ -36,6 +45,7 @@ ExecStart={command}
 RestartSec=2
 TimeoutStopSec=30
 KillMode=mixed
+OOMPolicy=continue
 LimitNOFILE={open_file_limit}
 LimitNICE=+0
 UMask=0077
@@ -49,7 +59,7 @@ ProtectKernelLogs=true
 ProtectKernelModules=true
 ProtectKernelTunables=true
 ProtectSystem=strict
-ReadWritePaths={data_directory}
+ReadWritePaths={writable_paths}
 RestrictAddressFamilies=AF_INET AF_INET6 AF_NETLINK AF_UNIX
 RestrictNamespaces=true
 RestrictSUIDSGID=true
@@ -85,8 +95,23 @@ def build_etcd_command(operator: OperatorDescription, member: EtcdDescription) -
     return ["etcd", *(f"--{name}={value}" for name, value in options.items())]
 
 
-def create_unit_file(organisation: OrganisationDescription, process: ProcessDescription) -> dict[str, bytes]:
-    """Return the name and content of the systemd unit that runs `process`."""
+def write_unit_file(
+    organisation: OrganisationDescription, process: ProcessDescription, kits_directory: Path
+) -> None:
+    """Create or replace the systemd unit in the kit of `process`, following the kit's configuration."""
+    kit = kits_directory / process.name
+    writable_paths = [organisation.data_directory]
+    if process.role in ("node", "gateway"):
+        config: SiteProcessConfig = load_config(
+            kit / CONFIG_FILE, NodeConfig if process.role == "node" else GatewayConfig
+        )
+        if (audit_directory := config.audit.directory) is not None:
+            # A relative path was resolved against this copy of the kit, not the host's.
+            if audit_directory.is_relative_to(kit.absolute()):
+                audit_directory = audit_directory.relative_to(kit.absolute())
+            host_path = Path(os.path.normpath(organisation.kit_directory / process.name / audit_directory))
+            if not host_path.is_relative_to(organisation.data_directory):
+                writable_paths.append(host_path)
     if isinstance(organisation, OperatorDescription) and isinstance(process, EtcdDescription):
         command, reload_line = build_etcd_command(organisation, process), ""
     else:
@@ -101,9 +126,16 @@ def create_unit_file(organisation: OrganisationDescription, process: ProcessDesc
         command=_quote_words(command).replace("$", "$$"),
         reload_line=reload_line,
         open_file_limit=OPEN_FILE_LIMIT,
-        data_directory=_quote_words([str(organisation.data_directory)]),
+        writable_paths=_quote_words(list(map(str, writable_paths))),
     )
-    return {f"tenbridge-{process.name}.service": unit.encode()}
+    write_atomically(kit / _UNIT_FILE.format(name=process.name), unit.encode())
+
+
+def is_writable_in_unit(kit: Path, name: str, directory: Path) -> bool:
+    """Return whether the unit in `kit` lets the process `name` write to `directory`."""
+    unit = (kit / _UNIT_FILE.format(name=name)).read_text()
+    words = " ".join(re.findall(r"^ReadWritePaths=(.*)$", unit, re.MULTILINE)).replace("%%", "%")
+    return any(directory.resolve().is_relative_to(Path(word).resolve()) for word in shlex.split(words))
 
 
 def _quote_words(words: Sequence[str]) -> str:
