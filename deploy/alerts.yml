@@ -5,13 +5,23 @@ groups:
     rules:
       - alert: SearchesFailing
         expr: >-
-          sum(rate(tenbridge_search_errors_total{code!~"overloaded|invalid_request|limit_exceeded|request_too_large"}[5m]))
+          sum(rate(tenbridge_search_errors_total{code!~"overloaded|invalid_request|limit_exceeded|request_too_large|unauthenticated|permission_denied"}[5m]))
           > 0.01 * (sum(rate(tenbridge_search_latency_seconds_count[5m])) + sum(rate(tenbridge_search_errors_total[5m])))
         for: 5m
         labels: {severity: critical}
         annotations:
           summary: "More than 1% of searches fail"
           runbook: docs/runbook.md#searchesfailing
+
+      - alert: SearchTokensRefused
+        expr: >-
+          sum(rate(tenbridge_search_errors_total{code=~"unauthenticated|permission_denied"}[5m]))
+          > 0.1 * (sum(rate(tenbridge_search_latency_seconds_count[5m])) + sum(rate(tenbridge_search_errors_total[5m])))
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "More than 10% of searches are refused for their token"
+          runbook: docs/runbook.md#searchtokensrefused
 
       - alert: SearchesShed
         expr: >-
@@ -125,7 +135,7 @@ groups:
 
       - alert: DiskSpaceLow
         expr: >-
-          min by (process) (tenbridge_disk_free_bytes / tenbridge_disk_size_bytes) < 0.15
+          min by (process) (tenbridge_disk_free_bytes / clamp_min(tenbridge_disk_size_bytes, 1)) < 0.15
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -190,7 +200,8 @@ groups:
 
       - alert: RoundFailed
         expr: >-
-          max(delta(tenbridge_coordinator_rounds_total{state="failed"}[1h])) > 0
+          max(tenbridge_coordinator_rounds_total{state="failed"})
+          > min(min_over_time(tenbridge_coordinator_rounds_total{state="failed"}[1h]))
         for: 1m
         labels: {severity: warning}
         annotations:

@@ -132,6 +132,35 @@ def test_rules_and_dashboard_queries_are_valid(tmp_path):
             {'coordinator_rounds_total{state="failed"}': "3x90"},
             {'coordinator_rounds_total{state="failed"}': "3x60 4x30"},
         ),
+        (
+            "RoundFailed",
+            {
+                'coordinator_rounds_total{state="failed",instance="0"}': "3x60 stale",
+                'coordinator_rounds_total{state="failed",instance="1"}': "_x62 3x30",
+            },
+            {
+                'coordinator_rounds_total{state="failed",instance="0"}': "3x60 stale",
+                'coordinator_rounds_total{state="failed",instance="1"}': "_x62 4x30",
+            },
+        ),
+        (
+            "DiskSpaceLow",
+            {"disk_free_bytes": "20x90", "disk_size_bytes": "100x90"},
+            {"disk_free_bytes": "0x90", "disk_size_bytes": "0x90"},
+        ),
+        (
+            "SearchesFailing",
+            {"search_latency_seconds_count": "0x90", 'search_errors_total{code="unauthenticated"}': "0+1x90"},
+            {"search_latency_seconds_count": "0x90", 'search_errors_total{code="unavailable"}': "0+1x90"},
+        ),
+        (
+            "SearchTokensRefused",
+            {
+                "search_latency_seconds_count": "0+99x90",
+                'search_errors_total{code="unauthenticated"}': "0+1x90",
+            },
+            {"search_latency_seconds_count": "0x90", 'search_errors_total{code="unauthenticated"}': "0+1x90"},
+        ),
     ],
 )
 def test_alert_fires_for_the_fault_only(tmp_path, alert, healthy_series, faulty_series):
