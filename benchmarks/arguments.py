@@ -99,6 +99,7 @@ def create_parser() -> argparse.ArgumentParser:
     group.add_argument("--migration-timeout", dest="migration_timeout_s", type=parse_positive)
     group.add_argument("--load-processes", dest="load_process_count", type=parse_count)
     group.add_argument("--samples", dest="sample_count", type=parse_count, help="queries checked for recall")
+    group.add_argument("--trace-share", type=parse_positive, help="traced to attribute the slowest 1%%")
 
     group = parser.add_argument_group("scenarios")
     group.add_argument("--kill-sites", dest="killed_site_count", type=parse_count, help="one node in each")

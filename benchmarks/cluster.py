@@ -63,6 +63,8 @@ class LocalCluster:
         self._up_arguments = up_arguments
         # Copied now, so that the driver's own thread limits do not reach the servers.
         self._environment = dict(os.environ)
+        module_paths = [str(Path(__file__).with_name("stalls")), os.environ.get("PYTHONPATH")]
+        self._environment["PYTHONPATH"] = os.pathsep.join(filter(None, module_paths))
 
     def read_settings(self) -> dict[str, str]:
         """The settings that `start` was ever given. The cluster keeps them across restarts."""

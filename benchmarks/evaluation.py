@@ -8,6 +8,7 @@ import numpy as np
 from benchmarks.accuracy import AccuracyChecker
 from benchmarks.analysis import analyze_searches
 from benchmarks.api import ClusterApi
+from benchmarks.attribution import attribute_slowest_searches
 from benchmarks.corpus import get_corpus
 from benchmarks.ground_truth import (
     REQUEST_FILE_NAME,
@@ -21,7 +22,7 @@ from benchmarks.ground_truth import (
 from benchmarks.history import read_history
 from benchmarks.measurement import WINDOW_FILE_NAME, Window
 from benchmarks.parallel import create_process_pool
-from benchmarks.records import WriteRecord, read_records
+from benchmarks.records import SearchRecord, WriteRecord, read_records
 from benchmarks.report import REPORT_FILE_NAME, Report, create_report
 from benchmarks.resources import sum_usage
 
@@ -63,6 +64,9 @@ class Evaluation:
         if usage_paths := list(directory.glob("usage-*")):
             window.resources = sum_usage(usage_paths, window.start_time, window.duration_s)
         report = create_report(window, self._analysis, accuracy, writes)
+        if window.options.trace_share:
+            searches = read_records(directory.glob("searches-*"), SearchRecord)
+            report = msgspec.structs.replace(report, slowest_causes=attribute_slowest_searches(searches))
         (directory / REPORT_FILE_NAME).write_bytes(msgspec.json.format(msgspec.json.encode(report)))
         if not report.violation_counts:
             for pattern in ("searches-*", "model-*", "truth-*"):

@@ -177,7 +177,8 @@ class LoadGenerator:
             callback(record)
 
         gateway = next(self._rotations[site])
-        body = b'{"query":"%b","k":%d}' % (query.text.encode(), query.k)
+        trace = b',"trace":true' if random.random() < self._plan.options.trace_share else b""
+        body = b'{"query":"%b","k":%d%b}' % (query.text.encode(), query.k, trace)
         message = format_request("POST", "/v1/search", gateway.headers["analyst"], body)
         self._outstanding_count += 1
         send_time = self._read_clock()

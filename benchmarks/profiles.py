@@ -67,6 +67,7 @@ class RunOptions(Struct, frozen=True, kw_only=True):
     migration_timeout_s: float = 19_800
     load_process_count: int | None = None
     sample_count: int = 600
+    trace_share: float = 0
     scenario_start_s: float = 10
     killed_site_count: int = 0
     overload_duration_s: float = 0

@@ -2,7 +2,6 @@
 
 import argparse
 import itertools
-import math
 import subprocess
 import sys
 import tomllib
@@ -52,20 +51,22 @@ def describe_organisations(
     coordinator_count: int = _COORDINATOR_COUNT,
     nodes_per_site: int | None = None,
 ) -> dict[str, Description]:
-    """Give each node a host, largest site first, and the next hosts to the operator.
+    """Give each node a host, largest site first, then the operator, and then the busiest gateways.
 
-    A site's gateways share the hosts of its nodes. They use the first node's host last, because that node
-    receives most searches. A single coordinator has no etcd.
+    A gateway with up to `max_gateway_share` of the queries runs on its site's last node's host. A single
+    coordinator has no etcd.
     """
     node_counts = [nodes_per_site or count_nodes(size, max_node_documents) for size in dataset.site_sizes]
-    if len(hosts) < (required_count := sum(node_counts) + coordinator_count):
+    origin_shares = compute_zipf_weights(dataset.site_count)
+    gateway_start = sum(node_counts) + coordinator_count
+    if len(hosts) < (required_count := gateway_start + sum(origin_shares > max_gateway_share)):
         raise BenchmarkError(f"the layout needs {required_count} hosts, got {len(hosts)}")
-    free_hosts = iter(hosts)
+    free_hosts, free_gateway_hosts = iter(hosts), iter(hosts[gateway_start:])
     descriptions: dict[str, Description] = {}
-    for number, origin_share in enumerate(compute_zipf_weights(dataset.site_count)):
+    for number, origin_share in enumerate(origin_shares):
         name = f"site-{number:02d}"
         site_hosts = list(itertools.islice(free_hosts, node_counts[number]))
-        gateway_hosts = (site_hosts[1:] + site_hosts[:1])[: math.ceil(origin_share / max_gateway_share)]
+        gateway_hosts = [next(free_gateway_hosts) if origin_share > max_gateway_share else site_hosts[-1]]
         descriptions[name] = {
             "name": name,
             "nodes": _describe_processes(f"{name}-node", site_hosts, address=_NODE_PORT),
@@ -146,7 +147,7 @@ def main() -> None:
     parser.add_argument("--directory", type=Path, required=True, help="gets kits, cluster.json and hosts.tsv")
     parser.add_argument("--max-node-documents", type=parse_count, default=15_000_000)
     parser.add_argument("--nodes-per-site", type=parse_count, help="instead of --max-node-documents")
-    parser.add_argument("--max-gateway-share", type=parse_positive, default=0.05, help="of all queries")
+    parser.add_argument("--max-gateway-share", type=parse_positive, default=0.03, help="of all queries")
     parser.add_argument("--coordinators", type=int, choices=(1, 3), default=_COORDINATOR_COUNT)
     parser.add_argument("--kit-directory", help="on the hosts")
     parser.add_argument("--data-directory", help="on the hosts")

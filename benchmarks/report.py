@@ -10,7 +10,7 @@ from benchmarks.accuracy import Accuracy, compute_mean
 from benchmarks.analysis import Analysis
 from benchmarks.latency import LatencySeries, Overload, Percentiles, compute_percentiles
 from benchmarks.measurement import Window
-from benchmarks.profiles import PROFILES
+from benchmarks.profiles import PROFILES, STALL_FRACTION
 from benchmarks.promises import check_searchability
 from benchmarks.records import NEVER, WriteRecord
 
@@ -48,6 +48,7 @@ class Report(Struct, kw_only=True):
     max_score_error: float
     ndcg_at_10: dict[str, float | None]
     hedge_extra_load: dict[str, float]
+    slowest_causes: dict[str, float] = {}
     cpu_ms_per_query: dict[str, float]
     index_bytes_per_document_replica: float | None
     window: Window
@@ -137,8 +138,8 @@ def _find_deviations(window: Window) -> Iterator[str]:
         yield "no migration"
     if options.stalls != "both":
         yield f"stalls={options.stalls}"
-    elif "tenbridge_injected_stalls_total" not in window.counters:
-        yield "the nodes report no delayed requests"
+    elif _compute_hedge_load(window.counters).get("shard_scans", 0) < STALL_FRACTION / 2:
+        yield "the nodes hedged too few scans for the delayed requests"
     if options.killed_site_count or options.overload_duration_s:
         yield "fault scenario"
     if all(window.dataset.site_sizes != profile.dataset.site_sizes for profile in PROFILES.values()):

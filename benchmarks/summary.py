@@ -30,6 +30,7 @@ def format_report(report: Report) -> str:
         "worst 10 s": _format_latency(worst_window),
         "around cutover": _format_latency(report.cutover_latency),
         "misses": _format_values(report.miss_reasons),
+        "slowest 1%": _format_values(report.slowest_causes),
         "driver send lag": _format_latency(report.send_lag),
         "puts": _format_latency(report.put_latency),
         "deletes": _format_latency(report.delete_latency),

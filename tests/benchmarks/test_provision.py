@@ -10,21 +10,21 @@ from benchmarks.provision import describe_organisations, list_assignments
 from benchmarks.resources import sum_usage
 
 DATASET = PROFILES["consortium"].dataset
-HOSTS = [f"host-{index}" for index in range(153)]
+HOSTS = [f"host-{index}" for index in range(157)]
 
 
-def test_large_sites_get_more_nodes_and_busy_sites_more_gateways():
+def test_large_sites_get_more_nodes_and_busy_sites_a_gateway_host():
     descriptions = describe_organisations(DATASET, HOSTS, 15_000_000, 0.05)
     assert [len(descriptions[name]["nodes"]) for name in ("site-00", "site-39")] == [6, 3]
-    assert [len(descriptions[name]["gateways"]) for name in ("site-00", "site-39")] == [5, 1]
     rows = [row.split() for row in list_assignments(descriptions)]
-    assert [host for host, name, *_ in rows if "node" in name or "coordinator" in name] == HOSTS
+    assert [host for host, name, *_ in rows if "node" in name or "coordinator" in name] == HOSTS[:153]
+    assert [host for host, name, *_ in rows if "gateway" in name][:5] == [*HOSTS[153:], "host-29"]
     assert ["host-7", "site-01-node-1", "1", "2/6"] in rows
     assert ["host-148", "site-39-gateway-0", "-", "-"] in rows
 
 
 def test_too_few_hosts_are_refused():
-    with pytest.raises(BenchmarkError, match="needs 153 hosts, got 152"):
+    with pytest.raises(BenchmarkError, match="needs 157 hosts, got 156"):
         describe_organisations(DATASET, HOSTS[1:], 15_000_000, 0.05)
 
 

@@ -41,7 +41,6 @@ def create_example_report(
         start_time=0,
         duration_s=20,
         counters={
-            "tenbridge_injected_stalls_total": 10,
             "tenbridge_shard_scans_total": 1_020,
             "tenbridge_hedged_shard_scans_total": 20,
         },

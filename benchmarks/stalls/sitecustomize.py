@@ -1,0 +1,36 @@
+"""Delays a share of the shard requests of every node that has this directory on its PYTHONPATH.
+
+The router learns of a delay only because no reply arrives. A node scans its shards in one call, so the whole
+scan is delayed if any of its shards is: 7.7% of the scans of eight shards, at a share of 1%.
+"""
+
+import os
+import sys
+
+STALL_S = 0.2
+
+
+def delay_shard_requests(fraction: float) -> None:
+    import asyncio
+    import random
+
+    from tenbridge.node.search.local import LocalSearcher
+
+    start_search = LocalSearcher.start_search
+
+    def start_or_delay_search(searcher, request, deadline, report):
+        if random.random() < (1 - fraction) ** len(request.shards):
+            return start_search(searcher, request, deadline, report)
+
+        def start_late() -> None:
+            nonlocal cancel
+            cancel = start_search(searcher, request, deadline, report)
+
+        cancel = asyncio.get_running_loop().call_later(STALL_S, start_late).cancel
+        return lambda: cancel()
+
+    LocalSearcher.start_search = start_or_delay_search
+
+
+if {"tenbridge.node", "node"} & set(sys.orig_argv):
+    delay_shard_requests(float(os.environ.get("TENBRIDGE_STALL_FRACTION", "0")))
