@@ -1,0 +1,161 @@
+"""No client shows "no match" for a search that cannot match as typed, or hides an identifier's holder."""
+
+import pytest
+from playwright.sync_api import expect
+
+from tenbridge.errors import InvalidRequestError
+from tenbridge.integrations.langchain import TenbridgeRetriever
+from tests.console.support import add_filter, click_button, submit_query
+from tests.support.commands import run_command
+
+CARD_NUMBER = "5500-2211-7788-3344"
+PASTED_TEXT = 'Customer made repeated cash deposits and said it was "a gift from my uncle" at the counter'
+TIMEOUT_MS = 30_000
+
+
+@pytest.fixture(scope="module", autouse=True)
+def load_documents(cluster):
+    for site, document_count in zip(cluster.site_names, (12, 1, 1), strict=True):
+        text = CARD_NUMBER if document_count > 1 else f"a long complaint about a refund to card {CARD_NUMBER}"
+        metadata = {"kind": "fraud", "opened": "2024-03-31", "amount": 9000, "fee": "9000", "case_id": "K1"}
+        cluster.create_client(site, "loader").put_documents(
+            {"id": f"{site}-note-{index}", "text": text, "metadata": metadata}
+            for index in range(document_count)
+        )
+        released_fields = ["kind", "opened", "amount", "fee", "flag"]
+        cluster.create_client(site, "admin").change_policy(released_fields=released_fields)
+    cluster.create_client("site-00", "loader").put_document(
+        "pattern", "repeated cash deposits under the limit"
+    )
+    cluster.create_client("site-01", "loader").put_document(
+        "private", "report", {"flag": "SAR"}, private=True
+    )
+
+
+def run_search(cluster, *arguments, **options):
+    return run_command(
+        "search", "--directory", cluster.directory, "--timeout-ms", TIMEOUT_MS, *arguments, **options
+    )
+
+
+def list_notices(cluster, site, **options):
+    return cluster.create_client(site).search("card", timeout_ms=TIMEOUT_MS, **options).notices
+
+
+@pytest.mark.parametrize(
+    ("conditions", "expected_text"),
+    [
+        ([("opened", "at least", "2024")], "'opened' holds dates"),
+        ([("opened", "is", "31.03.2024")], "Write a date as 2024-03-31"),
+        ([("amount", "is", "9,000")], "Write a number as 9000"),
+        ([("amount", "is", "9.000")], "9.000 was read as 9."),
+        ([("amount", "at least", "10000"), ("amount", "at most", "8000")], "is an empty range"),
+        ([("fee", "at least", "9000")], "'fee' holds text"),
+        ([("kind", "is", "Fraud")], "only in letter case"),
+        ([("knid", "is", "fraud")], "no document has a value in the field 'knid'"),
+    ],
+)
+def test_console_names_the_cause_of_a_filter_without_hits(open_console, conditions, expected_text):
+    page = open_console("site-00", "analyst")
+    for condition in conditions:
+        add_filter(page, *condition)
+    submit_query(page, "card")
+    expect(page.get_by_role("status")).to_contain_text(expected_text)
+    assert page.get_by_text("No match").count() == page.locator(".notice.good").count() == 0
+
+
+def test_console_reports_no_match_for_a_valid_filter(open_console):
+    page = open_console("site-00", "analyst")
+    add_filter(page, "amount", "above", "9000.00")
+    submit_query(page, "card")
+    expect(page.get_by_text("No match at any bank.")).to_be_visible()
+
+
+def test_console_explains_quoted_speech_and_operators(open_console):
+    page = open_console("site-00", "analyst")
+    submit_query(page, PASTED_TEXT)
+    expect(page.get_by_role("status")).to_contain_text("only documents that contain 'a gift from my uncle'")
+    assert page.get_by_text("No match").count() == 0
+    click_button(page, "Ignore the quotes")
+    expect(page.locator("li bdi").first).to_have_text("pattern")
+    submit_query(page, 'refund NOT "cash"')
+    expect(page.get_by_role("status")).to_contain_text("OR and NOT are not supported")
+    assert page.get_by_role("listitem").count() == 0
+
+
+def test_console_lists_every_holder_of_an_identifier(open_console):
+    page = open_console("site-00", "analyst")
+    submit_query(page, CARD_NUMBER)
+    section = page.get_by_role("region", name="Documents with this identifier")
+    holders = section.get_by_role("group", name="Holders").get_by_role("button")
+    expect(holders).to_have_text(["site-00: 12 documents", "site-01: 1 document", "site-02: 1 document"])
+    expect(section).to_contain_text("Showing 10 of 14 documents at 3 banks.")
+    holders.last.click()
+    expect(section.locator("li bdi")).to_have_text(["site-02-note-0"])
+    holders.first.click()
+    expect(section.locator("li bdi")).to_have_count(12)
+
+
+def test_console_shows_the_hits_of_a_sentence_with_a_number_first(open_console):
+    page = open_console("site-00", "analyst")
+    submit_query(page, "cash deposits of 250000 split under the limit")
+    expect(page.get_by_role("heading", level=2)).to_have_text(["Most similar documents"])
+    expect(page.get_by_role("region")).to_contain_text("contains the identifier 250000.")
+    assert page.get_by_text("No match").count() == 0
+    submit_query(page, "250000")
+    expect(page.get_by_role("region").first).to_contain_text("250000No match at any bank.")
+
+
+def test_command_lists_every_holder_of_an_identifier(cluster):
+    output = run_search(cluster, CARD_NUMBER).stdout
+    assert f"Documents that contain the identifier: {CARD_NUMBER}" in output
+    assert "HELD BY: site-00 (documents: 12, shown: 10); list them with --only-site site-00 -k 12" in output
+    assert "HELD BY: site-02 (documents: 1, shown: 0); list them with --only-site site-02 -k 1" in output
+    assert "site-02-note-0" in run_search(cluster, CARD_NUMBER, "--only-site", "site-02", "-k", 1).stdout
+    output = run_search(cluster, "cash deposits of 250000").stdout
+    assert "No hits" not in output and output.index("pattern") < output.index("the identifier 250000")
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_text"),
+    [
+        ([PASTED_TEXT], "NOTICE: Quoted text is a required phrase"),
+        ([PASTED_TEXT, "--ignore-quotes"], "repeated cash deposits under the limit"),
+        (["cash", "--term", "depos*"], "NOTICE: '*' is not a wildcard"),
+        (["cash", "--filter", "knid=fraud", "--only-site", "site-00"], "NOTICE: At site-00, no document has"),
+        (["cash", "--filter", "amount=9.000"], "warning: 9.000 is read as 9;"),
+        (["cash", "--min-coverage", 0.5], "NOTICE: min_coverage=0.5 has no effect"),
+        (["card", "--group-by-case"], "has no effect at site-01, site-02"),
+    ],
+)
+def test_command_explains_its_result(cluster, arguments, expected_text):
+    result = run_search(cluster, *arguments)
+    assert expected_text in result.stdout + result.stderr
+
+
+def test_command_refuses_alternative_phrases(cluster):
+    result = run_search(cluster, '"cash deposits" OR "refund"', expected_exit_code=1)
+    assert "OR and NOT are not supported" in result.stderr
+
+
+def test_notices_reveal_no_private_document_or_unreleased_field(cluster):
+    for condition, expected_own_code in (("sar", "other_spelling"), (1, "type_mismatch")):
+        conditions = {"flag": condition, "site": "site-01"}
+        assert [each.code for each in list_notices(cluster, "site-01", filter=conditions)] == [
+            expected_own_code
+        ]
+        assert [each.code for each in list_notices(cluster, "site-00", filter=conditions)] == [
+            "unknown_field"
+        ]
+    for conditions in ({"case_id": "k1"}, {"case_id": 1}, {"absent": 1}, {"case_id": "k1", "kind": 1}):
+        assert list_notices(cluster, "site-00", filter={**conditions, "site": "site-01"}) == []
+
+
+def test_retriever_returns_no_empty_list_for_a_filter_that_cannot_match(cluster):
+    retriever = TenbridgeRetriever(client=cluster.create_client(), search_kwargs={"timeout_ms": TIMEOUT_MS})
+    with pytest.raises(InvalidRequestError, match="At every searched site, the field 'opened' holds dates"):
+        retriever.invoke("card", filter={"opened": {"gte": 2024}})
+    assert retriever.invoke("card", filter={"opened": {"gte": "2025-01-01"}}, min_coverage=0.1) == []
+    metadata = retriever.invoke(f"{CARD_NUMBER} OR refund")[0].metadata
+    assert [notice["code"] for notice in metadata["notices"]] == ["operator_ignored"]
+    assert [holder["document_count"] for holder in metadata["identifier_sites"]] == [12, 1, 1]
