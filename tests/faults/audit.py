@@ -15,7 +15,7 @@ async def poll_until(condition, *arguments):
 
 
 async def is_site_healthy(client, site):
-    return (await client.get_site_status(site)).response.get("healthy", False)
+    return (await client.get_site_status(site)).response.get("replicas_healthy", False)
 
 
 async def complete_round(client, models):

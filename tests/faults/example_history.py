@@ -109,7 +109,7 @@ class ExampleHistory:
         return self.add("search", start, {"query": query, "k": 10, "exact": True}, response)
 
     def add_site_status(self, start, **fields):
-        response = {"active_version": 2, "index_versions": [2], "builds": [], "healthy": True}
+        response = {"active_version": 2, "index_versions": [2], "builds": [], "replicas_healthy": True}
         return self.add("site_status", start, {}, response | fields)
 
     def add_round(self, start, **fields):

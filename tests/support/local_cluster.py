@@ -107,7 +107,9 @@ class LocalCluster:
     def wait_until_healthy(self, *sites):
         for site in sites or self.site_names:
             client = self.create_client(site)
-            wait_until(lambda client=client: client.get_status().healthy, description=f"health of {site}")
+            wait_until(
+                lambda client=client: client.get_status().replicas_healthy, description=f"health of {site}"
+            )
 
     def _check_names(self, names):
         return [self.get_process(name).name for name in names]

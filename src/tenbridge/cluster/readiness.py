@@ -35,6 +35,7 @@ class ReadinessProbe:
         except httpx.TransportError as error:
             return repr(error)
         status = response.json()
-        if status["healthy"] and status["active_version"] is not None:
+        # Not `healthy`: another site's block or outage must not prevent this site's start or restart.
+        if status["replicas_healthy"] and status["active_version"] is not None:
             return None
         return f"/v1/status answered {response.text}"

@@ -13,7 +13,7 @@ from tenbridge.gateway.search.engine import SearchEngine
 from tenbridge.gateway.search.versions import VersionTracker
 from tenbridge.gateway.site_metrics import SiteScrape
 from tenbridge.operations.metrics import ProcessMonitor
-from tenbridge.protocol.api import NodeSummary, ReadinessResponse, StatusResponse
+from tenbridge.protocol.api import MissingSite, NodeSummary, ReadinessResponse, StatusResponse
 from tenbridge.protocol.method import Empty
 from tenbridge.protocol.search import GET_SEARCH_COUNTERS
 from tenbridge.protocol.status import GET_SITE_STATUS, NodeStatus, SiteStatus
@@ -69,24 +69,40 @@ class StatusRoutes:
         ]
 
     async def _get_status(self, request: web.Request) -> web.Response:
-        (active_version, _), status = await asyncio.gather(
+        (active_version, missing_sites), status = await asyncio.gather(
             self._engine.prober.confirm_active_version(VERSION_TIMEOUT_S), self._fetch_site_status()
         )
         builds = status.progress.builds if status else []
         nodes = {node.name: node for node in status.nodes} if status else {}
         problems = status.problems if status else ["no node of the site answered"]
+        search_problems = self._list_search_problems(active_version, missing_sites)
+        replicas_healthy = status is not None and status.healthy
         return create_json_response(
             StatusResponse(
                 site=self._site.entry.name,
                 active_version=active_version,
                 index_versions=sorted(build.version for build in builds),
                 document_count=status.document_count if status else None,
-                healthy=status.healthy if status else False,
+                healthy=replicas_healthy and not search_problems,
+                replicas_healthy=replicas_healthy,
                 builds=builds,
-                problems=problems + self._list_reload_failures(nodes),
+                problems=problems + search_problems + self._list_reload_failures(nodes),
                 nodes=[_summarize_node(peer.name, nodes.get(peer.name)) for peer in self._site.peers],
             )
         )
+
+    def _list_search_problems(
+        self, active_version: int | None, missing_sites: list[MissingSite]
+    ) -> list[str]:
+        """Return why a search of all sites would be refused now, if it would."""
+        record = self._versions.record
+        if record is not None and len(record.members) - len(missing_sites) < record.required:
+            names = ", ".join(f"{missing.site} ({missing.reason})" for missing in missing_sites)
+            return [
+                f"searches are refused: they need {record.required} of {len(record.members)} sites, "
+                f"and these are missing: {names}"
+            ]
+        return ["searches are refused: no model version is confirmed"] if active_version is None else []
 
     def _list_reload_failures(self, nodes: dict[str, NodeStatus]) -> list[str]:
         """`systemctl reload` only sends a signal, so it reports success also when the reload fails."""

@@ -272,7 +272,7 @@ class NodeSummary(Struct, frozen=True, kw_only=True):
 class StatusResponse(Struct, frozen=True, kw_only=True):
     """`active_version` is null when it cannot be confirmed, `document_count` when no node answers.
 
-    `problems` says in words why `healthy` is false.
+    `healthy` is `replicas_healthy`, and that enough sites would answer a search. `problems` says why not.
     """
 
     site: str
@@ -280,6 +280,7 @@ class StatusResponse(Struct, frozen=True, kw_only=True):
     index_versions: list[int]
     document_count: int | None
     healthy: bool
+    replicas_healthy: bool = False
     builds: list[BuildProgress]
     problems: list[str]
     nodes: list[NodeSummary]

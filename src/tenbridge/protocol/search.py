@@ -152,6 +152,7 @@ class SiteReply(Struct, frozen=True, array_like=True, gc=False):
     Without a `failure`, `hits` covers every shard. `record` is set when it supersedes the requested version.
     `queue_delay_s` is the time that the batch waited for event loops and scan threads.
     While a node `is_catching_up`, it still answers, but the site's other nodes do so faster.
+    A site that `is_refusing` the caller by policy answers only its version probes.
     """
 
     active_version: int
@@ -160,6 +161,7 @@ class SiteReply(Struct, frozen=True, array_like=True, gc=False):
     record: Signed | None = None
     queue_delay_s: Annotated[float, Meta(ge=0)] = 0.0
     is_catching_up: bool = False
+    is_refusing: bool = False
 
 
 class PingReply(Struct, frozen=True):

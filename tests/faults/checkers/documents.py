@@ -78,7 +78,7 @@ def check_document_counts(analysis, gets):
         return
     present_ids = {get.request["id"] for get in gets if get.start >= audit.start and get.status == 200}
     for record in analysis.history.select_successes("site_status"):
-        if record.start >= audit.start and record.response["healthy"]:
+        if record.start >= audit.start and record.response["replicas_healthy"]:
             expected_count = sum(get_owner(document_id) == record.site for document_id in present_ids)
             if record.response["document_count"] != expected_count:
                 yield f"document_count of site={record.site} is not {expected_count}", [record]

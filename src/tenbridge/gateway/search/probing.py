@@ -29,7 +29,7 @@ class VersionProber:
         self._probe_task: asyncio.Task[None] | None = None
 
     async def confirm_active_version(self, timeout_s: float) -> tuple[int | None, list[MissingSite]]:
-        """Return the version that a search sent now would be answered under, and the sites that are silent.
+        """Return the version that a search sent now would be answered under, and the sites it would miss.
 
         The version is None if it is unknown.
         """
@@ -39,7 +39,12 @@ class VersionProber:
                 version = record.active.version
                 is_current = len(outcome.replies) >= record.confirmation_count
                 is_released = is_current and await self.wait_for_release(version, deadline)
-                return version if is_released else None, list_missing_sites(outcome.failures)
+                refusals = [
+                    MissingSite(site, "refused")
+                    for site in outcome.covered_sites
+                    if outcome.replies[site].is_refusing
+                ]
+                return version if is_released else None, list_missing_sites(outcome.failures) + refusals
         return None, []
 
     async def wait_for_model(self, min_version: int, deadline: float) -> None:

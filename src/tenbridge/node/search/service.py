@@ -120,7 +120,8 @@ class SearchService:
 
     def _send_reply(self, call: IncomingCall, request: SiteRequest, result: ShardReply) -> None:
         hits, record = result.hits, self._shards.record
-        if hits.block and call.caller.site != self._site_name:
+        is_foreign = call.caller.site != self._site_name
+        if hits.block and is_foreign:
             identifier_block = hits.identifier_block and clear_hit_rows(hits.identifier_block)
             hits = replace(hits, block=clear_hit_rows(hits.block), identifier_block=identifier_block)
         reply = SiteReply(
@@ -130,6 +131,7 @@ class SearchService:
             result.record,
             result.queue_delay_s + self._lag_meter.read_lag(read_clock()),
             self._readiness.is_catching_up(),
+            is_foreign and not self._shards.policy.is_serving(call.caller.site),
         )
         with self._flusher:
             call.reply(reply)
