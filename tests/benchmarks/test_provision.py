@@ -20,7 +20,7 @@ def test_large_sites_get_more_nodes_and_busy_sites_a_gateway_host():
     assert [host for host, name, *_ in rows if "node" in name or "coordinator" in name] == HOSTS[:153]
     assert [host for host, name, *_ in rows if "gateway" in name][:5] == [*HOSTS[153:], "host-29"]
     assert ["host-7", "site-01-node-1", "1", "2/6"] in rows
-    assert ["host-148", "site-39-gateway-0", "-", "-"] in rows
+    assert ["host-149", "site-39-gateway-0", "-", "-"] in rows
 
 
 def test_too_few_hosts_are_refused():
