@@ -25,7 +25,7 @@ cut at a record boundary looks intact, so this happens at every start.
 
 ## The SQLite registry
 
-Of 4,000 single-bit flips, 2,050 returned other data without an error.
+In an earlier check, 2,050 of 4,000 single-bit flips returned other data without an error.
 
 | Option | Judgement |
 |---|---|
