@@ -5,10 +5,11 @@ NATIVE_SOURCES := $(shell find src/tenbridge/_native -name '*.[ch]')
 TEST_WORKERS ?= $(shell $(PYTHON) -c "import os; print(min(8, max(1, len(os.sched_getaffinity(0)) // 4)))")
 LOWEST_ENVIRONMENT := build/lowest-versions
 # Together, these tests call every dependency of the package and of its langchain and parquet extras.
-LOWEST_TESTS ?= tests/audit tests/cli/test_commands.py tests/cluster/test_certificates.py \
-	tests/encoder/test_loading.py tests/index/test_version_index.py tests/integrations tests/loading \
-	tests/security/test_oidc.py tests/storage/test_database.py \
-	tests/training/test_secure_aggregation.py tests/transport tests/web
+LOWEST_TESTS ?= tests/audit/test_audit_log.py \
+	tests/cli/test_commands.py::test_document_text_is_neither_markup_nor_escapes \
+	tests/cluster/test_certificates.py tests/encoder/test_loading.py tests/index/test_version_index.py \
+	tests/integrations tests/loading/test_parquet.py tests/security/test_oidc.py \
+	tests/storage/test_database.py tests/training/test_secure_aggregation.py tests/transport tests/web
 
 .PHONY: install demo test test-lowest-versions test-sanitizers lint format
 
