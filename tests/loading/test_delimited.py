@@ -1,0 +1,156 @@
+"""CSV and TSV rows are read as they were written, or rejected."""
+
+import csv
+import gzip
+import io
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from tenbridge.errors import InvalidRequestError
+from tests.loading.support import map_input, write_file
+
+
+def read_table(directory, content, **settings):
+    """Return (id, text, private) of each document, and the rejected line numbers."""
+    documents, rejections = map_input(write_file(directory / "a.csv", content), **settings)
+    rows = [(document["id"], document["text"], document.get("private")) for document in documents]
+    return rows, [rejection.line for rejection in rejections]
+
+
+@pytest.mark.parametrize(
+    ("content", "expected_lines"),
+    [
+        ("id,text,private\nn1,Caller gave account 44556611\nand hung up,true\n", [2, 3]),
+        ("id,text,private\nn1,Cut sho", [2]),
+        ("id,text,private,branch\nn1,Caller\n\nhung up,true,\n", [2, 4]),
+        ("id,private,text,branch\nn1,true,Caller\nsaid,no\n", [2, 3]),
+        ("id,text,branch\nn1,Caller gave\nthe account\nand hung up,Leeds\n", [2, 3, 4]),
+        ("id,text,private,note\nn1,He said, no,true,\nn2,Dear Sir,,true,\n", [2, 3]),
+        ("id,text,branch\nn1,Hello, world,\n", [2]),
+    ],
+)
+def test_row_with_displaced_cells_is_rejected(tmp_path, content, expected_lines):
+    assert read_table(tmp_path, content) == ([], expected_lines)
+
+
+def test_short_row_is_rejected_between_valid_rows(tmp_path):
+    content = "id,text,sar\n1,a,\n2,b\n3,c,yes\n4,d,no\n"
+    expected_rows = [("1", "a", None), ("3", "c", True), ("4", "d", False)]
+    assert read_table(tmp_path, content, private_column="sar") == (expected_rows, [3])
+
+
+@pytest.mark.parametrize("bad_row", ["A,b", "A,b,maybe", "A,,no"])
+def test_rejected_row_keeps_its_number_in_the_case(tmp_path, bad_row):
+    content = f"case_id,text,private\n{bad_row}\nA,c,yes\n"
+    assert read_table(tmp_path, content) == ([("A/2", "c", True)], [2])
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "id,text,private,note\n1,a,yes\n2,b,no\n",
+        "id,text,private\n1,a,yes,\n2,b,no,,\n",
+        "id,text,private,,\n1,a,1.0\n2,b,0.0\n",
+        "\ufeffid,text,private\n1,a,yes\n\ufeffID,Text,Private\n2,b,no\n",
+        '\ufeff"id","text","private"\n1,a,yes\n\ufeff"id","text","private"\n2,b,no\n',
+    ],
+)
+def test_padding_and_repeated_headers_are_ignored(tmp_path, content):
+    assert read_table(tmp_path, content) == ([("1", "a", True), ("2", "b", False)], [])
+
+
+def test_second_header_with_other_columns_is_refused(tmp_path):
+    with pytest.raises(InvalidRequestError, match="line=3 is a second header"):
+        read_table(tmp_path, "id,text,urgent\n1,a,no\nid,text,private\n2,b,yes\n")
+
+
+@pytest.mark.parametrize(
+    "content", ['"Account\nNo",id,text\n007,1,a\n,2,\n', 'id;"Account\nNo";text\n1;007;a\n2;;\n']
+)
+def test_header_cell_may_have_a_line_break(tmp_path, content):
+    documents, (rejection,) = map_input(write_file(tmp_path / "a.csv", content))
+    assert documents == [{"id": "1", "text": "a", "metadata": {"account_no": "007"}}]
+    assert rejection.line == 4
+
+
+@pytest.mark.parametrize("delimiter", ",;\t|")
+def test_stray_quotes_merge_no_rows(tmp_path, delimiter):
+    content = 'id,text,private\n1,"Urgent,no\n2,secret,yes\n3,TV 55",no\n4,d,no\n'.replace(",", delimiter)
+    expected_rows = [
+        ("1", '"Urgent', False),
+        ("2", "secret", True),
+        ("3", 'TV 55"', False),
+        ("4", "d", False),
+    ]
+    assert read_table(tmp_path, content) == (expected_rows[3:], [2, 3, 4])
+    assert read_table(tmp_path, content, quoting="none") == (expected_rows, [])
+    assert [row[0] for row in read_table(tmp_path, content, quoting="standard")[0]] == ["1", "4"]
+
+
+@pytest.mark.parametrize("text", ['"Urgent" said the caller', '"Urgent'])
+def test_dump_keeps_its_plain_quotes(tmp_path, text):
+    content = f'id\ttext\n1\t{text}\n2\tb\n3\ta "c" d\n'
+    assert read_table(tmp_path, content) == (
+        [("1", text, None), ("2", "b", None), ("3", 'a "c" d', None)],
+        [],
+    )
+
+
+@given(
+    st.lists(st.tuples(st.text('a" ', max_size=3), st.text('a" ', max_size=3), st.booleans()), max_size=5),
+    st.permutations(["id", "text", "private"]),
+)
+def test_each_row_of_a_dump_is_rejected_or_keeps_its_flag(tmp_path_factory, rows, columns):
+    lines = ["\t".join(columns)]
+    for index, (prefix, suffix, private) in enumerate(rows):
+        values = {"id": index, "text": f"{prefix}{index}{suffix}", "private": private}
+        lines.append("\t".join(str(values[name]) for name in columns))
+    saved_rows, rejected_lines = read_table(tmp_path_factory.mktemp("dump"), "\n".join(lines))
+    assert [(row_id, text.strip('a" '), private) for row_id, text, private in saved_rows] == [
+        (str(index), str(index), row[2]) for index, row in enumerate(rows) if index + 2 not in rejected_lines
+    ]
+
+
+@given(
+    st.lists(st.text('a,;" \n', max_size=12), max_size=5),
+    st.sampled_from(",;\t|"),
+    st.permutations(["id", "text", "private"]),
+)
+def test_quoted_prose_is_read_unchanged(tmp_path_factory, texts, delimiter, columns):
+    expected_rows = [(str(index), f"<{text}>", True) for index, text in enumerate(texts)]
+    file = io.StringIO()
+    writer = csv.DictWriter(file, columns, delimiter=delimiter)
+    writer.writeheader()
+    writer.writerows(dict(zip(("id", "text", "private"), row, strict=True)) for row in expected_rows)
+    assert read_table(tmp_path_factory.mktemp("quoted"), file.getvalue()) == (expected_rows, [])
+
+
+@pytest.mark.parametrize("file_encoding", ["utf-8", "utf-16-le", "utf-16-be", "utf-32-le"])
+@pytest.mark.parametrize("settings", [{}, {"encoding": "utf-8"}, {"encoding": "cp1252"}])
+def test_byte_order_mark_selects_the_encoding(tmp_path, file_encoding, settings):
+    content = gzip.compress("\ufeffid,case_id,text\nn1,c1,café\n".encode(file_encoding))
+    documents, _ = map_input(write_file(tmp_path / "a.csv.gz", content), **settings)
+    assert [(document["id"], document["text"]) for document in documents] == [("n1", "café")]
+
+
+@pytest.mark.parametrize(
+    ("name", "content", "expected_message"),
+    [
+        ("a.csv", "id,text\n1,a\n".encode("utf-16-le"), "--encoding"),
+        ("a.xlsx", b"PK\x03\x04\x14\x00\xff", "Excel workbook"),
+        ("a.csv.gz", gzip.compress(b"id,text\n1,a\n", mtime=0)[:-8], "invalid gzip"),
+    ],
+    ids=["utf-16", "workbook", "truncated"],
+)
+def test_undecodable_file_names_the_cause(tmp_path, name, content, expected_message):
+    with pytest.raises(InvalidRequestError, match=expected_message):
+        map_input(write_file(tmp_path / name, content))
+
+
+def test_text_file_in_utf_16_without_a_mark_needs_its_encoding(tmp_path):
+    path = write_file(tmp_path / "a.txt", "wire".encode("utf-16-le"))
+    documents, (rejection,) = map_input(path)
+    assert documents == [] and "--encoding" in rejection.detail
+    assert map_input(path, encoding="utf-16-le")[0][0]["text"] == "wire"
