@@ -1,13 +1,14 @@
 """Compression, `Expect`, HEAD and the write budget on a real TLS listener."""
 
 import gzip
+import json
 import os
 import tracemalloc
 import zlib
 
 import pytest
 
-from tenbridge.errors import InvalidRequestError
+from tenbridge.errors import InvalidRequestError, LimitExceededError
 from tenbridge.gateway import bodies
 from tenbridge.web.json import decode_json
 from tests.support.async_waiting import wait_until
@@ -123,6 +124,18 @@ async def test_only_large_bodies_use_the_large_budget(tmp_path, monkeypatch):
         await open_uploads(Content_Length=bodies.LARGE_BUDGET_BYTES // 4)
         assert await get_statuses(CONTENT) == [200, 200]
         assert await get_statuses(large_body) == [429, 429]
+
+
+@pytest.mark.parametrize("value", [1, "", ",[{", '",', "\\", '\\",'])
+def test_value_limit_counts_members_and_ignores_the_content_of_strings(value):
+    def encode_bodies(count):
+        return [json.dumps(each).encode() for each in ([value] * count, dict.fromkeys(range(count), value))]
+
+    for body in encode_bodies(10):
+        assert decode_json(body, object, 10) == json.loads(body)
+    for body in encode_bodies(11) + encode_bodies(100):
+        with pytest.raises(LimitExceededError, match="10 JSON values"):
+            decode_json(body, object, 10)
 
 
 def test_large_invalid_body_is_not_decoded_for_its_error_message():

@@ -26,6 +26,7 @@ from tenbridge.web.routes import Route, annotate_request, get_request_id, get_to
 
 MAX_SEARCH_BODY_BYTES = 1024 * 1024
 MAX_BATCH_BODY_BYTES = 8 * 1024 * 1024
+MAX_JSON_VALUES = 150_000
 MAX_SHORT_QUERY_CHARACTERS = 2_048
 
 
@@ -56,7 +57,9 @@ class SearchRoute:
     async def _search(self, request: web.Request) -> web.Response:
         arrival_time = read_clock()
         try:
-            search = decode_json(await read_body(request, MAX_SEARCH_BODY_BYTES), SearchRequest)
+            search = decode_json(
+                await read_body(request, MAX_SEARCH_BODY_BYTES), SearchRequest, MAX_JSON_VALUES
+            )
             check_query(search.query)
             origin = self._create_origin(request, search)
             annotate_request(request, **self._auditor.describe_query(origin, search.query))
@@ -69,7 +72,9 @@ class SearchRoute:
 
     async def _search_batch(self, request: web.Request) -> web.Response:
         arrival_time = read_clock()
-        searches = decode_json(await read_body(request, MAX_BATCH_BODY_BYTES), BatchSearchRequest).searches
+        searches = decode_json(
+            await read_body(request, MAX_BATCH_BODY_BYTES), BatchSearchRequest, MAX_JSON_VALUES
+        ).searches
         if (total_k := sum(search.k for search in searches)) > MAX_BATCH_K:
             raise LimitExceededError(f"the searches' k add up to {total_k}, above the limit of {MAX_BATCH_K}")
         audit_entries: list[dict[str, object]] = [{} for _ in searches]

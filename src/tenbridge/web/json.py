@@ -6,7 +6,7 @@ from typing import Any, TypeVar
 import msgspec
 from aiohttp import web
 
-from tenbridge.errors import InvalidRequestError
+from tenbridge.errors import InvalidRequestError, LimitExceededError
 from tenbridge.validation import describe_validation_error
 
 T = TypeVar("T")
@@ -24,8 +24,13 @@ def _get_decoder(target_type: Any) -> msgspec.json.Decoder[Any]:
     return msgspec.json.Decoder(target_type)
 
 
-def decode_json(body: bytes, target_type: type[T]) -> T:
-    """Decode `body`, or raise InvalidRequestError naming the offending field and value."""
+def decode_json(body: bytes, target_type: type[T], max_value_count: int | None = None) -> T:
+    """Decode `body`, or raise InvalidRequestError naming the offending field and value.
+
+    Decoding costs time and memory per value, so `max_value_count` is checked first.
+    """
+    if max_value_count is not None and len(body) > max_value_count:
+        _check_value_count(body, max_value_count)
     try:
         try:
             value: T = _get_decoder(target_type).decode(body)  # type: ignore[arg-type]
@@ -38,6 +43,15 @@ def decode_json(body: bytes, target_type: type[T]) -> T:
     except RecursionError as error:
         raise InvalidRequestError("invalid JSON: the nesting depth exceeds the limit") from error
     return value
+
+
+def _check_value_count(body: bytes, max_value_count: int) -> None:
+    """Each member of an array or object follows a comma or an opening bracket that is outside all strings."""
+    # A member has at most four quotes. A body with more has too many members before the unsplit remainder.
+    parts = body.replace(b"\\\\", b"").replace(b'\\"', b"").split(b'"', 4 * (max_value_count + 1))
+    structure = b"".join(parts[::2])
+    if sum(map(structure.count, b",[{")) > max_value_count:
+        raise LimitExceededError(f"request body exceeds the limit of {max_value_count} JSON values")
 
 
 def decode_query(request: web.Request, target_type: type[T]) -> T:

@@ -37,8 +37,11 @@ class RequestParser(HttpRequestParser):
         )
         self.body: StreamReader = EMPTY_PAYLOAD
         self.header_bytes = 0
+        self._has_failed = False
 
     def feed_data(self, data: bytes, *_: Any, **__: Any) -> Any:
+        if self._has_failed:
+            return (), False, b""
         previous_body_bytes = self.body.total_bytes
         try:
             result = super().feed_data(data)
@@ -54,6 +57,7 @@ class RequestParser(HttpRequestParser):
             elif self.header_bytes > MAX_HEADER_BYTES:
                 raise HeaderLimitError
         except HttpProcessingError:
+            self._has_failed = True
             # aiohttp queues the error behind the current request, whose handler still awaits its body.
             self.fail_body(InvalidRequestError("request body does not match its Transfer-Encoding"))
             raise
