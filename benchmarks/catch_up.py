@@ -58,16 +58,19 @@ def pin_nodes(directory: Path, cores: list[int]) -> None:
 
 
 async def measure_fault(
-    name: str, state: ClusterState, texts: list[str], rate: float, run_fault: Callable[[], None]
+    name: str,
+    state: ClusterState,
+    texts: list[str],
+    rate: float,
+    run_fault: Callable[[], None],
+    timeout_ms: int = SEARCH_TIMEOUT_MS,
 ) -> None:
     access = state.get_site(SITE)
     latencies_ms: list[float] = []
     failures: Counter[str] = Counter()
 
     async def send_search(session: aiohttp.ClientSession, text: str, due_time: float) -> None:
-        async with session.post(
-            "/v1/search", json={"query": text, "timeout_ms": SEARCH_TIMEOUT_MS}
-        ) as response:
+        async with session.post("/v1/search", json={"query": text, "timeout_ms": timeout_ms}) as response:
             body = await response.json()
         latencies_ms.append(1e3 * (time.monotonic() - due_time))
         if response.status != 200:

@@ -1,6 +1,7 @@
 """Decodes ids, documents and NDJSON lines. Sizes are checked first, because decoding holds the event loop."""
 
 import reprlib
+from typing import Any
 from urllib.parse import unquote
 
 import msgspec
@@ -22,8 +23,13 @@ SLICE_LINES = 512
 SLICE_BYTES = 256 * 1024
 
 
-class _EncodedMetadata(msgspec.Struct):
-    metadata: msgspec.Raw = msgspec.Raw(b"null")
+# Any subset of the fields of a `DocumentLine`, each still encoded.
+_EncodedDocument: Any = msgspec.defstruct(
+    "_EncodedDocument",
+    [(name, msgspec.Raw, msgspec.Raw()) for name in DocumentLine.__struct_fields__],
+    forbid_unknown_fields=True,
+    omit_defaults=True,
+)
 
 
 def check_query(query: str) -> None:
@@ -44,15 +50,13 @@ def decode_path_id(encoded_id: str) -> str:
 
 
 def parse_document_body(document_id: str, body: bytes) -> Document:
-    _check_document_size(body)
-    parsed = decode_json(body, PutDocumentRequest)
+    parsed = decode_json(_limit_document_size(body), PutDocumentRequest)
     return create_document(document_id, parsed.text, parsed.metadata, parsed.private)
 
 
 def parse_document_line(line: bytes) -> tuple[str, Document, int]:
     """Return the id that selects the shard, the item, and an upper bound of the item's size in bytes."""
-    _check_document_size(line)
-    parsed = decode_json(line, DocumentLine)
+    parsed = decode_json(_limit_document_size(line), DocumentLine)
     document = create_document(parsed.id, parsed.text, parsed.metadata, parsed.private, parsed.is_chunk)
     return document.id, document, len(line) + len(document.metadata)
 
@@ -80,15 +84,18 @@ def find_line_id(line: bytes) -> str | None:
     return identity.document_id if identity.id is None else identity.id
 
 
-def _check_document_size(content: bytes) -> None:
-    """Decoded metadata takes up to 30 times its size, so it is measured while still encoded."""
-    if len(content) > MAX_ESCAPED_METADATA_BYTES:
-        _check_line_size(content)
-        size = len(bytes(decode_json(content, _EncodedMetadata).metadata).translate(None, b" \t\r\n"))
-        if size > MAX_ESCAPED_METADATA_BYTES:
-            raise LimitExceededError(
-                f"metadata has {size} bytes, above the limit of {MAX_METADATA_BYTES} bytes"
-            )
+def _limit_document_size(content: bytes) -> bytes:
+    """Measure metadata while it is encoded, because decoding takes up to 30 times its size.
+
+    Return the document without the overridden values of repeated fields, which are not measured.
+    """
+    if len(content) <= MAX_ESCAPED_METADATA_BYTES:
+        return content
+    _check_line_size(content)
+    document = decode_json(content, _EncodedDocument)
+    if (size := len(bytes(document.metadata).translate(None, b" \t\r\n"))) > MAX_ESCAPED_METADATA_BYTES:
+        raise LimitExceededError(f"metadata has {size} bytes, above the limit of {MAX_METADATA_BYTES} bytes")
+    return msgspec.json.encode(document)
 
 
 def _check_line_size(line: bytes) -> None:

@@ -1,0 +1,102 @@
+import asyncio
+import json
+import tracemalloc
+from types import SimpleNamespace
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from tenbridge.errors import InvalidRequestError
+from tenbridge.gateway import document_routes
+from tenbridge.gateway.bodies import WriteRequest
+from tenbridge.gateway.document_routes import DocumentRoutes
+from tenbridge.gateway.id_lists import parse_deletion
+from tenbridge.gateway.parsing import MAX_LINE_BYTES
+from tenbridge.limits import MAX_CASE_IDS
+
+
+async def acknowledge_call(*_):
+    return 0
+
+
+def measure_request(monkeypatch, handler_name, body):
+    """Return the handler's result or refusal, and its peak allocation as a multiple of the body's size."""
+    monkeypatch.setattr(document_routes, "annotate_request", lambda *_, **__: None)
+    routes = DocumentRoutes(
+        SimpleNamespace(entry=SimpleNamespace(shard_count=1), call_leader=acknowledge_call), 1
+    )
+    request = SimpleNamespace(rel_url=SimpleNamespace(raw_path="/v1/documents/a"))
+    tracemalloc.start()
+    try:
+        result = asyncio.run(getattr(routes, handler_name)(request, WriteRequest(body, b"digest")))
+    except InvalidRequestError as error:
+        result = error
+    finally:
+        _, peak_bytes = tracemalloc.get_traced_memory()
+        tracemalloc.stop()
+    return result, peak_bytes / len(body)
+
+
+@pytest.mark.parametrize("size", [MAX_LINE_BYTES - 100, 2 * MAX_LINE_BYTES])
+@pytest.mark.parametrize(
+    ("handler_name", "template"),
+    [
+        ("_put_document", b'{"text":"a","metadata":{"a":[%b{}]}}'),
+        ("_put_document", b'{"text":"a","metadata":{"a":[%b{}]},"metadata":{}}'),
+        ("_put_document", b'{"text":[%b{}]}'),
+        ("_put_documents", b'{"id":"a","text":"a","metadata":{"a":[%b{}]}}'),
+        ("_add_training_pairs", b'{"query":[%b{}]}'),
+        ("_delete_documents", b'{"ids":[%b{}]}'),
+    ],
+)
+def test_oversized_value_is_refused_without_being_decoded(monkeypatch, handler_name, template, size):
+    result, inflation = measure_request(monkeypatch, handler_name, template % (b"{}," * (size // 3)))
+    assert isinstance(result, InvalidRequestError) or len(result.errors) == 1
+    assert inflation < 4
+
+
+@pytest.mark.parametrize(
+    ("template", "expected_count"),
+    [(b'{"ids":[%b"a"]}', 100_001), (b'{"case_ids":["c"],"except_ids":[%b"a"]}', 1)],
+)
+def test_ids_of_a_deletion_are_not_decoded_at_once(monkeypatch, template, expected_count):
+    result, inflation = measure_request(
+        monkeypatch, "_delete_documents", template % (b'"document-1",' * 100_000)
+    )
+    assert result.acknowledged == expected_count
+    assert inflation < 4
+
+
+IDS = st.lists(st.text('a"\\[],: \né', min_size=1, max_size=6), max_size=5)
+
+
+@settings(deadline=None)
+@given(IDS, IDS, IDS, st.sampled_from([1, 300]), st.none() | st.just(1))
+def test_sliced_deletion_equals_its_json(ids, case_ids, except_ids, repeat_count, indent):
+    fields = {"except_ids": except_ids, "dry_run": False, "ids": ids * repeat_count, "case_ids": case_ids}
+    deletion = asyncio.run(parse_deletion(json.dumps(fields, indent=indent).encode()))
+    assert list(map(list, (deletion.ids, deletion.case_ids, deletion.except_ids))) == [
+        fields["ids"],
+        case_ids,
+        except_ids,
+    ]
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        b'{"ids":["a",]}',
+        b'{"ids":["a" "b"]}',
+        b'{"ids":["a",1,"b"]}',
+        b'{"ids":["a","","b"]}',
+        b'{"ids":["\\x","b"]}',
+        b'{"ids":["a","b"]',
+        b'{"other":["a","b"]}',
+        b'{"ids":["a"],"dry_run":true}',
+        pytest.param(b'{"case_ids":[%b"a"]}' % (b'"a",' * MAX_CASE_IDS), id="too many cases"),
+    ],
+)
+def test_invalid_deletion_is_refused_whole(body):
+    with pytest.raises(InvalidRequestError):
+        asyncio.run(parse_deletion(body))
