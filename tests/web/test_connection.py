@@ -4,6 +4,7 @@ import asyncio
 import gc
 import logging
 import os
+import tracemalloc
 
 import pytest
 
@@ -91,19 +92,19 @@ async def test_headers_have_a_total_limit(tmp_path):
     ids=["one request", "many requests"],
 )
 @run_on_uvloop
-async def test_input_behind_a_running_request_is_not_buffered(tmp_path, monkeypatch, data):
-    sizes, feed_data = [], RequestParser.feed_data
-    monkeypatch.setattr(
-        RequestParser, "feed_data", lambda self, data: sizes.append(len(data)) or feed_data(self, data)
-    )
+async def test_input_behind_a_running_request_is_not_buffered(tmp_path, request, data):
     async with start_server(tmp_path) as state:
         client = await state.open_client(format_request("GET", "/blocked"))
-        await wait_until(lambda: state.started_count)
-        client.writer.write(data)
         other_client = await state.open_client()
+        await wait_until(lambda: state.started_count)
+        tracemalloc.start()
+        request.addfinalizer(tracemalloc.stop)
+        client.writer.write(data)
         for _ in range(100):
             await other_client.send_request("GET", "/livez")
-        assert sum(sizes) < 1024 * 1024
+        snapshot = tracemalloc.take_snapshot().filter_traces([tracemalloc.Filter(True, "*/web/parser.py")])
+        # The parser holds each header twice, as bytes and as text.
+        assert MAX_HEADER_BYTES < sum(trace.size for trace in snapshot.traces) < 2 * 1024 * 1024
 
 
 @pytest.mark.parametrize(
