@@ -28,7 +28,7 @@ def count_inversions(text):
     return inversion_count
 
 
-@given(st.lists(st.text(MARKS, min_size=25, max_size=80) | st.text(OTHERS, max_size=3) | st.text(max_size=3)))
+@given(st.lists(st.text(MARKS, min_size=55, max_size=99) | st.text(OTHERS, max_size=3) | st.text(max_size=3)))
 def test_normal_form_equals_that_of_feature_version_1(parts):
     text = "".join(parts)
     assert normalize_text(text) == REFERENCE_NORMALIZE("NFKC", REFERENCE_NORMALIZE("NFKC", text).casefold())

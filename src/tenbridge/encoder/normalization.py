@@ -6,13 +6,17 @@ from itertools import groupby
 
 _BLOCK_LENGTH = 32
 # Includes every character whose decomposition starts with a mark. Two half-width kana marks are letters.
-_MARK_RUN = re.compile(rf"(?:[^\x00-\u02ff\w]|[\uff9e\uff9f]){{{_BLOCK_LENGTH},}}")
+_MARK = r"(?:[^\x00-\u02ff\w]|[\uff9e\uff9f])"
+# A run shows in every 16th character, which are much quicker to search than all of them.
+_SAMPLE_STRIDE, _MIN_SAMPLE_COUNT = 16, 4
+_SAMPLED_MARK_RUN = re.compile(_MARK * _MIN_SAMPLE_COUNT)
+_MARK_RUN = re.compile(rf"{_MARK}{{{_SAMPLE_STRIDE * _MIN_SAMPLE_COUNT},}}")
 
 
 def normalize_unicode(text: str) -> str:
     """Return exactly `unicodedata.normalize("NFKC", text)`, which orders marks with an insertion sort."""
-    # Unlike the check for NFKC, this one never normalises the text.
-    if not unicodedata.is_normalized("NFKD", text):
+    # Unlike the check for NFKC, that for NFKD never normalises the text.
+    if _SAMPLED_MARK_RUN.search(text[::_SAMPLE_STRIDE]) and not unicodedata.is_normalized("NFKD", text):
         text = _MARK_RUN.sub(_sort_marks, text)
     return unicodedata.normalize("NFKC", text)
 
