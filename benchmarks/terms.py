@@ -21,13 +21,14 @@ from tenbridge.index.version_index import VersionIndex
 from tenbridge.limits import MAX_ENTRY_DOCUMENTS
 from tenbridge.protocol.api import SearchRequest
 from tenbridge.protocol.documents import Document
-from tenbridge.protocol.search import QueryBatch, SearchOptions
+from tenbridge.protocol.search import BatchHits, QueryBatch, SearchOptions
 from tenbridge.storage.document_store import DocumentReader, DocumentStore
 from tenbridge.storage.rows import RowSnapshot
 from tenbridge.terms.filters import create_selection
-from tenbridge.terms.scan import TermScan
+from tenbridge.terms.folding import get_folding_table
+from tenbridge.terms.scan import ShardScan, Steps
 from tenbridge.terms.shard_terms import ShardTerms
-from tenbridge.terms.text import hash_identifiers
+from tenbridge.terms.text import find_identifiers
 
 SEED = 1
 ROWS_PER_BUILD = 4_096
@@ -43,6 +44,7 @@ class Shard:
         self.terms = ShardTerms(directory / "terms", self)
         self.index = VersionIndex(directory / "index", self.encoder.dimension, [0], 0.95)
         self.apply_s = self.build_s = 0.0
+        get_folding_table()  # As a node does at its start.
 
     @property
     def rows(self) -> RowSnapshot:
@@ -75,22 +77,29 @@ class Shard:
 
     def search(self, request: SearchRequest) -> tuple[float, list[list[str]]]:
         """Return the node's CPU seconds, and the ids of `hits` and of any `identifier_hits`."""
-        selection, identifiers = create_selection(request), hash_identifiers(request.query)
-        count = 2 if identifiers else 1
-        vectors = self.encoder.encode_queries([request.query] * count).tobytes()
+        selection, identifiers = create_selection(request), find_identifiers(request.query).hashes
+        vector = self.encoder.encode_queries([request.query]).tobytes()
         options = SearchOptions(request.exact, selection)
         batch = QueryBatch(
-            1, "", vectors, (request.k,) * count, options, identifiers=(identifiers,) * (count - 1)
+            1, "", vector, (request.k,), options, identifiers=(identifiers,) if identifiers else ()
         )
         snapshots, views, readers = {0: self.rows}, {0: self.terms.get_view()}, {0: self.open_reader()}
-        ordinary_scan = self.index.prepare_scan(snapshots, request.exact)
-        scan = TermScan(self.index, ordinary_scan, request.exact, selection, snapshots, views, readers)
+        unfiltered_scan = self.index.prepare_scan(snapshots, request.exact)
+        scan = ShardScan(self.index, unfiltered_scan, request.exact, selection, snapshots, views, readers)
         start_time = time.thread_time()
-        scan.estimate_seconds(batch)
-        block = scan.search(batch)
-        return time.thread_time() - start_time, [
-            [hit[1] for hit in hits] for hits in select_hits([block], batch.limits)
-        ]
+        result = run_steps(scan.find_hits(batch))
+        seconds = time.thread_time() - start_time
+        blocks = filter(None, (result.block, result.identifier_block))
+        return seconds, [[hit[1] for hit in select_hits([block], batch.limits)[0]] for block in blocks]
+
+
+def run_steps(steps: Steps[BatchHits]) -> BatchHits:
+    while True:
+        try:
+            next(steps)
+        except StopIteration as stop:
+            result: BatchHits = stop.value
+            return result
 
 
 def report_searches(shard: Shard, name: str, texts: Sequence[str], **options: Any) -> None:

@@ -2,11 +2,29 @@
 
 import msgspec
 
+from tenbridge._native import terms as native
 from tenbridge.protocol.documents import Document
 from tenbridge.storage.document_store import DocumentStore
 from tenbridge.terms.conditions import encode_word_ranges, select_rows
+from tenbridge.terms.folding import get_folding_table
 from tenbridge.terms.shard_terms import ShardTerms
-from tenbridge.terms.text import hash_term
+from tenbridge.terms.text import contains_phrases, find_identifiers, hash_term, list_required_keys
+
+
+def has_keys(text, key_sets):
+    """Return whether `text` is indexed under a word key of each set."""
+    record = msgspec.msgpack.encode(Document("id", text))
+    segments = (memoryview(native.build_segment(0, 1, (0,), (record,), get_folding_table(), False)),)
+    return all(native.count_posting_bytes(segments, encode_word_ranges(keys)) for keys in key_sets)
+
+
+def matches_query(query, text):
+    return has_keys(text, [find_identifiers(query).hashes])
+
+
+def matches_term(term, text):
+    terms = [hash_term(term)]
+    return has_keys(text, list_required_keys(terms)) and (len(terms[0]) == 1 or contains_phrases(text, terms))
 
 
 class TermShard:
@@ -58,4 +76,4 @@ class TermShard:
         return {rows.get_id(row).decode() for row in rows.find_live_rows()}
 
     def find_word(self, word):
-        return self.find_ids(encode_word_ranges(hash_term(word)))
+        return self.find_ids(*map(encode_word_ranges, list_required_keys([hash_term(word)])))

@@ -12,7 +12,7 @@ from tenbridge.protocol.search import Selection
 from tenbridge.terms.conditions import encode_word_ranges
 from tenbridge.terms.filters import create_selection
 from tenbridge.terms.release import NO_ROWS, release_document, restrict_selection
-from tenbridge.terms.text import contains_phrases, hash_identifiers, hash_term
+from tenbridge.terms.text import contains_phrases, find_identifiers, hash_term, list_required_keys
 
 SPELLINGS = [
     [
@@ -42,7 +42,8 @@ def test_every_spelling_of_an_identifier_matches_every_other(shard, spellings):
     expected = {str(index) for index in range(len(spellings))}
     for spelling in spellings:
         assert (
-            shard.find_ids(encode_word_ranges(hash_identifiers(f"payments to {spelling} in May"))) == expected
+            shard.find_ids(encode_word_ranges(find_identifiers(f"payments to {spelling} in May").hashes))
+            == expected
         )
         assert shard.find_word(spelling) == expected
 
@@ -58,7 +59,7 @@ def test_random_groupings_of_a_number_match(shard):
     numbers = [f"{generator.randrange(10**12):012}" for _ in range(300)]
     shard.put_documents([Document(number, f"from {group_digits(number)}.") for number in numbers])
     for number in numbers:
-        assert shard.find_ids(encode_word_ranges(hash_identifiers(group_digits(number)))) == {number}
+        assert shard.find_ids(encode_word_ranges(find_identifiers(group_digits(number)).hashes)) == {number}
 
 
 @pytest.mark.parametrize(
@@ -74,7 +75,7 @@ def test_random_groupings_of_a_number_match(shard):
     ],
 )
 def test_identifiers_of_a_query(query, expected):
-    assert hash_identifiers(query) == tuple(hash_term(identifier)[0] for identifier in expected)
+    assert find_identifiers(query).hashes == tuple(hash_term(identifier)[0] for identifier in expected)
 
 
 @pytest.mark.parametrize(
@@ -91,7 +92,7 @@ def test_identifiers_of_a_query(query, expected):
 )
 def test_phrases(shard, term, text, expected):
     shard.put_text(text)
-    is_candidate = bool(shard.find_ids(*(encode_word_ranges([word]) for word in hash_term(term))))
+    is_candidate = bool(shard.find_ids(*map(encode_word_ranges, list_required_keys([hash_term(term)]))))
     assert (is_candidate and contains_phrases(text, [hash_term(term)])) == expected
 
 

@@ -8,10 +8,10 @@ import numpy as np
 import pytest
 
 from tenbridge._native import terms as native
-from tenbridge.encoder.features import get_character_classes
 from tenbridge.protocol.documents import Document
 from tenbridge.terms import segment, shard_terms
 from tenbridge.terms.conditions import encode_word_ranges, select_rows
+from tenbridge.terms.folding import get_folding_table
 from tenbridge.terms.text import hash_term
 from tests.terms.support import TermShard
 
@@ -157,4 +157,4 @@ def test_truncated_record_is_refused():
     record = msgspec.msgpack.encode(Document("case-1", "alpha " * 50, b'{"year":2024}'))
     for size in range(len(record) - 1):
         with pytest.raises(ValueError, match="not an encoded document"):
-            native.build_segment(0, 1, (0,), (record[:size],), str.lower, get_character_classes(), False)
+            native.build_segment(0, 1, (0,), (record[:size],), get_folding_table(), False)

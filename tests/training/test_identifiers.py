@@ -5,6 +5,7 @@ from hypothesis import strategies as st
 
 from tenbridge.encoder.features import extract_features
 from tenbridge.encoder.hashed import create_hashed_encoder
+from tenbridge.terms.folding import fold_text
 from tenbridge.training import identifiers, jobs
 from tenbridge.training.identifiers import IdentifierFilter
 from tenbridge.training.payload import PayloadLayout
@@ -37,6 +38,13 @@ DIMENSION = 16
         "j\u00fcrgen@b\u00fccher.example",
         "415) 555-0132",
         "44 20 7946 0958",
+        "mt84 malt 0110 0001 2345 mtlc ast0 01s",
+        "sc46 test 2202 0000 0000 0000 5821 usd",
+        "GB29\u200bNWBK\u200b6016\u200b1331\u200b9268\u200b19",
+        "411\u200e \u200b\u200e111",
+        "AB12.CD34/EF56",
+        "jane\u00ad.doe\u200b@example.org",
+        "\u2463\u2467\u2461\u2460\u2462\u2468",
     ],
 )
 def test_identifier_is_removed(identifier):
@@ -62,6 +70,25 @@ def test_listed_terms_match_whole_tokens_in_any_case():
     ]
     assert remove_identifiers("acmes holdings") == "acmes holdings"
     assert remove_identifiers("\u5ba2\u6237\u738b\u4f1f\u8f6c\u8d26") == "\u5ba2\u6237 \u8f6c\u8d26"
+
+
+@pytest.mark.parametrize(
+    ("term", "spelling"),
+    [
+        ("Ay\u015fe Y\u0131lmaz", "AY\u015eE YILMAZ"),
+        ("Jose Munoz", "Jos\u00e9 Mun\u0303oz"),
+        ("Maria Lopez", "Ma\u200bria Lo\u00adpez"),
+        ("Maria Lopez", "Maria\u200bLopez"),
+        ("\u0645\u062d\u0645\u062f", "\u0645\u064f\u062d\u0640\u0645\u062f"),
+    ],
+)
+def test_listed_term_is_removed_in_every_spelling_that_a_search_matches(term, spelling):
+    filtered = IdentifierFilter([term]).remove_identifiers(f"Caf\u00e9 {spelling} paid")
+    assert filtered.split() == ["Caf\u00e9", "paid"]
+
+
+def test_adjacent_symbol_hides_no_listed_term():
+    assert IdentifierFilter(["QuickPay"]).remove_identifiers("via QuickPay\u2122").split() == ["via", "TM"]
 
 
 @pytest.mark.parametrize("unit", ["a", "a.", "a-", "1a", "1    ", "a@", "ab12 "])
@@ -119,4 +146,6 @@ def test_split_is_stable_and_keeps_nine_tenths_for_training(query_count):
 
 @given(st.text("abDE019٣ -.\n", max_size=40))
 def test_skipping_text_before_the_first_digit_changes_no_match(text):
-    assert IdentifierFilter().remove_identifiers(text) == identifiers._NUMBER.sub(" ", text).strip()
+    folded = fold_text(text).text
+    expected = {match.span() for match in identifiers._NUMBER.finditer(folded)}
+    assert set(identifiers._find_numbers(folded)) == expected

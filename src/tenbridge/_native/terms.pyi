@@ -1,10 +1,8 @@
 """Posting segments, in the format of `terms_source/postings.h`. Inconsistent sizes raise ValueError.
 
 `ranges` holds inclusive key ranges as native uint64: (field, low value, high value).
-Texts must be normalised, except for the case of ASCII letters.
+`table` is the `FoldingTable` of `terms/folding.py`. `terms_source/queries.h` describes terms.
 """
-
-from collections.abc import Callable
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,12 +12,11 @@ def build_segment(
     stop: int,
     rows: tuple[int, ...],
     records: tuple[bytes, ...],
-    normalize: Callable[[str], str],
-    classes: bytes,
+    table: tuple[bytes, bytes, bytes],
     in_background: bool,
     /,
 ) -> bytes:
-    """`records` are the encoded `Document`s of ascending `rows`. `normalize` gets each non-ASCII text.
+    """`records` are the encoded `Document`s of ascending `rows`.
 
     `in_background` does the work at a low CPU priority.
     """
@@ -42,6 +39,16 @@ def probe_ranges(
 ) -> bytes:
     """Return one byte per range: 1 if a row that is set in `mask` has a key in that range, else 0."""
 
-def hash_words(text: str, classes: bytes, /) -> list[int]: ...
+def fold_text(text: str, table: tuple[bytes, bytes, bytes], /) -> bytes:
+    """Return uint32 values: each folded character's index in `text`, `len(text)`, then the characters."""
+
+def list_words(text: str, table: tuple[bytes, bytes, bytes], /) -> bytes:
+    """Return the uint64 values (hash, start, stop) of each word."""
+
+def find_identifiers(query: str, table: tuple[bytes, bytes, bytes], /) -> bytes:
+    """Return the uint64 values (hash, start, stop) of each key of each identifier."""
+
+def hash_term(term: str, table: tuple[bytes, bytes, bytes], /) -> bytes: ...
+def match_terms(text: str, table: tuple[bytes, bytes, bytes], terms: bytes, /) -> bytes: ...
 def list_metadata_keys(metadata: bytes, /) -> list[tuple[int, int]]:
     """Return the (field, value) keys under which `build_segment` indexes `metadata`."""

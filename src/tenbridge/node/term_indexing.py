@@ -9,6 +9,7 @@ from tenbridge.clock import read_clock
 from tenbridge.node.shards import LocalShards, ShardReplica
 from tenbridge.service import TaskSet
 from tenbridge.storage.rows import RowSnapshot
+from tenbridge.terms.folding import get_folding_table
 from tenbridge.terms.shard_terms import ShardTerms
 
 # The jobs run in C without the GIL, so threads spare the copy to the worker (journal/term-index.md).
@@ -30,6 +31,7 @@ class TermMaintenance:
 
     async def start(self, tasks: TaskSet) -> None:
         """Sets each replica's `terms`. Call it before the log is replayed."""
+        get_folding_table()  # Fills the cache, so that no search has to.
         await asyncio.gather(*(self._open_shard(replica, tasks) for replica in self._replicas.values()))
 
     async def purge_dead_rows(self) -> None:

@@ -8,11 +8,11 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from tenbridge._native import terms as native
-from tenbridge.encoder.features import get_character_classes, normalize_text
 from tenbridge.errors import CorruptionError
 from tenbridge.files import write_atomically
 from tenbridge.index.bitmaps import count_set_bits
 from tenbridge.storage.rows import RowSnapshot
+from tenbridge.terms.folding import get_folding_table
 
 # The number is the format version. Files of another version are deleted and built again.
 FILE_SUFFIX = ".terms2"
@@ -86,13 +86,7 @@ def build_segment(parts: Sequence[PendingRows], *, in_background: bool) -> Segme
         if byte_count >= MAX_BUILD_BYTES:
             break
     content = native.build_segment(
-        parts[0].start,
-        part.stop,
-        tuple(rows),
-        tuple(records),
-        normalize_text,
-        get_character_classes(),
-        in_background,
+        parts[0].start, part.stop, tuple(rows), tuple(records), get_folding_table(), in_background
     )
     return Segment(memoryview(content))
 

@@ -1,32 +1,25 @@
-"""Identifiers in a query, and terms, as the hashes under which `_native/terms_source` indexes text."""
+"""Identifiers and terms, as the hashes under which `_native/terms_source` indexes text.
+
+A hashed term holds alternative readings: "case 654 321" is three words, or a word and an identifier. A term
+of one value needs only that word key. A longer one must be verified with `contains_phrases`.
+"""
 
 import re
 from array import array
-from collections.abc import Sequence
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from itertools import chain, groupby
 from typing import NamedTuple
 
 from tenbridge._native import terms as native
-from tenbridge.encoder.features import get_character_classes, normalize_text
+from tenbridge.terms.folding import get_folding_table, list_variants
 
-# Equal to the bounds in text_keys.c.
-MIN_DIGITS = 4
-MIN_LENGTH = 6
-# Among other numbers, a part with this many digits is an identifier by itself too.
-MIN_STANDALONE_DIGITS = 8
+# (hash, start, stop), where `text[start:stop]` is the spelling.
+SourceKey = tuple[int, int, int]
 
-_DASHES = dict.fromkeys([*range(0x2010, 0x2016), 0x2212], "-")
+# Equal to the values in queries.h.
+_NEXT_READING, _WHOLE_AMOUNT = range(2)
 _DIGIT = re.compile(r"\d")
-_DATE = re.compile(r"(?<![\w-])(?:(?:19|20)\d\d-[01]\d-[0-3]\d|[0-3]\d-[0-3]\d-(?:19|20)\d\d)(?![\w-])")
-_GROUP = r"[a-z]*+[0-9][a-z0-9]*+"
-_LETTERS = r"[a-z]{1,4}(?![a-z0-9])"
-_PART = rf"(?:{_LETTERS}-){{0,3}}{_GROUP}(?:-(?:{_GROUP}|{_LETTERS}))*+"
-_GAP = r"[\s-]{1,3}"
-_IBAN_START = re.compile(r"[a-z]{2}[0-9]{2}\s")
-# Letters count only where a dash attaches them, or as the bank code of an IBAN.
-_RUN = rf"(?:[a-z]{{2}}[0-9]{{2}}{_GAP}{_LETTERS}{_GAP})?{_PART}(?:{_GAP}{_PART})*+"
-_IDENTIFIER = re.compile(rf"(?<![a-z0-9]){_RUN}")
-_IDENTIFIER_TERM = re.compile(rf"(?:(?P<prefix>[a-z]++){_GAP})?{_RUN}")
-_SEPARATORS = re.compile(r"[\s-]")
 
 
 class Identifiers(NamedTuple):
@@ -36,59 +29,72 @@ class Identifiers(NamedTuple):
     hashes: tuple[int, ...]
 
 
-def hash_identifiers(query: str) -> tuple[int, ...]:
-    return find_identifiers(query).hashes
+_NO_IDENTIFIERS = Identifiers((), ())
 
 
 def find_identifiers(query: str) -> Identifiers:
-    """Return the distinct identifiers of `query`, regardless of letter case, spaces and dashes."""
+    """Return the distinct identifiers of `query`, as they are spelled there."""
     if not _DIGIT.search(query):
-        return Identifiers((), ())
-    candidates = []
-    for run in _IDENTIFIER.findall(_DATE.sub(",", _normalize_query(query))):
-        candidates.append(run)
-        if not _IBAN_START.match(run):
-            candidates += [part for part in run.split() if _count_digits(part) >= MIN_STANDALONE_DIGITS]
-    spellings = {_hash_identifier(each): each for each in candidates if _is_identifier(each)}
-    return Identifiers(tuple(spellings.values()), tuple(spellings))
+        return _NO_IDENTIFIERS
+    spellings = {value: query[start:stop] for value, start, stop in locate_identifiers(query)}
+    return Identifiers(tuple(dict.fromkeys(spellings.values())), tuple(spellings))
+
+
+def locate_identifiers(text: str) -> Iterator[SourceKey]:
+    """An identifier can have several keys, and can contain other identifiers."""
+    return _unpack_keys(native.find_identifiers(text, get_folding_table()))
+
+
+def locate_words(text: str) -> Iterator[SourceKey]:
+    return _unpack_keys(native.list_words(text, get_folding_table()))
 
 
 def hash_term(term: str) -> tuple[int, ...]:
-    """Return the words of a phrase, in order. An identifier is one word, however it is grouped."""
-    text = _normalize_query(term).strip()
-    match = _IDENTIFIER_TERM.fullmatch(text)
-    # "March 2024" is a phrase, and so also matches "March, 2024".
-    if match and _is_identifier(text) and not (match["prefix"] and _count_digits(text) < MIN_LENGTH):
-        return (_hash_identifier(text),)
-    return tuple(native.hash_words(text, get_character_classes()))
+    """Return the readings of a word, phrase or identifier, or nothing if it has no letter or digit."""
+    readings = dict.fromkeys(
+        reading
+        for variant in list_variants(term)
+        for reading in _split_readings(array("Q", native.hash_term(variant, get_folding_table())))
+    )
+    return tuple(value for reading in readings for value in (_NEXT_READING, *reading))[1:]
 
 
 def count_term_words(term: Sequence[int]) -> int:
     """Return the number of words in a result of `hash_term`."""
-    return len(term)
+    return max(map(len, _list_reading_keys(term)), default=0)
 
 
 def list_required_keys(terms: Sequence[Sequence[int]]) -> list[tuple[int, ...]]:
     """Return sets of word keys. A document that contains all `terms` has a key of each set."""
-    return list(dict.fromkeys((word,) for term in terms for word in term))
+    key_sets = []
+    for term in terms:
+        readings = [dict.fromkeys(keys) for keys in _list_reading_keys(term) if keys]
+        reading_counts = Counter(chain(*readings))
+        # A set needs a key of every reading. A key that the other readings lack is probably rare.
+        substitutes = [min(reading, key=reading_counts.__getitem__) for reading in readings]
+        for key in reading_counts:
+            others = (
+                other for reading, other in zip(readings, substitutes, strict=True) if key not in reading
+            )
+            key_sets.append(tuple(sorted({key, *others})))
+    return list(dict.fromkeys(key_sets))
 
 
 def contains_phrases(text: str, phrases: Sequence[Sequence[int]]) -> bool:
-    words = array("Q", native.hash_words(normalize_text(text), get_character_classes())).tobytes()
-    return all(array("Q", phrase).tobytes() in words for phrase in phrases)
+    """Return whether `text` contains every one of `phrases`, which are results of `hash_term`."""
+    terms = b"".join([array("Q", (len(phrase), *phrase)) for phrase in phrases])
+    matches = [native.match_terms(variant, get_folding_table(), terms) for variant in list_variants(text)]
+    return all(map(any, zip(*matches, strict=True)))
 
 
-def _normalize_query(text: str) -> str:
-    return normalize_text(text).translate(_DASHES)
+def _unpack_keys(content: bytes) -> Iterator[SourceKey]:
+    values = iter(array("Q", content))
+    return zip(values, values, values, strict=True)
 
 
-def _count_digits(text: str) -> int:
-    return len(_DIGIT.findall(text))
+def _split_readings(term: Sequence[int]) -> list[tuple[int, ...]]:
+    return [tuple(values) for is_reading, values in groupby(term, _NEXT_READING.__ne__) if is_reading]
 
 
-def _is_identifier(text: str) -> bool:
-    return _count_digits(text) >= MIN_DIGITS and len(_SEPARATORS.sub("", text)) >= MIN_LENGTH
-
-
-def _hash_identifier(text: str) -> int:
-    return native.hash_words(_SEPARATORS.sub("", text), get_character_classes())[0]
+def _list_reading_keys(term: Sequence[int]) -> list[list[int]]:
+    return [[value for value in reading if value != _WHOLE_AMOUNT] for reading in _split_readings(term)]

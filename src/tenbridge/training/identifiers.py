@@ -1,71 +1,95 @@
 """Removes identifiers from text before it can influence a published model."""
 
 import re
-import unicodedata
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
-# Lookbehinds and possessive quantifiers keep both patterns linear in the length of the text.
+from tenbridge.encoder.normalization import normalize_unicode
+from tenbridge.terms.folding import fold_text, list_variants
+from tenbridge.terms.text import locate_identifiers, locate_words
+
+_Span = tuple[int, int]
+
+# The patterns apply to folded text. Lookbehinds and atomic groups keep them linear in its length. Python
+# before 3.11.5 matches a possessive quantifier on a group wrongly, so those are on single characters only.
 _EMAIL_ADDRESS = re.compile(r"(?<![\w.%+'-])[\w.%+'-]++@[\w.-]++")
 _NUMBER = re.compile(
     r"""
     (?<![a-z\d])
     (?:
-        # An IBAN. After the bank code, a group of lower-case letters is the next word.
-        [a-z]{2}\d{2} [\s-]?[a-z\d]{4} (?:[\s-]?(?:(?-i:[A-Z\d]{4})|(?=[a-z]{0,3}\d)[a-z\d]{4})){2,7}
+        # An IBAN of any length. After the bank code, a group of letters must precede another with a digit.
+        [a-z]{2}\d{2} [\s-]?[a-z\d]{4} (?:(?:[\s-]?[a-z]{4})?[\s-]?(?=[a-z]{0,3}\d)[a-z\d]{4}){2,7}
         # Six or more digits, in any grouping.
-      | [a-z]*+ \d (?:[\W_]{0,3}\d){5,}+
+      | [a-z]*+ \d (?>(?:[\W_]{0,3}\d){5,})
         # A code that mixes six or more digits with letters and dashes.
       | (?<!-) (?:[a-z-]*+\d){6} [a-z\d-]*+
     )
     # The rest of the word, and any further groups that start with a digit.
-    [a-z\d]*+ (?:[\W_]{1,3}\d[a-z\d]*+)*+
+    [a-z\d]*+ (?>(?:[\W_]{1,3}\d[a-z\d]*+)*)
     """,
-    re.IGNORECASE | re.VERBOSE,
+    re.VERBOSE,
 )
+# Of the identifiers that a search recognises: IBANs, and codes with six or more digits and no space.
+_CODE = re.compile(r"[a-z]{2}\d{2}.{11,}|(?:[^\s\d]*+\d){6}\S*+", re.DOTALL)
 _DIGIT = re.compile(r"\d")
-
-# Thai, Japanese and Chinese are written without spaces, so each of their characters is a token.
-_UNSPACED = "\u0e00-\u0e7f\u3040-\u30ff\u3400-\u9fff"
-_TOKEN = re.compile(rf"[{_UNSPACED}]|[^\W_{_UNSPACED}]+")
-
-
-def _remove_numbers(text: str) -> str:
-    """`_NUMBER` is slow, and no match starts before the last space in front of the first digit."""
-    if (digit := _DIGIT.search(text)) is None:
-        return text
-    start = text.rfind(" ", 0, digit.start()) + 1
-    return text[:start] + _NUMBER.sub(" ", text[start:])
 
 
 class IdentifierFilter:
     """Removes account, card and phone numbers, IBANs, e-mail addresses and `excluded_terms`.
 
-    A term matches whole tokens, regardless of letter case and of the punctuation between them.
+    All are found in the folded text, as in a search. A term matches whole words, whatever is between them.
     """
 
     def __init__(self, excluded_terms: Iterable[str] = ()) -> None:
         self._terms = {
-            tuple(token.casefold() for token in _TOKEN.findall(unicodedata.normalize("NFKC", term)))
+            tuple(value for value, _, _ in locate_words(variant))
             for term in excluded_terms
+            for variant in {*list_variants(term), normalize_unicode(term)}
         } - {()}
         self._term_lengths = sorted({len(term) for term in self._terms}, reverse=True)
 
     def remove_identifiers(self, text: str) -> str:
-        text = unicodedata.normalize("NFKC", text)
-        # Addresses go first: removing a number or a term from one would hide the rest from its pattern.
-        text = _remove_numbers(_EMAIL_ADDRESS.sub(" ", text) if "@" in text else text)
-        return (self._remove_terms(text) if self._terms else text).strip()
+        """The remaining text is not folded, because the encoder must see the features that it will serve."""
+        text = self._remove_spans(text)
+        # The encoder reads "①" as the digit 1, which a search does not.
+        normalized = normalize_unicode(text)
+        return (text if normalized == text else self._remove_spans(normalized)).strip()
 
-    def _remove_terms(self, text: str) -> str:
-        matches = list(_TOKEN.finditer(text))
-        tokens = tuple(match[0].casefold() for match in matches)
+    def _remove_spans(self, text: str) -> str:
+        spans: list[_Span] = []
+        for variant in list_variants(text):
+            folded, indexes = fold_text(variant)
+            spans += [(indexes[start], indexes[stop - 1] + 1) for start, stop in _find_identifiers(folded)]
+            spans += self._find_terms(variant) if self._terms else ()
         kept_parts = []
         kept_start = 0
-        for index, match in enumerate(matches):
-            for length in self._term_lengths:
-                candidate = tokens[index : index + length]
-                if candidate in self._terms:
-                    kept_parts.append(text[kept_start : match.start()])
-                    kept_start = max(kept_start, matches[index + len(candidate) - 1].end())
-                    break
+        for start, stop in sorted(spans):
+            if start > kept_start:
+                kept_parts.append(text[kept_start:start])
+            kept_start = max(kept_start, stop)
         return " ".join([*kept_parts, text[kept_start:]])
+
+    def _find_terms(self, text: str) -> Iterator[_Span]:
+        words = list(locate_words(text))
+        hashes = tuple(value for value, _, _ in words)
+        for index, (_, start, _) in enumerate(words):
+            for length in self._term_lengths:
+                if (candidate := hashes[index : index + length]) in self._terms:
+                    _, _, stop = words[index + len(candidate) - 1]
+                    yield start, stop
+                    break
+
+
+def _find_identifiers(folded: str) -> Iterator[_Span]:
+    if "@" in folded:
+        yield from (match.span() for match in _EMAIL_ADDRESS.finditer(folded))
+    yield from _find_numbers(folded)
+    for _, start, stop in locate_identifiers(folded):
+        if _CODE.fullmatch(folded, start, stop):
+            yield start, stop
+
+
+def _find_numbers(folded: str) -> Iterator[_Span]:
+    """`_NUMBER` is slow, and no match starts before the last space in front of the first digit."""
+    if digit := _DIGIT.search(folded):
+        for match in _NUMBER.finditer(folded, folded.rfind(" ", 0, digit.start()) + 1):
+            yield match.span()

@@ -2,9 +2,7 @@
  * Hashes and key rules are part of the segment format and of the protocol between sites. */
 #pragma once
 
-#include <stdbool.h>
-#include <stddef.h>
-#include <stdint.h>
+#include "words.h"
 
 /* Ordered by field, then value, so a range of numbers or dates is a range of keys. */
 typedef struct {
@@ -16,20 +14,13 @@ typedef struct {
 enum { WORD_KIND, STRING_KIND, NUMBER_KIND, DATE_KIND, BOOLEAN_KIND, NULL_KIND, DIGITS_KIND };
 enum { KIND_BITS = 3 };
 
-/* The storage of a Python string, and the `CharacterClass` table of encoder/features.py. */
+/* The value of a key of WORD_KIND that stands for the words [start, stop) of a text. */
 typedef struct {
-    const void *data;
-    size_t length;
-    int width;
-    const uint8_t *classes;
-    size_t class_count;
-} Text;
-
-typedef struct {
-    size_t start, stop, digit_count;
     uint64_t hash;
-} Word;
+    uint32_t start, stop;
+} WordKey;
 
+typedef void (*WordKeyConsumer)(void *context, WordKey key);
 typedef void (*KeyConsumer)(void *context, Key key);
 
 static inline int compare_keys(Key left, Key right) {
@@ -37,11 +28,8 @@ static inline int compare_keys(Key left, Key right) {
     return (left.value > right.value) - (left.value < right.value);
 }
 
-/* Advances `word`, which starts zeroed, to the next word. Returns false at the end of the text. */
-bool read_word(const Text *text, Word *word);
-
-/* Emits every word, and the concatenation of every run of words that could be one identifier. */
-void emit_text_keys(const Text *text, KeyConsumer consume, void *context);
+/* Emits every word, amount and address, and every run of words that could be one identifier, ordered by start. */
+void emit_text_keys(const Text *text, WordKeyConsumer consume, void *context);
 
 /* Emits the scalars of a compact JSON object that are values of its fields or elements of such arrays. */
 void emit_metadata_keys(const char *json, size_t length, KeyConsumer consume, void *context);

@@ -5,6 +5,7 @@
 #include "background.h"
 #include "postings.h"
 #include "records.h"
+#include "text_bindings.h"
 
 #define REQUIRE(condition, ...) ((condition) || (PyErr_Format(PyExc_ValueError, __VA_ARGS__), false))
 
@@ -18,6 +19,7 @@ typedef struct {
 typedef struct {
     Writer *writer;
     const Source *sources;
+    const FoldingTable *table;
 } Build;
 
 typedef struct {
@@ -29,7 +31,7 @@ typedef struct {
 
 static bool run_build(void *context) {
     Build *build = context;
-    return build_segment(build->writer, build->sources, build->writer->header.stored_count);
+    return build_segment(build->writer, build->sources, build->writer->header.stored_count, build->table);
 }
 
 static bool run_merge(void *context) {
@@ -53,13 +55,6 @@ static Segment *parse_segments(PyObject *contents) {
     return segments;
 }
 
-static bool parse_text(Text *text, PyObject *string, const char *classes, Py_ssize_t class_count) {
-    Py_ssize_t length = PyUnicode_GetLength(string);
-    if (length < 0) return false;
-    *text = (Text){PyUnicode_DATA(string), length, PyUnicode_KIND(string), (const uint8_t *)classes, class_count};
-    return true;
-}
-
 static PyObject *release_segment(Writer *writer, bool is_written) {
     PyObject *content = is_written ? PyBytes_FromStringAndSize(NULL, measure_segment(writer)) : PyErr_NoMemory();
     Py_BEGIN_ALLOW_THREADS
@@ -69,22 +64,7 @@ static PyObject *release_segment(Writer *writer, bool is_written) {
     return content;
 }
 
-/* ASCII text is read in place. Other text is normalised into a string, which `strings` keeps alive. */
-static bool parse_record_text(Text *text, Span content, PyObject *normalize, PyObject *strings) {
-    if (is_ascii(content)) {
-        text->data = content.data, text->length = content.size, text->width = 1;
-        return true;
-    }
-    PyObject *string = PyObject_CallFunction(normalize, "s#", content.data, (Py_ssize_t)content.size);
-    bool is_parsed = string && PyList_Append(strings, string) == 0 &&
-                     parse_text(text, string, (const char *)text->classes, text->class_count);
-    Py_XDECREF(string);
-    return is_parsed;
-}
-
-/* `empty_text` holds the character classes. */
-static bool parse_sources(Source *sources, const Header *header, PyObject *rows, PyObject *records, Text empty_text,
-                          PyObject *normalize, PyObject *strings) {
+static bool parse_sources(Source *sources, const Header *header, PyObject *rows, PyObject *records) {
     long minimum_row = header->start;
     for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(records); i++) {
         char *record;
@@ -97,8 +77,7 @@ static bool parse_sources(Source *sources, const Header *header, PyObject *rows,
             !REQUIRE(read_record((Span){(const uint8_t *)record, size}, &text, &metadata),
                      "records[%zd] is not an encoded document", i))
             return false;
-        sources[i] = (Source){row, empty_text, (const char *)metadata.data, metadata.size};
-        if (!parse_record_text(&sources[i].text, text, normalize, strings)) return false;
+        sources[i] = (Source){row, text, metadata};
         minimum_row = row + 1;
     }
     return true;
@@ -107,27 +86,23 @@ static bool parse_sources(Source *sources, const Header *header, PyObject *rows,
 static PyObject *bind_build_segment(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Writer writer = {0};
     Header *header = &writer.header;
-    PyObject *rows, *records, *normalize, *result = NULL;
-    const char *classes;
-    Py_ssize_t class_count;
+    PyObject *rows, *records, *result = NULL;
+    FoldingTable table;
     int in_background;
-    if (!PyArg_ParseTuple(arguments, "IIO!O!Oy#p", &header->start, &header->stop, &PyTuple_Type, &rows, &PyTuple_Type,
-                          &records, &normalize, &classes, &class_count, &in_background) ||
+    if (!PyArg_ParseTuple(arguments, "IIO!O!O&p", &header->start, &header->stop, &PyTuple_Type, &rows, &PyTuple_Type,
+                          &records, convert_folding_table, &table, &in_background) ||
         !REQUIRE(PyTuple_GET_SIZE(rows) == PyTuple_GET_SIZE(records), "rows and records differ in length"))
         return NULL;
     header->stored_count = PyTuple_GET_SIZE(records);
     Source *sources = PyMem_New(Source, header->stored_count);
     if (!sources) return PyErr_NoMemory();
-    PyObject *strings = PyList_New(0);
-    Text empty_text = {.classes = (const uint8_t *)classes, .class_count = class_count};
-    if (strings && parse_sources(sources, header, rows, records, empty_text, normalize, strings)) {
+    if (parse_sources(sources, header, rows, records)) {
         PyThreadState *thread = PyEval_SaveThread();
-        Build build = {&writer, sources};
+        Build build = {&writer, sources, &table};
         bool is_written = in_background ? run_in_background(run_build, &build) : run_build(&build);
         PyEval_RestoreThread(thread);
         result = release_segment(&writer, is_written);
     }
-    Py_XDECREF(strings);
     PyMem_Free(sources);
     return result;
 }
@@ -288,19 +263,6 @@ static void append_item(PyObject **list, PyObject *item) {
     Py_XDECREF(item);
 }
 
-static PyObject *hash_words(PyObject *Py_UNUSED(module), PyObject *arguments) {
-    PyObject *string;
-    const char *classes;
-    Py_ssize_t class_count;
-    Text text;
-    if (!PyArg_ParseTuple(arguments, "Uy#", &string, &classes, &class_count) ||
-        !parse_text(&text, string, classes, class_count))
-        return NULL;
-    PyObject *hashes = PyList_New(0);
-    for (Word word = {0}; hashes && read_word(&text, &word);) append_item(&hashes, PyLong_FromUnsignedLongLong(word.hash));
-    return hashes;
-}
-
 static void append_key(void *context, Key key) {
     if (*(PyObject **)context)
         append_item(context, Py_BuildValue("KK", (unsigned long long)key.field, (unsigned long long)key.value));
@@ -321,7 +283,11 @@ static PyMethodDef methods[] = {
     {"count_posting_bytes", count_posting_bytes, METH_VARARGS, NULL},
     {"select_rows", select_rows, METH_VARARGS, NULL},
     {"probe_ranges", probe_ranges, METH_VARARGS, NULL},
-    {"hash_words", hash_words, METH_VARARGS, NULL},
+    {"fold_text", bind_fold_text, METH_VARARGS, NULL},
+    {"list_words", bind_list_words, METH_VARARGS, NULL},
+    {"find_identifiers", bind_find_identifiers, METH_VARARGS, NULL},
+    {"hash_term", bind_hash_term, METH_VARARGS, NULL},
+    {"match_terms", bind_match_terms, METH_VARARGS, NULL},
     {"list_metadata_keys", list_metadata_keys, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };

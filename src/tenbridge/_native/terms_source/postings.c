@@ -75,22 +75,6 @@ void find_key(const Segment *segments, size_t segment_count, Key key, size_t *in
     }
 }
 
-static inline bool reserve_bytes(Buffer *buffer, size_t size) {
-    if (buffer->size + size > buffer->capacity && !buffer->has_failed) {
-        size_t capacity = 2 * (buffer->size + size);
-        uint8_t *data = realloc(buffer->data, capacity);
-        if (data) buffer->data = data, buffer->capacity = capacity;
-        buffer->has_failed = !data;
-    }
-    return !buffer->has_failed;
-}
-
-static inline void append_bytes(Buffer *buffer, const void *content, size_t size) {
-    if (!reserve_bytes(buffer, size)) return;
-    memcpy(buffer->data + buffer->size, content, size);
-    buffer->size += size;
-}
-
 static inline void append_varint(Buffer *buffer, uint32_t value) {
     if (!reserve_bytes(buffer, MAX_VARINT_BYTES)) return;
     uint8_t *output = buffer->data + buffer->size;
@@ -227,13 +211,24 @@ static void write_slots(Writer *writer, const Builder *builder) {
     }
 }
 
-bool build_segment(Writer *writer, const Source *sources, size_t source_count) {
+static void add_word_key(void *context, WordKey key) { add_key(context, (Key){WORD_KIND, key.hash}); }
+
+static void add_text(Builder *builder, Text *text, Span content, const FoldingTable *table, bool splits_at_zero_width_space) {
+    if (parse_text(text, content, table, splits_at_zero_width_space)) emit_text_keys(text, add_word_key, builder);
+    else builder->occurrences.has_failed = true;
+}
+
+bool build_segment(Writer *writer, const Source *sources, size_t source_count, const FoldingTable *table) {
     Builder builder = {0};
+    Text text = {0};
     for (size_t i = source_count; i--;) {
         builder.row = sources[i].row;
-        emit_text_keys(&sources[i].text, add_key, &builder);
-        emit_metadata_keys(sources[i].metadata, sources[i].metadata_length, add_key, &builder);
+        add_text(&builder, &text, sources[i].text, table, false);
+        /* As in list_variants of terms/folding.py. */
+        if (text.has_zero_width_space) add_text(&builder, &text, sources[i].text, table, true);
+        emit_metadata_keys((const char *)sources[i].metadata.data, sources[i].metadata.size, add_key, &builder);
     }
+    free_text(&text);
     bool is_complete = !builder.occurrences.has_failed &&
                        builder.occurrences.size / sizeof(Occurrence) < UINT32_MAX && sort_slots(&builder);
     if (is_complete) write_slots(writer, &builder);

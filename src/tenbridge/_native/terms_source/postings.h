@@ -26,13 +26,6 @@ typedef struct {
     uint32_t row, stop;
 } PostingReader;
 
-/* A growable array. After a failed allocation, `has_failed` is set and appends do nothing. */
-typedef struct {
-    uint8_t *data;
-    size_t size, capacity;
-    bool has_failed;
-} Buffer;
-
 /* Start zeroed, with `start`, `stop` and `stored_count` set, and end with free_writer. */
 typedef struct {
     Header header;
@@ -41,9 +34,7 @@ typedef struct {
 
 typedef struct {
     uint32_t row;
-    Text text;
-    const char *metadata;
-    size_t metadata_length;
+    Span text, metadata;
 } Source;
 
 /* Returns false unless the sizes are consistent. Postings are checked as they are read. */
@@ -72,7 +63,7 @@ static inline bool read_posting(PostingReader *reader) {
 }
 
 /* Both return false when out of memory, or if the postings exceed 4 GiB. `sources` have ascending rows. */
-bool build_segment(Writer *writer, const Source *sources, size_t source_count);
+bool build_segment(Writer *writer, const Source *sources, size_t source_count, const FoldingTable *table);
 /* `segments` are consecutive. Rows that are clear in `liveness` are dropped. */
 bool merge_segments(Writer *writer, const Segment *segments, size_t segment_count, const uint8_t *liveness);
 

@@ -1,14 +1,7 @@
 /* Reads a stored record: the MessagePack array of a `Document` in protocol/documents.py. Needs no GIL. */
 #pragma once
 
-#include <stdbool.h>
-#include <stddef.h>
-#include <stdint.h>
-
-typedef struct {
-    const uint8_t *data;
-    size_t size;
-} Span;
+#include "words.h"
 
 /* Removes one string or binary value from the front of `input`. Returns false if there is none. */
 static inline bool read_span(Span *input, Span *value) {
@@ -31,10 +24,4 @@ static inline bool read_record(Span record, Span *text, Span *metadata) {
     if (!record.size || (record.data[0] & 0xf0) != 0x90) return false;
     Span fields = {record.data + 1, record.size - 1}, id;
     return read_span(&fields, &id) && read_span(&fields, text) && read_span(&fields, metadata);
-}
-
-static inline bool is_ascii(Span text) {
-    uint8_t bits = 0;
-    for (size_t i = 0; i < text.size; i++) bits |= text.data[i];
-    return bits < 0x80;
 }

@@ -30,6 +30,7 @@ from tenbridge.protocol.api import SearchRequest, SearchResponse
 from tenbridge.protocol.audit import QueryOrigin
 from tenbridge.protocol.search import CostClass, QueryBatch, SiteRequest
 from tenbridge.service import TaskSet
+from tenbridge.terms.folding import get_folding_table
 from tenbridge.transport.network import Network
 
 # The share of the default timeout that searches may spend in queues before some are refused.
@@ -50,6 +51,7 @@ class SearchEngine:
         metrics: SearchMetrics,
         tasks: TaskSet,
     ) -> None:
+        get_folding_table()  # Fills the cache, so that no search has to.
         self._versions = versions
         self._metrics = metrics
         self._tasks = tasks

@@ -1,0 +1,173 @@
+/* Chooses the identifiers of a query. A document has a key for every run of groups, so a query must look up only
+ * whole identifiers: a part of one would match different numbers. */
+#include "patterns.h"
+#include "queries.h"
+
+/* Among other numbers, a part with this many digits is an identifier by itself too. */
+enum { MIN_STANDALONE_DIGITS = 8 };
+enum { MAX_LETTER_GROUPS = 3, MIN_DOMESTIC_PHONE_DIGITS = 9, CARD_GROUPS = 4, CARD_GROUP_DIGITS = 4 };
+
+typedef struct {
+    const Text *query;
+    Buffer *keys;
+} Output;
+
+/* "12.345.678" can also be an identifier's groups, so it is not separate. */
+static bool read_separate_amount(const Word *first, Amount *amount) {
+    return first[1].continues_amount && read_amount(first, amount) && !amount->stop[-1].joint;
+}
+
+static bool is_attached_group(const Word *word) {
+    return word->is_group && word->joint >= DOT_JOINED && !find_iban_stop(word) && !find_ip_address_stop(word);
+}
+
+/* A part is groups without a space between them. Groups of letters belong to it between two groups with digits,
+ * where a dash attaches them, and as in "INV/2024/17", but not as in "ref/12345678" or "12345678.pdf". */
+static const Word *find_part_stop(const Word *first) {
+    if (!first->is_group) return NULL;
+    const Word *word = first;
+    for (; !word->digit_count; word++) {
+        bool has_slashes = word[1].separator == '/' && word[1].digit_count && word[2].separator == '/' && word[2].digit_count;
+        if (word - first == MAX_LETTER_GROUPS || !(word[1].joint == DASH_JOINED || has_slashes) ||
+            !is_attached_group(word + 1))
+            return NULL;
+    }
+    const Word *stop = ++word;
+    for (; word - stop <= MAX_LETTER_GROUPS && is_attached_group(word); word++)
+        if (word->digit_count || (word == stop && word->joint == DASH_JOINED)) stop = word + 1;
+    return stop;
+}
+
+static bool starts_other_value(const Word *word) {
+    Amount amount;
+    return find_iban_stop(word) || find_date_stop(word) || find_ip_address_stop(word) || read_separate_amount(word, &amount);
+}
+
+const Word *find_run_stop(const Word *first) {
+    const Word *stop = find_iban_stop(first), *next;
+    if (stop) return stop;
+    /* An incomplete IBAN, or one of an unlisted country, still has its bank code. */
+    bool has_bank_code = first->length == 4 && has_iban_prefix(first) && first[1].joint && first[1].is_group &&
+                         !first[1].digit_count && first[2].joint;
+    if (has_bank_code) stop = find_part_stop(first + 2);
+    if (!stop) stop = find_part_stop(first);
+    while (stop && stop->joint == SPACE_JOINED && !starts_other_value(stop) && (next = find_part_stop(stop))) stop = next;
+    return stop;
+}
+
+size_t hash_identifier(const Word *first, const Word *stop, uint64_t hashes[2]) {
+    PhoneNumber number;
+    if (read_phone_number(first, stop, &number)) {
+        hashes[0] = number.international_hash, hashes[1] = number.domestic_hash;
+        return 2;
+    }
+    JoinedWords words = join_words(first, stop);
+    hashes[0] = words.hash;
+    if (first->characters[0] != '0' || words.digit_count < words.length || words.length < MIN_DOMESTIC_PHONE_DIGITS) return 1;
+    hashes[1] = hash_subscriber_number(first, stop);
+    return 2;
+}
+
+static void emit_key(const Output *output, uint64_t hash, const Word *first, const Word *stop) {
+    const uint32_t *start = first->characters, *end = stop[-1].characters + stop[-1].length;
+    bool has_bracket = stop > first + 1 && is_any_of(start[first->length], ")]");
+    PhoneNumber number;
+    start -= has_bracket || read_phone_number(first, stop, &number);
+    SourceKey key = {hash, get_source_index(output->query, start), get_source_index(output->query, end - 1) + 1};
+    append_bytes(output->keys, &key, sizeof key);
+}
+
+static void emit_identifier(const Output *output, const Word *first, const Word *stop) {
+    if (stop <= first || !is_identifier(join_words(first, stop))) return;
+    uint64_t hashes[2];
+    for (size_t count = hash_identifier(first, stop, hashes), i = 0; i < count; i++) emit_key(output, hashes[i], first, stop);
+}
+
+/* Splits [first, stop) at each `joint`, and emits the pieces that count alone. */
+static void emit_standalone_parts(const Output *output, const Word *first, const Word *stop, Joint joint) {
+    for (const Word *start = first, *word = first + 1; start < stop; word++) {
+        if (word < stop && word->joint != joint) continue;
+        if (word - start < stop - first && join_words(start, word).digit_count >= MIN_STANDALONE_DIGITS)
+            emit_identifier(output, start, word);
+        if (joint == SPACE_JOINED) emit_standalone_parts(output, start, word, DOT_JOINED);
+        start = word;
+    }
+}
+
+/* Four groups of four digits that pass the Luhn check. */
+static bool is_card_number(const Word *first) {
+    unsigned sum = 0;
+    for (const Word *word = first; word < first + CARD_GROUPS; word++) {
+        if (!is_number(word, CARD_GROUP_DIGITS, CARD_GROUP_DIGITS)) return false;
+        for (size_t i = 0; i < CARD_GROUP_DIGITS; i++) {
+            unsigned product = (word->characters[i] - '0') * (2 - i % 2);
+            sum += product / 10 + product % 10;
+        }
+    }
+    return sum % 10 == 0;
+}
+
+/* The last groups of "1234 5678 9 500 EUR" may be an amount. Emits what precedes each reading of that amount. */
+static void emit_identifiers_before_amount(const Output *output, const Word *first, const Word *stop) {
+    Amount amount;
+    const Word *start = stop - 1;
+    while (start > first && start->continues_amount) start--;
+    bool is_amount = start < stop - 1 || stop->continues_amount || read_amount(start, &amount) || precedes_currency(start);
+    if (!is_amount || start->joint != SPACE_JOINED) return;
+    emit_identifier(output, first, start);
+    while (start > first && start->joint == SPACE_JOINED && is_number(start, 3, 3)) start--;
+    if (start->joint != SPACE_JOINED || !is_number(start, 1, 2)) start++;
+    if (start < stop && read_amount(start, &amount) && amount.is_spaced) emit_identifier(output, first, start);
+}
+
+static const Word *find_indexed_stop(const Word *first, const Word *stop) {
+    const Word *word = first + 1;
+    for (size_t length = first->length; word < stop && word - first < MAX_GROUPS; word++)
+        if ((length += word->length) > MAX_LENGTH) break;
+    return word;
+}
+
+static void emit_run(const Output *output, const Word *first, const Word *stop) {
+    size_t initial_size = output->keys->size;
+    const Word *indexed_stop = find_indexed_stop(first, stop);
+    if (indexed_stop == stop) emit_identifier(output, first, stop);
+    emit_standalone_parts(output, first, stop, SPACE_JOINED);
+    for (const Word *word = first; stop - word >= CARD_GROUPS && is_card_number(word); word += CARD_GROUPS)
+        emit_identifier(output, word, word + CARD_GROUPS);
+    /* No document has a key for a longer run, unless it is one word there. */
+    if (indexed_stop < stop && output->keys->size == initial_size && is_identifier(join_words(first, indexed_stop))) {
+        emit_identifier(output, first, indexed_stop);
+        emit_key(output, join_words(first, stop).hash, first, indexed_stop);
+    }
+    emit_identifiers_before_amount(output, first, stop);
+}
+
+/* "12345678,50" may also be two cells of a table. */
+static void emit_amount(const Output *output, const Word *first, const Amount *amount) {
+    if (first->digit_count >= MIN_STANDALONE_DIGITS || (amount->integer_stop == first + 1 && first[1].separator == ','))
+        emit_identifier(output, first, first + 1);
+    if (amount->integer_digit_count >= MIN_LENGTH) emit_key(output, amount->hash, first, amount->stop);
+}
+
+/* Returns the first word that it has not read. */
+static const Word *emit_identifiers_at(const Output *output, const Word *first) {
+    const Word *stop;
+    Amount amount;
+    if ((stop = find_date_stop(first))) return stop;
+    if ((stop = find_ip_address_stop(first))) {
+        emit_key(output, hash_address(first, stop), first, stop);
+        return stop;
+    }
+    if (read_separate_amount(first, &amount)) {
+        emit_amount(output, first, &amount);
+        return amount.stop;
+    }
+    if (first->continues_amount || !(stop = find_run_stop(first))) return first + 1;
+    emit_run(output, first, stop);
+    if (read_amount(first, &amount) && amount.stop > stop) emit_amount(output, first, &amount);
+    return stop;
+}
+
+void find_identifiers(const Text *query, Buffer *keys) {
+    for (const Word *word = query->words; word < query->end;) word = emit_identifiers_at(&(Output){query, keys}, word);
+}

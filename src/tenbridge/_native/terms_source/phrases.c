@@ -1,0 +1,128 @@
+/* The readings of a term, and their verification against a text. */
+#include "patterns.h"
+#include "queries.h"
+
+enum { FILTER_SIZE = 4096, FULL_DATE_DIGITS = 8 };
+
+static void append_value(Buffer *output, uint64_t value) { append_bytes(output, &value, sizeof value); }
+
+/* "73,710.00" must not match the integer part of "73,710.50". */
+static void append_amount(Buffer *output, const Amount *amount) {
+    bool has_zero_fraction = amount->stop > amount->integer_stop && amount->hash == amount->integer_hash;
+    if (has_zero_fraction) append_value(output, WHOLE_AMOUNT);
+    append_value(output, amount->hash);
+}
+
+static void append_words(Buffer *output, const Word *first, const Word *stop) {
+    for (const Word *word = first; word < stop; word++) append_value(output, word->hash);
+}
+
+/* A term that is one value of another kind than WORDS is not also read as a phrase of its words. */
+typedef enum { WORDS, ADDRESS, AMOUNT, IDENTIFIER } ValueKind;
+
+/* Appends the keys of the value that starts at `first`, and sets `stop` to its end. */
+static ValueKind append_joined_value(Buffer *output, const Word *first, const Word **stop) {
+    if ((*stop = find_email_address_stop(first)) || (*stop = find_ip_address_stop(first))) {
+        append_value(output, hash_address(first, *stop));
+        return ADDRESS;
+    }
+    const Word *date_stop = find_date_stop(first), *run_stop = date_stop ? date_stop : find_run_stop(first);
+    *stop = run_stop ? run_stop : first + 1;
+    JoinedWords words = join_words(first, *stop);
+    /* "1/11/2024" and "11/1/2024" have the same digits, so a date is joined only if it has all eight. */
+    bool is_joined = is_identifier(words) && words.length <= MAX_LENGTH && *stop - first <= MAX_GROUPS &&
+                     (!date_stop || words.length == FULL_DATE_DIGITS);
+    Amount amount;
+    if (read_amount(first, &amount) && amount.stop >= *stop + is_joined) {
+        append_amount(output, &amount);
+        *stop = amount.stop;
+        /* The words of "250,000" would match "1,250,000". "10.30" and "9 500" need not be amounts. */
+        return first->digit_count <= 3 && amount.integer_digit_count >= 3 && !amount.is_spaced ? AMOUNT : WORDS;
+    }
+    if (is_joined) append_value(output, words.hash);
+    else append_words(output, first, *stop);
+    return is_joined && words.digit_count >= MIN_LENGTH ? IDENTIFIER : WORDS;
+}
+
+/* As "acc 00481516" is in "ACC00481516". */
+static bool may_be_one_word(const Text *term) {
+    for (const Word *word = term->words + 1; word < term->end; word++)
+        if (word->joint != SPACE_JOINED && word->joint != DASH_JOINED) return false;
+    return join_words(term->words, term->end).digit_count >= MIN_LENGTH;
+}
+
+void hash_term(const Text *term, Buffer *output) {
+    if (term->words == term->end) return;
+    const Word *stop;
+    ValueKind kind = append_joined_value(output, term->words, &stop);
+    if (stop == term->end && kind != WORDS) {
+        uint64_t hashes[2];
+        for (size_t count = kind == IDENTIFIER ? hash_identifier(term->words, stop, hashes) : 0; count--;) {
+            append_value(output, NEXT_READING);
+            append_value(output, hashes[count]);
+        }
+        return;
+    }
+    while (stop < term->end) append_joined_value(output, stop, &stop);
+    append_value(output, NEXT_READING);
+    append_words(output, term->words, term->end);
+    if (may_be_one_word(term)) {
+        append_value(output, NEXT_READING);
+        append_value(output, join_words(term->words, term->end).hash);
+    }
+}
+
+/* `keys` has the text's WordKeys that pass `filter`, ordered by start. Each step of a match has its own number, and
+ * `steps[i]` is the latest step that ended before word i. */
+typedef struct {
+    const Text *text;
+    bool filter[FILTER_SIZE];
+    Buffer keys;
+    size_t *steps, step;
+} Matcher;
+
+static void collect_key(void *context, WordKey key) {
+    Matcher *matcher = context;
+    if (matcher->filter[key.hash % FILTER_SIZE]) append_bytes(&matcher->keys, &key, sizeof key);
+}
+
+static bool match_reading(Matcher *matcher, const uint64_t *first, const uint64_t *stop) {
+    const Word *words = matcher->text->words;
+    const WordKey *keys = (const WordKey *)matcher->keys.data;
+    size_t first_step = matcher->step + 1;
+    for (const uint64_t *value = first; value < stop; value++) {
+        if (*value == WHOLE_AMOUNT) continue;
+        bool is_whole_amount = value > first && value[-1] == WHOLE_AMOUNT, has_match = false;
+        size_t step = ++matcher->step;
+        /* In descending order, a key overwrites only entries that no remaining key reads. */
+        for (size_t index = matcher->keys.size / sizeof *keys; index--;) {
+            WordKey key = keys[index];
+            if (key.hash != *value || (step > first_step && matcher->steps[key.start] != step - 1)) continue;
+            if (is_whole_amount && (words[key.start].continues_amount || words[key.stop].continues_amount)) continue;
+            matcher->steps[key.stop] = step;
+            has_match = true;
+        }
+        if (!has_match) return false;
+    }
+    return true;
+}
+
+static bool match_term(Matcher *matcher, const uint64_t *first, const uint64_t *stop) {
+    for (const uint64_t *value = first; value < stop; value++) {
+        if (*value != NEXT_READING) continue;
+        if (match_reading(matcher, first, value)) return true;
+        first = value + 1;
+    }
+    return match_reading(matcher, first, stop);
+}
+
+void match_terms(const Text *text, const uint64_t *terms, const uint64_t *terms_end, Buffer *output) {
+    Matcher matcher = {text, .steps = calloc(text->end - text->words + 1, sizeof(size_t))};
+    for (const uint64_t *value = terms; value < terms_end; value++) matcher.filter[*value % FILTER_SIZE] = true;
+    emit_text_keys(text, collect_key, &matcher);
+    output->has_failed |= !matcher.steps || matcher.keys.has_failed;
+    for (; !output->has_failed && terms < terms_end && *terms < (size_t)(terms_end - terms); terms += 1 + *terms)
+        append_bytes(output, &(uint8_t){match_term(&matcher, terms + 1, terms + 1 + *terms)}, 1);
+    free(matcher.steps);
+    free(matcher.keys.data);
+}

@@ -1,0 +1,14 @@
+/* The Python functions on one text. See terms.pyi. */
+#pragma once
+
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+
+/* An "O&" converter from the Python `FoldingTable` to the C one. */
+int convert_folding_table(PyObject *object, void *table);
+
+PyObject *bind_fold_text(PyObject *module, PyObject *arguments);
+PyObject *bind_list_words(PyObject *module, PyObject *arguments);
+PyObject *bind_find_identifiers(PyObject *module, PyObject *arguments);
+PyObject *bind_hash_term(PyObject *module, PyObject *arguments);
+PyObject *bind_match_terms(PyObject *module, PyObject *arguments);

@@ -1,0 +1,184 @@
+#include "words.h"
+
+#include "hash.h"
+#include "patterns.h"
+
+/* The first five equal CharacterClass in encoder/features.py. The others are the ASCII part of SPACED. */
+enum { SEPARATOR, SPACED, UNSPACED, MARK, IGNORED, LETTER, DIGIT };
+enum { ZERO_WIDTH_SPACE = 0x200b, LAST_IDEOGRAPH = 0x3ffff };
+enum { MAX_LETTER_GROUP = 4, MAX_GAP = 3, MAX_AREA_CODE_DIGITS = 5, MAX_COUNTRY_CODE_DIGITS = 3, PADDING_WORDS = 4 };
+
+static inline int classify_character(const FoldingTable *table, uint32_t character) {
+    if (character - 'a' < 26) return LETTER;
+    if (character < 0x80) return is_ascii_digit(character) ? DIGIT : SEPARATOR;
+    if (character < table->size) return table->classes[character];
+    return character <= LAST_IDEOGRAPH ? UNSPACED : IGNORED;
+}
+
+/* Removes a sequence of several bytes from the front of `content`. */
+static uint32_t decode_sequence(Span *content) {
+    uint8_t lead = content->data[0];
+    size_t size = lead < 0xe0 ? 2 : lead < 0xf0 ? 3 : 4, index = 1;
+    uint32_t code_point = lead & 0x7f >> size;
+    for (; index < size && index < content->size; index++) code_point = code_point << 6 | (content->data[index] & 0x3f);
+    *content = (Span){content->data + index, content->size - index};
+    return code_point;
+}
+
+static inline void append_character(Text *text, uint32_t character, uint32_t source_index) {
+    append_bytes(&text->characters, &character, sizeof character);
+    append_bytes(&text->source_indexes, &source_index, sizeof source_index);
+}
+
+/* Folds the ASCII characters at the front of `content`, and returns their number. */
+static size_t fold_ascii(Text *text, Span content, uint32_t source_index) {
+    size_t count = 0;
+    while (count < content.size && content.data[count] < 0x80) count++;
+    size_t size = count * sizeof(uint32_t);
+    if (!reserve_bytes(&text->characters, size) || !reserve_bytes(&text->source_indexes, size)) return count;
+    uint32_t *characters = (uint32_t *)(text->characters.data + text->characters.size);
+    uint32_t *source_indexes = (uint32_t *)(text->source_indexes.data + text->source_indexes.size);
+    for (size_t i = 0; i < count; i++) characters[i] = content.data[i] + 32 * ((uint32_t)content.data[i] - 'A' < 26);
+    for (size_t i = 0; i < count; i++) source_indexes[i] = source_index + i;
+    text->characters.size += size;
+    text->source_indexes.size += size;
+    return count;
+}
+
+static void fold_code_point(Text *text, const FoldingTable *table, uint32_t code_point, uint32_t source_index) {
+    const uint32_t *next = &code_point, *end = next + 1;
+    if (code_point < table->size) {
+        size_t start = table->offsets[code_point], stop = table->offsets[code_point + 1];
+        if (start < stop && stop <= table->replacement_count)
+            next = table->replacements + start, end = table->replacements + stop;
+    }
+    for (; next < end; next++)
+        if (classify_character(table, *next) != IGNORED) append_character(text, *next, source_index);
+}
+
+static bool fold_text(Text *text, Span content, const FoldingTable *table, bool splits_at_zero_width_space) {
+    uint32_t source_index = 0;
+    append_character(text, 0, source_index);
+    while (content.size) {
+        if (content.data[0] < 0x80) {
+            size_t count = fold_ascii(text, content, source_index);
+            content = (Span){content.data + count, content.size - count};
+            source_index += count;
+            continue;
+        }
+        uint32_t code_point = decode_sequence(&content);
+        text->has_zero_width_space |= code_point == ZERO_WIDTH_SPACE;
+        if (code_point == ZERO_WIDTH_SPACE && splits_at_zero_width_space) code_point = ' ';
+        fold_code_point(text, table, code_point, source_index++);
+    }
+    append_character(text, 0, source_index);
+    return !text->characters.has_failed && !text->source_indexes.has_failed;
+}
+
+/* A digit and a letter of another script than Latin are in different words. */
+static inline bool continues_word(int previous_class, int next_class) {
+    if (previous_class == UNSPACED || next_class == UNSPACED || next_class == SEPARATOR) return false;
+    return previous_class == next_class || previous_class == LETTER || next_class == LETTER;
+}
+
+static inline Word read_word(const FoldingTable *table, const uint32_t *start, int first_class) {
+    uint64_t hash = extend_hash(HASH_SEED, *start);
+    uint32_t length = 1, digit_count = first_class == DIGIT;
+    bool is_ascii = *start < 0x80;
+    for (int previous_class = first_class;; length++) {
+        int next_class = classify_character(table, start[length]);
+        if (next_class == MARK) {
+            /* A sum does not depend on the order of the marks, so they need no sorting. */
+            hash += extend_hash(HASH_SEED, start[length]);
+        } else {
+            if (!continues_word(previous_class, next_class)) break;
+            hash = extend_hash(hash, start[length]);
+            previous_class = next_class;
+        }
+        digit_count += next_class == DIGIT;
+        is_ascii &= start[length] < 0x80;
+    }
+    return (Word){start, hash, length, digit_count, .is_group = is_ascii && (digit_count || length <= MAX_LETTER_GROUP)};
+}
+
+static Joint classify_joint(const uint32_t *gap, size_t length) {
+    if (!length || length > MAX_GAP) return NOT_JOINED;
+    if (length == 1 && *gap == ' ') return SPACE_JOINED;
+    if (length == 1 && is_any_of(*gap, "-./")) return *gap == '-' ? DASH_JOINED : DOT_JOINED;
+    for (size_t i = 0; i < length; i++)
+        if (!is_any_of(gap[i], " \t\n\v\f\r-/")) return NOT_JOINED;
+    return SPACE_JOINED;
+}
+
+/* Joins the words of "+1 (202) 555" if `code` is the one in brackets. */
+static void join_area_code(Word *code) {
+    const uint32_t *opening = code->characters - 1, *closing = code->characters + code->length;
+    if (!is_number(code, 1, MAX_AREA_CODE_DIGITS) || !is_any_of(*opening, "([") || !is_any_of(*closing, ")]") ||
+        !code[1].digit_count)
+        return;
+    size_t gap_length = code[1].characters - (closing + 1);
+    if (gap_length && !classify_joint(closing + 1, gap_length)) return;
+    code[1].joint = DASH_JOINED;
+    if (!is_number(code - 1, 1, MAX_COUNTRY_CODE_DIGITS)) return;
+    const uint32_t *gap = code[-1].characters + code[-1].length;
+    if (gap == opening || classify_joint(gap, opening - gap)) code->joint = DASH_JOINED;
+}
+
+static bool has_attached_number(const Word *first, const Word *stop) {
+    return (first->joint >= DOT_JOINED && first[-1].digit_count) || (stop->joint >= DOT_JOINED && stop->digit_count);
+}
+
+/* A decimal point joins nothing: 1234.56 is not 123456. */
+static void mark_amount(Word *first) {
+    Amount amount;
+    if (!read_amount(first, &amount) || has_attached_number(first, amount.stop)) return;
+    for (Word *word = first + 1; word < amount.stop; word++) {
+        if (word->separator == ' ') continue;
+        word->continues_amount = true;
+        if (word == amount.integer_stop) word->joint = NOT_JOINED;
+    }
+}
+
+static bool split_words(Text *text, const FoldingTable *table) {
+    const uint32_t *characters = (const uint32_t *)text->characters.data, *next = characters + 1, *gap = characters;
+    const uint32_t *end = characters + text->characters.size / sizeof *characters - 1;
+    Buffer *buffer = &text->word_buffer;
+    append_bytes(buffer, &(Word){.characters = next}, sizeof(Word));
+    while (next < end) {
+        int first_class = classify_character(table, *next);
+        if (first_class == SEPARATOR || first_class == MARK) {
+            next++;
+            continue;
+        }
+        if (!reserve_bytes(buffer, sizeof(Word))) return false;
+        Word *word = (Word *)(buffer->data + buffer->size);
+        buffer->size += sizeof *word;
+        *word = read_word(table, next, first_class);
+        word->separator = next - gap == 1 ? *gap : 0;
+        word->joint = classify_joint(gap, next - gap);
+        gap = next += word->length;
+    }
+    for (size_t i = 0; i < PADDING_WORDS; i++) append_bytes(buffer, &(Word){.characters = end}, sizeof(Word));
+    return !buffer->has_failed;
+}
+
+bool parse_text(Text *text, Span content, const FoldingTable *table, bool splits_at_zero_width_space) {
+    text->characters.size = text->source_indexes.size = text->word_buffer.size = 0;
+    text->has_zero_width_space = false;
+    if (!fold_text(text, content, table, splits_at_zero_width_space) || !split_words(text, table)) return false;
+    Word *words = (Word *)text->word_buffer.data + 1;
+    Word *end = (Word *)(text->word_buffer.data + text->word_buffer.size) - PADDING_WORDS;
+    for (Word *word = words; word < end; word++) {
+        if (!word->digit_count) continue;
+        join_area_code(word);
+        mark_amount(word);
+    }
+    text->words = words, text->end = end;
+    return true;
+}
+
+void free_text(Text *text) {
+    free(text->characters.data);
+    free(text->source_indexes.data);
+    free(text->word_buffer.data);
+}

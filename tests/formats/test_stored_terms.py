@@ -1,0 +1,44 @@
+"""A shard with term segments of format version 1 finds the spellings that those segments lack."""
+
+import tarfile
+from pathlib import Path
+
+import pytest
+
+from tenbridge.terms import shard_terms
+from tenbridge.terms.segment import FILE_SUFFIX
+from tests.formats.create_shard_archive import COPY_COUNT
+from tests.terms.support import TermShard
+
+TERMS = {
+    "dots": "31864027509",
+    "turkish": "ismail",
+    "arabic": "2046813579",
+    "amount": "73710",
+    "iban": "MT03TEST013000045678CURRENT002A",
+    "plain": "4417123456789113",
+}
+
+
+@pytest.fixture
+def shard(tmp_path):
+    with tarfile.open(Path(__file__).with_name("shard-1.tar.xz")) as archive:
+        archive.extractall(tmp_path, filter="data")
+    assert any(tmp_path.glob("terms/*.terms1"))
+    return TermShard(tmp_path)
+
+
+def test_every_document_is_found_before_and_after_the_rebuild(shard):
+    expected = [{f"{name}/{index}" for index in range(COPY_COUNT)} for name in TERMS]
+    assert list(map(shard.find_word, TERMS.values())) == expected
+    shard.run_jobs()
+    shard.reopen_terms()
+    assert {path.suffix for path in shard.directory.iterdir()} == {FILE_SUFFIX}
+    assert list(map(shard.find_word, TERMS.values())) == expected
+
+
+def test_large_shard_is_not_searchable_until_it_is_rebuilt(shard, monkeypatch):
+    monkeypatch.setattr(shard_terms, "MAX_PENDING_ROWS", COPY_COUNT)
+    assert not shard.terms.get_view().is_searchable
+    shard.run_jobs()
+    assert shard.terms.get_view().is_searchable

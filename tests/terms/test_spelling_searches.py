@@ -1,0 +1,54 @@
+"""Spellings through the API, also while a shard's only replica builds its term index again."""
+
+import shutil
+
+import pytest
+
+from tenbridge.terms.shard_terms import MAX_PENDING_ROWS
+from tests.process.support import SEARCH_TIMEOUT_MS, get_data_directory
+from tests.support import LocalCluster
+
+TEXTS = {
+    "iban": "to GB29NWBK60161331926819",
+    "invoice": "Invoice: 12345678",
+    "list": "invoice 1234, 5678",
+    "amount": "Jos\u00e9 Mu\u00f1oz wired $73,710.00",
+    "other": "Jose Munoz wired 73710.50 for 12345678, without an invoice",
+}
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    topology = {"sites": 1, "shards": 1, "replicas": 1, "nodes_per_site": 1}
+    with LocalCluster(tmp_path_factory.mktemp("spellings"), {"encoder_buckets": 256}, **topology) as cluster:
+        documents = [{"id": name, "text": text} for name, text in TEXTS.items()]
+        assert cluster.create_client(role="loader").put_documents(documents).errors == []
+        yield cluster
+
+
+def run_search(cluster, query, **options):
+    return cluster.create_client().search(query, timeout_ms=SEARCH_TIMEOUT_MS, **options)
+
+
+@pytest.mark.parametrize(
+    ("terms", "expected"),
+    [(["invoice 1234 5678"], {"invoice", "list"}), (["JOSE MUNOZ", "73.710,00"], {"amount"})],
+)
+def test_any_reading_of_each_term_matches(cluster, terms, expected):
+    assert {hit.id for hit in run_search(cluster, "payment", terms=terms).hits} == expected
+
+
+def test_query_of_many_account_numbers_is_answered(cluster):
+    query = " ".join(str(12_345_678 + index) for index in range(1_630))
+    assert {hit.id for hit in run_search(cluster, query).identifier_hits} == {"invoice", "other"}
+
+
+def test_first_answer_after_the_loss_of_all_segments_is_complete(cluster):
+    documents = ({"id": str(index), "text": f"note {index}"} for index in range(MAX_PENDING_ROWS))
+    cluster.create_client(role="loader").put_documents(documents)
+    (name,) = cluster.list_names("node")
+    cluster.terminate(name)
+    shutil.rmtree(get_data_directory(cluster, name) / "terms")
+    cluster.restart(name)
+    response = cluster.wait_until(lambda: run_search(cluster, "GB29 NWBK 6016 1331 9268 19 5000 EUR"))
+    assert [hit.id for hit in response.identifier_hits] == ["iban"]

@@ -1,0 +1,191 @@
+"""Which spellings of an identifier, an amount or a name match each other. All of them are invented."""
+
+# ruff: noqa: RUF001
+
+import pytest
+
+from tenbridge.terms.text import find_identifiers
+from tests.terms.support import matches_query, matches_term
+
+IBAN = "GB29 NWBK 6016 1331 9268 19"
+COMPACT_IBAN = "GB29NWBK60161331926819"
+MALTESE_IBAN = "MT03 TEST 0130 0004 5678 CURR ENT0 02A"
+
+EQUIVALENT_IDENTIFIERS = [
+    ["318.640.275-09", "31864027509", "318 640 275 09"],
+    ["38.104.762/0001-55", "38104762000155"],
+    ["85.07.30-133.61", "85073013361"],
+    ["756.1234.5678.97", "7561234567897"],
+    ["2024/00123/7", "2024-00123-7", "2024 / 00123 / 7"],
+    ["INV/2024/00123", "inv-2024-00123", "INV202400123"],
+    ["202.555.0178", "(202) 555-0178", "(202)5550178", "202-555-0178", "+1 (202) 555-0178"],
+    ["+44 7700 900123", "07700 900123", "+447700900123", "+44 (0)7700 900123", "(07700) 900123"],
+    [MALTESE_IBAN, MALTESE_IBAN.lower(), "MT03TEST013000045678CURRENT002A"],
+    ["SC46 TEST 2202 0000 0000 0000 5821 USD", "SC46TEST22020000000000005821USD"],
+    ["QA58 TEST 0000 1234 5678 ABCD EFGH J", "QA58TEST000012345678ABCDEFGHJ"],
+    ["4417123456789113", "\u200b".join("4417123456789113"), "\u200e4417 \u200e1234 \u200e5678 \u200e9113"],
+    ["5500\u200b3141\u200b5926\u200b5358", "5500314159265358", "5500\u00ad3141\u2060\ufeff5926\u202f5358"],
+    ["2046813579", "٢٠٤٦٨١٣٥٧٩", "۲۰۴۶ ۸۱۳ ۵۷۹", "२०४६८१३५७९", "๒๐๔๖๘๑๓๕๗๙"],
+    ["1250000", "$1,250,000.00", "1.250.000,00", "1 250 000", "1 250 000,00", "1’250’000", "12,50,000"],
+    ["192.168.1.10", "192.168.1.10:8080"],
+]
+
+
+@pytest.mark.parametrize("spellings", EQUIVALENT_IDENTIFIERS, ids=lambda spellings: spellings[0])
+def test_spellings_of_an_identifier_find_each_other(spellings):
+    for query in spellings:
+        for text in spellings:
+            assert matches_query(f"payments to {query} in May", f"file {text} closed"), (query, text)
+        assert matches_term(spellings[0], f"file {query} closed"), query
+
+
+@pytest.mark.parametrize(
+    ("query", "text"),
+    [
+        ("210-487-663015", "계좌 210-487-663015으로 송금"),
+        ("210-487-663015으로", "210487663015"),
+        ("счёт №40702810400000012345", "счёт 40702810400000012345"),
+        ("счёт40702810400000012345", "счёт №4070 2810 4000 0001 2345"),
+        ("conta Nº12345678", "conta 12345678"),
+        ("9703011111", "TIN: 9703011111OGRN: unknown"),
+        ("123456789012", "No1234 5678 9012EUR"),
+        ("12345678", "account 12345678¹ was closed"),
+        ("ref/12345678, tel.87654321", "87654321"),
+        ("statements/12345678.pdf", "12345678"),
+        ("12-34-56/87654321", "87654321"),
+        ("654321 (2024)", "654321"),
+        (f"{IBAN} 5000 EUR", COMPACT_IBAN),
+        (f"{IBAN} 5000", IBAN),
+        (f"9500 {IBAN}", IBAN),
+        (f"{MALTESE_IBAN}\n{IBAN}", COMPACT_IBAN),
+        (f"{IBAN}\n{MALTESE_IBAN}", COMPACT_IBAN),
+        (f"IBAN-{COMPACT_IBAN}", IBAN),
+        ("1234 5678 9012 9500 EUR", "123456789012"),
+        ("1234 5678 9012 9 500 €", "123456789012"),
+        ("1234 5678 9012 9 500,00", "123456789012"),
+        ("1234 5678 9012 9,500", "123456789012"),
+        ("1234 5678 9012 9.500", "123456789012"),
+        ("1234 5678 9012 95.00", "123456789012"),
+        ("1234 5678 9012 9.50", "123456789012"),
+        ("1234 5678 9012 EUR account", "123456789012"),
+        ("1234 5678 9012 15.03.2024", "123456789012"),
+        ("10:30 1234 5678 9012", "123456789012"),
+        ("2024-03-15 10:30:45 1234 5678 9012", "123456789012"),
+        ("4417 1234 5678 9113 12/26", "4417123456789113"),
+        ("4417 1234 5678 9113 4111 1111 1111 1111", "4111111111111111"),
+        ("4417-1234-5678-closed", "441712345678"),
+        ("12345678", "12345678,50"),
+        ("12345678,50", "12345678"),
+        ("3524 " * 11, "3524 " * 11),
+        ("3524 " * 11, "3524" * 11),
+    ],
+)
+def test_query_finds_an_identifier_beside_other_text(query, text):
+    assert matches_query(query, text)
+
+
+@pytest.mark.parametrize(
+    ("search", "text"),
+    [
+        ("38.104.762/0001-55", "CNPJ 64.291.830/0001-55"),
+        ("(202) 555-0143", "tel (312) 555-0143"),
+        ("(11) 91234-5678", "(21) 91234-5678"),
+        ("+44 7700 900123", "+33 7700 900123"),
+        ("07700900123", "7700900123"),
+        ("2024/001234", "2023/001234"),
+        ("INV/2024/00123", "CRN/2024/00123"),
+        ("SC46 TEST 2202 0000 0000 0000 5821 USD", "SC46 TEST 2202 0000 0000 0000 5821 EUR"),
+        ("4417 1234 5678 9113 EUR 500", "4417 1234 5678 0000 EUR 500"),
+        ("123456", "1234.56"),
+        ("7371000", "$73,710.00 or 73710.00"),
+        ("123456.78", "12345678"),
+        ("250000", "1,250,000 or 1.250.000"),
+        ("250,000", "1,250,000 or 250,000,000"),
+        ("192.168.1.10", "192.168.11.0"),
+        ("1/11/2024", "11/1/2024"),
+        ("123456781", "12345678¹"),
+    ],
+)
+def test_different_numbers_do_not_match(search, text):
+    assert not matches_query(search, text)
+    assert not matches_term(search, text)
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        ("invoice 12345678", "Invoice: 12345678"),
+        ("invoice 1234 5678", "Invoice: 12345678"),
+        ("case 654321", "case #654321"),
+        ("March 15 2024", "March 15, 2024"),
+        ("rooms 101 102 103", "rooms 101, 102, 103"),
+        ("15.03.2024", "15/03/2024"),
+        ("10.30", "10:30"),
+        ("Ayşe Yılmaz", "AYŞE YILMAZ"),
+        ("İsmail Çelik", "İSMAİL ÇELİK"),
+        ("istanbul", "İstanbul"),
+        ("Jose Munoz", "José Muñoz"),
+        ("Lukasz Soren Dang", "Łukasz Søren Đặng"),
+        ("ΓΙΩΡΓΟΣ", "Γιώργος"),
+        ("Петр", "ПЁТР"),
+        ("O'Neil", "Oʼneil"),
+        ("QuickPay today", "QuickPay™ today"),
+        ("Maria Lopez signed", "Maria Lopez¹ signed"),
+        ("Maria Lopez", "Ma\u200bria Lo\u00adpez"),
+        ("Maria Lopez", "Maria\u200bLopez"),
+        ("محمد علي", "مُحَمَّد عـــلي"),
+        ("김민수", "\u1100\u1175\u11b7\u1106\u1175\u11ab\u1109\u116e"),
+        ("\u0e01\u0e38\u0e48", "\u0e01\u0e48\u0e38"),
+        ("73710", "$73,710.00"),
+        ("73.710,00 €", "USD73,710"),
+        ("paid 73 710,5", "paid $73,710.50"),
+        ("$500.00", "500"),
+    ],
+)
+def test_terms_match_in_both_directions(first, second):
+    assert matches_term(first, f"about {second} noted")
+    assert matches_term(second, f"about {first} noted")
+
+
+@pytest.mark.parametrize(
+    ("term", "text", "expected"),
+    [
+        ("김민수", "김민수에게 송금", True),
+        ("김미", "김민수", False),
+        ("कमल", "कमला", False),
+        ("カード", "カート", False),
+        ("$73,710.00", "73,710.50 or 73710.50 or 173,710.00", False),
+        ("500.00", "1,500", False),
+        ("invoice 12345678", "INVOICE12345678", True),
+        ("invoice 12345678", "invoice for 12345678", False),
+        ("ann.lee@example.com", "Mail <Ann.Lee@example.com>.", True),
+        ("ann.lee@example.com", "mary.ann.lee@example.com", False),
+        ("ann.lee@example.com", "ann.lee@example.com.au", False),
+        ("@example.com", "ann.lee@example.com", True),
+        ("Ann Lee", "ann.lee@example.com", True),
+    ],
+)
+def test_term_matches_only_the_same_value(term, text, expected):
+    assert matches_term(term, text) == expected
+
+
+@pytest.mark.parametrize(
+    ("query", "expected"),
+    [
+        (f"{IBAN} 5000 EUR", [IBAN]),
+        ("é (202) 555-0143, or +44 7700 900123", ["(202) 555-0143", "+44 7700 900123"]),
+        ("(ACC-00481516) and ٢٠٤٦٨١٣٥٧٩.", ["ACC-00481516", "٢٠٤٦٨١٣٥٧٩"]),
+        ("15.03.2024, 3/15/24, 2024-03-15T10:30:00, 01.03.2024-15.03.2024", []),
+        ("2024-03-15 10:30:00.123456", []),
+        ("$73,710.00 and 1234.56", []),
+    ],
+)
+def test_identifiers_are_named_as_they_were_typed(query, expected):
+    assert list(find_identifiers(query).spellings) == expected
+
+
+@pytest.mark.parametrize("separator", [" ", ",", "\n"])
+def test_query_of_account_numbers_has_one_key_for_each(separator):
+    numbers = tuple(str(100_000_000 + 7 * index) for index in range(1_630))
+    identifiers = find_identifiers(separator.join(numbers))
+    assert (identifiers.spellings, len(identifiers.hashes)) == (numbers, len(numbers))
