@@ -43,7 +43,7 @@ def measure_request(monkeypatch, handler_name, body):
     ("handler_name", "template"),
     [
         ("_put_document", b'{"text":"a","metadata":{"a":[%b{}]}}'),
-        ("_put_document", b'{"text":"a","metadata":{"a":[%b{}]},"metadata":{}}'),
+        ("_put_document", b'{"metadata":{"a":[%b{}]},"metadata":{}}'),
         ("_put_document", b'{"text":[%b{}]}'),
         ("_put_documents", b'{"id":"a","text":"a","metadata":{"a":[%b{}]}}'),
         ("_add_training_pairs", b'{"query":[%b{}]}'),

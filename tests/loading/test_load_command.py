@@ -11,6 +11,12 @@ from tests.support import LocalCluster
 from tests.support.commands import run_json_command
 from tests.support.documents import read_texts
 
+PARAGRAPHS = [
+    f"Paragraph {number} of the note, which says where the refund was sent to." for number in range(3)
+]
+LONG_TEXT = "\n\n".join(PARAGRAPHS)
+CHUNK_OPTIONS = ("--chunk-size", 100)
+
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
@@ -51,7 +57,7 @@ def test_shorter_case_loses_its_old_rows_wherever_they_are(client, load_csv):
 
 
 def test_shorter_text_loses_its_old_chunks(client, load_csv):
-    assert load_csv(f"id,text\nlong,{'word ' * 50}\n", "--chunk-size", 100)["acknowledged"] == 3
+    assert load_csv(f'id,text\nlong,"{LONG_TEXT}"\n', "--chunk-size", 100)["acknowledged"] == 3
     assert client.get_document("long#3").metadata == {"case_id": "long"}
     load_csv("id,text\nlong,short\n", "--chunk-size", 100)
     assert read_texts(client, "long", "long#2", "long#3") == ["short", None, None]
@@ -66,7 +72,7 @@ def test_append_keeps_the_other_documents_of_a_case(client, load_csv):
 @pytest.mark.parametrize(
     ("bad_row", "expected_other_text"),
     [("e2,E,", None), (f"e2,E,{'x' * 300_000}", None), ("e2,E,a,b", "old")],
-    ids=["rejected locally", "rejected by the gateway", "unknown case"],
+    ids=["rejected locally", "above a limit", "unknown case"],
 )
 def test_rejected_row_keeps_its_stored_copy(client, load_csv, tmp_path, bad_row, expected_other_text):
     load_csv("id,case_id,text\ne1,E,old\ne2,E,old\nf1,F,old\nf2,F,old\n")
@@ -128,13 +134,6 @@ def test_resumed_load_sends_only_what_is_missing_or_changed(
     assert (summary.acknowledged, [rejection.id for rejection in rejections]) == (9, ["g0"])
     assert read_texts(client, "g-old", *ids[1:]) == [None, *(row.values["text"] for row in rows[1:])]
     assert not checkpoint_path.exists()
-
-
-PARAGRAPHS = [
-    f"Paragraph {number} of the note, which says where the refund was sent to." for number in range(3)
-]
-LONG_TEXT = "\n\n".join(PARAGRAPHS)
-CHUNK_OPTIONS = ("--chunk-size", 100)
 
 
 def read_flags(client, *document_ids):

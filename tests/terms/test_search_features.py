@@ -121,7 +121,7 @@ def test_an_overwrite_changes_privacy_and_postings_at_once(cluster, search):
     loader.put_document("changing", "account 70001111", private=True)
     assert loader.get_document("changing").private
     assert search("70001111").identifier_hits == []
-    loader.put_document("changing", "account 70002222")
+    loader.put_document("changing", "account 70002222", private=False)
     cluster.wait_until(lambda: search("7000 2222").identifier_hits)
     loader.put_document("changing", "account 70002222", private=True)
     assert search("70002222").identifier_hits == []
