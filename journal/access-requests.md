@@ -16,6 +16,21 @@ set operation per log entry. Justifications and content stay in RocksDB.
 Ending the request on every overwrite would let a nightly reload end all approvals. So the approval stores a
 digest of the record, and only a different record ends it.
 
+That was still too eager: an export that changed only an unreleased `status` column ended the approval. A put now
+compares the stored released content with the new document. A digest of the released parts could not tell whether a
+changed text still contains an excerpt, and approvals stored earlier would not have had one.
+
+**Excerpts** were free text, so an approver could release a former revision's text as the present one's. An exact
+substring would refuse text copied from a browser, which changes line breaks, and would leave no way to omit a name.
+So whitespace is normalised, and one visible marker stands for omissions.
+
+**Denials** also withdraw, so a second approver who pressed Decline on a stale page withdrew a colleague's release. A
+separate withdrawal route would have broken existing programs. A denial now names the state that it expects, and
+without one it withdraws only the same user's approval.
+
+**Eviction** removed the oldest decided request, so one analyst's declined requests pushed out a colleague's approvals.
+Evicting approvals last would only have delayed that. They no longer count: the owner, not the requester, creates them.
+
 **What failed.** The first version sent released metadata between processes as MessagePack. A test with the
 amount 10^25, which is valid JSON, failed with `OverflowError`. Replies that hold metadata now travel as JSON.
 

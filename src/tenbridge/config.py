@@ -139,9 +139,12 @@ class SiteProcessConfig(ProcessConfig, kw_only=True, frozen=True):
 
 
 class NodeConfig(SiteProcessConfig, kw_only=True, frozen=True):
+    """`train` and `excluded_terms` only add restrictions to the site's policy."""
+
     listen_address: Address
     train: bool = True
     excluded_terms: tuple[str, ...] = ()
+    data_loss_id: str | None = None
 
 
 class OidcConfig(Section, kw_only=True, frozen=True):

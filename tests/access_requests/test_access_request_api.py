@@ -117,6 +117,60 @@ def test_overwrite_releases_no_unreviewed_text(analyst, approver, loader, docume
     assert (ended.state, ended.content) == ("ended", None)
 
 
+def test_concurrent_denial_conflicts_with_an_approval(cluster, analyst, approver, document, request_id):
+    secret = cluster.create_client(OWNER, "admin").create_token("second-approver", "approver").secret
+    approved = approver.approve_access_request(request_id, document.revision, full_text=True, note="ok")
+    decline = ("access", "decline", request_id, "--directory", cluster.directory, "--token", secret)
+    assert "state='approved', expected 'pending'" in run_command(*decline, expected_exit_code=1).stderr
+    with pytest.raises(ConflictError) as conflict:
+        approver.decline_access_request(request_id, if_state="pending")
+    assert conflict.value.fields["state"] == "approved"
+    assert analyst.get_access_request(request_id) == approved
+    assert run_json_command(*decline, "--if-state", "approved")["state"] == "declined"
+
+
+@pytest.mark.parametrize(
+    "excerpt", ["the whole case file", "Second", "line [redacted] second", "second ... line"]
+)
+def test_excerpt_must_be_text_of_the_present_document(approver, loader, document, request_id, excerpt):
+    revision = loader.put_document(document.id, "second text\r\nnext line").revision
+    with pytest.raises(InvalidRequestError, match="excerpt is not text of the document"):
+        approver.approve_access_request(request_id, revision, excerpt=excerpt)
+    assert approver.approve_access_request(request_id, revision, excerpt="text\nnext ").state == "approved"
+
+
+@pytest.mark.parametrize(
+    ("selection", "text", "metadata", "is_kept"),
+    [
+        ({"full_text": True}, "the whole case file", METADATA | {"status": "closed"}, True),
+        ({"full_text": True}, "the whole case file, amended", METADATA, False),
+        ({"excerpt": "whole [redacted] file"}, "the whole other file, amended", {}, True),
+        ({"excerpt": "whole case"}, "the whole other file", METADATA, False),
+        ({"metadata_fields": ["amount", "branch"]}, "other text", METADATA | {"customer": "B"}, True),
+        ({"metadata_fields": ["amount"]}, "the whole case file", METADATA | {"amount": 10**25 + 1}, False),
+        ({"metadata_fields": ["amount"]}, "the whole case file", {"branch": "north"}, False),
+    ],
+)
+def test_approval_ends_only_when_its_content_changes(
+    analyst, approver, loader, document, request_id, selection, text, metadata, is_kept
+):
+    content = approver.approve_access_request(request_id, document.revision, **selection).content
+    loader.put_document(document.id, text, metadata)
+    request = analyst.get_access_request(request_id)
+    expected = ("approved", content, None) if is_kept else ("ended", None, "content_changed")
+    assert (request.state, request.content, request.end_reason) == expected
+
+
+def test_ended_request_names_its_reason(cluster, analyst, approver, loader, document, request_id):
+    loader.delete_document(document.id)
+    output = run_command("access", "show", request_id, "--directory", cluster.directory, "--site", "site-01")
+    assert "document_deleted" in output.stdout
+    loader.put_document(document.id, "text")
+    analyst.request_access(OWNER, document.id, "reason")
+    loader.put_document(document.id, "text", private=True)
+    assert approver.list_access_inbox("ended").requests[0].end_reason == "document_private"
+
+
 def test_delete_ends_the_request_for_good(analyst, approver, loader, document, request_id):
     approver.approve_access_request(request_id, document.revision, full_text=True, note="ok")
     loader.delete_document(document.id)

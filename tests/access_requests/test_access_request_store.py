@@ -27,7 +27,7 @@ def state(tmp_path, monkeypatch):
     return state
 
 
-def add_request(state, number, site="south", document_id="a"):
+def add_request(state, number, site="south", document_id="a", keeps_approvals=True):
     request = AccessRequest(
         request_id=str(number),
         site="north",
@@ -38,7 +38,7 @@ def add_request(state, number, site="south", document_id="a"):
         created_at=number,
         justification="reason",
     )
-    return apply_command(state, AddAccessRequestCommand(request))
+    return apply_command(state, AddAccessRequestCommand(request, keeps_approvals))
 
 
 def decide_request(state, number, **choice):
@@ -58,10 +58,33 @@ def test_pending_limit_is_per_member_and_reveals_nothing_about_the_document(stat
     assert add_request(state, 3) is None
 
 
-def test_oldest_decided_request_makes_room_and_leaves_no_entry(state):
+def test_oldest_declined_request_is_evicted_and_approvals_never_are(state):
     add_request(state, 1)
-    for number in (2, 3, 4):
+    for number in range(2, 7):
         add_request(state, number)
+        decide_request(state, number, approval=Approval(1, full_text=True))
+    for number in range(7, 11):
+        add_request(state, number)
+        decide_request(state, number, denial=Denial(f"note {number}"))
+    expected_states = {
+        "1": "pending",
+        **dict.fromkeys("23456", "approved"),
+        "9": "declined",
+        "10": "declined",
+    }
+    assert list_states(state) == expected_states
+    assert not any(b"note 7" in value for value in state.store.scan_entries(b""))
+
+    for number in range(2, 7):
+        decide_request(state, number, denial=Denial())
+    add_request(state, 11)
+    assert list_states(state) == {"1": "pending", "10": "declined", "11": "pending"}
+
+
+def test_entries_of_release_0_1_replay_with_their_evictions_and_excerpts(state):
+    add_request(state, 1, keeps_approvals=False)
+    for number in (2, 3, 4):
+        add_request(state, number, keeps_approvals=False)
         decide_request(state, number, approval=Approval(1, excerpt=f"excerpt {number}"))
     assert list_states(state) == {"1": "pending", "3": "approved", "4": "approved"}
     assert not any(b"excerpt 2" in value for value in state.store.scan_entries(b""))

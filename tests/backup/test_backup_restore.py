@@ -5,6 +5,7 @@ import shutil
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from tenbridge.errors import ConflictError, CorruptionError, InvalidRequestError, PermissionDeniedError
 from tenbridge.protocol.backup import BackupSummary
@@ -27,6 +28,12 @@ def load_documents(loader, prefix, count):
     loader.put_documents(
         {"id": f"{prefix}-{index}", "text": f"{prefix} file w{index}"} for index in range(count)
     )
+
+
+def reopen_site(cluster, site):
+    admin = cluster.create_client(site, "admin")
+    admin.change_policy(reopen=True)
+    cluster.wait_until(lambda: not admin.get_status().problems)
 
 
 def test_restore_into_a_live_site_revives_and_overwrites_nothing(cluster, tmp_path):
@@ -58,6 +65,7 @@ def test_restore_into_a_live_site_revives_and_overwrites_nothing(cluster, tmp_pa
     assert texts == [None, "newer", None, "newest", "another", "a file w5"]
     secret = loader.get_document("secret")
     assert (secret.private, secret.metadata) == (True, {"amount": 10**25})
+    reopen_site(cluster, site)
     assert cluster.create_client("site-01").search("a file w5").hits[0].id == "a-5"
     assert admin.create_backup(tmp_path / "last.backup").pair_count == 7
 
@@ -112,6 +120,7 @@ def test_restore_from_nothing_keeps_versions_and_excludes_former_disks(cluster, 
     cluster.wait_until_healthy(site)
     assert (admin.get_status().document_count, admin.get_status().active_version) == (599, version)
     assert read_texts(loader, "b-0", "b-1", "lost-1") == [None, "b file w1", None]
+    reopen_site(cluster, site)
     assert cluster.create_client("site-01").get_access_request(request_id).state == "pending"
     with pytest.raises(PermissionDeniedError):
         cluster.create_client("site-00").request_access(site, "b-1", "reason")
@@ -177,7 +186,7 @@ def test_policy_survives_the_loss_of_shard_0_on_the_other_nodes(start_cluster):
     cluster.wipe(host)
     cluster.restart(host)
     cluster.wait_until_healthy()
-    cluster.wait_until(lambda: admin.get_policy() == policy)
+    assert replace(admin.change_policy(reopen=True), revision=policy.revision) == policy
     assert cluster.wait_until(lambda: analyst.search("a file").hits)
     admin.change_policy(block_sites=["site-01"])
     assert analyst.search("a file").hits == []

@@ -82,6 +82,9 @@ class Node:
         )
         SearchService(self.network, consortium, self, None, self, self)
 
+    def is_policy_current(self, revision):
+        return revision == self.policy.revision
+
     def admit_queries(self, site, query_count):
         return self.policy.is_serving(site)
 

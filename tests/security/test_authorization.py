@@ -76,14 +76,15 @@ NODE_METHODS = {
         replicate announce_record fetch_model get_vectors sample_pairs sample_texts commit_reservation
         commit_manifest commit_record read_local_witness get_node_status search_shards ping_search
         reserve_number store_model read_witness adopt_record read_model read_segment
-        announce_policy reinstate_policy report_quota_usage read_policy
+        announce_policy report_quota_usage read_policy read_configured_training import_training_settings
+        read_node_history announce_data_loss close_site verify_site_id
         add_access_request read_access_request list_access_requests
     """,
     "own_gateway": """
         put_documents delete_documents delete_cases add_pairs get_document search_site ping_search read_rows
         find_chunk_ids read_documents search_group
         get_search_counters get_site_status gateway_heartbeat adopt_record read_model
-        read_policy commit_policy read_tokens add_token revoke_token read_audit
+        describe_policy commit_admin_action read_tokens verify_site_id read_audit
         review_access_request decide_access_request list_access_requests
         open_export read_export close_export restore_entries erase_dead_rows
     """,

@@ -22,6 +22,7 @@ from tenbridge.coordinator.round_driver import execute_round
 from tenbridge.encoder.hashed import create_hashed_encoder
 from tenbridge.node.models import NodeModels
 from tenbridge.node.training_service import TrainingService
+from tenbridge.protocol.policy import TrainingSettings
 from tenbridge.protocol.versions import READ_COORDINATOR_MODEL, Manifest, ModelReference
 from tenbridge.security.certificates import encode_certificate, encode_private_key, generate_private_key
 from tenbridge.storage.models import ModelStore
@@ -44,7 +45,7 @@ def create_sample(seed, pair_count=30):
 
 
 class LocalNode:
-    """Stands in for a node's sampler and worker."""
+    """Stands in for a node's training policy, sampler and worker."""
 
     def __init__(self, config, consortium, sample):
         self.config = config
@@ -56,8 +57,11 @@ class LocalNode:
     async def start(self):
         self.network = Network(self.config, self._consortium)
         models = NodeModels(self.network, self._consortium, self.config.data_directory / "models")
-        TrainingService(self.network, self.config, self._consortium, self, self, models)
+        TrainingService(self.network, self.config, self._consortium, self, self, self, models)
         await self.network.listen(self.config.listen_address)
+
+    async def read_settings(self):
+        return TrainingSettings(self.config.train, self.config.excluded_terms)
 
     async def collect_pairs(self, limit):
         return self.sample.pairs[:limit]

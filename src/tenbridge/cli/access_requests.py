@@ -95,7 +95,7 @@ def approve_request(
     request_id: RequestId,
     revision: Annotated[int, typer.Option(help="The revision that `review` printed.")],
     full_text: Annotated[bool, typer.Option("--full-text", help="Release the whole text.")] = False,
-    excerpt: Annotated[str | None, typer.Option(help="Release this text instead.")] = None,
+    excerpt: Annotated[str | None, typer.Option(help="Release this passage of the text instead.")] = None,
     field: Annotated[list[str] | None, typer.Option(help="Release this metadata field. Repeatable.")] = None,
     note: Note = None,
     as_json: JsonFlag = False,
@@ -111,18 +111,27 @@ def approve_request(
 @app.command("decline")
 @add_connection_options
 def decline_request(
-    connection: Connection, request_id: RequestId, note: Note = None, as_json: JsonFlag = False
+    connection: Connection,
+    request_id: RequestId,
+    note: Note = None,
+    if_state: Annotated[
+        Any,
+        typer.Option(
+            parser=str, metavar="STATE", help="Fail unless the request is in this state: pending or approved."
+        ),
+    ] = None,
+    as_json: JsonFlag = False,
 ) -> None:
-    """Decline a request, or withdraw its approval."""
+    """Decline a request, or withdraw its approval. Another user's approval needs --if-state approved."""
     with connection.open_gateway("approver") as client:
-        _print_request(client.decline_access_request(request_id, note), as_json)
+        _print_request(client.decline_access_request(request_id, note, if_state=if_state), as_json)
 
 
 def _print_rows(requests: "list[AccessRequest]") -> None:
     rows = [
         (
             request.request_id,
-            request.state,
+            f"{request.state} ({request.end_reason})" if request.end_reason else request.state,
             time.strftime("%Y-%m-%d %H:%M", time.gmtime(request.created_at)),
             f"{request.requester}@{request.requester_site}",
             request.document_id,

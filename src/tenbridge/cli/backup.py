@@ -20,6 +20,11 @@ if TYPE_CHECKING:
 app = typer.Typer(help="Back up and restore your site.", no_args_is_help=True)
 cluster_app = typer.Typer()
 
+_REOPEN_INSTRUCTION = (
+    "The site refuses other members. Repeat every write, DELETE, private flag, policy change, withdrawal and "
+    "token revocation since the backup, and then run `tenbridge policy reopen`."
+)
+
 BackupFile = Annotated[Path, typer.Argument(metavar="FILE")]
 DiscardData = Annotated[
     bool, typer.Option("--discard-data", help="Replace documents that a node still holds.")
@@ -60,6 +65,8 @@ def restore_backup(connection: Connection, path: BackupFile, as_json: JsonFlag =
         print_json(response)
     else:
         print_text(f"Restored: {response.restored_count:,}. Present or deleted: {response.skipped_count:,}.")
+        if response.restored_count:
+            print_text(_REOPEN_INSTRUCTION)
 
 
 @app.command("plan")
@@ -138,5 +145,6 @@ def _print_summary(summary: "BackupSummary", as_json: bool) -> None:
 def _print_restore_point(summary: "BackupSummary") -> None:
     print_text(
         f"{summary.site} returns to {_format_time(summary.earliest_time)}, with {summary.document_count:,} "
-        "documents. Repeat every later write, DELETE, policy change and token revocation."
+        "documents."
     )
+    print_text(_REOPEN_INSTRUCTION)

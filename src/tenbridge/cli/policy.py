@@ -5,14 +5,14 @@ from typing import TYPE_CHECKING, Annotated, Any
 import typer
 
 from tenbridge.cli.connection import Connection, JsonFlag, add_connection_options
-from tenbridge.cli.output import print_json, print_table
+from tenbridge.cli.output import print_json, print_table, print_text
 from tenbridge.cli.search_options import warn_about_field_names
 from tenbridge.errors import InvalidRequestError
 
 if TYPE_CHECKING:
     from tenbridge.protocol.admin_api import PolicyResponse
 
-app = typer.Typer(help="Decide what other members get from your site.", no_args_is_help=True)
+app = typer.Typer(help="Decide what other members and training get from your site.", no_args_is_help=True)
 
 Members = Annotated[list[str] | None, typer.Argument(metavar="[MEMBER]...")]
 
@@ -87,6 +87,48 @@ def set_quota(
         _change_policy(connection, as_json, default_quota=value)
 
 
+@app.command("train")
+@add_connection_options
+def set_training(
+    connection: Connection,
+    is_enabled: Annotated[bool, typer.Argument(metavar="on|off")],
+    as_json: JsonFlag = False,
+) -> None:
+    """Take part in training, or abstain, from the next round on."""
+    _change_policy(connection, as_json, train=is_enabled)
+
+
+@app.command("exclude")
+@add_connection_options
+def exclude_terms(
+    connection: Connection,
+    terms: Annotated[list[str], typer.Argument(metavar="TERM...")],
+    remove: Annotated[bool, typer.Option("--remove", help="Stop excluding these terms.")] = False,
+    as_json: JsonFlag = False,
+) -> None:
+    """Add words and phrases, such as customer names, to those that are removed from training text."""
+    with connection.open_gateway("admin") as client:
+        policy = client.get_policy()
+        excluded_terms = set(policy.excluded_terms)
+        if remove and (unknown_terms := sorted(set(terms) - excluded_terms)):
+            raise InvalidRequestError(f"terms={unknown_terms} are not in excluded_terms")
+        excluded_terms = excluded_terms.difference(terms) if remove else excluded_terms.union(terms)
+        policy = client.change_policy(excluded_terms=list(excluded_terms), if_revision=policy.revision)
+    _print_policy(policy, as_json)
+
+
+@app.command("reopen")
+@add_connection_options
+def reopen_site(connection: Connection, as_json: JsonFlag = False) -> None:
+    """Serve other members, train and accept suspended tokens again after a restore or a loss of data.
+
+    First repeat the deletes, private flags, policy changes and revocations that were lost.
+    """
+    with connection.open_gateway("admin") as client:
+        # With the revision, a delayed attempt cannot end the closure of a later loss.
+        _print_policy(client.change_policy(reopen=True, if_revision=client.get_policy().revision), as_json)
+
+
 def _check_selection(members: list[str] | None, all_members: bool) -> None:
     if bool(members) == all_members:
         raise InvalidRequestError("pass either member names or --all")
@@ -103,10 +145,14 @@ def _print_policy(policy: "PolicyResponse", as_json: bool) -> None:
         return
     rows = [
         ("revision", policy.revision),
-        ("serving other members", "yes" if policy.serve_foreign else "NO"),
+        ("serving other members", "yes" if policy.serve_foreign and not policy.closed_reason else "NO"),
         ("blocked members", ", ".join(policy.blocked_sites) or None),
         ("released fields", ", ".join(policy.released_fields) or None),
         ("queries per minute, default", policy.default_quota or "unlimited"),
         *((f"queries per minute, {site}", quota) for site, quota in policy.quotas.items()),
+        ("training", "on" if policy.train else "off"),
+        ("excluded terms", ", ".join(policy.excluded_terms) or None),
     ]
     print_table(("setting", "value"), rows)
+    if policy.closed_reason:
+        print_text(f"CLOSED until `tenbridge policy reopen`, because {policy.closed_reason}.")

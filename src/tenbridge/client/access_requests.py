@@ -13,6 +13,7 @@ from tenbridge.protocol.access_api import (
     AccessRequestState,
     AccessReview,
     Approval,
+    DeniableState,
     Denial,
     NewAccessRequest,
     PageQuery,
@@ -83,11 +84,14 @@ def approve_access_request(
 
 
 def decline_access_request(
-    session: Session, /, request_id: str, note: str | None = None
+    session: Session, /, request_id: str, note: str | None = None, *, if_state: DeniableState | None = None
 ) -> Operation[AccessRequest]:
-    """Decline a pending request, or withdraw the content of an approved one."""
+    """Decline a pending request, or withdraw the content of an approved one.
+
+    Raises ConflictError unless the request has `if_state`. Without it, only your own approval is withdrawn.
+    """
     path = f"{_get_request_path(_INBOX_PATH, request_id)}/denial"
-    return session.fetch_json(create_write("POST", path, encode_json(Denial(note))), AccessRequest)
+    return session.fetch_json(create_write("POST", path, encode_json(Denial(note, if_state))), AccessRequest)
 
 
 def _fetch_page(session: Session, path: str, page: PageQuery) -> Operation[AccessRequestPage]:

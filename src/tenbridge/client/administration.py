@@ -7,7 +7,7 @@ from urllib.parse import quote
 from msgspec import UNSET, UnsetType
 
 from tenbridge.client.batching import encode_json
-from tenbridge.client.session import Call, Operation, Session
+from tenbridge.client.session import Call, Operation, Session, create_write
 from tenbridge.config import TokenRole
 from tenbridge.errors import InvalidRequestError
 from tenbridge.protocol.admin_api import (
@@ -38,11 +38,15 @@ def change_policy(
     unblock_sites: Sequence[str] = (),
     default_quota: int | UnsetType | None = UNSET,
     quotas: Mapping[str, int | None] | None = None,
+    train: bool | UnsetType = UNSET,
+    excluded_terms: Sequence[str] | UnsetType = UNSET,
+    reopen: bool = False,
     if_revision: int | None = None,
 ) -> Operation[PolicyResponse]:
     """Change the given settings. Every search that is sent after the return obeys them.
 
-    Quotas are in queries per minute, and None removes one.
+    Quotas are in queries per minute, and None removes one. `train` and `excluded_terms` apply from the next
+    round on. `reopen` ends the closure that follows a restore or a loss of data.
     """
     change = PolicyChange(
         released_fields=UNSET
@@ -53,9 +57,12 @@ def change_policy(
         unblock_sites=_list_names("unblock_sites", unblock_sites),
         default_quota=default_quota,
         quotas=dict(quotas or {}),
+        train=train,
+        excluded_terms=UNSET if excluded_terms is UNSET else _list_names("excluded_terms", excluded_terms),
+        reopen=reopen,
         if_revision=if_revision,
     )
-    return session.fetch_json(Call("PATCH", "/v1/policy", encode_json(change)), PolicyResponse)
+    return session.fetch_json(create_write("PATCH", "/v1/policy", encode_json(change)), PolicyResponse)
 
 
 def create_token(
@@ -63,7 +70,7 @@ def create_token(
 ) -> Operation[TokenResponse]:
     """Create a token for all of the site's gateways. If the reply is lost, revoke `name` and repeat."""
     body = encode_json(TokenRequest(name, role, lifetime_s))
-    return session.fetch_json(Call("POST", "/v1/tokens", body), TokenResponse)
+    return session.fetch_json(create_write("POST", "/v1/tokens", body), TokenResponse)
 
 
 def list_tokens(session: Session, /) -> Operation[list[TokenSummary]]:
@@ -73,7 +80,7 @@ def list_tokens(session: Session, /) -> Operation[list[TokenSummary]]:
 
 def revoke_token(session: Session, /, name: str) -> Operation[TokenSummary]:
     """Revoke a named token. No gateway accepts it more than three seconds after the return."""
-    return session.fetch_json(Call("DELETE", f"/v1/tokens/{quote(name, safe='')}"), TokenSummary)
+    return session.fetch_json(create_write("DELETE", f"/v1/tokens/{quote(name, safe='')}"), TokenSummary)
 
 
 def query_audit(

@@ -15,6 +15,7 @@ from tenbridge.config import Consortium, SiteEntry, load_config
 from tenbridge.errors import ConfigurationError, ConflictError
 from tenbridge.files import write_atomically
 from tenbridge.protocol.api import StatusResponse
+from tenbridge.protocol.data_loss import create_random_id
 
 
 def list_replacement_risks(site: SiteEntry, status: StatusResponse, name: str) -> list[str]:
@@ -48,8 +49,9 @@ def replace_local_node(launcher: Launcher, name: str, *, accept_data_loss: bool,
     access = state.get_site(process.site)
     site = load_config(Path(state.consortium_file), Consortium).get_site(access.name)
     with Client(access.gateway_urls, access.tokens["admin"], state.ca_file) as client:
-        _check_replacement(client, site, name, accept_data_loss)
+        config_changes = _plan_replacement(client, site, name, accept_data_loss)
     launcher.stop_processes([name], grace_period_s=0)
+    _update_config(Path(process.kit_directory), config_changes)
     if (data_directory := Path(process.data_directory)).exists():
         discard_shard_data(data_directory)
     launcher.start_process(name, timeout_s)
@@ -67,11 +69,8 @@ def replace_deployed_node(
     consortium = load_config(kit / CONSORTIUM_FILE, Consortium)
     urls = [gateway.url for gateway in description.gateways]
     with Client(urls, directory.load_tokens().secrets["admin"], directory.ca_file) as client:
-        _check_replacement(client, previous, name, accept_data_loss)
-    # Only the address changes, so manual edits of the configuration stay.
-    config = msgspec.toml.decode((kit / CONFIG_FILE).read_bytes())
-    config["listen_address"] = node.get_listen_address(node.address)
-    write_atomically(kit / CONFIG_FILE, msgspec.toml.encode(config))
+        config_changes = _plan_replacement(client, previous, name, accept_data_loss)
+    _update_config(kit, config_changes | {"listen_address": node.get_listen_address(node.address)})
     directory.discard_identity(name)
     entry = provision_site(description, directory)
     sites = tuple(entry if site.name == entry.name else site for site in consortium.sites)
@@ -79,7 +78,17 @@ def replace_deployed_node(
     return entry != previous
 
 
-def _check_replacement(client: Client, site: SiteEntry, name: str, accept_data_loss: bool) -> None:
+def _update_config(kit: Path, changes: dict[str, str]) -> None:
+    """Manual edits of the other fields stay."""
+    config = msgspec.toml.decode((kit / CONFIG_FILE).read_text(encoding="utf-8-sig"))
+    write_atomically(kit / CONFIG_FILE, msgspec.toml.encode(config | changes))
+
+
+def _plan_replacement(client: Client, site: SiteEntry, name: str, accept_data_loss: bool) -> dict[str, str]:
+    """Return the changes to the node's configuration.
+
+    Shard 0 may be unavailable until the replacement runs, so the replacement itself closes the site.
+    """
     status = client.get_status()
     own_replicas = next(node.replicas for node in status.nodes if node.name == name)
     if any(replica.caught_up for replica in own_replicas):
@@ -89,3 +98,4 @@ def _check_replacement(client: Client, site: SiteEntry, name: str, accept_data_l
             f"replacing name={name!r} could lose acknowledged writes: {'; '.join(risks)}. "
             "Bring those copies back, restore a backup, or pass --accept-data-loss"
         )
+    return {"data_loss_id": create_random_id()} if risks else {}

@@ -31,6 +31,7 @@ from tenbridge.protocol.backup import (
     read_frames,
     verify_backup,
 )
+from tenbridge.protocol.data_loss import DataLoss
 from tenbridge.protocol.method import Empty
 from tenbridge.protocol.status import GET_NODE_STATUS
 from tenbridge.protocol.versions import Manifest, RolloutRecord
@@ -220,7 +221,6 @@ def _update_control(encoded: bytes, shard: int, plan: RestorePlan) -> bytes:
             control.witness.reserve_number(reservation)
         for signed in history.manifests:
             control.witness.manifests.setdefault(decode_signed(signed, Manifest).model.version, signed)
-        # Processes cache both by revision, so no revision of the former site may occur again.
-        control.access.policy = msgspec.structs.replace(control.access.policy, revision=plan.generation)
-        control.access.token_revision = plan.generation
+        loss = DataLoss("it was restored from nothing", str(plan.generation), suspends_tokens=True)
+        control.access.close_site(loss, plan.generation)
     return msgspec.msgpack.encode(control)

@@ -13,7 +13,7 @@ from aiohttp import web
 from tenbridge.audit.log import AuditLog
 from tenbridge.errors import InvalidRequestError, PermissionDeniedError, TenbridgeError
 from tenbridge.gateway.bodies import MAX_SMALL_BODY_BYTES, WriteAdmission
-from tenbridge.gateway.parsing import MAX_LINE_BYTES, check_id, check_size
+from tenbridge.gateway.parsing import MAX_LINE_BYTES
 from tenbridge.limits import MAX_TEXT_BYTES
 from tenbridge.protocol import access_requests as methods
 from tenbridge.protocol.access_api import (
@@ -36,6 +36,7 @@ from tenbridge.protocol.access_requests import (
     select_newest,
 )
 from tenbridge.protocol.api import MissingSite
+from tenbridge.protocol.document_limits import check_id, check_size
 from tenbridge.transport.network import Network
 from tenbridge.web.json import create_json_response, decode_json, decode_query
 from tenbridge.web.routes import Route, get_request_id, get_token, read_body
@@ -199,7 +200,7 @@ class AccessRequestRoutes:
         self, request: web.Request, approval: Approval | None, denial: Denial | None
     ) -> AccessRequest:
         request_id, shard = self._locate_inbox_request(request)
-        decision = Decision(request_id, time.time(), approval, denial)
+        decision = Decision(request_id, time.time(), approval, denial, get_token(request).name)
         reply = await self._site.call_leader(shard, methods.DECIDE_ACCESS_REQUEST, decision, CALL_TIMEOUT_S)
         return msgspec.json.decode(reply, type=AccessRequest)
 

@@ -24,6 +24,7 @@ from tenbridge.gateway.search.engine import SearchEngine
 from tenbridge.gateway.search.metrics import SearchMetrics
 from tenbridge.gateway.search.versions import VersionTracker
 from tenbridge.gateway.search_route import SearchRoute
+from tenbridge.gateway.site_id import SiteIdWitness
 from tenbridge.gateway.status_routes import StatusRoutes
 from tenbridge.operations.metrics import ProcessMonitor
 from tenbridge.operations.reloading import Reloader
@@ -53,6 +54,7 @@ def create_gateway(
     reloader.callbacks.append(lambda _, reloaded: engine.create_routes(network, reloaded))
     monitor = ProcessMonitor(config.data_directory, network, reloader)
     ModelSlots(config.data_directory, site, versions, len(consortium.sites)).start(tasks)
+    SiteIdWitness(config.data_directory, site, tasks)
     named_tokens = NamedTokens(site, tasks)
     routes = [
         *SearchRoute(engine, metrics, SearchAuditor(config)).list_routes(),

@@ -81,6 +81,8 @@ class ForeignAccessService:
         if (request.requester_site, request.requester) != (caller.site, query.requester):
             raise create_unknown_request_error(query.request_id)
         if request.content is not None:
+            # The read may have waited for a shard whose recovery closed the site.
+            await self._require_service(caller)
             self._record_event("access_content_served", query.audit_id, request)
             await self._audit.flush()
         return reply
@@ -132,7 +134,7 @@ class ShardAccessService:
 
     async def _add_request(self, caller: Identity, request: AccessRequest) -> AccessRequest:
         replica = self._get_replica(request.request_id)
-        await replica.commit_command(AddAccessRequestCommand(request))
+        await replica.commit_command(AddAccessRequestCommand(request, keeps_approvals=True))
         # A repeated request may already be approved. Content leaves only through an audited read.
         return msgspec.structs.replace(
             replica.state.access_requests.read_request(request.request_id), content=None
@@ -146,6 +148,7 @@ class ShardAccessService:
     async def _read_request(self, caller: Identity, request_id: str) -> bytes:
         replica = self._get_replica(request_id)
         await replica.log.confirm_read()
+        self._shards.require_no_pending_loss()
         return msgspec.json.encode(replica.state.access_requests.read_request(request_id))
 
     async def _review_request(self, caller: Identity, request_id: str) -> bytes:

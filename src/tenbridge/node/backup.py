@@ -6,6 +6,7 @@ import time
 
 from tenbridge.clock import read_clock
 from tenbridge.errors import ConflictError, OverloadedError
+from tenbridge.node.data_loss import DataLossGuard
 from tenbridge.node.documents import DocumentService
 from tenbridge.node.shards import LocalShards
 from tenbridge.protocol.backup import (
@@ -31,11 +32,17 @@ MAX_OPEN_EXPORTS = 16
 
 class BackupService:
     def __init__(
-        self, network: Network, shards: LocalShards, documents: DocumentService, tasks: TaskSet
+        self,
+        network: Network,
+        shards: LocalShards,
+        documents: DocumentService,
+        loss_guard: DataLossGuard,
+        tasks: TaskSet,
     ) -> None:
         self._name = network.identity.name
         self._shards = shards
         self._documents = documents
+        self._loss_guard = loss_guard
         # Each export with the time of its last use.
         self._exports: dict[bytes, tuple[DatabaseExport, float]] = {}
         network.register(OPEN_EXPORT, self._open_export)
@@ -83,6 +90,8 @@ class BackupService:
         documents = request.documents
         await self._documents.wait_for_term_index(replica, documents)
         while documents := [each for each in documents if not replica.state.store.knows_id(each.id.encode())]:
+            # The shard has also lost what happened to these documents after the backup.
+            await self._loss_guard.close_site("lost documents were restored from a backup")
             put = await self._documents.create_put_command(replica, secrets.token_bytes(16), documents)
             if await replica.commit_command(RestoreDocumentsCommand(put)) is not None:
                 break

@@ -4,6 +4,7 @@ import asyncio
 
 from tenbridge.errors import TenbridgeError, UnavailableError
 from tenbridge.machine_load import machine_load
+from tenbridge.node.data_loss import DataLossGuard
 from tenbridge.node.models import NodeModels
 from tenbridge.node.shards import LocalShards, ShardReplica
 from tenbridge.protocol.method import Empty, Identity
@@ -40,12 +41,19 @@ FETCH_TIMEOUT_S = 1_800.0
 
 class SiteControl:
     def __init__(
-        self, network: Network, shards: LocalShards, models: NodeModels, verifier: Verifier, tasks: TaskSet
+        self,
+        network: Network,
+        shards: LocalShards,
+        models: NodeModels,
+        verifier: Verifier,
+        loss_guard: DataLossGuard,
+        tasks: TaskSet,
     ) -> None:
         self._site = site = network.get_site(network.identity.site)
         self._shards = shards
         self._models = models
         self._verifier = verifier
+        self._loss_guard = loss_guard
         self._offered_record: Signed | None = None
         self._offer_event = asyncio.Event()
         self._witness_peers = [network.get_peer(node.name) for node in site.entry.get_replica_nodes(0)]
@@ -87,6 +95,7 @@ class SiteControl:
         """Bring the slots of a shard that this node leads up to the site's record."""
         record, signed = self._shards.record, self._shards.signed_record
         if record is not None and signed is not None and record.supersedes(replica.record):
+            await self._loss_guard.detect_shard_loss(replica)
             await replica.commit_command(AdoptRecordCommand(signed))
 
     async def _adopt_offered_record(self) -> None:
@@ -110,6 +119,7 @@ class SiteControl:
         """
         record = self._verifier.open_record(signed)
         replica = self._shards.get_replica(0)
+        await self._loss_guard.detect_shard_loss(replica)
         if record.supersedes(replica.record):
             if replica.record is None or record.active.version > replica.record.active.version:
                 await replica.commit_command(FenceCommand(record.active.version), barrier=True)

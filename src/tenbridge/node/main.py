@@ -14,6 +14,7 @@ from tenbridge.node.backfill import Backfill
 from tenbridge.node.backup import BackupService
 from tenbridge.node.case_deletion import CaseDeletionService
 from tenbridge.node.control import SiteControl
+from tenbridge.node.data_loss import DataLossGuard
 from tenbridge.node.document_lookups import DocumentLookupService
 from tenbridge.node.documents import DocumentService
 from tenbridge.node.embedding import RowEmbedder
@@ -32,6 +33,7 @@ from tenbridge.node.shards import LocalShards
 from tenbridge.node.slots import VersionSlots
 from tenbridge.node.status import StatusService
 from tenbridge.node.term_indexing import TermMaintenance
+from tenbridge.node.training_policy import TrainingPolicy
 from tenbridge.node.training_service import TrainingService
 from tenbridge.node.worker_client import WorkerClient
 from tenbridge.operations.metrics import ProcessMonitor
@@ -82,6 +84,8 @@ async def _run_services(
     tasks = TaskSet()
     reloader = Reloader(config_path, config, network, tasks)
     shards = LocalShards(network, consortium.get_site(config.site), directory, settings.lease_duration_s)
+    if config.data_loss_id is not None:
+        shards.learn_loss(config.data_loss_id, config.name)
     models = NodeModels(network, consortium, directory / "models")
     verifier = Verifier(consortium.signing_public_key)
     slots = VersionSlots(shards, models, verifier, directory, settings)
@@ -89,14 +93,15 @@ async def _run_services(
     await asyncio.gather(slots.start(tasks), terms.start(tasks))
     worker = WorkerClient(config.name, tasks)
     sampler = SiteSampler(network, shards)
-    control = SiteControl(network, shards, models, verifier, tasks)
+    loss_guard = DataLossGuard(network, shards, tasks)
+    control = SiteControl(network, shards, models, verifier, loss_guard, tasks)
     embedder = RowEmbedder(network, shards, models, worker, directory, settings)
     backfill = Backfill(network, shards, embedder, tasks)
     sharing = SegmentSharing(network, shards, slots.directory)
     indexes = IndexMaintenance(shards, models, sampler, worker, sharing, tasks)
     eraser = Eraser(shards, slots, indexes, terms, sharing, directory)
     erasure = ErasureService(network, shards, eraser, audit, directory, settings.erasure_deadline_s, tasks)
-    BackupService(network, shards, DocumentService(network, shards, slots, control, tasks), tasks)
+    BackupService(network, shards, DocumentService(network, shards, slots, control, tasks), loss_guard, tasks)
     CaseDeletionService(network, shards)
     DocumentLookupService(network, shards)
     SearchService(network, consortium, shards, control, PolicyService(network, shards, tasks), audit)
@@ -105,8 +110,11 @@ async def _run_services(
     monitor = ProcessMonitor(directory, network, reloader)
     StatusService(network, shards, slots, backfill, embedder, erasure, monitor)
     network.register(READ_AUDIT, lambda _, query: audit.read_chunk(query))
-    training = TrainingService(network, reloader.config, network.consortium, sampler, worker, models)
-    reloader.callbacks.append(training.apply_config)
+    training_policy = TrainingPolicy(network, reloader.config, shards, tasks)
+    training = TrainingService(
+        network, reloader.config, network.consortium, training_policy, sampler, worker, models
+    )
+    reloader.callbacks += [training.apply_config, training_policy.apply_config]
     leadership = LeadershipBalancer(shards, slots, tasks)
     VectorScrubber(shards, tasks)
     repair = DatabaseRepair(network, shards, tasks, stop_requested.set)

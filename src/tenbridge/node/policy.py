@@ -5,25 +5,25 @@ scans for it must hold that same revision, and one of them is a replica of shard
 is a barrier in shard 0, so no search that starts after its acknowledgement completes under an older revision.
 """
 
+import msgspec
+
 from tenbridge.clock import read_clock
 from tenbridge.node.shards import LocalShards
+from tenbridge.protocol.admin_api import PolicyResponse
+from tenbridge.protocol.administration import COMMIT_ADMIN_ACTION, DESCRIBE_POLICY, AdminOutcome, AdminRequest
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.protocol.policy import (
-    ADD_TOKEN,
     ANNOUNCE_POLICY,
-    COMMIT_POLICY,
     READ_POLICY,
     READ_TOKENS,
-    REINSTATE_POLICY,
     REPORT_QUOTA_USAGE,
-    REVOKE_TOKEN,
     SitePolicy,
     TokensReply,
 )
 from tenbridge.security.quotas import QuotaLedger
 from tenbridge.service import TaskSet
 from tenbridge.storage.access_state import AccessState
-from tenbridge.storage.commands import AddTokenCommand, Command, RevokeTokenCommand, SetPolicyCommand
+from tenbridge.storage.commands import AdminCommand
 from tenbridge.transport.network import IncomingCall, Network
 
 SPREAD_INTERVAL_S = 0.5
@@ -36,14 +36,11 @@ class PolicyService:
         self._quotas = QuotaLedger()
         site = network.get_site(network.identity.site)
         self._peers = [peer for peer in site.peers if peer.name != network.identity.name]
-        self._shard_0_peers = [network.get_peer(node.name) for node in site.entry.get_replica_nodes(0)]
         network.register(READ_POLICY, self._read_policy)
         network.register(READ_TOKENS, self._read_tokens)
-        network.register(COMMIT_POLICY, lambda _, policy: self._commit_barrier(SetPolicyCommand(policy)))
-        network.register(ADD_TOKEN, lambda _, token: self._commit_barrier(AddTokenCommand(token)))
-        network.register(REVOKE_TOKEN, lambda _, sha256: self._commit_barrier(RevokeTokenCommand(sha256)))
+        network.register(DESCRIBE_POLICY, self._describe_policy)
+        network.register(COMMIT_ADMIN_ACTION, self._commit_action)
         network.register_callback(ANNOUNCE_POLICY, lambda _, policy: shards.learn_policy(policy))
-        network.register_callback(REINSTATE_POLICY, self._reinstate_policy)
         network.register_callback(REPORT_QUOTA_USAGE, self._add_peer_usage)
         tasks.repeat(self._notify_peers, self._get_interval, "spread policy", shards.create_change_event())
 
@@ -55,15 +52,21 @@ class PolicyService:
         quota = policy.get_quota(site)
         return quota is None or self._quotas.admit_queries(site, query_count, quota, read_clock())
 
-    async def _commit_barrier(self, command: Command) -> Empty:
-        await self._shards.get_replica(0).commit_command(command, barrier=True)
-        return Empty()
+    async def _commit_action(self, caller: Identity, request: AdminRequest) -> AdminOutcome:
+        self._shards.require_no_pending_loss()
+        command = AdminCommand(request.key, request.action)
+        outcome = await self._shards.get_replica(0).commit_command(command, barrier=True)
+        return msgspec.msgpack.decode(outcome, type=AdminOutcome)
 
     async def _read_state(self) -> AccessState:
         replica = self._shards.get_replica(0)
         if not replica.log.has_lease(read_clock()):
             await replica.log.confirm_read()
+        self._shards.require_no_pending_loss()
         return replica.state.control.access
+
+    async def _describe_policy(self, caller: Identity, request: Empty) -> PolicyResponse:
+        return (await self._read_state()).describe_policy()
 
     async def _read_policy(self, caller: Identity, request: Empty) -> SitePolicy:
         return (await self._read_state()).policy
@@ -72,12 +75,6 @@ class PolicyService:
         state = await self._read_state()
         tokens = None if state.token_revision == known_token_revision else list(state.tokens.values())
         return TokensReply(state.token_revision, tokens)
-
-    def _reinstate_policy(self, call: IncomingCall, policy: SitePolicy) -> None:
-        """The default policy would expose the surviving shards, whose nodes also ignore lower revisions."""
-        replica = self._shards.get_replica(0)
-        if replica.log.is_leader and not replica.state.control.access.policy.revision:
-            self._tasks.spawn(self._commit_barrier(SetPolicyCommand(policy)), "reinstate the policy")
 
     def _add_peer_usage(self, call: IncomingCall, usage: dict[str, int]) -> None:
         self._quotas.add_peer_usage(usage, self._shards.policy, read_clock())
@@ -94,6 +91,3 @@ class PolicyService:
                 peer.notify(ANNOUNCE_POLICY, policy)
             if usage:
                 peer.notify(REPORT_QUOTA_USAGE, usage)
-        if policy.revision and 0 not in self._shards.replicas:
-            for peer in self._shard_0_peers:
-                peer.notify(REINSTATE_POLICY, policy)

@@ -14,6 +14,7 @@ from tenbridge.errors import InvalidRequestError, NotLeaderError, TenbridgeError
 from tenbridge.index.version_index import VersionIndex
 from tenbridge.machine_load import draw_cleanup_delay, machine_load
 from tenbridge.node.generation import SiteGeneration
+from tenbridge.protocol.data_loss import ANNOUNCE_DATA_LOSS
 from tenbridge.protocol.policy import SitePolicy
 from tenbridge.protocol.site import REPLICATE
 from tenbridge.protocol.versions import RolloutRecord, Signed
@@ -90,6 +91,9 @@ class LocalShards:
         self.record: RolloutRecord | None = None
         self.signed_record: Signed | None = None
         self.policy = SitePolicy()
+        # The names of the nodes that were replaced with a loss of data, by loss id, until `policy` has it.
+        self.pending_losses: dict[str, str] = {}
+        self._network = network
         self.indexes: dict[str, VersionIndex] = {}
         # Holds what searches derive from the state of the shards and indexes. Every change clears it.
         self.search_cache: dict[Hashable, Any] = {}
@@ -117,9 +121,7 @@ class LocalShards:
             name,
             directory / "log",
             groups,
-            lambda peer_name, payload: network.get_peer(peer_name).notify(
-                REPLICATE, (self.generation.number, payload)
-            ),
+            self._send_payload,
             lease_duration_s,
         )
         self.replicas = {
@@ -131,6 +133,9 @@ class LocalShards:
                 # If every replica is quarantined, the shard must stay unavailable and not start empty.
                 replica.log.core.recovery.require_nonempty_log()
         network.register_callback(REPLICATE, self._receive_payload)
+        network.register_callback(
+            ANNOUNCE_DATA_LOSS, lambda call, loss_id: self.learn_loss(loss_id, call.caller.name)
+        )
         network.watch_sender_clocks(self.host.observe_clock)
         for peer in network.get_site(site.name).peers:
             if peer.name != name:
@@ -175,7 +180,21 @@ class LocalShards:
         """Take note of a policy that the site's shard 0 has committed."""
         if policy.revision > self.policy.revision:
             self.policy = policy
-            self.search_cache.clear()
+            for loss_id in policy.loss_ids:
+                self.pending_losses.pop(loss_id, None)
+            self.report_change()
+
+    def learn_loss(self, loss_id: str, node_name: str) -> None:
+        if loss_id not in self.policy.loss_ids and loss_id not in self.pending_losses:
+            self.pending_losses[loss_id] = node_name
+            self.report_change()
+
+    def is_policy_current(self, revision: int) -> bool:
+        return revision == self.policy.revision and not self.pending_losses
+
+    def require_no_pending_loss(self) -> None:
+        if self.pending_losses:
+            raise UnavailableError("a node was replaced, and shard 0 has not yet recorded that")
 
     def _schedule_cleanup(self, record: RolloutRecord) -> None:
         can_serve = record.active.sha256 in self.indexes and all(
@@ -186,6 +205,14 @@ class LocalShards:
             asyncio.get_running_loop().call_later(draw_cleanup_delay(), self.cleanup_allowed.set)
         else:
             self.cleanup_allowed.set()
+
+    def _send_payload(self, peer_name: str, payload: bytes) -> None:
+        """A peer learns of this node's loss before the payloads that let it serve what remains."""
+        peer = self._network.get_peer(peer_name)
+        for loss_id, node_name in self.pending_losses.items():
+            if node_name == self._network.identity.name:
+                peer.notify(ANNOUNCE_DATA_LOSS, loss_id)
+        peer.notify(REPLICATE, (self.generation.number, payload))
 
     def _receive_payload(self, call: IncomingCall, message: tuple[int, bytes]) -> None:
         generation, payload = message

@@ -115,6 +115,10 @@ class StatusService:
     def _list_problems(self) -> list[str]:
         problems = [problem for problem in (self._backfill.problem, self._erasure.problem) if problem]
         problems += self._shards.generation.problems.values()
+        if (reason := self._shards.policy.closed_reason) is not None:
+            problems.append(
+                f"the site refuses other members until `tenbridge policy reopen`, because {reason}"
+            )
         for shard, replica in self._shards.replicas.items():
             if replica.state.directory.is_marked_corrupt():
                 problems.append(f"the database of shard {shard} is corrupt")

@@ -13,6 +13,7 @@ from tenbridge.errors import NotFoundError, TenbridgeError
 from tenbridge.limits import TRANSFER_CHUNK_BYTES
 from tenbridge.node.models import NodeModels
 from tenbridge.node.samples import SiteSampler
+from tenbridge.node.training_policy import TrainingPolicy
 from tenbridge.node.worker_client import WorkerClient
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.protocol.training import (
@@ -65,11 +66,13 @@ class TrainingService:
         network: Network,
         config: NodeConfig,
         consortium: Consortium,
+        training_policy: TrainingPolicy,
         sampler: SiteSampler,
         worker: WorkerClient,
         models: NodeModels,
     ) -> None:
         self.apply_config(config, consortium)
+        self._training_policy = training_policy
         self._sampler = sampler
         self._worker = worker
         self._models = models
@@ -168,7 +171,8 @@ class TrainingService:
             raise StepFailedError(cause) from error
 
     async def _train_update(self, active: _ActiveRound, step: TrainStep) -> SignedStatement:
-        if not self._config.train:
+        settings = await self._training_policy.read_settings()
+        if not settings.train:
             return active.state.sign_abstention("opted out of training")
         pairs = await self._sampler.collect_pairs(MAX_SAMPLE_PAIRS)
         if not pairs:
@@ -179,7 +183,7 @@ class TrainingService:
             str(active.directory),
             str(await self._models.fetch(step.base_sha256)),
             step.site_count,
-            self._config.excluded_terms,
+            settings.excluded_terms,
             seed=secrets.randbits(63),
         )
         reason = (await self._worker.run(job, jobs.TrainResult)).abstention_reason

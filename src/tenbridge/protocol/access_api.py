@@ -7,8 +7,11 @@ from msgspec import Meta, Struct
 from tenbridge.protocol.api import DocumentResponse, MissingSite, RequestBody
 
 MAX_PAGE_SIZE = 200
+REDACTION_MARKER = "[redacted]"
 
 AccessRequestState = Literal["pending", "approved", "declined", "ended"]
+DeniableState = Literal["pending", "approved"]
+EndReason = Literal["document_deleted", "document_private", "content_changed"]
 Remark = Annotated[str, Meta(max_length=2_000)]
 
 
@@ -21,7 +24,10 @@ class NewAccessRequest(RequestBody, frozen=True):
 
 
 class Approval(RequestBody, frozen=True):
-    """`revision` is that of the reviewed document. `full_text` and `excerpt` exclude each other."""
+    """`revision` is that of the reviewed document. `full_text` and `excerpt` exclude each other.
+
+    `excerpt` is a passage of the document, in which "[redacted]" may replace any text.
+    """
 
     revision: Annotated[int, Meta(ge=1, le=2**62)]
     full_text: bool = False
@@ -31,7 +37,10 @@ class Approval(RequestBody, frozen=True):
 
 
 class Denial(RequestBody, frozen=True):
+    """`if_state` is the state that the approver saw. Withdrawing another user's approval requires it."""
+
     note: Remark | None = None
+    if_state: DeniableState | None = None
 
 
 class PageQuery(RequestBody, frozen=True):
@@ -51,7 +60,7 @@ class ReleasedContent(Struct, frozen=True):
 class AccessRequest(Struct, frozen=True, kw_only=True):
     """`site` owns the document. Times are in seconds since the epoch, by the owner's clocks.
 
-    An `ended` request has lost its `justification`, `note` and `content`. Lists omit `content`.
+    An `ended` request has an `end_reason`, and no `justification`, `note` or `content`. Lists omit `content`.
     """
 
     request_id: str
@@ -65,6 +74,7 @@ class AccessRequest(Struct, frozen=True, kw_only=True):
     justification: str | None = None
     note: str | None = None
     content: ReleasedContent | None = None
+    end_reason: EndReason | None = None
 
     @property
     def cursor(self) -> str:

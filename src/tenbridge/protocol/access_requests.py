@@ -62,12 +62,13 @@ class ShardPageQuery(Struct, frozen=True):
 
 
 class Decision(Struct, frozen=True):
-    """Exactly one of `approval` and `denial` is set."""
+    """Exactly one of `approval` and `denial` is set. Only log entries of release 0.1 lack `approver`."""
 
     request_id: str
     decided_at: float
     approval: Approval | None = None
     denial: Denial | None = None
+    approver: str | None = None
 
 
 _FOREIGN, _OWN = Caller.FOREIGN_GATEWAY, Caller.OWN_GATEWAY | Caller.OWN_NODE

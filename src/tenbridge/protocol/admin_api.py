@@ -12,6 +12,7 @@ from tenbridge.protocol.policy import Quota
 DEFAULT_TOKEN_LIFETIME_S = 90 * 86_400
 MAX_TOKEN_LIFETIME_S = 3_650 * 86_400
 
+TokenState = Literal["valid", "expired", "revoked", "suspended"]
 FieldNames = Annotated[list[Annotated[str, Meta(min_length=1, max_length=256)]], Meta(max_length=256)]
 SiteNames = Annotated[list[str], Meta(max_length=1024)]
 
@@ -19,7 +20,8 @@ SiteNames = Annotated[list[str], Meta(max_length=1024)]
 class PolicyChange(RequestBody, frozen=True, kw_only=True):
     """Absent members change nothing. Quotas are in queries per minute, and null removes one.
 
-    With `if_revision`, the change applies only to that revision.
+    With `if_revision`, the change applies only to that revision. `reopen` ends the closure that follows a
+    loss of data.
     """
 
     released_fields: FieldNames | UnsetType = UNSET
@@ -28,11 +30,17 @@ class PolicyChange(RequestBody, frozen=True, kw_only=True):
     unblock_sites: SiteNames = field(default_factory=list)
     default_quota: Quota | UnsetType | None = UNSET
     quotas: dict[str, Quota | None] = field(default_factory=dict)
-    if_revision: int | None = None
+    train: bool | UnsetType = UNSET
+    excluded_terms: list[str] | UnsetType = UNSET
+    reopen: bool = False
+    if_revision: Annotated[int, Meta(ge=-(1 << 62), le=1 << 62)] | None = None
 
 
 class PolicyResponse(Struct, frozen=True, kw_only=True):
-    """Quotas are in queries per minute. `default_quota` applies to each member that is not in `quotas`."""
+    """Quotas are in queries per minute. `default_quota` applies to each member that is not in `quotas`.
+
+    While `closed_reason` is not null, the site refuses all other members and does not train.
+    """
 
     revision: int
     released_fields: list[str]
@@ -40,6 +48,9 @@ class PolicyResponse(Struct, frozen=True, kw_only=True):
     blocked_sites: list[str]
     default_quota: int | None
     quotas: dict[str, int]
+    train: bool
+    excluded_terms: list[str]
+    closed_reason: str | None
 
 
 class TokenRequest(RequestBody, frozen=True):
@@ -51,7 +62,7 @@ class TokenRequest(RequestBody, frozen=True):
 class TokenSummary(Struct, frozen=True, kw_only=True):
     name: str
     role: TokenRole
-    state: Literal["valid", "expired", "revoked"]
+    state: TokenState
     created_at: datetime
     expires_at: datetime
     created_by: str

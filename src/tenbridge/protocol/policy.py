@@ -11,9 +11,10 @@ Quota = Annotated[int, Meta(ge=1, le=1_000_000_000)]
 
 
 class SitePolicy(Struct, frozen=True, kw_only=True):
-    """What other members get. Each change increases `revision` by one.
+    """What other members get. Each change increases `revision`.
 
     Quotas are in queries per minute. `default_quota` applies to each member that is not in `quotas`.
+    `closed_reason` is set from a loss of data until the site is reopened. `loss_ids` names all such losses.
     """
 
     revision: int = 0
@@ -22,12 +23,28 @@ class SitePolicy(Struct, frozen=True, kw_only=True):
     blocked_sites: frozenset[str] = frozenset()
     default_quota: Quota | None = None
     quotas: dict[str, Quota] = {}
+    closed_reason: str | None = None
+    loss_ids: frozenset[str] = frozenset()
 
     def is_serving(self, site: str) -> bool:
-        return self.serve_foreign and site not in self.blocked_sites
+        return self.closed_reason is None and self.serve_foreign and site not in self.blocked_sites
 
     def get_quota(self, site: str) -> int | None:
         return self.quotas.get(site, self.default_quota)
+
+
+class TrainingSettings(Struct, frozen=True):
+    """The part of the policy that only rounds read. It can be large, so nodes do not announce it."""
+
+    train: bool = True
+    excluded_terms: tuple[str, ...] = ()
+
+
+class ImportReply(Struct, frozen=True):
+    """`blocker` says why the site must not train, whatever `settings` allow."""
+
+    settings: TrainingSettings
+    blocker: str | None
 
 
 class StoredToken(Struct, frozen=True, kw_only=True):
@@ -52,14 +69,14 @@ class TokensReply(Struct, frozen=True):
 
 
 ANNOUNCE_POLICY = Method("announce_policy", SitePolicy, Empty, Caller.OWN_NODE)
-# From the nodes without shard 0 to its replicas, which need it after they have all lost their data.
-REINSTATE_POLICY = Method("reinstate_policy", SitePolicy, Empty, Caller.OWN_NODE)
 # The queries that the sender has answered since its last report, by member with a quota.
 REPORT_QUOTA_USAGE = Method("report_quota_usage", dict[str, int], Empty, Caller.OWN_NODE)
+READ_CONFIGURED_TRAINING = Method("read_configured_training", Empty, TrainingSettings, Caller.OWN_NODE)
 
-# Served by the replicas of shard 0. `READ_TOKENS` takes the caller's token revision, `REVOKE_TOKEN` a digest.
-READ_POLICY = Method("read_policy", Empty, SitePolicy, Caller.OWN_GATEWAY | Caller.OWN_NODE)
+# Served by the replicas of shard 0. `READ_TOKENS` takes the caller's token revision.
+READ_POLICY = Method("read_policy", Empty, SitePolicy, Caller.OWN_NODE)
 READ_TOKENS = Method("read_tokens", int, TokensReply, Caller.OWN_GATEWAY)
-COMMIT_POLICY = Method("commit_policy", SitePolicy, Empty, Caller.OWN_GATEWAY)
-ADD_TOKEN = Method("add_token", StoredToken, Empty, Caller.OWN_GATEWAY)
-REVOKE_TOKEN = Method("revoke_token", str, Empty, Caller.OWN_GATEWAY)
+# Takes the settings in configuration files, by node name.
+IMPORT_TRAINING_SETTINGS = Method(
+    "import_training_settings", dict[str, TrainingSettings], ImportReply, Caller.OWN_NODE
+)

@@ -5,22 +5,29 @@ A change is written in the document store's batch, so a delete and the end of it
 
 import hashlib
 import heapq
-import reprlib
 from collections import defaultdict
 from collections.abc import Iterable
-from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
 from tenbridge.errors import ConflictError, InvalidRequestError, LimitExceededError, NotFoundError
-from tenbridge.protocol.access_api import AccessRequest, Approval, PageQuery, ReleasedContent
+from tenbridge.protocol.access_api import (
+    REDACTION_MARKER,
+    AccessRequest,
+    Approval,
+    EndReason,
+    PageQuery,
+    ReleasedContent,
+)
 from tenbridge.protocol.access_requests import Decision, create_unknown_request_error
-from tenbridge.protocol.documents import Document
+from tenbridge.protocol.documents import Document, decode_document
 from tenbridge.storage.commands import AddAccessRequestCommand, DecideAccessRequestCommand, PutCommand
 from tenbridge.storage.document_store import DocumentStore
+from tenbridge.storage.released_content import contains_excerpt, is_content_unchanged, select_content
 
-# Per member and shard. Beyond `MAX_STORED_REQUESTS`, the oldest request that is not pending is removed.
+# Per member and shard. Beyond `MAX_STORED_REQUESTS`, the oldest declined or ended request is removed.
+# Approved requests count toward neither limit: only the owner's approvers can add to them.
 MAX_PENDING_REQUESTS = 128
 MAX_STORED_REQUESTS = 512
 
@@ -38,6 +45,21 @@ class _Header(msgspec.Struct, frozen=True, array_like=True):
     cursor: str
     decision_digest: bytes = b""
     record_digest: bytes = b""
+    approver: str | None = None
+
+
+def _check_state(header: _Header, decision: Decision) -> None:
+    """Raise ConflictError unless the request is in the state that the approver decided on."""
+    request, denial = header.request, decision.denial
+    expected_state = "pending"
+    if denial is not None:
+        is_own_approval = request.state == "approved" and header.approver in (None, decision.approver)
+        expected_state = denial.if_state or ("approved" if is_own_approval else "pending")
+    if request.state != expected_state:
+        detail = f"request_id={request.request_id!r} has state={request.state!r}, expected {expected_state!r}"
+        if denial is not None and request.state == "approved":
+            detail += "; to withdraw that approval, decline with if_state='approved'"
+        raise ConflictError(detail, state=request.state)
 
 
 class AccessRequestStore:
@@ -54,18 +76,20 @@ class AccessRequestStore:
         """Return None, or the error of a refused command, which has changed nothing."""
         try:
             if isinstance(command, AddAccessRequestCommand):
-                self._add_request(command.request)
+                self._add_request(command.request, command.keeps_approvals)
             else:
                 self._decide_request(command.decision)
         except (ConflictError, InvalidRequestError, NotFoundError) as error:
             return error
         return None
 
-    def _add_request(self, request: AccessRequest) -> None:
+    def _add_request(self, request: AccessRequest, keeps_approvals: bool) -> None:
         if request.request_id in self._headers:
             return
         # The limit comes first, so that a refusal for it says nothing about the document.
         stored = [self._headers[request_id] for request_id in self._ids_by_member[request.requester_site]]
+        if keeps_approvals:
+            stored = [header for header in stored if header.request.state != "approved"]
         finished = [header for header in stored if header.request.state != "pending"]
         if len(stored) - len(finished) >= MAX_PENDING_REQUESTS:
             raise LimitExceededError(
@@ -74,8 +98,9 @@ class AccessRequestStore:
             )
         if self.find_document(request.document_id) is None:
             raise NotFoundError(f"id={request.document_id!r} names no document that this site shares")
-        if len(stored) >= MAX_STORED_REQUESTS:
-            self._remove_request(min(finished, key=lambda header: header.cursor).request)
+        excess_count = len(stored) + 1 - MAX_STORED_REQUESTS
+        for header in heapq.nsmallest(excess_count, finished, key=lambda header: header.cursor):
+            self._remove_request(header.request)
         self._write_header(_Header(replace(request, justification=None), request.cursor))
         self._store.write_entry(
             _REMARKS + request.request_id.encode(), _encode((request.justification, None))
@@ -89,32 +114,45 @@ class AccessRequestStore:
         decision_digest = hashlib.sha256(_encode(choice)).digest()
         if choice is None or decision_digest == header.decision_digest:
             return
-        if request.state != "pending" and (approval is not None or request.state != "approved"):
-            raise ConflictError(f"request_id={request.request_id!r} already has state={request.state!r}")
-        content, record_digest = (None, b"") if approval is None else self._select_content(request, approval)
+        _check_state(header, decision)
+        content, record_digest = None, b""
+        if approval is not None:
+            record = self._read_reviewed_record(request, approval)
+            document = decode_document(record)
+            if decision.approver is not None and not contains_excerpt(document.text, approval.excerpt or ""):
+                raise InvalidRequestError(
+                    f"excerpt is not text of the document's revision={approval.revision}; copy a passage "
+                    f"from it, and write {REDACTION_MARKER} for each omission"
+                )
+            content = msgspec.json.encode(select_content(document, approval))
+            record_digest = hashlib.sha256(record).digest()
         request = replace(
             request, state="approved" if approval else "declined", decided_at=decision.decided_at
         )
-        self._write_header(_Header(request, header.cursor, decision_digest, record_digest))
+        self._write_header(_Header(request, header.cursor, decision_digest, record_digest, decision.approver))
         justification = self._add_remarks(request).justification
         self._store.write_entry(_REMARKS + key, _encode((justification, choice.note)))
         self._store.write_entry(_CONTENT + key, content)
 
-    def end_requests(self, ids: Iterable[bytes]) -> None:
+    def end_requests(self, ids: Iterable[bytes], reason: EndReason) -> None:
         for document_id in self._open_ids.keys() & ids:
             for request_id in list(self._open_ids[document_id]):
-                self._end_request(request_id)
+                self._end_request(request_id, reason)
 
-    def handle_puts(self, command: PutCommand) -> None:
-        """A changed document ends its approved requests, whose content is a copy of the old text."""
+    def handle_puts(self, command: PutCommand, *, compares_records: bool) -> None:
+        """End the approvals whose content is no longer in the document. Call it before the batch commits.
+
+        With `compares_records`, as for the puts of release 0.1, any change of the document ends them.
+        """
         if self._open_ids.keys().isdisjoint(command.ids):
             return
-        self.end_requests(command.ids[index] for index in command.private_indexes)
+        self.end_requests((command.ids[index] for index in command.private_indexes), "document_private")
+        is_unchanged = self._is_record_unchanged if compares_records else self._is_content_unchanged
         for document_id, record in zip(command.ids, command.records, strict=True):
             for request_id in list(self._open_ids.get(document_id, ())):
-                released_digest = self._headers[request_id].record_digest
-                if released_digest not in (b"", hashlib.sha256(record).digest()):
-                    self._end_request(request_id)
+                header = self._headers[request_id]
+                if header.request.state == "approved" and not is_unchanged(header, record):
+                    self._end_request(request_id, "content_changed")
 
     def find_document(self, document_id: str) -> tuple[Document, int] | None:
         """Return a document that other sites may ask for, and its revision."""
@@ -141,26 +179,24 @@ class AccessRequestStore:
         newest = heapq.nlargest(page.limit + 1, matches, key=lambda header: header.cursor)
         return [self._add_remarks(header.request) for header in newest]
 
-    def _select_content(self, request: AccessRequest, approval: Approval) -> tuple[bytes, bytes]:
-        """Return the encoded content, and the digest of the record that it was taken from."""
-        document, revision = self.find_document(request.document_id) or (None, 0)
-        if document is None or revision != approval.revision:
+    def _read_reviewed_record(self, request: AccessRequest, approval: Approval) -> bytes:
+        _, revision = self.find_document(request.document_id) or (None, 0)
+        if revision != approval.revision:
             raise ConflictError(
                 f"revision={approval.revision} is not the document's current revision={revision}; "
                 "review it again"
             )
-        metadata = msgspec.json.decode(document.metadata, type=dict[str, Any])
-        if unknown_fields := [name for name in approval.metadata_fields if name not in metadata]:
-            raise InvalidRequestError(
-                f"metadata_fields={reprlib.repr(unknown_fields)} are not in the document"
-            )
-        content = ReleasedContent(
-            document.text if approval.full_text else approval.excerpt,
-            approval.excerpt is not None,
-            {name: metadata[name] for name in approval.metadata_fields},
-        )
-        record = self._store.open_reader().read_records([revision - 1])[0]
-        return msgspec.json.encode(content), hashlib.sha256(record).digest()
+        return self._store.open_reader().read_records([revision - 1])[0]
+
+    def _is_record_unchanged(self, header: _Header, record: bytes) -> bool:
+        return header.record_digest == hashlib.sha256(record).digest()
+
+    def _is_content_unchanged(self, header: _Header, record: bytes) -> bool:
+        content = self.read_request(header.request.request_id).content
+        found = self.find_document(header.request.document_id)
+        if content is None or found is None:
+            return False
+        return is_content_unchanged(content, found[0], decode_document(record))
 
     def _get_header(self, request_id: str) -> _Header:
         if request_id not in self._headers:
@@ -173,14 +209,14 @@ class AccessRequestStore:
         justification, note = msgspec.msgpack.decode(remarks)
         return replace(request, justification=justification, note=note)
 
-    def _end_request(self, request_id: str) -> None:
+    def _end_request(self, request_id: str, reason: EndReason | None) -> None:
         header = self._headers[request_id]
-        self._write_header(_Header(replace(header.request, state="ended"), header.cursor))
+        self._write_header(_Header(replace(header.request, state="ended", end_reason=reason), header.cursor))
         for prefix in (_REMARKS, _CONTENT):
             self._store.write_entry(prefix + request_id.encode(), None)
 
     def _remove_request(self, request: AccessRequest) -> None:
-        self._end_request(request.request_id)
+        self._end_request(request.request_id, None)
         self._store.write_entry(_HEADER + request.request_id.encode(), None)
         del self._headers[request.request_id]
         self._ids_by_member[request.requester_site].remove(request.request_id)

@@ -1,21 +1,66 @@
-"""The policy and the named tokens, as part of shard 0's state. A repeated command changes nothing."""
+"""The policy and the named tokens, as part of shard 0's state."""
 
 import hashlib
 
 import msgspec
+from msgspec import UNSET
+from msgspec.structs import replace
 
-from tenbridge.errors import ConflictError, LimitExceededError, TenbridgeError
-from tenbridge.protocol.policy import SitePolicy, StoredToken
+from tenbridge.errors import (
+    ConflictError,
+    InvalidRequestError,
+    LimitExceededError,
+    NotFoundError,
+    TenbridgeError,
+)
+from tenbridge.protocol.admin_api import PolicyChange, PolicyResponse
+from tenbridge.protocol.administration import (
+    AdminAction,
+    AdminOutcome,
+    PolicyUpdate,
+    TokenCreation,
+    TokenRevocation,
+)
+from tenbridge.protocol.data_loss import DataLoss
+from tenbridge.protocol.policy import SitePolicy, StoredToken, TrainingSettings
 
 MAX_TOKENS = 5_000
 
 
 class AccessState(msgspec.Struct):
-    """`tokens` is keyed by digest. A revoked token stays until it expires, so no late retry restores it."""
+    """`tokens` is keyed by digest. A revoked token stays until it expires, so no late retry restores it.
+
+    `import_digests` identifies, by node name, the configured training settings that were imported last.
+    """
 
     policy: SitePolicy = msgspec.field(default_factory=SitePolicy)
     token_revision: int = 0
     tokens: dict[str, StoredToken] = {}
+    training: TrainingSettings = msgspec.field(default_factory=TrainingSettings)
+    import_digests: dict[str, bytes] = {}
+    site_id: str = ""
+
+    def apply_action(self, action: AdminAction) -> AdminOutcome:
+        """A refused action changes nothing."""
+        try:
+            match action:
+                case PolicyUpdate(change, other_sites):
+                    self._check_change(change, other_sites)
+                    self._change_policy(change)
+                    return AdminOutcome(policy=self.describe_policy())
+                case TokenCreation(token):
+                    if (refusal := self.add_token(token)) is not None:
+                        raise refusal
+                    return AdminOutcome(token=token)
+                case TokenRevocation(name):
+                    self.revoke_token(sha256 := self._find_newest_token(name).sha256)
+                    return AdminOutcome(token=self.tokens[sha256])
+        except TenbridgeError as error:
+            return AdminOutcome(refusal=(error.code, error.detail))
+
+    def describe_policy(self) -> PolicyResponse:
+        policy, training = msgspec.to_builtins((self.policy, self.training), order="deterministic")
+        return msgspec.convert(policy | training, PolicyResponse)
 
     def set_policy(self, policy: SitePolicy) -> TenbridgeError | None:
         """Compare and swap on the revision, so that a delayed change cannot undo a later one.
@@ -27,6 +72,34 @@ class AccessState(msgspec.Struct):
         elif policy != self.policy:
             return ConflictError(f"the policy was changed concurrently to revision={self.policy.revision}")
         return None
+
+    def close_site(self, loss: DataLoss, time_ms: int) -> None:
+        """Processes cache the policy by revision, so it jumps to `time_ms`, beyond every lost revision."""
+        policy = self.policy
+        if loss.loss_id in policy.loss_ids:
+            return
+        self.policy = replace(
+            policy,
+            revision=max(policy.revision + 1, time_ms),
+            closed_reason=policy.closed_reason or loss.reason,
+            loss_ids=policy.loss_ids | {loss.loss_id},
+        )
+        if loss.suspends_tokens:
+            self._set_token_suspension(True)
+
+    def has_imported(self, node_name: str, settings: TrainingSettings) -> bool:
+        return self.import_digests.get(node_name) == _hash_settings(settings)
+
+    def import_training(self, node_name: str, settings: TrainingSettings) -> None:
+        """Add a node's configured restrictions, once, so that its restart undoes no later policy change."""
+        if self.has_imported(node_name, settings):
+            return
+        self.import_digests[node_name] = _hash_settings(settings)
+        terms = tuple(sorted({*self.training.excluded_terms, *settings.excluded_terms}))
+        strictest = TrainingSettings(self.training.train and settings.train, terms)
+        if strictest != self.training:
+            self.training = strictest
+            self.policy = replace(self.policy, revision=self.policy.revision + 1)
 
     def add_token(self, token: StoredToken) -> TenbridgeError | None:
         if token.sha256 in self.tokens:
@@ -42,10 +115,55 @@ class AccessState(msgspec.Struct):
 
     def revoke_token(self, sha256: str) -> None:
         if (token := self.tokens.get(sha256)) is not None and not token.is_revoked:
-            self.tokens[sha256] = msgspec.structs.replace(token, is_revoked=True)
+            self.tokens[sha256] = replace(token, is_revoked=True)
             self._advance_token_revision(sha256)
 
-    def _advance_token_revision(self, sha256: str) -> None:
+    def _check_change(self, change: PolicyChange, other_sites: list[str]) -> None:
+        """A misspelt name would leave the intended member served. A former member can still be removed."""
+        policy = self.policy
+        known_sites = {*other_sites, *policy.blocked_sites, *policy.quotas}
+        for parameter in ("block_sites", "unblock_sites", "quotas"):
+            for site in getattr(change, parameter):
+                if site not in known_sites:
+                    raise InvalidRequestError(f"{parameter} names site={site!r}, which is not another member")
+        if change.if_revision not in (None, policy.revision):
+            raise ConflictError(f"if_revision={change.if_revision} differs from revision={policy.revision}")
+
+    def _change_policy(self, change: PolicyChange) -> None:
+        policy, fields, terms = self.policy, change.released_fields, change.excluded_terms
+        self.policy = replace(
+            policy,
+            revision=policy.revision + 1,
+            released_fields=policy.released_fields if fields is UNSET else frozenset(fields),
+            serve_foreign=policy.serve_foreign if change.serve_foreign is UNSET else change.serve_foreign,
+            blocked_sites=policy.blocked_sites.difference(change.unblock_sites).union(change.block_sites),
+            default_quota=policy.default_quota if change.default_quota is UNSET else change.default_quota,
+            quotas={site: quota for site, quota in {**policy.quotas, **change.quotas}.items() if quota},
+            closed_reason=None if change.reopen else policy.closed_reason,
+        )
+        self.training = TrainingSettings(
+            self.training.train if change.train is UNSET else change.train,
+            self.training.excluded_terms if terms is UNSET else tuple(sorted(set(terms))),
+        )
+        if change.reopen:
+            self._set_token_suspension(False)
+
+    def _find_newest_token(self, name: str) -> StoredToken:
+        """Only the newest token of a name can be valid."""
+        for token in reversed(self.tokens.values()):
+            if token.name == name:
+                return token
+        raise NotFoundError(f"name={name!r} names no token of this site")
+
+    def _set_token_suspension(self, is_suspended: bool) -> None:
+        self.tokens = {key: replace(token, is_suspended=is_suspended) for key, token in self.tokens.items()}
+        self._advance_token_revision(str(self.policy.revision))
+
+    def _advance_token_revision(self, cause: str) -> None:
         """A counter would repeat its values after a restore, and a gateway would then keep a stale copy."""
-        digest = hashlib.sha256(f"{self.token_revision} {sha256}".encode()).digest()
+        digest = hashlib.sha256(f"{self.token_revision} {cause}".encode()).digest()
         self.token_revision = int.from_bytes(digest[:7])
+
+
+def _hash_settings(settings: TrainingSettings) -> bytes:
+    return hashlib.sha256(msgspec.msgpack.encode(settings)).digest()

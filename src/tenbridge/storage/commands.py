@@ -4,8 +4,10 @@ import msgspec
 
 from tenbridge.protocol.access_api import AccessRequest
 from tenbridge.protocol.access_requests import Decision
+from tenbridge.protocol.administration import AdminAction
+from tenbridge.protocol.data_loss import DataLoss
 from tenbridge.protocol.documents import TrainingPair
-from tenbridge.protocol.policy import SitePolicy, StoredToken
+from tenbridge.protocol.policy import SitePolicy, StoredToken, TrainingSettings
 from tenbridge.protocol.versions import Reservation, Signed, StoreModelRequest
 
 
@@ -75,15 +77,45 @@ class SetPolicyCommand(BaseCommand, tag=20):
 
 
 class AddTokenCommand(BaseCommand, tag=21):
+    """Only in logs of release 0.1."""
+
     token: StoredToken
 
 
 class RevokeTokenCommand(BaseCommand, tag=22):
+    """Only in logs of release 0.1."""
+
     sha256: str
 
 
+class AdminCommand(BaseCommand, tag=23):
+    """Yields an encoded `AdminOutcome`."""
+
+    key: bytes
+    action: AdminAction
+
+
+class CloseSiteCommand(BaseCommand, tag=24):
+    loss: DataLoss
+    time_ms: int
+
+
+class SetSiteIdCommand(BaseCommand, tag=25):
+    """Has no effect on a site that has an id."""
+
+    site_id: str
+
+
+class ImportTrainingCommand(BaseCommand, tag=26):
+    node_name: str
+    settings: TrainingSettings
+
+
 class AddAccessRequestCommand(BaseCommand, tag=30):
+    """`keeps_approvals` is false only in logs of release 0.1."""
+
     request: AccessRequest
+    keeps_approvals: bool = False
 
 
 class DecideAccessRequestCommand(BaseCommand, tag=31):
@@ -121,6 +153,10 @@ Command = (
     | SetPolicyCommand
     | AddTokenCommand
     | RevokeTokenCommand
+    | AdminCommand
+    | CloseSiteCommand
+    | SetSiteIdCommand
+    | ImportTrainingCommand
 )
 
 encode_command = msgspec.msgpack.Encoder().encode

@@ -18,13 +18,16 @@ from tenbridge.storage.commands import (
     AddAccessRequestCommand,
     AddPairsCommand,
     AddTokenCommand,
+    AdminCommand,
     AdoptRecordCommand,
     AdvanceKeyEpochCommand,
+    CloseSiteCommand,
     Command,
     DecideAccessRequestCommand,
     DeleteCommand,
     DeleteRowsCommand,
     FenceCommand,
+    ImportTrainingCommand,
     PutCommand,
     PutKeepingFlagsCommand,
     ReserveCommand,
@@ -32,6 +35,7 @@ from tenbridge.storage.commands import (
     RestoreReferencesCommand,
     RevokeTokenCommand,
     SetPolicyCommand,
+    SetSiteIdCommand,
     StoreManifestCommand,
     decode_command,
 )
@@ -149,17 +153,18 @@ class ShardState:
         witness = replace(self.control.witness, manifests={})
         self.store.write_value("control", replace(self.control, witness=witness))
 
-    def _apply_once(self, command: KeyedCommand) -> object:
+    def _apply_once(self, command: KeyedCommand | AdminCommand) -> object:
         if (earlier := self.store.read_result(self.control.key_epoch, command.key)) is not None:
             return earlier[0]
-        result: int | list[int] | None = None
+        result: int | list[int] | bytes | None = None
         if isinstance(command, PutCommand):
             if self.record is None or self.record.active.sha256 not in command.vectors:
                 return VersionNotReadyError("the active version changed while the documents were embedded")
+            compares_records = not isinstance(command, PutKeepingFlagsCommand)
             if isinstance(command, PutKeepingFlagsCommand):
                 command = resolve_private_flags(command, self.store)
             result = self.store.put_documents(command.ids, command.records, command.private_indexes)
-            self.access_requests.handle_puts(command)
+            self.access_requests.handle_puts(command, compares_records=compares_records)
             self.on_records(result, command.records)
             self.on_vectors(result, len(command.ids), command.vectors)
         elif isinstance(command, DeleteCommand):
@@ -167,6 +172,8 @@ class ShardState:
         elif isinstance(command, DeleteRowsCommand):
             rows = self.store.rows
             self._delete_documents([rows.get_id(row) for row in command.rows if rows.is_live(row)])
+        elif isinstance(command, AdminCommand):
+            result = msgspec.msgpack.encode(self.control.access.apply_action(command.action))
         else:
             result = self.store.add_pairs(command.pairs)
         self.store.write_result(self.control.key_epoch, command.key, result)
@@ -174,7 +181,7 @@ class ShardState:
 
     def _delete_documents(self, ids: list[bytes]) -> None:
         self.store.delete_documents(ids)
-        self.access_requests.end_requests(ids)
+        self.access_requests.end_requests(ids, "document_deleted")
 
     def _apply_control(self, command: Command) -> object | TenbridgeError:
         control = self.control
@@ -188,6 +195,14 @@ class ShardState:
                 record = decode_signed(signed, RolloutRecord)
                 if record.supersedes(self.record):
                     control.record, self.record = signed, record
+            case AdminCommand():
+                return self._apply_once(command)
+            case CloseSiteCommand(loss, time_ms):
+                control.access.close_site(loss, time_ms)
+            case SetSiteIdCommand(site_id):
+                control.access.site_id = control.access.site_id or site_id
+            case ImportTrainingCommand(node_name, settings):
+                control.access.import_training(node_name, settings)
             case SetPolicyCommand(policy):
                 return control.access.set_policy(policy)
             case AddTokenCommand(token):

@@ -39,8 +39,16 @@ function openReview({ request, document: reviewed }, reload) {
   const note = createElement("input", { maxlength: 2000, placeholder: "Optional; the requester sees it" });
   openDialog("Review request", (close) => {
     async function sendDecision({ value: decision }) {
-      const body = { note: note.value || undefined, ...(decision === "approval" && selection.read()) };
-      await callApi(`${PATH}/${encodeURIComponent(request.request_id)}/${decision}`, { body });
+      const fields = decision === "approval" ? selection.read() : { if_state: request.state };
+      const body = { note: note.value || undefined, ...fields };
+      try {
+        await callApi(`${PATH}/${encodeURIComponent(request.request_id)}/${decision}`, { body });
+      } catch (error) {
+        const state = error.problem?.state;
+        if (!state) throw error;
+        reload();
+        throw new Error(`The request was ${state} after you opened it. Your decision changed nothing.`);
+      }
       close();
       reload();
     }
@@ -74,7 +82,12 @@ function openReview({ request, document: reviewed }, reload) {
 /** Return the controls, and `read`, which returns the fields of an approval. */
 function createSelection(reviewed) {
   const createChoice = (input, ...label) => createText("label.choice", input, createText("span", label));
-  const excerpt = createElement("textarea", { rows: 3, "aria-label": "Excerpt to release", hidden: true });
+  const excerpt = createElement("textarea", {
+    rows: 3,
+    "aria-label": "Excerpt to release",
+    placeholder: "Copy a passage of the text. Write [redacted] for each omission.",
+    hidden: true,
+  });
   const onchange = () => (excerpt.hidden = !excerptOnly.checked);
   const [noText, excerptOnly, fullText] = [true, false, false].map((checked) =>
     createElement("input", { type: "radio", name: "text", checked, onchange }),

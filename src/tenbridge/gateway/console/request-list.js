@@ -15,6 +15,11 @@ import {
 import { createMissingList, formatTime } from "./format.js";
 
 const STATE_TONES = { pending: "warning", approved: "good", declined: "bad", ended: "neutral" };
+const END_REASONS = {
+  document_deleted: "The document was deleted.",
+  document_private: "The document was made private.",
+  content_changed: "The released content was changed in the document.",
+};
 
 /**
  * `describeParty(request)` names the other side. `getAction(request)` returns null, or a `label` and
@@ -29,6 +34,8 @@ export function createRequestList({ path, initialState, describeParty, getAction
     ["", ...Object.keys(STATE_TONES)].map(createOption),
   );
   const container = createElement("div.stack");
+  // Set until a request's dialog opens, so that further clicks open no second one.
+  let isOpening = false;
 
   function reload() {
     // An answer that arrives after another reload fills elements that are no longer on the page.
@@ -77,11 +84,15 @@ export function createRequestList({ path, initialState, describeParty, getAction
     const action = getAction(request);
     const failure = createElement("div");
     async function openRequest() {
+      if (isOpening) return;
+      isOpening = true;
       try {
         setChildren(failure);
         action.open(await callApi(`${path}/${encodeURIComponent(request.request_id)}`), reload);
       } catch (error) {
         setChildren(failure, createError("The request could not be opened", error));
+      } finally {
+        isOpening = false;
       }
     }
     return createText(
@@ -95,7 +106,8 @@ export function createRequestList({ path, initialState, describeParty, getAction
       ),
       request.justification && createText("p.content", request.justification),
       request.note && createText("p.content", createText("b", "Approver's note: "), request.note),
-      request.state === "ended" && createText("p.muted", "The document was changed or removed."),
+      request.state === "ended" &&
+        createText("p.muted", END_REASONS[request.end_reason] ?? "The document was changed or removed."),
       failure,
     );
   }

@@ -60,7 +60,7 @@ def _create_plan(local: LocalShards, request: ShardRequest, confirmed_shards: tu
     batch, now = request.batch, read_clock()
     if local.record is not None and local.record.active.version > batch.version:
         return SearchPlan(failure="version_not_ready", superseding_record=local.signed_record)
-    if request.policy_revision not in (None, local.policy.revision):
+    if request.policy_revision is not None and not local.is_policy_current(request.policy_revision):
         return SearchPlan(failure="incomplete")
     plan = SearchPlan(
         released_fields=None if request.policy_revision is None else local.policy.released_fields

@@ -1,0 +1,32 @@
+# Closing a site that has lost data
+
+**Problem.** A restored site at once served blocked members, revoked tokens and deleted documents. A site that had lost
+a shard counted as covered, so other banks got a false "no match".
+
+Closing is one field of the policy, and so has the policy's guarantee: no search completes under an older revision.
+The difficulty is to notice the loss, because an empty shard looks like a new one.
+
+| Option | Verdict |
+|---|---|
+| Every empty shard 0 starts closed | Needs no detection, but each new site would need a manual step. Not built. |
+| `replace` closes the site through a gateway | Shard 0 is often unavailable until the replacement runs, and a disk emptied without `replace` is missed. Not built. |
+| The coordinator remembers which sites held a record | Records also arrive with other members' searches, and the registry can be lost. Not built. |
+| Check before a shard adopts its first record | **Chosen.** A shard cannot serve without a record, so there is no interval in which it serves unnoticed. |
+
+The check needs a survivor. With three nodes that hold all shards there is none among the nodes, so gateways store a
+site id and compare it every second. That comparison races with the coordinator's record, but an entirely empty site has
+nothing to disclose. If the gateways' disks are lost too, the site is indistinguishable from a new one until
+`backup restore` closes it.
+
+A replacement beside one stale replica leaves no empty shard. Its kit carries a loss id, which it sends ahead of its
+replication messages: its peers cannot finish their recovery without learning of the loss, and serve no other member
+until shard 0 has recorded it.
+
+**Tokens** are suspended, not revoked: revoking would make every user fetch a new secret after each restore. They are
+suspended only if shard 0 may have gone back, so that an admin's named token survives the restore of another shard.
+
+**`healthy` stays true.** Starting a cluster and rolling restarts wait for it, and would never end at a closed site.
+The closure is a status problem instead. The site's own searches are served, because the admin needs them to check
+what was lost.
+
+**Cost.** A new site's shard 0 adopts its first record only once all nodes have answered.
