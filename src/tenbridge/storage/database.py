@@ -125,21 +125,14 @@ def verify_database(database: Rdict) -> None:
         iterator.status()
 
 
-def open_iterator(database: Rdict, stop_key: bytes) -> RdictIter:
-    """Without an upper bound, the step after a range's last key visits every deleted key that follows it."""
-    options = ReadOptions()
-    options.set_iterate_upper_bound(stop_key)
-    return database.iter(options)
-
-
-def compute_stop_key(prefix: bytes) -> bytes:
-    """Return the lowest key above all that start with `prefix`."""
-    prefix = prefix.rstrip(b"\xff")
-    return prefix[:-1] + bytes([prefix[-1] + 1])
-
-
 def scan_prefix(database: Rdict, prefix: bytes, start: bytes = b"") -> Iterator[tuple[bytes, bytes]]:
-    iterator = open_iterator(database, compute_stop_key(prefix))
+    """Without an upper bound, the step after the last key would visit every deleted key that follows it."""
+    options = ReadOptions()
+    if stem := prefix.rstrip(b"\xff"):
+        # rocksdict does not copy the bound, so this variable must outlive the iteration.
+        stop_key = stem[:-1] + bytes([stem[-1] + 1])
+        options.set_iterate_upper_bound(stop_key)
+    iterator = database.iter(options)
     iterator.seek(prefix + start)
     while iterator.valid():
         yield iterator.key()[len(prefix) :], iterator.value()
