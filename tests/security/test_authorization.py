@@ -77,12 +77,12 @@ NODE_METHODS = {
         commit_manifest commit_record read_local_witness get_node_status search_shards ping_search
         reserve_number store_model read_witness adopt_record read_model read_segment
         announce_policy report_quota_usage read_policy read_configured_training import_training_settings
-        read_node_history announce_data_loss close_site verify_site_id
+        read_node_history announce_data_loss close_site verify_site_id search_shards_bulk cancel_backup
         add_access_request read_access_request list_access_requests
     """,
     "own_gateway": """
-        put_documents delete_documents delete_cases add_pairs get_document search_site ping_search read_rows
-        find_chunk_ids read_documents search_group
+        put_documents delete_documents delete_cases add_pairs get_document search_site ping_search
+        find_chunk_ids read_documents search_site_bulk
         get_search_counters get_site_status gateway_heartbeat adopt_record read_model
         describe_policy commit_admin_action read_tokens verify_site_id read_audit
         review_access_request decide_access_request list_access_requests
@@ -90,7 +90,8 @@ NODE_METHODS = {
     """,
     "foreign_node": "",
     "foreign_gateway": """
-        search_site ping_search submit_access_request read_own_access_request list_own_access_requests
+        search_site search_site_bulk ping_search
+        submit_access_request read_own_access_request list_own_access_requests
     """,
     "coordinator": """
         get_site_progress run_round_step read_masked_update end_round
