@@ -11,7 +11,7 @@ import aiohttp
 import msgspec
 
 from tests.faults.conditions import get_fields
-from tests.faults.corpus import is_private
+from tests.faults.corpus import is_private, is_restricted
 from tests.faults.history import DEFAULT_TIMEOUT_MS, Record
 
 MODEL_FIELDS = ("version", "sha256", "state", "round", "contributors")
@@ -177,7 +177,9 @@ def format_content(text):
 
 
 def format_document(document_id, text):
-    return format_content(text) | ({"private": True} if is_private(document_id, text) else {})
+    """An id that is never private gets no flag."""
+    has_flag = is_restricted(document_id) or "/switching-" in document_id
+    return format_content(text) | ({"private": is_private(document_id, text)} if has_flag else {})
 
 
 def format_lines(objects):
