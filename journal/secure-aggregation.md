@@ -27,6 +27,32 @@ A, B and C. The shares of A's self mask and of the keys of D and E then remove a
 header of an update also covers the set of peers that it was masked with, and a site confirms a survivor list only
 if every header agrees with its own. `test_survivor_that_masked_with_other_peers` builds this case.
 
+## From a majority to two thirds
+
+The first threshold was ⌊n/2⌋ + 1, and the documentation claimed that isolating an update took as many colluders. That holds only while all
+follow the protocol. A coordinator can send half of the honest sites a survivor list with a site and the other half one without it. Colluders
+confirm both; one half then reveals that site's self seed, and the other its mask seed. That takes 2t - n colluders.
+
+| Threshold | Of 40 sites: colluders that suffice | Tolerated dropouts |
+|---|---|---|
+| ⌊n/2⌋ + 1 = 21 | 2 | 19 |
+| **⌊2n/3⌋ + 1 = 27** | 14 | 13 |
+
+Small consortia pay most: six sites tolerate one dropout instead of two. Colluders gain nothing by abstaining:
+a abstentions lower 2t - n by at most a. `test_threshold.py` runs both cases on the real state machines.
+
+## A bank that leaves or joins
+
+The coordinator forgets a leaving bank before the sites do, and learns of a joining one after them. It proposed its own threshold, which the sites
+refused, so every round failed meanwhile at about half of the consortium sizes.
+
+| Option | Verdict |
+|---|---|
+| Sites accept the coordinator's members, or those of the signed rollout record | The coordinator signs that record, so it could lower the threshold alone. |
+| The coordinator always adds one | Costs a dropout in every round, and covers one bank only. |
+| Sites advertise their members; the coordinator takes the highest threshold | One site with a wrong file fails every round. |
+| **The same, among the thresholds that enough participants accept** | Chosen. A site that requires more refuses, and is a dropout. |
+
 ## Waiting
 
 One long call per step cannot tell a frozen site from a busy one. The coordinator polls instead, and drops a site

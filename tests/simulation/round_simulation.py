@@ -71,7 +71,7 @@ class RoundSimulation:
     def _check_contributors(self):
         contributors, members = set(self._coordinator.contributors), set(self._nodes)
         assert not contributors & self._abstaining_sites
-        assert 2 * len(contributors) > len(members - self._abstaining_sites)
+        assert 3 * len(contributors) > 2 * len(members - self._abstaining_sites)
         assert len(contributors) >= 3 or len(members) < 3
 
     def _run_phase(self, phase):

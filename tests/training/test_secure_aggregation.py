@@ -32,25 +32,25 @@ def test_each_update_counts_once(site_count, send_count):
 
 
 @pytest.mark.parametrize("phase", AGGREGATION_PHASES)
-def test_a_third_of_the_sites_may_drop_out_in_any_phase(phase):
-    model = ModelRound(9)
+def test_under_a_third_of_the_sites_may_drop_out_in_any_phase(phase):
+    model = ModelRound(10)
     model.run_phases(dropouts={phase: SITES[:3]})
     has_uploaded = phase in (Phase.CONFIRM, Phase.UNMASK)
-    assert model.coordinator.contributors == (SITES[:9] if has_uploaded else SITES[3:9])
+    assert model.coordinator.contributors == (SITES[:10] if has_uploaded else SITES[3:10])
     model.check_aggregate()
 
 
 @pytest.mark.parametrize("phase", AGGREGATION_PHASES)
-def test_round_fails_without_a_strict_majority(phase):
-    with pytest.raises(RoundFailedError, match=f"needs 5 sites in phase={phase}.*site-03: unreachable"):
-        ModelRound(8).run_phases(dropouts={phase: SITES[:4]})
+def test_round_fails_with_exactly_two_thirds_of_the_sites(phase):
+    with pytest.raises(RoundFailedError, match=f"needs 7 sites in phase={phase}.*site-02: unreachable"):
+        ModelRound(9).run_phases(dropouts={phase: SITES[:3]})
 
 
 def test_forty_sites_at_extreme_values_with_dropouts_in_every_phase():
     model = ModelRound(40)
     for site in model.sites.values():
         site.update = np.resize(np.float32([3e38, -3e38]), model.layout.parameter_count)
-    model.run_phases(dropouts={phase: SITES[index:15:5] for index, phase in enumerate(AGGREGATION_PHASES)})
+    model.run_phases(dropouts={phase: SITES[index:13:5] for index, phase in enumerate(AGGREGATION_PHASES)})
     assert len(model.coordinator.contributors) == 31
     model.check_aggregate()
 
@@ -88,7 +88,7 @@ def test_abstaining_sites_do_not_count_toward_the_threshold():
     for site in SITES[:7]:
         model.sites[site].abstention_reason = "opted out of training"
     model.run_phases()
-    assert (model.coordinator.threshold, model.coordinator.contributors) == (2, SITES[7:10])
+    assert (model.coordinator.threshold, model.coordinator.contributors) == (3, SITES[7:10])
     model.check_aggregate()
 
 
@@ -187,13 +187,13 @@ def test_malformed_result_drops_only_its_sender():
 class TestSiteRefusals:
     """A site checks every list that the coordinator relays."""
 
-    def test_threshold_below_the_majority_of_all_members(self):
+    def test_threshold_below_that_of_all_members(self):
         model = ModelRound(7)
         announcements = list(model.run_phase(Phase.TRAIN).values())
-        with pytest.raises(RoundProtocolError, match="threshold=2 is below the majority of 4"):
+        with pytest.raises(RoundProtocolError, match="threshold=2 is below min_threshold=5"):
             model.sites[SITES[0]].run_step(ShareStep(announcements[:3], 2))
-        with pytest.raises(RoundProtocolError, match="site_count=3 is below the required 4"):
-            model.sites[SITES[1]].run_step(ShareStep(announcements[:3], 4))
+        with pytest.raises(RoundProtocolError, match="site_count=3 is below the required 5"):
+            model.sites[SITES[1]].run_step(ShareStep(announcements[:3], 5))
 
     @pytest.mark.parametrize(
         "create_statement",
@@ -244,25 +244,25 @@ class TestSiteRefusals:
         with pytest.raises(RoundProtocolError, match="site_count=2 is below the required 3"):
             model.sites[SITES[0]].run_step(ConfirmStep(headers[:2]))
 
-    def test_unmasking_without_a_majority_for_its_own_survivor_list(self):
+    def test_unmasking_without_enough_confirmations_of_its_own_survivor_list(self):
         model = ModelRound(5)
         headers = list(model.run_phases(Phase.MASK)[Phase.MASK].values())
         confirmations = [
             model.sites[site].run_step(ConfirmStep(headers[:4] if site in SITES[:2] else headers))
             for site in SITES[:5]
         ]
-        with pytest.raises(RoundProtocolError, match="site_count=2 is below the required 3"):
+        with pytest.raises(RoundProtocolError, match="site_count=2 is below the required 4"):
             model.sites[SITES[0]].run_step(UnmaskStep(confirmations[:2]))
         with pytest.raises(RoundProtocolError, match="other participant or survivor lists"):
-            model.sites[SITES[1]].run_step(UnmaskStep(confirmations[:3]))
+            model.sites[SITES[1]].run_step(UnmaskStep(confirmations[:4]))
 
     def test_survivor_that_masked_with_other_peers(self):
         model = ModelRound(5)
         model.run_phases(Phase.SHARE)
         model.coordinator.start_phase(Phase.MASK, 0)
-        steps = [model.coordinator.create_step(site) for site in SITES[:3]]
-        steps[0] = MaskStep({site: steps[0].encrypted_shares[site] for site in (SITES[0], *SITES[3:5])})
-        headers = [model.sites[site].run_step(step) for site, step in zip(SITES[:3], steps, strict=True)]
+        steps = [model.coordinator.create_step(site) for site in SITES[:4]]
+        steps[0] = MaskStep({site: steps[0].encrypted_shares[site] for site in (SITES[0], *SITES[2:5])})
+        headers = [model.sites[site].run_step(step) for site, step in zip(SITES[:4], steps, strict=True)]
         with pytest.raises(RoundProtocolError, match=r"\['site-00'\] received other"):
             model.sites[SITES[1]].run_step(ConfirmStep(headers))
 

@@ -15,9 +15,13 @@ class Statement(Struct, frozen=True, tag=True):
 
 
 class KeyAdvertisement(Statement, frozen=True):
-    """The site has trained on `base_sha256`. Both keys are X25519 public keys for this round only."""
+    """The site has trained on `base_sha256`. Both keys are X25519 public keys for this round only.
+
+    `members` are the sites in its consortium file, which determine the lowest threshold that it accepts.
+    """
 
     base_sha256: str
+    members: tuple[str, ...]
     encryption_key: bytes
     mask_key: bytes
     self_seed_digest: bytes

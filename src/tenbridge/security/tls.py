@@ -1,6 +1,7 @@
 """TLS contexts and the mapping from certificates to identities."""
 
 import ssl
+from datetime import UTC, datetime
 from typing import cast, get_args
 
 from cryptography import x509
@@ -41,7 +42,19 @@ class TrustStore:
         raise AuthenticationError("certificate was not issued by the organisation it names")
 
     def verify_certificate(self, der: bytes) -> Identity:
-        """Return the subject, provided that the organisation it names issued the certificate."""
+        """Return the subject of a peer's certificate. A relayed one has passed no handshake's date check."""
+        identity, chain = self._verify_chain(der)
+        for certificate in chain:
+            start, end = certificate.not_valid_before_utc, certificate.not_valid_after_utc
+            if not start <= datetime.now(UTC) <= end:
+                raise AuthenticationError(
+                    f"certificate serial={format_serial(certificate)} of organisation={identity.site!r} "
+                    f"is valid only from {start:%F %T} to {end:%F %T} UTC"
+                )
+        return identity
+
+    def _verify_chain(self, der: bytes) -> tuple[Identity, tuple[x509.Certificate, x509.Certificate]]:
+        """Return the subject and the chain, provided that the named organisation issued the certificate."""
         try:
             certificate = x509.load_der_x509_certificate(der)
             site, role, name = (
@@ -50,16 +63,16 @@ class TrustStore:
             )
         except (ValueError, LookupError) as error:
             raise AuthenticationError("certificate names no organisation, role and process") from error
-        self.find_issuer(site, certificate)
+        authority = self.find_issuer(site, certificate)
         if (serial := format_serial(certificate)) in self._revoked_serials[site]:
             raise AuthenticationError(f"certificate serial={serial} of name={name!r} is revoked")
         if role not in get_args(Role) or (role == "coordinator") != (site == OPERATOR):
             raise AuthenticationError(f"role={role!r} is not valid for organisation={site!r}")
-        return Identity(site, cast(Role, role), name)
+        return Identity(site, cast(Role, role), name), (certificate, authority)
 
     def read_identity(self, config: ProcessConfig) -> Identity:
         try:
-            identity = self.verify_certificate(ssl.PEM_cert_to_DER_cert(config.certificate_file.read_text()))
+            identity, _ = self._verify_chain(ssl.PEM_cert_to_DER_cert(config.certificate_file.read_text()))
         except (OSError, ValueError, AuthenticationError) as error:
             raise ConfigurationError(f"certificate_file={config.certificate_file}: {error}") from error
         if identity.name != config.name:

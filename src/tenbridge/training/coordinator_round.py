@@ -10,6 +10,7 @@ from itertools import islice
 from typing import TypeVar
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from tenbridge.errors import CorruptionError, TenbridgeError
@@ -100,7 +101,18 @@ class CoordinatorRound:
 
     @property
     def threshold(self) -> int:
-        return self._policy.compute_threshold(self._abstaining_sites)
+        """The highest threshold that a participant requires and enough participants accept.
+
+        While a bank joins or leaves, the sites count more members than the coordinator.
+        """
+        site_thresholds = sorted(
+            replace(self._policy, members=participant.members).compute_threshold(self._abstaining_sites)
+            for participant in self._participants.values()
+        )
+        reachable_thresholds = [
+            threshold for site_count, threshold in enumerate(site_thresholds, 1) if threshold <= site_count
+        ]
+        return max([self._policy.compute_threshold(self._abstaining_sites), *reachable_thresholds])
 
     def get_deadline(self, phase: Phase) -> float:
         return self._start_time + phase.value * self._train_step.timeout_s

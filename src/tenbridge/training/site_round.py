@@ -60,6 +60,7 @@ class SiteRound:
             self.number,
             site,
             step.base_sha256,
+            policy.members,
             self._encryption_keys.public_key,
             self._mask_keys.public_key,
             compute_digest(self._self_seed),
@@ -142,7 +143,7 @@ class SiteRound:
         return self._sign_once(SurvivorConfirmation(self.number, self._site, self._survivor_digest))
 
     def reveal_shares(self, step: UnmaskStep) -> RevealedShares:
-        """A strict majority confirmed this site's survivor list, so no other list can be unmasked."""
+        """Reveal one share per peer, once as many sites as the threshold have confirmed this site's list."""
         self._start_step(step, is_ready=SurvivorConfirmation in self._signed_statements)
         confirmations = self._verifier.open_statements(step.confirmations, SurvivorConfirmation)
         self._verify_sites(confirmations, self._survivors, self._threshold)
@@ -182,7 +183,10 @@ class SiteRound:
             site for site, statement in statements.items() if isinstance(statement, Abstention)
         )
         if step.threshold < min_threshold:
-            raise RoundProtocolError(f"threshold={step.threshold} is below the majority of {min_threshold}")
+            raise RoundProtocolError(
+                f"threshold={step.threshold} is below min_threshold={min_threshold}; this site's consortium "
+                f"file has member_count={len(self._policy.members)}"
+            )
         self._threshold = step.threshold
         self._verify_contributors(participants, self._policy.members)
         self._participants = participants
