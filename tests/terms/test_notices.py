@@ -44,6 +44,8 @@ def list_filter_notices(shard, conditions, sites=("north",)):
         (["12,50"], [12.5, "12.5"], ["other_spelling"]),
         (["GB29 NWBK 6016"], "gb29nwbk6016", ["other_spelling"]),
         (["fraud", "Fraud", "FRAUD"], ["fraud", "Fraud"], ["other_spelling"]),
+        ([6222020000123456789], 6222020000123456789.00, ["rounded_number"]),
+        ([5], {"gt": 0.5, "lt": 1e19}, ["rounded_number"]),
         ([{"inner": 1}], 1, ["unknown_field"]),
         (["fraud", "Fraud"], ["fraud", "Fraud"], []),
         (["aml"], "fraud", []),
@@ -60,7 +62,9 @@ def test_filter_notice_names_the_cause(shard, values, condition, expected_codes)
         shard.put_text(metadata={"amount": 1, "field": value}, document_id=str(index))
     notices = list_filter_notices(shard, {"metadata.field": condition, "amount": {"eq": 1, "lt": 2}})
     assert [notice.code for notice in notices] == expected_codes
-    assert all("At north" in notice.detail and "'field'" in notice.detail for notice in notices)
+    for notice in notices:
+        assert "'field'" in notice.detail
+        assert ("At north" in notice.detail) == (notice.code != "rounded_number")
 
 
 def test_deleted_rows_cause_no_notice(shard):

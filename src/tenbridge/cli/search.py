@@ -122,7 +122,9 @@ def search_batch(
 def print_search_response(response: "SearchResponse") -> None:
     if response.identifier_hits:
         _print_identifier_hits(response, response.identifier_hits)
-        print_text("\nSimilar documents:")
+        print_text()
+    if response.identifiers:
+        print_text("Similar documents:")
     if response.hits:
         _print_hits(response.hits)
     elif response.notices:

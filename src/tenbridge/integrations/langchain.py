@@ -13,7 +13,9 @@ from tenbridge.errors import ConfigurationError, InsufficientCoverageError, Inva
 from tenbridge.protocol.api import Hit, SearchResponse
 
 # With one of these notices, matching documents may have been excluded.
-_EXCLUSION_CODES = frozenset(("unknown_field", "type_mismatch", "other_spelling", "wildcard_ignored"))
+_EXCLUSION_CODES = frozenset(
+    ("unknown_field", "type_mismatch", "other_spelling", "rounded_number", "wildcard_ignored")
+)
 
 
 class TenbridgeRetriever(BaseRetriever):

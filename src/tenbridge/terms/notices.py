@@ -2,13 +2,14 @@
 
 import reprlib
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from tenbridge.protocol.api import Notice, SearchRequest
 from tenbridge.terms.conditions import VALUE_KINDS, FieldKinds, split_field_kinds
 from tenbridge.terms.filters import list_conditions
 from tenbridge.terms.syntax import find_operators, find_quoted_phrases, has_unquoted_words, has_wildcard
 
+_MAX_EXACT_DOUBLE = 2**53
 _KIND_NAMES = {
     FieldKinds.STRING: "text",
     FieldKinds.NUMBER: "numbers",
@@ -83,14 +84,26 @@ def _explain_filter(
 ) -> list[Notice]:
     """Return one notice per cause, which names all the sites that it applies to."""
     sites_by_cause: dict[Notice, set[str]] = defaultdict(set)
-    for index, (field_name, _) in enumerate(list_conditions(request)):
+    notices: list[Notice] = []
+    for index, (field_name, operands) in enumerate(list_conditions(request)):
+        field = reprlib.repr(field_name)
+        notices += _explain_rounding(field, operands.values() if isinstance(operands, dict) else operands)
         for mask in sorted({masks[index] for masks in field_kinds.values()}):
-            for cause in _explain_clause(reprlib.repr(field_name), *split_field_kinds(mask)):
+            for cause in _explain_clause(field, *split_field_kinds(mask)):
                 sites_by_cause[cause] |= {site for site, masks in field_kinds.items() if masks[index] == mask}
-    return [
+    return notices + [
         Notice(cause.code, f"At {_format_sites(sites, searched_sites)}, {cause.detail}")
         for cause, sites in sites_by_cause.items()
     ]
+
+
+def _explain_rounding(field: str, values: Iterable[object]) -> Iterator[Notice]:
+    if doubles := [value for value in values if isinstance(value, float) and abs(value) >= _MAX_EXACT_DOUBLE]:
+        yield Notice(
+            "rounded_number",
+            f"A number for the field {field} was read as the double {doubles[0]!r}. "
+            "Write it without a fraction or an exponent to keep all its digits.",
+        )
 
 
 def _explain_clause(field: str, clause_kinds: FieldKinds, stored_kinds: FieldKinds) -> Iterator[Notice]:
