@@ -1,5 +1,8 @@
 import asyncio
+import errno
 import os
+import shutil
+import threading
 from datetime import UTC, datetime
 from types import SimpleNamespace
 
@@ -8,41 +11,12 @@ import pytest
 
 from tenbridge.audit import log, reading
 from tenbridge.audit.chain import list_files
-from tenbridge.audit.log import AuditLog
 from tenbridge.audit.origins import SearchAuditor
-from tenbridge.audit.reading import read_chunk, verify_chain
-from tenbridge.config import AuditConfig
-from tenbridge.errors import CorruptionError
-from tenbridge.protocol.admin_api import AuditQuery
+from tenbridge.audit.reading import verify_chain
+from tenbridge.errors import CorruptionError, UnavailableError
 from tenbridge.protocol.audit import QueryOrigin, ServedBatch
-
-
-def open_log(directory, **limits):
-    return AuditLog(SimpleNamespace(name="node", audit=AuditConfig(directory=directory, **limits)))
-
-
-def write_blocks(directory, indexes, **limits):
-    """Write one block per index, and stop as in a crash."""
-
-    async def write():
-        audit = open_log(directory, **limits)
-        for index in indexes:
-            audit.record_event("test", None, f"{index:032x}", index=index)
-            await audit.flush()
-
-    asyncio.run(write())
-
-
-def read_records(directory, **filters):
-    records, next_block = [], 0
-    while next_block is not None:
-        chunk = read_chunk(directory, "node", AuditQuery(**filters), next_block)
-        records, next_block = records + chunk.records, chunk.next_block
-    return records
-
-
-def read_indexes(directory, **filters):
-    return [record.fields["index"] for record in read_records(directory, kind="test", **filters)]
+from tests.audit.support import open_log, read_indexes, read_records, write_blocks
+from tests.support.async_waiting import wait_until
 
 
 def test_chain_continues_over_restarts_and_rotation(tmp_path, monkeypatch):
@@ -57,13 +31,6 @@ def test_chain_continues_over_restarts_and_rotation(tmp_path, monkeypatch):
     assert read_indexes(tmp_path, since=datetime(2999, 1, 1, tzinfo=UTC)) == []
     monkeypatch.setattr(reading, "MAX_SCANNED_BYTES", 100)
     assert read_indexes(tmp_path, request_id=f"{33:032x}") == [33]
-
-
-def test_retention_removes_the_oldest_files(tmp_path):
-    write_blocks(tmp_path, range(60), max_file_bytes=1024, max_total_bytes=4096)
-    first_block = verify_chain(tmp_path).first_block
-    assert first_block > 0
-    assert read_indexes(tmp_path) == list(range(first_block, 60))
 
 
 def test_every_changed_byte_is_detected(tmp_path):
@@ -115,26 +82,63 @@ def test_restart_keeps_a_corrupt_block_as_evidence_and_later_records_stay_readab
         verify_chain(tmp_path)
 
 
-def test_failing_disk_delays_records_and_counts_those_beyond_the_buffer(tmp_path, monkeypatch):
+BATCH = ServedBatch(1.0, "north", "north-gateway", True, 1, b"")
+
+
+@pytest.mark.parametrize("fault", ["error", "stall", "full buffer"])
+def test_failing_disk_loses_no_record_and_refuses_new_work(tmp_path, monkeypatch, fault):
+    is_released = threading.Event()
+
     def fail_sync(descriptor):
-        raise OSError("no space left on device")
+        if fault == "error":
+            raise OSError(errno.ENOSPC, "No space left on device")
+        is_released.wait(60)
 
     async def write():
         audit = open_log(tmp_path)
-        async with audit.run_writer():
-            with monkeypatch.context() as patch:
-                patch.setattr(os, "fdatasync", fail_sync)
-                patch.setattr(log, "MAX_PENDING_BYTES", 200)
-                for index in range(20):
-                    audit.record_event("test", None, None, index=index)
-                    with pytest.raises(OSError):
-                        await audit.flush()
-            await audit.flush()
+        with monkeypatch.context() as patch:
+            patch.setattr(os, "fdatasync", fail_sync)
+            if fault == "stall":
+                patch.setattr(log, "WRITE_TIMEOUT_S", 0.01)
+            elif fault == "full buffer":
+                patch.setattr(log, "MAX_PENDING_BYTES", 1)
+            audit.add_record(BATCH)
+            flush = asyncio.gather(audit.flush(), return_exceptions=True)
+            await wait_until(lambda: not audit.is_writable)
+            for index in range(20):
+                audit.record_event("test", None, None, index=index)
+                with pytest.raises(UnavailableError, match="node cannot write its audit log"):
+                    audit.add_record(BATCH)
+            is_released.set()
+            await flush
+        await audit.flush()
+        audit.add_record(BATCH)
+        await audit.flush()
 
     asyncio.run(write())
-    indexes = read_indexes(tmp_path)
-    assert indexes == list(range(20 - verify_chain(tmp_path).dropped_record_count))
-    assert 0 < len(indexes) < 20
+    assert read_indexes(tmp_path) == list(range(20))
+    assert len(read_records(tmp_path, kind="foreign_search")) == 2
+    assert [each.fields for each in read_records(tmp_path, kind="requests_refused")] == [
+        {"request_count": 20}
+    ]
+
+
+def test_log_continues_after_its_directory_was_deleted(tmp_path):
+    audit = open_log(tmp_path / "audit")
+    for index in range(2):
+        shutil.rmtree(audit.directory)
+        audit.record_event("test", None, None, index=index)
+        asyncio.run(audit.flush())
+    assert (read_indexes(audit.directory), verify_chain(audit.directory).first_block) == ([1], 1)
+
+
+def test_record_that_cannot_be_encoded_does_not_corrupt_its_block(tmp_path):
+    audit = open_log(tmp_path)
+    with pytest.raises(UnicodeEncodeError):
+        audit.record_event("test", None, None, index="\udcff")
+    audit.record_event("test", None, None, index=0)
+    asyncio.run(audit.flush())
+    assert read_indexes(tmp_path) == [0]
 
 
 def test_start_without_a_stop_counts_as_a_crash(tmp_path):

@@ -20,6 +20,11 @@ logger = logging.getLogger(__name__)
 _HEADER = struct.Struct("<QdI32s")
 _DIGEST_BYTES = 32
 GENESIS_DIGEST = bytes(_DIGEST_BYTES)
+# Beside a file: the bytes of its interrupted write, and an empty marker that says that it is archived.
+TRUNCATED_SUFFIX = ".truncated"
+ARCHIVED_SUFFIX = ".archived"
+# Only a final file can be archived, so a log with few records also starts new files.
+MAX_FILE_AGE_S = 86_400.0
 
 
 class TruncatedBlockError(CorruptionError):
@@ -39,6 +44,14 @@ class Block:
 
 def list_files(directory: Path) -> list[Path]:
     return sorted(directory.glob("[0-9]" * 16 + ".audit"))
+
+
+def read_first_write_time(path: Path) -> float:
+    """Return 0 for a file without a complete block."""
+    with path.open("rb") as file:
+        _, write_time, payload_bytes, _ = _HEADER.unpack(file.read(_HEADER.size).ljust(_HEADER.size, b"\0"))
+        is_complete = os.fstat(file.fileno()).st_size >= _HEADER.size + payload_bytes + _DIGEST_BYTES
+    return float(write_time) if is_complete else 0.0
 
 
 def read_blocks(path: Path, first_sequence: int = 0, since: float = 0.0) -> Iterator[Block]:
@@ -63,15 +76,15 @@ def read_blocks(path: Path, first_sequence: int = 0, since: float = 0.0) -> Iter
 class ChainWriter:
     """Blocking and not thread-safe. It never changes a complete block, nor repairs a corrupt one."""
 
-    def __init__(self, directory: Path, max_file_bytes: int, max_total_bytes: int) -> None:
+    def __init__(self, directory: Path, max_file_bytes: int) -> None:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._directory = directory
         self._max_file_bytes = max_file_bytes
-        self._max_total_bytes = max_total_bytes
         self._next_sequence = 0
         self._digest = GENESIS_DIGEST
         self._path: Path | None = None
         self._file_bytes = 0
+        self._file_time = 0.0
         for path in reversed(list_files(directory)):
             self._recover_file(path)
             if self._next_sequence:
@@ -79,8 +92,8 @@ class ChainWriter:
 
     def append_block(self, payload: bytes, write_time: float) -> None:
         """Return once the block is durable. After an OSError, the next call overwrites what was written."""
-        if self._path is None or self._file_bytes >= self._max_file_bytes:
-            self._path, self._file_bytes = self._create_file(), 0
+        if self._path is None or self._needs_rotation(self._path, write_time):
+            self._path, self._file_bytes, self._file_time = self._create_file(), 0, write_time
         content = _HEADER.pack(self._next_sequence, write_time, len(payload), self._digest) + payload
         digest = hashlib.sha256(content).digest()
         with self._path.open("r+b") as file:
@@ -91,6 +104,11 @@ class ChainWriter:
         self._file_bytes += len(content) + _DIGEST_BYTES
         self._next_sequence += 1
         self._digest = digest
+
+    def _needs_rotation(self, path: Path, write_time: float) -> bool:
+        """A file that ends in a failed write is not final until that is overwritten."""
+        is_due = self._file_bytes >= self._max_file_bytes or write_time - self._file_time >= MAX_FILE_AGE_S
+        return not path.exists() or (is_due and path.stat().st_size <= self._file_bytes)
 
     def _recover_file(self, path: Path) -> None:
         try:
@@ -105,13 +123,9 @@ class ChainWriter:
             logger.warning("continuing the audit log in a new file: %s", error)
 
     def _create_file(self) -> Path:
-        total_bytes = self._max_file_bytes
-        for index, old_path in enumerate(reversed(list_files(self._directory))):
-            total_bytes += old_path.stat().st_size
-            if index and total_bytes > self._max_total_bytes:
-                logger.warning("removing %s: the audit log exceeds max_total_bytes", old_path)
-                old_path.unlink()
+        self._directory.mkdir(mode=0o700, exist_ok=True)
         path = self._directory / f"{self._next_sequence:016}.audit"
+        path.with_suffix(ARCHIVED_SUFFIX).unlink(missing_ok=True)
         path.touch(mode=0o600)
         sync_path(self._directory)
         logger.info("audit file=%s continues from digest=%s", path.name, self._digest.hex())

@@ -1,7 +1,11 @@
-"""A process's audit log. Recording is one in-memory append; a thread writes a block once a second."""
+"""A process's audit log. Recording is one in-memory append; a thread writes a block once a second.
+
+No record is dropped. Instead, while records cannot be written, the process refuses the work that needs them.
+"""
 
 import asyncio
 import contextlib
+import logging
 import time
 from collections.abc import AsyncIterator
 from typing import Any
@@ -10,16 +14,22 @@ import msgspec
 
 from tenbridge.audit.chain import ChainWriter
 from tenbridge.audit.reading import read_chunk
+from tenbridge.audit.retention import enforce_retention
 from tenbridge.config import Principal, SiteProcessConfig
+from tenbridge.errors import UnavailableError
 from tenbridge.protocol.admin_api import AuditQuery
 from tenbridge.protocol.audit import AuditChunk, Event, ServedBatch
 from tenbridge.service import TaskSet
 
+logger = logging.getLogger(__name__)
+
 FLUSH_INTERVAL_S = 1.0
-# While the disk fails or stalls, records beyond this are counted instead of kept.
+RETENTION_INTERVAL_S = 60.0
+# A write that takes longer counts as failed until it ends.
+WRITE_TIMEOUT_S = 30.0
 MAX_PENDING_BYTES = 64 * 1024 * 1024
 
-_encode_into = msgspec.msgpack.Encoder().encode_into
+_encode_record = msgspec.msgpack.Encoder().encode
 
 
 class AuditLog:
@@ -28,24 +38,40 @@ class AuditLog:
     def __init__(self, config: SiteProcessConfig) -> None:
         self.process_name = config.name
         self.directory = config.audit.directory or config.data_directory / "audit"
-        self._writer = ChainWriter(self.directory, config.audit.max_file_bytes, config.audit.max_total_bytes)
+        self._writer = ChainWriter(self.directory, config.audit.max_file_bytes)
+        self._config = config.audit
         self._pending = bytearray()
         self._pending_count = 0
-        self._dropped_count = 0
+        self._refused_count = 0
+        self._write_failure: str | None = None
+        self.is_archive_overdue = False
         self._write_lock = asyncio.Lock()
         self._read_lock = asyncio.Lock()
 
-    def record_event(self, kind: str, token: Principal | None, request_id: str | None, **fields: Any) -> None:
-        """`fields` must be JSON-compatible and hold no document text."""
-        user, role = (token.name, token.role) if token else (None, None)
-        self.add_record(Event(time.time(), kind, request_id, user, role, fields))
+    @property
+    def is_writable(self) -> bool:
+        return self._write_failure is None and len(self._pending) < MAX_PENDING_BYTES
 
-    def add_record(self, record: Event | ServedBatch) -> None:
-        if len(self._pending) < MAX_PENDING_BYTES:
-            _encode_into(record, self._pending, -1)
-            self._pending_count += 1
-        else:
-            self._dropped_count += 1
+    def admit_request(self, is_deferrable: bool = False) -> None:
+        """Raise UnavailableError, and count the refusal, unless the request's records can be written.
+
+        With `is_deferrable`, it is enough that they fit into memory until the disk recovers.
+        """
+        if self.is_writable or (is_deferrable and len(self._pending) < MAX_PENDING_BYTES):
+            return
+        self._refused_count += 1
+        cause = self._write_failure or f"unwritten records exceed {MAX_PENDING_BYTES} bytes"
+        raise UnavailableError(f"{self.process_name} cannot write its audit log: {cause}")
+
+    def record_event(self, kind: str, token: Principal | None, request_id: str | None, **fields: Any) -> None:
+        """Record admitted work. `fields` must be JSON-compatible and hold no document text."""
+        user, role = (token.name, token.role) if token else (None, None)
+        self._append_record(Event(time.time(), kind, request_id, user, role, fields))
+
+    def add_record(self, batch: ServedBatch) -> None:
+        """Admit and record a batch, or raise UnavailableError."""
+        self.admit_request()
+        self._append_record(batch)
 
     async def flush(self) -> None:
         """Return once every earlier record is durable. A cancelled call still completes its write."""
@@ -68,12 +94,28 @@ class AuditLog:
         tasks = TaskSet()
         self.record_event("start", None, None)
         tasks.repeat(self.flush, FLUSH_INTERVAL_S, "write audit block")
+        tasks.repeat(self._enforce_retention, RETENTION_INTERVAL_S, "enforce audit retention")
         try:
             yield
         finally:
             await tasks.close()
             self.record_event("stop", None, None)
             await self.flush()
+
+    def _append_record(self, record: Event | ServedBatch) -> None:
+        # Encoding into `_pending` would corrupt the block if it failed halfway.
+        self._pending += _encode_record(record)
+        self._pending_count += 1
+
+    async def _enforce_retention(self) -> None:
+        # A read fails if a file that it has listed disappears.
+        async with self._read_lock:
+            self.is_archive_overdue = await asyncio.to_thread(enforce_retention, self.directory, self._config)
+
+    def _report_failure(self, cause: str) -> None:
+        if self._write_failure is None:
+            logger.error("refusing requests until the audit log can be written: %s", cause)
+        self._write_failure = cause
 
     async def _write_block(self) -> None:
         async with self._write_lock:
@@ -82,9 +124,19 @@ class AuditLog:
                 return
             # A MessagePack array32 header, followed by the encoded records.
             payload = b"\xdd" + record_count.to_bytes(4) + self._pending
-            await asyncio.to_thread(self._writer.append_block, payload, time.time())
+            timer = asyncio.get_running_loop().call_later(
+                WRITE_TIMEOUT_S, self._report_failure, f"a write has taken over {WRITE_TIMEOUT_S:g} s"
+            )
+            try:
+                await asyncio.to_thread(self._writer.append_block, payload, time.time())
+            except OSError as error:
+                self._report_failure(error.strerror or type(error).__name__)
+                raise
+            finally:
+                timer.cancel()
+            self._write_failure = None
             del self._pending[:byte_count]
             self._pending_count -= record_count
-            if dropped_count := self._dropped_count:
-                self._dropped_count = 0
-                self.record_event("records_dropped", None, None, record_count=dropped_count)
+            if self._refused_count:
+                self.record_event("requests_refused", None, None, request_count=self._refused_count)
+                self._refused_count = 0

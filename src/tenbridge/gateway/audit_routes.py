@@ -25,7 +25,16 @@ class AuditRoutes:
     def list_routes(self) -> list[Route]:
         summary = "Read the audit records of this gateway and of the site's nodes"
         return [
-            Route("POST", "/v1/audit/query", self._query_logs, summary, ("auditor",), AuditQuery, AuditPage)
+            Route(
+                "POST",
+                "/v1/audit/query",
+                self._query_logs,
+                summary,
+                ("auditor",),
+                AuditQuery,
+                AuditPage,
+                is_audit_deferrable=True,
+            )
         ]
 
     async def _query_logs(self, request: web.Request) -> web.Response:

@@ -1,12 +1,13 @@
 """The description of one HTTP route."""
 
 import re
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 from typing import Any
 
 from aiohttp.typedefs import Handler
 
+from tenbridge.errors import TenbridgeError
 from tenbridge.web.json import JSON_MEDIA_TYPE
 
 # Matches `{name}` and aiohttp's `{name:pattern}`.
@@ -18,6 +19,8 @@ class Route:
     """Drives routing, authorization and the OpenAPI document.
 
     Empty `roles` make the route public. The types only document the route: `handler` decodes and encodes.
+    A route with `is_audit_deferrable` stays available while the audit log cannot be written.
+    `count_refusal` receives the errors that precede `handler`: those of the audit log and of authorization.
     """
 
     method: str
@@ -32,6 +35,8 @@ class Route:
     response_media_type: str = JSON_MEDIA_TYPE
     accepts_idempotency_key: bool = False
     query_type: Any = None
+    is_audit_deferrable: bool = False
+    count_refusal: Callable[[TenbridgeError], None] | None = None
 
     @property
     def template(self) -> str:

@@ -79,13 +79,16 @@ def create_application(
 
 
 def _require_role(route: Route, authenticator: Authenticator, audit: AuditLog | None) -> Handler:
-    """Each request leaves one audit record, also when it is refused or its client disconnects."""
+    """A request that the audit log admits leaves one record, also when it fails or its client disconnects."""
     route_name = f"{route.method} {route.template}"
 
     async def handle_request(request: web.Request) -> web.StreamResponse:
-        token = None
+        token, is_admitted, is_authorized = None, False, False
         fields = request[_AUDIT_FIELDS_KEY] = {"route": route_name, "status": None}
         try:
+            if audit is not None:
+                audit.admit_request(route.is_audit_deferrable)
+            is_admitted = True
             secret = parse_authorization(request.headers.get("Authorization"))
             token = request[_TOKEN_KEY] = await authenticator.authenticate(secret, route.roles)
             if token.role not in route.roles:
@@ -93,14 +96,17 @@ def _require_role(route: Route, authenticator: Authenticator, audit: AuditLog | 
                     f"role={token.role!r} may not call {route_name}; "
                     f"allowed roles: {', '.join(sorted(route.roles))}"
                 )
+            is_authorized = True
             response = await route.handler(request)
             fields["status"] = response.status
             return response
         except TenbridgeError as error:
             fields.update(status=error.http_status, code=error.code)
+            if not is_authorized and route.count_refusal is not None:
+                route.count_refusal(error)
             raise
         finally:
-            if audit is not None:
+            if audit is not None and is_admitted:
                 if token is not None and request.match_info:
                     fields["path"] = request.rel_url.raw_path.encode(errors="replace").decode()
                 audit.record_event(

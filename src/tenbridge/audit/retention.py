@@ -1,0 +1,65 @@
+"""Archives the final files of an audit log, and deletes only archived ones. Every function blocks."""
+
+import logging
+import time
+from itertools import pairwise
+from pathlib import Path
+
+from tenbridge.audit.chain import (
+    ARCHIVED_SUFFIX,
+    TRUNCATED_SUFFIX,
+    list_files,
+    read_first_write_time,
+)
+from tenbridge.config import AuditConfig
+from tenbridge.errors import ConflictError
+from tenbridge.files import sync_path, write_atomically
+
+logger = logging.getLogger(__name__)
+
+
+def archive_files(directory: Path, destination: Path) -> int:
+    """Copy the final files that are not marked as archived, then mark them. Return their count."""
+    paths = [path for path, _ in _list_final_files(directory) if not _is_archived(path)]
+    for path in paths:
+        _create_directory(destination)
+        for source in filter(Path.exists, (path, path.with_suffix(TRUNCATED_SUFFIX))):
+            content, target = source.read_bytes(), destination / source.name
+            if not target.exists():
+                write_atomically(target, content)
+            if target.samefile(source) or target.read_bytes() != content:
+                raise ConflictError(f"{target} is not a separate copy of {source}; use another destination")
+        path.with_suffix(ARCHIVED_SUFFIX).touch()
+    return len(paths)
+
+
+def enforce_retention(directory: Path, config: AuditConfig) -> bool:
+    """Delete expired files, oldest first. Return whether one remains because it is not archived."""
+    total_bytes = sum(path.stat().st_size for path in list_files(directory))
+    for path, next_path in _list_final_files(directory):
+        is_too_large = config.max_total_bytes is not None and total_bytes > config.max_total_bytes
+        if not (is_too_large or time.time() - read_first_write_time(next_path) > config.retention_s):
+            break
+        if not _is_archived(path):
+            return True
+        logger.info("removing the archived audit file=%s", path.name)
+        total_bytes -= path.stat().st_size
+        for suffix in (path.suffix, TRUNCATED_SUFFIX, ARCHIVED_SUFFIX):
+            path.with_suffix(suffix).unlink(missing_ok=True)
+    return False
+
+
+def _list_final_files(directory: Path) -> list[tuple[Path, Path]]:
+    """Return each final file with its successor. A restart continues the chain from the last file."""
+    return list(pairwise(path for path in list_files(directory) if read_first_write_time(path)))
+
+
+def _is_archived(path: Path) -> bool:
+    return path.with_suffix(ARCHIVED_SUFFIX).exists()
+
+
+def _create_directory(directory: Path) -> None:
+    if not directory.exists():
+        _create_directory(directory.parent)
+        directory.mkdir(mode=0o700, exist_ok=True)
+        sync_path(directory.parent)

@@ -1,0 +1,35 @@
+import asyncio
+from types import SimpleNamespace
+
+from tenbridge.audit.log import AuditLog
+from tenbridge.audit.reading import read_chunk
+from tenbridge.config import AuditConfig
+from tenbridge.protocol.admin_api import AuditQuery
+
+
+def open_log(directory, **limits):
+    return AuditLog(SimpleNamespace(name="node", audit=AuditConfig(directory=directory, **limits)))
+
+
+def write_blocks(directory, indexes, **limits):
+    """Write one block per index, and stop as in a crash."""
+
+    async def write():
+        audit = open_log(directory, **limits)
+        for index in indexes:
+            audit.record_event("test", None, f"{index:032x}", index=index)
+            await audit.flush()
+
+    asyncio.run(write())
+
+
+def read_records(directory, **filters):
+    records, next_block = [], 0
+    while next_block is not None:
+        chunk = read_chunk(directory, "node", AuditQuery(**filters), next_block)
+        records, next_block = records + chunk.records, chunk.next_block
+    return records
+
+
+def read_indexes(directory, **filters):
+    return [record.fields["index"] for record in read_records(directory, kind="test", **filters)]

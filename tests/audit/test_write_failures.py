@@ -1,0 +1,108 @@
+"""A process that cannot write its audit log serves nothing that needs a record."""
+
+import contextlib
+from pathlib import Path
+
+import pytest
+
+from tenbridge.errors import InsufficientCoverageError, UnavailableError
+from tests.operations.support import read_gateway_metric
+from tests.security.support import get_config_path, open_http_client
+from tests.support import LocalCluster, wait_until
+
+GATEWAY = "site-00-gateway-0"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with LocalCluster(
+        tmp_path_factory.mktemp("audit"), {"encoder_buckets": 4096}, sites=2, shards=1
+    ) as cluster:
+        wait_until(lambda: cluster.create_client().search("invoice"))
+        yield cluster
+
+
+@contextlib.contextmanager
+def fail_audit_writes(cluster, site, *names):
+    """Replace each audit directory by a file, which fails also for root."""
+
+    def list_failing_names():
+        problems = cluster.create_client(site).get_status().problems
+        return {problem.split()[0] for problem in problems if "cannot write its audit log" in problem}
+
+    def has_failed():
+        with contextlib.suppress(UnavailableError):
+            cluster.create_client(read_retry_timeout_s=0).search("invoice")
+        return list_failing_names() == set(names)
+
+    directories = [Path(cluster.get_process(name).data_directory, "audit") for name in names]
+    cluster.pause(*names)
+    for directory in directories:
+        directory.rename(directory.with_suffix(".moved"))
+        directory.touch()
+    cluster.resume(*names)
+    try:
+        wait_until(has_failed)
+        yield
+    finally:
+        for directory in directories:
+            directory.unlink()
+        wait_until(lambda: not list_failing_names())
+
+
+def read_metric(cluster, name, label):
+    return {
+        sample.labels[label]: sample.value for sample in read_gateway_metric(cluster, f"tenbridge_{name}")
+    }
+
+
+def test_gateway_refuses_all_but_diagnosis_and_the_withdrawal_of_access(cluster):
+    analyst, loader, admin, auditor = (
+        cluster.create_client(role=role, read_retry_timeout_s=0, write_retry_timeout_s=0)
+        for role in ("analyst", "loader", "admin", "auditor")
+    )
+    admin.create_token("ana", "analyst")
+    with fail_audit_writes(cluster, "site-00", GATEWAY), open_http_client(cluster) as http:
+        for send_request in (
+            lambda: analyst.search("invoice"),
+            lambda: analyst.get_document("case-1"),
+            lambda: loader.put_document("case-1", "text"),
+            lambda: admin.create_token("bo", "analyst"),
+            lambda: admin.change_policy(released_fields=["name"], block_sites=["site-01"]),
+        ):
+            with pytest.raises(UnavailableError, match="cannot write its audit log"):
+                send_request()
+        assert http.get(f"{cluster.state.sites[0].gateway_urls[0]}/readyz").status_code == 503
+        assert read_metric(cluster, "audit_failing", "process")[GATEWAY] == 1
+        assert read_metric(cluster, "search_errors_total", "code")["unavailable"] > 0
+        admin.revoke_token("ana")
+        admin.change_policy(block_sites=["site-01"])
+    for kind in ("token_revocation", "policy_change", "requests_refused"):
+        assert len(auditor.query_audit(kind=kind, include_nodes=False).records) == 1
+    admin.change_policy(unblock_sites=["site-01"])
+    assert cluster.create_client().search("invoice").missing_sites == []
+
+
+def test_nodes_refuse_other_sites_but_serve_their_own_gateway(cluster):
+    with fail_audit_writes(cluster, "site-01", *cluster.list_names("node", "site-01")):
+        with pytest.raises(InsufficientCoverageError):
+            cluster.create_client(read_retry_timeout_s=0).search("invoice")
+        assert cluster.create_client("site-01").search("invoice").missing_sites == []
+    assert cluster.create_client().search("invoice").missing_sites == []
+
+
+def test_refused_token_counts_as_a_failed_search(cluster):
+    with open_http_client(cluster) as http:
+        for path in ("/v1/search", "/v1/search/batch", "/v1/deletions"):
+            assert http.post(cluster.state.sites[0].gateway_urls[0] + path).status_code == 401
+    assert read_metric(cluster, "search_errors_total", "code")["unauthenticated"] == 2
+
+
+def test_expired_files_that_are_not_archived_are_reported(cluster):
+    with get_config_path(cluster, GATEWAY).open("a") as file:
+        file.write("\n[audit]\nretention_s = 0.001\n")
+    for _ in range(2):
+        cluster.terminate(GATEWAY)
+        cluster.start()
+    wait_until(lambda: any("audit archive" in each for each in cluster.create_client().get_status().problems))
+    assert read_metric(cluster, "audit_archive_overdue", "process")[GATEWAY] == 1
