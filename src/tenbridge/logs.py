@@ -29,7 +29,7 @@ logger = logging.getLogger(__name__)
 
 # The details of these errors may quote a request.
 _REQUEST_ERROR_CODES = {
-    each.code for each in (InvalidRequestError, LimitExceededError, AuthenticationError, NotFoundError)
+    each.code for each in (InvalidRequestError, LimitExceededError, NotFoundError)
 }
 
 
