@@ -126,11 +126,12 @@ class ProcessConfig(Section, kw_only=True, frozen=True):
 
 
 class AuditConfig(Section, kw_only=True, frozen=True):
-    """`directory` defaults to `audit` in `data_directory`. Past `max_total_bytes`, the oldest files go."""
+    """`directory` defaults to `audit` in `data_directory`. Only archived files are ever deleted."""
 
     directory: Path | None = None
     max_file_bytes: Annotated[int, Meta(ge=1024)] = 64 << 20
-    max_total_bytes: Annotated[int, Meta(ge=1024)] = 16 << 30
+    retention_s: Seconds = 30 * 86_400
+    max_total_bytes: Annotated[int, Meta(ge=1024)] | None = None
 
 
 class SiteProcessConfig(ProcessConfig, kw_only=True, frozen=True):

@@ -18,7 +18,6 @@ from typing import Any
 import msgspec
 
 from tenbridge.errors import (
-    AuthenticationError,
     InvalidRequestError,
     LimitExceededError,
     NotFoundError,
@@ -28,9 +27,7 @@ from tenbridge.errors import (
 logger = logging.getLogger(__name__)
 
 # The details of these errors may quote a request.
-_REQUEST_ERROR_CODES = {
-    each.code for each in (InvalidRequestError, LimitExceededError, NotFoundError)
-}
+_REQUEST_ERROR_CODES = {each.code for each in (InvalidRequestError, LimitExceededError, NotFoundError)}
 
 
 class JsonFormatter(logging.Formatter):

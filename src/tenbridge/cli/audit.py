@@ -1,4 +1,4 @@
-"""Commands that verify and export audit logs."""
+"""Commands that verify, archive and export audit logs."""
 
 from collections.abc import Iterable, Iterator
 from datetime import UTC, datetime
@@ -16,7 +16,7 @@ from tenbridge.validation import convert_value
 if TYPE_CHECKING:
     from tenbridge.protocol.admin_api import AuditQuery, AuditRecord
 
-app = typer.Typer(help="Verify and export audit logs.", no_args_is_help=True)
+app = typer.Typer(help="Verify, archive and export audit logs.", no_args_is_help=True)
 
 
 @app.command("verify")
@@ -37,6 +37,26 @@ def verify_logs(
     else:
         headers = ("log", "first block", "blocks", "records", "dropped", "crashes", "head")
         print_table(headers, [(name, *msgspec.structs.astuple(each)) for name, each in summaries.items()])
+
+
+@app.command("archive")
+def archive_logs(
+    path: Annotated[Path, typer.Argument(help="An audit directory, or a directory that contains some.")],
+    destination: Annotated[Path, typer.Argument(help="The archive, which gets the layout of PATH.")],
+    as_json: JsonFlag = False,
+) -> None:
+    """Copy the final files of the logs under PATH. A process deletes only files that were archived."""
+    from tenbridge.audit.retention import archive_files
+
+    if destination.resolve().is_relative_to(path.resolve()):
+        raise InvalidRequestError(f"destination={destination} must lie outside path={path}")
+    counts = {
+        str(each): archive_files(each, destination / each.relative_to(path)) for each in _find_logs(path)
+    }
+    if as_json:
+        print_json(counts)
+    else:
+        print_table(("log", "archived files"), list(counts.items()))
 
 
 @app.command("export")

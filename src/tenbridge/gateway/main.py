@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -11,6 +12,7 @@ from prometheus_client import CollectorRegistry
 from tenbridge.audit.log import AuditLog
 from tenbridge.audit.origins import SearchAuditor
 from tenbridge.config import Consortium, GatewayConfig, prepare_process
+from tenbridge.errors import TenbridgeError
 from tenbridge.gateway.access_request_routes import AccessRequestRoutes
 from tenbridge.gateway.admin_routes import AdminRoutes
 from tenbridge.gateway.audit_routes import AuditRoutes
@@ -52,12 +54,17 @@ def create_gateway(
     metrics = SearchMetrics(registry)
     engine = SearchEngine(network, consortium, versions, metrics, tasks)
     reloader.callbacks.append(lambda _, reloaded: engine.create_routes(network, reloaded))
-    monitor = ProcessMonitor(config.data_directory, network, reloader)
+    monitor = ProcessMonitor(config.data_directory, network, reloader, audit)
     ModelSlots(config.data_directory, site, versions, len(consortium.sites)).start(tasks)
     SiteIdWitness(config.data_directory, site, tasks)
     named_tokens = NamedTokens(site, tasks)
+
+    def count_search_error(error: TenbridgeError) -> None:
+        metrics.errors.labels(error.code).inc()
+
+    search_routes = SearchRoute(engine, metrics, SearchAuditor(config)).list_routes()
     routes = [
-        *SearchRoute(engine, metrics, SearchAuditor(config)).list_routes(),
+        *(replace(route, count_refusal=count_search_error) for route in search_routes),
         *AdminRoutes(config, network, site, named_tokens, audit).list_routes(),
         *ConsoleRoutes(network, consortium).list_routes(),
         *AuditRoutes(audit, site).list_routes(),

@@ -29,6 +29,13 @@ COUNTERS_TIMEOUT_S = 0.5
 CONNECT_WAIT_S = MAX_RECONNECT_DELAY_S + 0.2
 CONNECT_POLL_INTERVAL_S = 0.02
 
+# By field of `ProcessFigures`.
+_PROCESS_PROBLEMS = {
+    "reload_failed": "could not reload its files; its log has the cause",
+    "audit_failing": "cannot write its audit log and refuses requests; its log has the cause",
+    "audit_archive_overdue": "keeps expired audit files that are not archived; run `tenbridge audit archive`",
+}
+
 
 def _summarize_node(name: str, status: NodeStatus | None) -> NodeSummary:
     if status is None:
@@ -56,7 +63,16 @@ class StatusRoutes:
     def list_routes(self) -> list[Route]:
         roles = ALL_ROLES
         return [
-            Route("GET", "/v1/status", self._get_status, "This site's status", roles, None, StatusResponse),
+            Route(
+                "GET",
+                "/v1/status",
+                self._get_status,
+                "This site's status",
+                roles,
+                None,
+                StatusResponse,
+                is_audit_deferrable=True,
+            ),
             Route("GET", "/readyz", self._get_readiness, "Ready for searches", (), None, ReadinessResponse),
             Route(
                 "GET",
@@ -86,7 +102,7 @@ class StatusRoutes:
                 healthy=replicas_healthy and not search_problems,
                 replicas_healthy=replicas_healthy,
                 builds=builds,
-                problems=problems + search_problems + self._list_reload_failures(nodes),
+                problems=problems + search_problems + self._list_process_problems(nodes),
                 nodes=[_summarize_node(peer.name, nodes.get(peer.name)) for peer in self._site.peers],
             )
         )
@@ -104,13 +120,13 @@ class StatusRoutes:
             ]
         return ["searches are refused: no model version is confirmed"] if active_version is None else []
 
-    def _list_reload_failures(self, nodes: dict[str, NodeStatus]) -> list[str]:
-        """`systemctl reload` only sends a signal, so it reports success also when the reload fails."""
+    def _list_process_problems(self, nodes: dict[str, NodeStatus]) -> list[str]:
         figures_by_name = {name: node.figures for name, node in nodes.items()}
         return [
-            f"{name} could not reload its files; its log has the cause"
+            f"{name} {description}"
             for name, figures in (figures_by_name | self._monitor.read_named_figures()).items()
-            if figures is not None and figures.reload_failed
+            for field, description in _PROCESS_PROBLEMS.items()
+            if figures is not None and getattr(figures, field)
         ]
 
     async def _fetch_site_status(self) -> SiteStatus | None:
@@ -122,6 +138,8 @@ class StatusRoutes:
     async def _get_readiness(self, request: web.Request) -> web.Response:
         if self._versions.get_active_encoder() is None:
             raise UnavailableError("this gateway has not loaded the active model")
+        if self._monitor.read_figures().audit_failing:
+            raise UnavailableError("this gateway cannot write its audit log")
         deadline = read_clock() + CONNECT_WAIT_S
         while not self._engine.routes.is_every_site_connected() and read_clock() < deadline:
             await asyncio.sleep(CONNECT_POLL_INTERVAL_S)

@@ -107,7 +107,7 @@ async def _run_services(
     SearchService(network, consortium, shards, control, PolicyService(network, shards, tasks), audit)
     ForeignAccessService(network, audit)
     ShardAccessService(network, shards)
-    monitor = ProcessMonitor(directory, network, reloader)
+    monitor = ProcessMonitor(directory, network, reloader, audit)
     StatusService(network, shards, slots, backfill, embedder, erasure, monitor)
     network.register(READ_AUDIT, lambda _, query: audit.read_chunk(query))
     training_policy = TrainingPolicy(network, reloader.config, shards, tasks)

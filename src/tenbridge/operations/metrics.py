@@ -9,32 +9,37 @@ from typing import Any
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from tenbridge.audit.log import AuditLog
 from tenbridge.operations.reloading import Reloader
 from tenbridge.protocol.status import ProcessFigures
 from tenbridge.transport.network import Network
 
 _GAUGES = {
-    "disk_free_bytes": "Free space on the file system of the data directory",
-    "disk_size_bytes": "Size of the file system of the data directory",
+    "disk_free_bytes": "Free space on the fuller file system of the data and audit directories",
+    "disk_size_bytes": "Size of the fuller file system of the data and audit directories",
     "certificate_expiry_timestamp_seconds": "End of the validity of the certificate in use",
     "authority_expiry_timestamp_seconds": "End of the validity of the authority that issued it",
     "reload_failed": "1 if the last reload found an invalid file",
     "restart_required": "1 if the last reload found a change that needs a restart",
+    "audit_failing": "1 while the audit log cannot be written, and requests are refused",
+    "audit_archive_overdue": "1 while an audit file is past its retention but not archived",
 }
 
 
 class ProcessMonitor(Collector):
-    def __init__(self, data_directory: Path, network: Network, reloader: Reloader[Any]) -> None:
-        self._data_directory = data_directory
+    def __init__(
+        self, data_directory: Path, network: Network, reloader: Reloader[Any], audit: AuditLog | None = None
+    ) -> None:
+        self._directories = [data_directory, audit.directory] if audit else [data_directory]
+        self._audit = audit
         self._network = network
         self._reloader = reloader
 
     def read_figures(self) -> ProcessFigures:
         network = self._network
-        try:
-            size_bytes, _, free_bytes = shutil.disk_usage(self._data_directory)
-        except OSError:
-            size_bytes = free_bytes = 0
+        free_bytes, size_bytes = min(
+            map(_read_disk_space, self._directories), key=lambda space: space[0] / max(space[1], 1)
+        )
         authority = network.trust_store.find_issuer(network.identity.site, network.certificate)
         return ProcessFigures(
             disk_free_bytes=free_bytes,
@@ -43,6 +48,8 @@ class ProcessMonitor(Collector):
             authority_expiry_timestamp_seconds=authority.not_valid_after_utc.timestamp(),
             reload_failed=self._reloader.has_failed,
             restart_required=bool(self._reloader.pending_fields),
+            audit_failing=self._audit is not None and not self._audit.is_writable,
+            audit_archive_overdue=self._audit is not None and self._audit.is_archive_overdue,
             cpu_seconds=time.process_time(),
         )
 
@@ -51,6 +58,15 @@ class ProcessMonitor(Collector):
 
     def collect(self) -> Iterator[Metric]:
         return collect_process_metrics(self.read_named_figures())
+
+
+def _read_disk_space(directory: Path) -> tuple[int, int]:
+    """Return the free and the total bytes. Both are 0 for an unreadable file system."""
+    try:
+        usage = shutil.disk_usage(directory)
+    except OSError:
+        return 0, 0
+    return usage.free, usage.total
 
 
 def collect_process_metrics(figures_by_process: Mapping[str, ProcessFigures]) -> Iterator[Metric]:

@@ -49,6 +49,8 @@ class ProcessFigures(Struct, frozen=True, kw_only=True):
     authority_expiry_timestamp_seconds: float
     reload_failed: bool
     restart_required: bool
+    audit_failing: bool
+    audit_archive_overdue: bool
     cpu_seconds: float
 
 
