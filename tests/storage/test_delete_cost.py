@@ -4,6 +4,7 @@ import pytest
 from rocksdict import ReadOptions
 
 from tenbridge.limits import MAX_ENTRY_ITEMS
+from tenbridge.protocol.backup import SECTIONS
 from tenbridge.protocol.documents import TrainingPair
 from tenbridge.storage import database, document_store
 from tenbridge.storage.commands import AddPairsCommand, DeleteCommand
@@ -50,3 +51,13 @@ def test_deletes_after_churn_visit_no_deleted_records(tmp_path, monkeypatch, pai
     monkeypatch.undo()
     store = ShardState(tmp_path, is_replicated=True).store
     assert (store.rows.live_count, list(store.scan_pairs(b""))) == (0, [])
+
+
+def test_export_seeks_over_deleted_records(tmp_path, monkeypatch):
+    monkeypatch.setattr(document_store, "open_database", LimitedDatabase)
+    state = create_state(tmp_path)
+    for key in (b"first", b"second"):
+        put_documents(state, key, [(each, "text") for each in IDS])
+    export = state.store.open_export()
+    pages = {section: export.read_page(section, b"") for section in SECTIONS}
+    assert len(pages["documents"].entries) == len(IDS)

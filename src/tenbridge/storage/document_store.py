@@ -263,7 +263,7 @@ class DocumentStore:
 
     def open_export(self) -> DatabaseExport:
         return DatabaseExport(
-            self._database, {"documents": _RECORD, "pairs": _PAIR, "tombstones": _TOMBSTONE}
+            self._database, {"documents": _RECORD, "pairs": _PAIR, "tombstones": _TOMBSTONE}, self.rows
         )
 
     def create_compaction(self) -> Compaction:

@@ -2,7 +2,8 @@
 
 import threading
 import time
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from itertools import pairwise
 from pathlib import Path
 
 from rocksdict import Rdict, RdictIter, ReadOptions
@@ -10,50 +11,74 @@ from rocksdict import Rdict, RdictIter, ReadOptions
 from tenbridge.errors import ConflictError
 from tenbridge.protocol.backup import ExportReply, Section
 from tenbridge.storage.database import translate_errors
+from tenbridge.storage.rows import RowSnapshot
 
 PAGE_ENTRIES = 8_192
 PAGE_BYTES = 2 * 1024 * 1024
 ENTRIES_PER_GIL_RELEASE = 128
+ROWS_PER_SEEK = 4_096
 
 
 class DatabaseExport:
     """The database at the moment of construction. `prefixes` holds the one-byte key prefix of each section.
 
-    This keeps one iterator and no snapshot, because rocksdict's iterators ignore the snapshot they come from.
+    This keeps iterators and no snapshot, because rocksdict's iterators ignore the snapshot they come from.
     """
 
-    def __init__(self, database: Rdict, prefixes: Mapping[Section, bytes]) -> None:
-        options = ReadOptions()
-        options.fill_cache(False)  # type: ignore[call-arg]
-        self._iterator: RdictIter | None = database.iter(options)
+    def __init__(self, database: Rdict, prefixes: Mapping[Section, bytes], rows: RowSnapshot) -> None:
+        sections = {prefix: section for section, prefix in prefixes.items()}
+        # rocksdict does not copy a bound, so this list must outlive the iterators.
+        self._bounds = sorted({b"", b"\xff", *sections, *(bytes([prefix[0] + 1]) for prefix in sections)})
+        self._ranges: list[tuple[Section, bytes, RdictIter]] = []
+        for start_key, stop_key in pairwise(self._bounds):
+            options = ReadOptions()
+            options.fill_cache(False)  # type: ignore[call-arg]
+            options.set_iterate_upper_bound(stop_key)
+            self._ranges.append((sections.get(start_key, "state"), start_key, database.iter(options)))
         self._directory = Path(database.path())
-        self._prefixes = prefixes
+        self._rows = rows
         self._lock = threading.Lock()
 
     def close(self) -> None:
         """Release the table files once a running read ends, even if this object is still referenced."""
-        self._iterator = None
+        self._ranges = []
 
     def read_page(self, section: Section, start_key: bytes) -> ExportReply:
         """Blocks. The section without a prefix consists of the keys of no other section."""
-        prefix = self._prefixes.get(section, b"")
-        skipped_prefixes = () if prefix else tuple(self._prefixes.values())
         entries: list[tuple[bytes, bytes]] = []
         byte_count = 0
-        if (iterator := self._iterator) is None:
-            raise ConflictError("the export is closed; start a new backup")
         with self._lock, translate_errors(self._directory):
-            iterator.seek(max(prefix, start_key))
-            while iterator.valid() and (key := iterator.key()).startswith(prefix):
-                if key.startswith(skipped_prefixes):
-                    iterator.seek(bytes([key[0] + 1]))
-                    continue
+            for key, value in self._scan_section(section, start_key):
                 if len(entries) >= PAGE_ENTRIES or byte_count >= PAGE_BYTES:
                     return ExportReply(entries, key)
-                entries.append((key, value := iterator.value()))
+                entries.append((key, value))
                 byte_count += len(key) + len(value)
-                iterator.next()
                 if len(entries) % ENTRIES_PER_GIL_RELEASE == 0:
                     time.sleep(0)
-            iterator.status()
         return ExportReply(entries, None)
+
+    def _scan_section(self, section: Section, start_key: bytes) -> Iterator[tuple[bytes, bytes]]:
+        if not (ranges := self._ranges):
+            raise ConflictError("the export is closed; start a new backup")
+        for _, first_key, iterator in (each for each in ranges if each[0] == section):
+            if section == "documents":
+                yield from self._scan_records(iterator, first_key, int.from_bytes(start_key[1:]))
+                continue
+            iterator.seek(max(first_key, start_key))
+            while iterator.valid():
+                yield iterator.key(), iterator.value()
+                iterator.next()
+            iterator.status()
+
+    def _scan_records(
+        self, iterator: RdictIter, prefix: bytes, start_row: int
+    ) -> Iterator[tuple[bytes, bytes]]:
+        """Seek over long runs of deleted records: a step would visit each of them while holding the GIL."""
+        for start in range(start_row, self._rows.row_count, ROWS_PER_SEEK):
+            for index, row in enumerate(self._rows.find_live_rows(start, start + ROWS_PER_SEEK).tolist()):
+                if index:
+                    iterator.next()
+                else:
+                    iterator.seek(prefix + row.to_bytes(8))
+                iterator.status()
+                yield iterator.key(), iterator.value()
