@@ -143,7 +143,7 @@ The four went in together, so only their profile shares tell them apart:
 |---|---|---|
 | Ids map to rows in a hash table in memory, not in RocksDB | Lookups were 20% to 24% of the loop's samples | 3% |
 | The term index reads records in C | Its threads held the GIL in 11% of the samples | 4% to 6% |
-| A 32 MiB base level, compacted after eight flushes | 10.2 µs of CPU per record in a test of RocksDB alone | 6.4 µs |
+| A 32 MiB base level, compacted after eight flushes as we thought; in fact after two ([linear-deletes.md](linear-deletes.md)) | 10.2 µs of CPU per record in a test of RocksDB alone | 6.4 µs |
 | Entries of 1,024 documents instead of 256 | | Not isolated |
 
 The table costs 11 to 21 bytes per id, and a node with 15M rows restarts in about 15 s. A column family for the records was

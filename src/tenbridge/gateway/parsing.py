@@ -9,9 +9,7 @@ import msgspec
 from tenbridge.errors import InvalidRequestError, LimitExceededError
 from tenbridge.limits import MAX_METADATA_BYTES, MAX_QUERY_BYTES, MAX_TEXT_BYTES
 from tenbridge.protocol.api import DocumentLine, PutDocumentRequest, TrainingPairLine
-from tenbridge.protocol.document_limits import check_id as check_id
-from tenbridge.protocol.document_limits import check_size as check_size
-from tenbridge.protocol.document_limits import create_document
+from tenbridge.protocol.document_limits import check_id, check_size, create_document
 from tenbridge.protocol.documents import Document, TrainingPair
 from tenbridge.web.json import decode_json
 

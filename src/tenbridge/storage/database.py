@@ -49,6 +49,7 @@ def _create_options() -> Options:
     options.set_max_background_jobs(4)
     # Every flushed file spans all key prefixes, so its compaction rewrites the whole next level. A small
     # level bounds that, and the ascending records then move down unchanged (journal/site-profile.md).
+    # Level 0 is compacted once it has eight files or the base level's size, which two full flushes reach.
     options.set_level_zero_file_num_compaction_trigger(8)
     options.set_max_bytes_for_level_base(WRITE_BUFFER_BYTES)
     options.set_target_file_size_base(WRITE_BUFFER_BYTES)
