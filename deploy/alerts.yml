@@ -142,6 +142,24 @@ groups:
           summary: "{{ $labels.process }} has less than 15% of its disk left"
           runbook: docs/runbook.md#diskspacelow
 
+      - alert: AuditLogFailing
+        expr: >-
+          max by (process) (tenbridge_audit_failing) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.process }} cannot write its audit log, and refuses requests"
+          runbook: docs/runbook.md#auditlogfailing
+
+      - alert: AuditArchiveOverdue
+        expr: >-
+          max by (process) (tenbridge_audit_archive_overdue) == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.process }} keeps expired audit files that are not archived"
+          runbook: docs/runbook.md#auditarchiveoverdue
+
       - alert: CertificateExpiring
         expr: >-
           min by (process) (tenbridge_certificate_expiry_timestamp_seconds) - time() < 30 * 86400

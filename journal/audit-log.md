@@ -41,7 +41,13 @@ The simpler designs, as loops of one query per batch on the same machine:
   keyed digest shows which searches were the same. `record_query_text` turns the text on.
 - **One chain per process, not the replicated log.** Search must not depend on a write quorum. The cost: a lost disk
   loses its log, and a crash about a second of it.
-- **Serve on when the disk fails.** Refusing searches would let one full disk stop a site. Dropped records are counted.
+- **Refuse when the disk fails.** At first a process served on, and counted the records beyond a buffer of 64 MiB. Nothing
+  showed that in status or alerts, and a member could search unrecorded. Refusing costs less than feared: the error is
+  retryable, so another node or gateway answers. Blocks and revocations still work, since a flood may be the cause.
+- **Delete by age, and only after archiving.** The first limit, 16 GiB per process, held under three days at the target rate
+  on three nodes. A size limit that refuses instead would stop a site that has free disk. A process that copies its own files
+  would need the archive inside its sandbox, and would stall with it. So a separate command copies and marks them. The cost:
+  a site that never archives fills its disk, after `DiskSpaceLow` has fired.
 - **A fresh file at each start.** A damaged block is then never appended to or repaired. A damaged size field looks
   like an interrupted write, so the cut bytes are kept in a separate file.
 

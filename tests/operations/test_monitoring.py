@@ -161,6 +161,8 @@ def test_rules_and_dashboard_queries_are_valid(tmp_path):
             },
             {"search_latency_seconds_count": "0x90", 'search_errors_total{code="unauthenticated"}': "0+1x90"},
         ),
+        ("AuditLogFailing", {"audit_failing": "0x90"}, {"audit_failing": "1x90"}),
+        ("AuditArchiveOverdue", {"audit_archive_overdue": "0x90"}, {"audit_archive_overdue": "1x90"}),
     ],
 )
 def test_alert_fires_for_the_fault_only(tmp_path, alert, healthy_series, faulty_series):
