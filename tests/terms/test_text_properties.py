@@ -1,12 +1,15 @@
 """Properties of the normalisation that documents, queries, terms and training redaction share."""
 
+import re
 import sys
 import unicodedata
+from pathlib import Path
 
 import pytest
 from hypothesis import assume, given
 from hypothesis import strategies as st
 
+import tenbridge
 from tenbridge.terms.folding import fold_text
 from tenbridge.terms.text import contains_phrases, find_identifiers, hash_term, locate_identifiers
 from tenbridge.training.identifiers import IdentifierFilter
@@ -111,3 +114,10 @@ def test_long_repetitive_text_is_searched(unit):
     text = f"a{unit * 200_000}; case 48213907"
     assert find_identifiers(text).spellings[-1] == "48213907"
     assert contains_phrases(text, [hash_term("case 4821 3907")])
+
+
+def test_no_pattern_has_a_possessive_quantifier_on_a_group():
+    """Python 3.11.0 to 3.11.4 match those wrongly."""
+    possessive_group = re.compile(r"(?<!\\)\)(?:[*+?]|\{[\d,]+\})\+")
+    paths = Path(tenbridge.__file__).parent.rglob("*.py")
+    assert [path for path in paths if possessive_group.search(path.read_text("utf-8"))] == []

@@ -77,8 +77,16 @@ static void emit_key(const Output *output, uint64_t hash, const Word *first, con
     append_bytes(output->keys, &key, sizeof key);
 }
 
+/* No document has a key for a longer run, unless it is one word there. */
+static const Word *find_indexed_stop(const Word *first, const Word *stop) {
+    const Word *word = first + 1;
+    for (size_t length = first->length; word < stop && word - first < MAX_GROUPS; word++)
+        if ((length += word->length) > MAX_LENGTH) break;
+    return word;
+}
+
 static void emit_identifier(const Output *output, const Word *first, const Word *stop) {
-    if (stop <= first || !is_identifier(join_words(first, stop))) return;
+    if (stop <= first || find_indexed_stop(first, stop) < stop || !is_identifier(join_words(first, stop))) return;
     uint64_t hashes[2];
     for (size_t count = hash_identifier(first, stop, hashes), i = 0; i < count; i++) emit_key(output, hashes[i], first, stop);
 }
@@ -91,6 +99,27 @@ static void emit_standalone_parts(const Output *output, const Word *first, const
             emit_identifier(output, start, word);
         if (joint == SPACE_JOINED) emit_standalone_parts(output, start, word, DOT_JOINED);
         start = word;
+    }
+}
+
+static const Word *find_line_stop(const Word *first, const Word *stop) {
+    for (const Word *word = first + 1; word < stop; word++)
+        for (const uint32_t *gap = word[-1].characters + word[-1].length; gap < word->characters; gap++)
+            if (is_any_of(*gap, "\t\n\r")) return word;
+    return stop;
+}
+
+/* Lines or table cells are a list, not one wrapped identifier, if each is longer than half a card number. */
+static void emit_listed_identifiers(const Output *output, const Word *first, const Word *stop) {
+    const Word *start, *line_stop;
+    if (find_line_stop(first, stop) == stop) return;
+    for (start = first; start < stop; start = line_stop) {
+        line_stop = find_line_stop(start, stop);
+        if (join_words(start, line_stop).digit_count <= MIN_STANDALONE_DIGITS) return;
+    }
+    for (start = first; start < stop; start = line_stop) {
+        line_stop = find_line_stop(start, stop);
+        emit_identifier(output, start, line_stop);
     }
 }
 
@@ -120,21 +149,14 @@ static void emit_identifiers_before_amount(const Output *output, const Word *fir
     if (start < stop && read_amount(start, &amount) && amount.is_spaced) emit_identifier(output, first, start);
 }
 
-static const Word *find_indexed_stop(const Word *first, const Word *stop) {
-    const Word *word = first + 1;
-    for (size_t length = first->length; word < stop && word - first < MAX_GROUPS; word++)
-        if ((length += word->length) > MAX_LENGTH) break;
-    return word;
-}
-
 static void emit_run(const Output *output, const Word *first, const Word *stop) {
     size_t initial_size = output->keys->size;
-    const Word *indexed_stop = find_indexed_stop(first, stop);
-    if (indexed_stop == stop) emit_identifier(output, first, stop);
+    emit_identifier(output, first, stop);
     emit_standalone_parts(output, first, stop, SPACE_JOINED);
+    emit_listed_identifiers(output, first, stop);
     for (const Word *word = first; stop - word >= CARD_GROUPS && is_card_number(word); word += CARD_GROUPS)
         emit_identifier(output, word, word + CARD_GROUPS);
-    /* No document has a key for a longer run, unless it is one word there. */
+    const Word *indexed_stop = find_indexed_stop(first, stop);
     if (indexed_stop < stop && output->keys->size == initial_size && is_identifier(join_words(first, indexed_stop))) {
         emit_identifier(output, first, indexed_stop);
         emit_key(output, join_words(first, stop).hash, first, indexed_stop);

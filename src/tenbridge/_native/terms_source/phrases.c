@@ -31,7 +31,7 @@ static ValueKind append_joined_value(Buffer *output, const Word *first, const Wo
     JoinedWords words = join_words(first, *stop);
     /* "1/11/2024" and "11/1/2024" have the same digits, so a date is joined only if it has all eight. */
     bool is_joined = is_identifier(words) && words.length <= MAX_LENGTH && *stop - first <= MAX_GROUPS &&
-                     (!date_stop || words.length == FULL_DATE_DIGITS);
+                     (!date_stop || (first[1].joint && words.length == FULL_DATE_DIGITS));
     Amount amount;
     if (read_amount(first, &amount) && amount.stop >= *stop + is_joined) {
         append_amount(output, &amount);
