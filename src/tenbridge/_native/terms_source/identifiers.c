@@ -27,7 +27,8 @@ static const Word *find_part_stop(const Word *first) {
     if (!first->is_group) return NULL;
     const Word *word = first;
     for (; !word->digit_count; word++) {
-        bool has_slashes = word[1].separator == '/' && word[1].digit_count && word[2].separator == '/' && word[2].digit_count;
+        bool has_slashes =
+            word[1].separator == '/' && word[1].digit_count && word[2].separator == '/' && word[2].digit_count;
         if (word - first == MAX_LETTER_GROUPS || !(word[1].joint == DASH_JOINED || has_slashes) ||
             !is_attached_group(word + 1))
             return NULL;
@@ -40,7 +41,8 @@ static const Word *find_part_stop(const Word *first) {
 
 static bool starts_other_value(const Word *word) {
     Amount amount;
-    return find_iban_stop(word) || find_date_stop(word) || find_ip_address_stop(word) || read_separate_amount(word, &amount);
+    return find_iban_stop(word) || find_date_stop(word) || find_ip_address_stop(word) ||
+           read_separate_amount(word, &amount);
 }
 
 const Word *find_run_stop(const Word *first) {
@@ -51,7 +53,8 @@ const Word *find_run_stop(const Word *first) {
                          !first[1].digit_count && first[2].joint;
     if (has_bank_code) stop = find_part_stop(first + 2);
     if (!stop) stop = find_part_stop(first);
-    while (stop && stop->joint == SPACE_JOINED && !starts_other_value(stop) && (next = find_part_stop(stop))) stop = next;
+    while (stop && stop->joint == SPACE_JOINED && !starts_other_value(stop) && (next = find_part_stop(stop)))
+        stop = next;
     return stop;
 }
 
@@ -63,7 +66,8 @@ size_t hash_identifier(const Word *first, const Word *stop, uint64_t hashes[2]) 
     }
     JoinedWords words = join_words(first, stop);
     hashes[0] = words.hash;
-    if (first->characters[0] != '0' || words.digit_count < words.length || words.length < MIN_DOMESTIC_PHONE_DIGITS) return 1;
+    if (first->characters[0] != '0' || words.digit_count < words.length ||
+        words.length < MIN_DOMESTIC_PHONE_DIGITS) return 1;
     hashes[1] = hash_subscriber_number(first, stop);
     return 2;
 }
@@ -88,7 +92,8 @@ static const Word *find_indexed_stop(const Word *first, const Word *stop) {
 static void emit_identifier(const Output *output, const Word *first, const Word *stop) {
     if (stop <= first || find_indexed_stop(first, stop) < stop || !is_identifier(join_words(first, stop))) return;
     uint64_t hashes[2];
-    for (size_t count = hash_identifier(first, stop, hashes), i = 0; i < count; i++) emit_key(output, hashes[i], first, stop);
+    for (size_t count = hash_identifier(first, stop, hashes), i = 0; i < count; i++)
+        emit_key(output, hashes[i], first, stop);
 }
 
 /* Splits [first, stop) at each `joint`, and emits the pieces that count alone. */
@@ -141,7 +146,8 @@ static void emit_identifiers_before_amount(const Output *output, const Word *fir
     Amount amount;
     const Word *start = stop - 1;
     while (start > first && start->continues_amount) start--;
-    bool is_amount = start < stop - 1 || stop->continues_amount || read_amount(start, &amount) || precedes_currency(start);
+    bool is_amount =
+        start < stop - 1 || stop->continues_amount || read_amount(start, &amount) || precedes_currency(start);
     if (!is_amount || start->joint != SPACE_JOINED) return;
     emit_identifier(output, first, start);
     while (start > first && start->joint == SPACE_JOINED && is_number(start, 3, 3)) start--;

@@ -147,7 +147,8 @@ bool has_iban_prefix(const Word *word) {
 const Word *find_iban_stop(const Word *first) {
     if (!has_iban_prefix(first)) return NULL;
     size_t length = 0;
-    for (const Word *word = first; word - first < MAX_GROUPS && word->is_group && (word == first || word->joint); word++) {
+    for (const Word *word = first; word - first < MAX_GROUPS && word->is_group && (word == first || word->joint);
+         word++) {
         length += word->length;
         if (length >= sizeof COUNTRIES_BY_IBAN_LENGTH / sizeof *COUNTRIES_BY_IBAN_LENGTH) break;
         if (is_listed(COUNTRIES_BY_IBAN_LENGTH[length], first->characters, 2)) return word + 1;
@@ -215,7 +216,8 @@ const Word *find_email_address_stop(const Word *first) {
 
 uint64_t hash_address(const Word *first, const Word *stop) {
     uint64_t hash = first->hash;
-    for (const Word *word = first + 1; word < stop; word++) hash = extend_hash(extend_hash(hash, word->separator), word->hash);
+    for (const Word *word = first + 1; word < stop; word++)
+        hash = extend_hash(extend_hash(hash, word->separator), word->hash);
     return hash;
 }
 
@@ -243,6 +245,7 @@ bool read_phone_number(const Word *first, const Word *stop, PhoneNumber *number)
 
 uint64_t hash_subscriber_number(const Word *first, const Word *stop) {
     uint64_t hash = hash_characters(extend_hash(HASH_SEED, '+'), first->characters + 1, first->length - 1);
-    for (const Word *word = first + 1; word < stop; word++) hash = hash_characters(hash, word->characters, word->length);
+    for (const Word *word = first + 1; word < stop; word++)
+        hash = hash_characters(hash, word->characters, word->length);
     return hash;
 }

@@ -213,7 +213,8 @@ static void write_slots(Writer *writer, const Builder *builder) {
 
 static void add_word_key(void *context, WordKey key) { add_key(context, (Key){WORD_KIND, key.hash}); }
 
-static void add_text(Builder *builder, Text *text, Span content, const FoldingTable *table, bool splits_at_zero_width_space) {
+static void add_text(Builder *builder, Text *text, Span content, const FoldingTable *table,
+                     bool splits_at_zero_width_space) {
     if (parse_text(text, content, table, splits_at_zero_width_space)) emit_text_keys(text, add_word_key, builder);
     else builder->occurrences.has_failed = true;
 }

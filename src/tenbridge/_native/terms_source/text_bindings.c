@@ -18,7 +18,8 @@ int convert_folding_table(PyObject *object, void *output) {
     FoldingTable *table = output;
     Py_ssize_t size, offset_bytes, replacement_bytes;
     if (!PyTuple_Check(object)) return PyErr_Format(PyExc_TypeError, "table is not a FoldingTable"), false;
-    if (!PyArg_ParseTuple(object, "y#y#y#", &table->classes, &size, &table->offsets, &offset_bytes, &table->replacements,
+    if (!PyArg_ParseTuple(object, "y#y#y#", &table->classes, &size, &table->offsets, &offset_bytes,
+                          &table->replacements,
                           &replacement_bytes))
         return false;
     if ((size_t)offset_bytes != (size + 1) * sizeof(uint32_t))
@@ -44,7 +45,8 @@ static PyObject *finish_call(TextCall *call) {
     if (call->thread) PyEval_RestoreThread(call->thread);
     Py_DECREF(call->content);
     Buffer output = call->output;
-    PyObject *result = output.has_failed ? PyErr_NoMemory() : PyBytes_FromStringAndSize((char *)output.data, output.size);
+    PyObject *result =
+        output.has_failed ? PyErr_NoMemory() : PyBytes_FromStringAndSize((char *)output.data, output.size);
     free(output.data);
     return result;
 }

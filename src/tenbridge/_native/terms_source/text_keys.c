@@ -43,7 +43,8 @@ static bool continues_run(const Word *first, const Word *word) {
 }
 
 static JoinedWords extend_run(JoinedWords run, const uint32_t *characters, size_t length, size_t digit_count) {
-    return (JoinedWords){hash_characters(run.hash, characters, length), run.length + length, run.digit_count + digit_count};
+    return (JoinedWords){hash_characters(run.hash, characters, length), run.length + length,
+                         run.digit_count + digit_count};
 }
 
 /* Emits each possible identifier of several words that starts with `run`, which is `first` or its end. */
@@ -70,7 +71,8 @@ static void emit_number_keys(const Output *output, const Word *word) {
     /* Letters may be attached to the first group: "No1234 5678". */
     size_t count = word->digit_count;
     if (count >= MIN_ATTACHED_GROUP_DIGITS && count < word->length && count_trailing_digits(word) == count)
-        emit_runs(output, word, extend_run((JoinedWords){.hash = HASH_SEED}, word->characters + word->length - count, count, count));
+        emit_runs(output, word,
+                  extend_run((JoinedWords){.hash = HASH_SEED}, word->characters + word->length - count, count, count));
     Amount amount;
     if (read_amount(word, &amount)) {
         emit_key(output, amount.integer_hash, word, amount.integer_stop);
