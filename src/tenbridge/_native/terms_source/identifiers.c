@@ -66,8 +66,8 @@ size_t hash_identifier(const Word *first, const Word *stop, uint64_t hashes[2]) 
     }
     JoinedWords words = join_words(first, stop);
     hashes[0] = words.hash;
-    if (first->characters[0] != '0' || words.digit_count < words.length ||
-        words.length < MIN_DOMESTIC_PHONE_DIGITS) return 1;
+    if (first->characters[0] != '0' || words.digit_count < words.length || words.length < MIN_DOMESTIC_PHONE_DIGITS)
+        return 1;
     hashes[1] = hash_subscriber_number(first, stop);
     return 2;
 }
@@ -158,6 +158,7 @@ static void emit_identifiers_before_amount(const Output *output, const Word *fir
 static void emit_run(const Output *output, const Word *first, const Word *stop) {
     size_t initial_size = output->keys->size;
     emit_identifier(output, first, stop);
+    if (find_iban_stop(first)) return;
     emit_standalone_parts(output, first, stop, SPACE_JOINED);
     emit_listed_identifiers(output, first, stop);
     for (const Word *word = first; stop - word >= CARD_GROUPS && is_card_number(word); word += CARD_GROUPS)

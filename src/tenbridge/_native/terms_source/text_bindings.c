@@ -19,8 +19,7 @@ int convert_folding_table(PyObject *object, void *output) {
     Py_ssize_t size, offset_bytes, replacement_bytes;
     if (!PyTuple_Check(object)) return PyErr_Format(PyExc_TypeError, "table is not a FoldingTable"), false;
     if (!PyArg_ParseTuple(object, "y#y#y#", &table->classes, &size, &table->offsets, &offset_bytes,
-                          &table->replacements,
-                          &replacement_bytes))
+                          &table->replacements, &replacement_bytes))
         return false;
     if ((size_t)offset_bytes != (size + 1) * sizeof(uint32_t))
         return PyErr_Format(PyExc_ValueError, "offsets has %zd bytes for %zd classes", offset_bytes, size), false;

@@ -98,8 +98,8 @@ static inline Word read_word(const FoldingTable *table, const uint32_t *start, i
         digit_count += next_class == DIGIT;
         is_ascii &= start[length] < 0x80;
     }
-    return (Word){start, hash, length, digit_count, .is_group = is_ascii &&
-                  (digit_count || length <= MAX_LETTER_GROUP)};
+    bool is_group = is_ascii && (digit_count || length <= MAX_LETTER_GROUP);
+    return (Word){start, hash, length, digit_count, .is_group = is_group};
 }
 
 static Joint classify_joint(const uint32_t *gap, size_t length) {
