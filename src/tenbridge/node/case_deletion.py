@@ -20,6 +20,9 @@ from tenbridge.terms.conditions import encode_case_ranges, get_case_id, select_r
 from tenbridge.terms.shard_terms import TermView
 from tenbridge.transport.network import Network
 
+# These entries share one fsync.
+MAX_ENTRIES_IN_FLIGHT = 8
+
 _decode_ids = msgspec.msgpack.Decoder(list[str]).decode
 
 
@@ -31,24 +34,33 @@ class CaseDeletionService:
         network.register(DELETE_CASES, self._delete_cases)
 
     async def _delete_cases(self, caller: Identity, request: DeleteCasesRequest) -> int:
-        """Each slice is committed before the next is read, so a retry continues where a timeout ended."""
         replica = self._shards.get_replica(request.shard)
         replica.require_leadership()
         await replica.log.confirm_read()
         document_count = 0
         # A late duplicate must not delete what was written after the first request was acknowledged.
         if not replica.state.is_key_applied(request.key):
-            candidates, case_ids = await _find_candidates(replica, request), set(request.case_ids)
-            for start in range(0, len(candidates), MAX_ENTRY_ITEMS):
-                part = candidates[start : start + MAX_ENTRY_ITEMS]
-                rows = part[replica.rows.get_live_mask(part)].tolist()
-                rows = await asyncio.to_thread(_verify_rows, replica.open_reader(), rows, case_ids)
-                document_count += len(rows)
-                if rows and not request.dry_run:
-                    await replica.commit_command(DeleteRowsCommand(secrets.token_bytes(16), rows))
+            document_count = await _delete_candidates(replica, request, await _find_candidates(replica, request))
         if not request.dry_run:
             await replica.commit_command(DeleteRowsCommand(request.key, []), barrier=True)
         return document_count
+
+
+async def _delete_candidates(replica: ShardReplica, request: DeleteCasesRequest, candidates: NDArray[np.int64]) -> int:
+    """Slices are committed as they are verified, so a retry continues where a timeout ended."""
+    case_ids, document_count = set(request.case_ids), 0
+    commands: list[DeleteRowsCommand] = []
+    for start in range(0, len(candidates), MAX_ENTRY_ITEMS):
+        part = candidates[start : start + MAX_ENTRY_ITEMS]
+        rows = part[replica.rows.get_live_mask(part)].tolist()
+        rows = await asyncio.to_thread(_verify_rows, replica.open_reader(), rows, case_ids)
+        document_count += len(rows)
+        if rows and not request.dry_run:
+            commands.append(DeleteRowsCommand(secrets.token_bytes(16), rows))
+        if len(commands) == MAX_ENTRIES_IN_FLIGHT or start + MAX_ENTRY_ITEMS >= len(candidates):
+            await asyncio.gather(*map(replica.commit_command, commands))
+            commands = []
+    return document_count
 
 
 async def _find_candidates(replica: ShardReplica, request: DeleteCasesRequest) -> NDArray[np.int64]:
