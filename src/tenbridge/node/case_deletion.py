@@ -40,13 +40,17 @@ class CaseDeletionService:
         document_count = 0
         # A late duplicate must not delete what was written after the first request was acknowledged.
         if not replica.state.is_key_applied(request.key):
-            document_count = await _delete_candidates(replica, request, await _find_candidates(replica, request))
+            document_count = await _delete_candidates(
+                replica, request, await _find_candidates(replica, request)
+            )
         if not request.dry_run:
             await replica.commit_command(DeleteRowsCommand(request.key, []), barrier=True)
         return document_count
 
 
-async def _delete_candidates(replica: ShardReplica, request: DeleteCasesRequest, candidates: NDArray[np.int64]) -> int:
+async def _delete_candidates(
+    replica: ShardReplica, request: DeleteCasesRequest, candidates: NDArray[np.int64]
+) -> int:
     """Slices are committed as they are verified, so a retry continues where a timeout ended."""
     case_ids, document_count = set(request.case_ids), 0
     commands: list[DeleteRowsCommand] = []
