@@ -225,7 +225,7 @@ async def test_new_site_joins_once_it_is_ready_and_a_removed_site_leaves(world):
     await asyncio.sleep(20)
     assert new_site.name not in state.record.members
     await asyncio.sleep(20)
-    assert (len(state.record.members), state.record.required, state.record.retirement_quorum) == (4, 4, 2)
+    assert (len(state.record.members), state.record.required, state.record.retirement_quorum) == (4, 4, 3)
     world.sites["site-0"].is_reachable = False
     world.configured_sites.remove("site-0")
     await world.restart_coordinator()

@@ -1,10 +1,11 @@
 from itertools import combinations
 
+import msgspec
 import pytest
 
 from tenbridge.config import Settings
 from tenbridge.protocol.status import BuildProgress
-from tenbridge.protocol.versions import Manifest, ModelReference
+from tenbridge.protocol.versions import Manifest, ModelReference, RolloutRecord
 from tenbridge.rollout.progress import estimate_remaining_time, list_blockers, select_poll_interval
 from tenbridge.rollout.quorums import change_membership, compute_activation_quorum, compute_required
 from tenbridge.rollout.recovery import recover_checkpoint, select_recovered_manifests
@@ -77,7 +78,7 @@ def test_activation_quorum_adds_a_spare_only_if_a_site_is_still_left_out(site_co
 
 @pytest.mark.parametrize("min_coverage", [0.5, 0.7, 0.9, 1])
 @pytest.mark.parametrize("site_count", [3, 4, 5])
-def test_retirement_quorum_intersects_every_earlier_coverage_quorum(site_count, min_coverage):
+def test_retirement_quorum_intersects_every_earlier_confirmation_quorum(site_count, min_coverage):
     first = create_state(site_count, min_coverage).record
     added = change_membership(first, [*first.members, "new-0"], min_coverage)
     histories = [
@@ -87,7 +88,46 @@ def test_retirement_quorum_intersects_every_earlier_coverage_quorum(site_count, 
     ]
     for records in histories:
         for retired in combinations(records[-1].members, records[-1].retirement_quorum):
-            assert all(len(set(record.members) - set(retired)) < record.required for record in records)
+            assert all(
+                len(set(record.members) - set(retired)) < record.confirmation_count for record in records
+            )
+
+
+@pytest.mark.parametrize(
+    ("site_count", "min_coverage", "expected"),
+    [(40, 0.9, (21, 20)), (3, 0.9, (2, 2)), (2, 0.9, (2, 1)), (1, 0.9, (1, 1)), (10, 0.3, (3, 8))],
+)
+def test_a_majority_confirms_a_version(site_count, min_coverage, expected):
+    record = create_state(site_count, min_coverage).record
+    assert (record.confirmation_count, record.retirement_quorum) == expected
+
+
+@pytest.mark.parametrize(("newest_version", "expected_count"), [(1, 3), (2, 5)])
+def test_stored_record_keeps_its_count_while_a_newer_version_may_be_released(newest_version, expected_count):
+    earlier = create_state(5, 0.9)
+    fields = msgspec.to_builtins(earlier.record)
+    del fields["majority_confirms"]
+    stored = msgspec.convert(fields, RolloutRecord)
+    assert (stored.confirmation_count, stored.retirement_quorum) == (5, 3)
+    manifests = {version: create_manifest(version) for version in range(1, newest_version + 1)}
+    checkpoint = recover_checkpoint(None, stored, manifests, earlier.sites, 0.9, 0)
+    state = RolloutState(2, earlier.sites, earlier.settings, manifests, checkpoint)
+    advance_state(state, 0)
+    assert state.record.confirmation_count == expected_count
+    assert submit_reports(state, state.sites, 1) == (newest_version, None)
+    assert state.record.confirmation_count == 3
+
+
+def test_activation_is_announced_once_the_retirement_quorum_is_fenced():
+    state = create_state(5, 0.9)
+    publish_version(state, 2)
+    assert state.may_announce_record
+    submit_reports(state, state.sites, 1)
+    state.observe_fence("site-4", 1)
+    for site in state.sites[:3]:
+        assert not state.may_announce_record
+        state.observe_fence(site, 2)
+    assert state.may_announce_record
 
 
 def test_activation_waits_for_all_sites_until_the_timeout():

@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-from types import SimpleNamespace
 
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -10,10 +9,11 @@ from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 from tenbridge.clock import read_clock
 from tenbridge.config import Consortium, NodeEntry, SiteEntry
-from tenbridge.protocol.method import Identity
+from tenbridge.protocol.method import Empty, Identity
 from tenbridge.protocol.search import PING_SEARCH
-from tenbridge.protocol.versions import ModelReference, RolloutRecord
+from tenbridge.protocol.versions import AWAIT_RETIREMENT, ModelReference, RolloutRecord
 from tenbridge.transport.flushing import Flusher
+from tenbridge.transport.site_client import SiteClient
 
 KEY = Ed25519PrivateKey.generate()
 PUBLIC_KEY = KEY.public_key().public_bytes(Encoding.PEM, PublicFormat.SubjectPublicKeyInfo).decode()
@@ -27,6 +27,7 @@ def create_record(version, site_count=4, required=3):
         members=tuple(f"site-{index:02}" for index in range(site_count)),
         required=required,
         retirement_complete=version == 1,
+        majority_confirms=True,
     )
 
 
@@ -47,16 +48,27 @@ class FakePeer:
         self.is_connected, self.last_receive_time, self.round_trip_s = True, 0.0, 0.0
         self.requests, self.notifications, self.open_calls = [], [], {}
         self.latency_s = 0.0
+        self.has_retired = lambda: False
+        self._retirement_call_ids = []
         self._call_ids = itertools.count()
 
     def start_call(self, method, body, timeout_s, callback):
         call_id = next(self._call_ids)
-        if method is not PING_SEARCH:
+        if method is AWAIT_RETIREMENT:
+            self.open_calls[call_id] = callback
+            self._retirement_call_ids.append(call_id)
+            if self.has_retired():
+                asyncio.get_running_loop().call_soon(self.report_retirement)
+        elif method is not PING_SEARCH:
             self.requests.append(method.decode_request(body))
             self.open_calls[call_id] = callback
             if (result := self.handler(self.requests[-1])) is not None:
                 asyncio.get_running_loop().call_later(self.latency_s, self._deliver_result, call_id, result)
         return call_id
+
+    def report_retirement(self):
+        for call_id in self._retirement_call_ids:
+            self._deliver_result(call_id, Empty())
 
     def cancel_call(self, call_id):
         self.open_calls.pop(call_id, None)
@@ -99,7 +111,7 @@ class FakeNetwork:
         self.consortium = Consortium(ca_certificate="", signing_public_key="", coordinators=(), sites=entries)
 
     def get_site(self, name):
-        return SimpleNamespace(peers=self.sites[name])
+        return SiteClient(self.consortium.get_site(name), self.sites[name])
 
     def get_peer(self, name):
         return next(peer for peers in self.sites.values() for peer in peers if peer.name == name)

@@ -31,6 +31,7 @@ from tenbridge.rollout.signing import Verifier, sign_message
 from tenbridge.service import TaskSet
 from tests.index.support import create_vectors
 from tests.search.support import KEY, PUBLIC_KEY, FakeNetwork, create_record
+from tests.support.async_waiting import wait_until
 
 LONG_TIMEOUT_MS = 60_000
 
@@ -58,6 +59,8 @@ class Gateway:
             site_count,
             lambda site: lambda request: self.answer(site, request),
         )
+        for site, peers in self.network.sites.items():
+            peers[0].has_retired = lambda site=site: self.site_versions[site] > 1
         self.versions = VersionTracker(Verifier(PUBLIC_KEY))
         self.versions.adopt_record(sign_message(KEY, record))
         self.versions.set_encoders({f"digest-{version}": FakeEncoder(version) for version in (1, 2)})
@@ -175,8 +178,12 @@ def test_superseded_query_is_encoded_again_and_held_until_the_retirement_quorum(
         search = asyncio.create_task(gateway.search())
         await asyncio.sleep(0.05)
         assert not search.done()
+        request_count = len(gateway.list_requests("site-01"))
         gateway.site_versions["site-01"] = 2
+        gateway.network.sites["site-01"][2].report_retirement()
         assert (await search).model_version == 2
+        assert len(gateway.list_requests("site-01")) == request_count
+        await wait_until(lambda: not any(peer.open_calls for peer in gateway.network.sites["site-03"]))
         assert await gateway.confirm_version(30) == 2
 
     run_scenario(scenario)

@@ -82,7 +82,7 @@ NODE_METHODS = {
     """,
     "own_gateway": """
         put_documents delete_documents delete_cases add_pairs get_document search_site ping_search
-        find_chunk_ids read_documents search_site_bulk
+        find_chunk_ids read_documents search_site_bulk await_retirement
         get_search_counters get_site_status gateway_heartbeat adopt_record read_model
         describe_policy commit_admin_action read_tokens verify_site_id read_audit
         review_access_request decide_access_request list_access_requests
@@ -90,11 +90,11 @@ NODE_METHODS = {
     """,
     "foreign_node": "",
     "foreign_gateway": """
-        search_site search_site_bulk ping_search
+        search_site search_site_bulk ping_search await_retirement
         submit_access_request read_own_access_request list_own_access_requests
     """,
     "coordinator": """
-        get_site_progress run_round_step read_masked_update end_round
+        get_site_progress run_round_step read_masked_update end_round fence_versions
         reserve_number store_model read_witness adopt_record read_model
     """,
 }

@@ -95,7 +95,10 @@ class Process:
         async def call_any(method, request, timeout_s):
             return await self.call_site(self.world.sites[name], method, request, timeout_s)
 
-        return SimpleNamespace(peers=[], call_any=call_any, call_leader=lambda _, *rest: call_any(*rest))
+        async def call_shard(shard, *arguments):
+            return await call_any(*arguments)
+
+        return SimpleNamespace(peers=[], call_any=call_any, call_leader=call_shard, call_replicas=call_shard)
 
     async def simulate_transmission(self):
         await asyncio.sleep(self.world.random.uniform(0.001, 0.03))

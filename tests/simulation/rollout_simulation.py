@@ -7,12 +7,20 @@ import contextlib
 import random
 from collections import Counter
 from dataclasses import dataclass, field, replace
+from unittest.mock import patch
 
 import msgspec
 
 from tenbridge.config import Settings
 from tenbridge.errors import ConflictError
-from tenbridge.protocol.versions import Manifest, ModelReference, Reservation, Signed, StoreModelRequest
+from tenbridge.protocol.versions import (
+    Manifest,
+    ModelReference,
+    Reservation,
+    RolloutRecord,
+    Signed,
+    StoreModelRequest,
+)
 from tenbridge.rollout.quorums import is_witness_quorum
 from tenbridge.rollout.recovery import recover_checkpoint, select_newest_record, select_recovered_manifests
 from tenbridge.rollout.signing import decode_signed
@@ -37,6 +45,23 @@ class RegistryContent:
 
 def wrap_message(message):
     return Signed(msgspec.msgpack.encode(message), b"")
+
+
+@contextlib.contextmanager
+def use_coverage_quorums():
+    """Apply the rules of the records that lack `majority_confirms`, to produce such records."""
+    plan_checkpoint = RolloutState.plan_checkpoint
+
+    def plan_earlier_checkpoint(state, now):
+        with patch.object(state, "_newest_inherited_version", float("inf")):
+            return plan_checkpoint(state, now)
+
+    overlap = property(lambda record: record.required - record.retirement_margin)
+    with (
+        patch.object(RolloutState, "plan_checkpoint", plan_earlier_checkpoint),
+        patch.object(RolloutRecord, "confirmation_overlap", overlap),
+    ):
+        yield
 
 
 class SimulatedLeader:
@@ -255,6 +280,27 @@ class World:
             return
         self.counts[fault] += 1
 
+    def run_until_upgrade(self):
+        """Leave stored records in any phase of a rollout. The upgrade restarts all coordinators."""
+        rng = self.random
+        with use_coverage_quorums():
+            for _ in range(rng.randrange(FAULT_TICKS // 2)):
+                self.run_tick()
+                state = self.leader and self.leader.state
+                checkpoint = state and state.plan_checkpoint(self.now)
+                if checkpoint and checkpoint.record.active != state.record.active and rng.random() < 0.3:
+                    # The activation reaches one site, which is then cut off.
+                    with contextlib.suppress(TermEndedError):
+                        self.leader.commit(checkpoint=checkpoint)
+                        site = self.sites[rng.choice(self.configured_sites)]
+                        site.adopt_record(wrap_message(checkpoint.record), self.now)
+                        site.is_reachable = False
+                    break
+        self.leader, self.paused_leaders = None, []
+        if self.loses_registry and rng.random() < 0.5:
+            self.registry = rng.choice(self.backups)
+        self.counts["upgrade"] += 1
+
     def step_leader(self, leader):
         try:
             leader.commit()
@@ -301,13 +347,16 @@ def simulate_rollouts(seed):
     """Return counts of what happened, or raise an AssertionError that names the seed."""
     world = World(seed)
     try:
+        if seed % 2:
+            world.run_until_upgrade()
+        deadline = world.now + FAULT_TICKS + HEALING_TICKS
         for _ in range(FAULT_TICKS):
             world.run_tick()
         world.has_faults = False
         for site in world.sites.values():
             site.is_reachable = True
         while not world.has_converged():
-            assert world.now < FAULT_TICKS + HEALING_TICKS, "no progress after healing"
+            assert world.now < deadline, "no progress after healing"
             world.run_tick()
     except Exception as error:
         raise AssertionError(f"seed={seed}: {error!r}") from error

@@ -82,10 +82,13 @@ class PromiseChecker:
         self.check_version_monotonicity()
 
     def check_version_monotonicity(self):
-        """P5: once a version is released, no older one can reach its minimum coverage."""
+        """P5: once a version is released, no older one can be confirmed.
+
+        A search filtered to one site needs nothing else, so it is the first to break the promise.
+        """
         older_records = {each for each in self._records if each.active.version < self.released_version}
         for record in older_records:
-            if self._count_serving_sites(record, record.active.version) >= record.required:
+            if self._count_serving_sites(record, record.active.version) >= record.confirmation_count:
                 self.violations.append(
                     f"P5: version={record.active.version} can be served after {self.released_version}"
                 )

@@ -3,8 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from tenbridge.protocol.versions import ReservationReply
+from tenbridge.protocol.versions import ReservationReply, RolloutRecord
 from tenbridge.rollout.quorums import change_membership
+from tenbridge.rollout.recovery import recover_checkpoint
 from tenbridge.rollout.state import RolloutState
 from tenbridge.rollout.witness import WitnessState
 from tests.simulation.rollout_coordinator_simulation import simulate_coordinators
@@ -20,7 +21,7 @@ def run_all_seeds(simulate, seeds):
 
 def test_rollout_logic_keeps_its_promises():
     counts = run_all_seeds(simulate_rollouts, ROLLOUT_SEEDS)
-    assert {"retired", "skipped", "rejected", "restore", "members"} <= set().union(*counts)
+    assert {"retired", "skipped", "rejected", "restore", "members", "upgrade"} <= set().union(*counts)
 
 
 def test_coordinator_keeps_its_promises():
@@ -47,6 +48,32 @@ def test_dropping_the_retirement_margin_is_caught(monkeypatch):
     )
     with pytest.raises(AssertionError, match="P5"):
         run_all_seeds(simulate_rollouts, range(10_000))
+
+
+def test_retirement_quorum_that_blocks_only_unfiltered_searches_is_caught(monkeypatch):
+    quorum = property(lambda record: len(record.members) - record.required + 1 + record.retirement_margin)
+    monkeypatch.setattr(RolloutRecord, "retirement_quorum", quorum)
+    with pytest.raises(AssertionError, match="P5"):
+        run_all_seeds(simulate_rollouts, ROLLOUT_SEEDS)
+
+
+def test_confirming_a_stored_record_by_a_majority_is_caught(monkeypatch):
+    count = property(lambda record: min(record.required, len(record.members) // 2 + 1))
+    monkeypatch.setattr(RolloutRecord, "confirmation_count", count)
+    with pytest.raises(AssertionError, match="P5"):
+        run_all_seeds(simulate_rollouts, ROLLOUT_SEEDS)
+
+
+def test_setting_majority_confirms_at_every_takeover_is_caught(monkeypatch):
+    def recover_with_majority(*arguments):
+        checkpoint = recover_checkpoint(*arguments)
+        is_upgraded = RolloutState.plan_checkpoint is plan_checkpoint
+        return replace(checkpoint, record=replace(checkpoint.record, majority_confirms=is_upgraded))
+
+    plan_checkpoint = RolloutState.plan_checkpoint
+    monkeypatch.setattr("tests.simulation.rollout_simulation.recover_checkpoint", recover_with_majority)
+    with pytest.raises(AssertionError, match="P5"):
+        run_all_seeds(simulate_rollouts, ROLLOUT_SEEDS)
 
 
 def test_trusting_a_repaired_registry_for_the_active_version_is_caught(monkeypatch):

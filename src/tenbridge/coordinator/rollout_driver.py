@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from functools import partial
+from functools import lru_cache, partial
 
 from tenbridge.coordinator.context import CoordinatorContext
 from tenbridge.coordinator.history import History
@@ -11,7 +11,7 @@ from tenbridge.coordinator.witnesses import Witnesses
 from tenbridge.errors import TenbridgeError
 from tenbridge.protocol.method import Empty
 from tenbridge.protocol.status import GET_SITE_PROGRESS
-from tenbridge.protocol.versions import ADOPT_RECORD, READ_WITNESS, RolloutRecord
+from tenbridge.protocol.versions import ADOPT_RECORD, FENCE_VERSIONS, READ_WITNESS, RolloutRecord
 from tenbridge.rollout.progress import FAST_POLL_INTERVAL_S, SLOW_POLL_INTERVAL_S, select_poll_interval
 from tenbridge.rollout.signing import sign_message
 from tenbridge.rollout.state import RolloutState, SiteReport
@@ -34,6 +34,7 @@ class RolloutDriver:
         self._context = context
         self._history = history
         self._witnesses = witnesses
+        self._sign_record = lru_cache(maxsize=1)(partial(sign_message, context.signing_key))
         self._step_lock = asyncio.Lock()
         self._step_event = asyncio.Event()
         self._poll_events = {site: asyncio.Event() for site in context.sites}
@@ -59,8 +60,7 @@ class RolloutDriver:
                 self.state.apply_checkpoint(checkpoint)
                 self._witnesses.members = checkpoint.record.members
                 _log_record(checkpoint.record)
-                for event in self._offer_events.values():
-                    event.set()
+                self._request_offers()
             raise self._history.lease.revoke("a site holds the record of a later leader")
 
     def request_step(self) -> None:
@@ -138,15 +138,24 @@ class RolloutDriver:
         self._step_event.set()
         return report
 
+    def _request_offers(self) -> None:
+        for event in self._offer_events.values():
+            event.set()
+
     async def _offer_record(self, site: str) -> None:
-        record = self.state.record
-        report = self.state.reports.get(site)
-        if report is None or record.supersedes(report.record):
-            signed = sign_message(self._context.signing_key, record)
-            await self._context.network.get_site(site).call_leader(
-                0, ADOPT_RECORD, signed, ADOPTION_TIMEOUT_S
-            )
-            self._poll_events[site].set()
+        state, client = self.state, self._context.network.get_site(site)
+        record, report = state.record, state.reports.get(site)
+        if state.may_announce_record:
+            if report is None or record.supersedes(report.record):
+                await client.call_replicas(0, ADOPT_RECORD, self._sign_record(record), ADOPTION_TIMEOUT_S)
+                self._poll_events[site].set()
+        elif not state.is_fenced(site):
+            await client.call_replicas(0, FENCE_VERSIONS, record.active.version, ADOPTION_TIMEOUT_S)
+            is_announced = state.may_announce_record
+            state.observe_fence(site, record.active.version)
+            self._offer_events[site].set()
+            if state.may_announce_record and not is_announced:
+                self._request_offers()
 
     async def _repair_witness(self, site: str) -> None:
         """Send `site` the numbers and committed versions that it lacks, newest first."""

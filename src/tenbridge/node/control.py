@@ -3,7 +3,6 @@
 import asyncio
 
 from tenbridge.errors import TenbridgeError, UnavailableError
-from tenbridge.machine_load import machine_load
 from tenbridge.node.data_loss import DataLossGuard
 from tenbridge.node.models import NodeModels
 from tenbridge.node.shards import LocalShards, ShardReplica
@@ -18,6 +17,8 @@ from tenbridge.protocol.site import (
 )
 from tenbridge.protocol.versions import (
     ADOPT_RECORD,
+    AWAIT_RETIREMENT,
+    FENCE_VERSIONS,
     READ_WITNESS,
     RESERVE_NUMBER,
     STORE_MODEL,
@@ -28,7 +29,6 @@ from tenbridge.protocol.versions import (
     StoreModelRequest,
     WitnessReport,
 )
-from tenbridge.rollout.adoption import compute_adoption_delay
 from tenbridge.rollout.signing import Verifier, decode_signed
 from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
 from tenbridge.storage.commands import AdoptRecordCommand, FenceCommand, ReserveCommand, StoreManifestCommand
@@ -56,6 +56,9 @@ class SiteControl:
         self._loss_guard = loss_guard
         self._offered_record: Signed | None = None
         self._offer_event = asyncio.Event()
+        self._change_event = shards.create_change_event()
+        self._fence_lock = asyncio.Lock()
+        self._acknowledged_fence_version = 0
         self._witness_peers = [network.get_peer(node.name) for node in site.entry.get_replica_nodes(0)]
         self._other_peers = [peer for peer in site.peers if peer not in self._witness_peers]
 
@@ -67,6 +70,8 @@ class SiteControl:
             READ_WITNESS, lambda _, request: site.call_any(READ_LOCAL_WITNESS, request, FORWARD_TIMEOUT_S, 0)
         )
         network.register(ADOPT_RECORD, lambda _, signed: self._adopt_record(signed))
+        network.register(FENCE_VERSIONS, lambda _, version: self._fence_versions(version))
+        network.register(AWAIT_RETIREMENT, self._await_retirement)
         network.register(STORE_MODEL, self._store_model)
         network.register(COMMIT_RESERVATION, self._commit_reservation)
         network.register(COMMIT_MANIFEST, self._commit_manifest)
@@ -104,10 +109,8 @@ class SiteControl:
 
     async def _adopt_record(self, signed: Signed) -> Empty:
         record = self._verifier.open_record(signed)
-        if record.supersedes(self._shards.record) and machine_load.is_busy():
-            await asyncio.sleep(compute_adoption_delay(self._site.entry.name, self._shards.record, record))
         if record.supersedes(self._shards.record):
-            await self._site.call_leader(0, COMMIT_RECORD, signed, FORWARD_TIMEOUT_S)
+            await self._site.call_replicas(0, COMMIT_RECORD, signed, FORWARD_TIMEOUT_S)
             self._shards.learn_record(signed, record)
         return Empty()
 
@@ -122,8 +125,23 @@ class SiteControl:
         await self._loss_guard.detect_shard_loss(replica)
         if record.supersedes(replica.record):
             if replica.record is None or record.active.version > replica.record.active.version:
-                await replica.commit_command(FenceCommand(record.active.version), barrier=True)
+                await self._fence_versions(record.active.version)
             await replica.commit_command(AdoptRecordCommand(signed))
+        return Empty()
+
+    async def _fence_versions(self, version: int) -> Empty:
+        async with self._fence_lock:
+            if version > self._acknowledged_fence_version:
+                await self._shards.get_replica(0).commit_command(FenceCommand(version), barrier=True)
+                self._acknowledged_fence_version = version
+        return Empty()
+
+    async def _await_retirement(self, caller: Identity, signed: Signed) -> Empty:
+        self.offer_record(signed)
+        version = self._verifier.open_record(signed).active.version
+        while self._shards.record is None or self._shards.record.active.version < version:
+            self._change_event.clear()
+            await self._change_event.wait()
         return Empty()
 
     async def _spread_record(self) -> None:

@@ -34,8 +34,10 @@ class Manifest(Struct, frozen=True, kw_only=True, tag=True):
 class RolloutRecord(Struct, frozen=True, kw_only=True, tag=True):
     """Decides both index slots at every site.
 
-    `retirement_complete` states that `retirement_quorum` sites have retired every version below `active`.
-    `retirement_margin` enlarges that quorum while gateways may still use an earlier membership.
+    `retirement_complete` states that too few sites serve any version below `active` to confirm it.
+    `retirement_margin` enlarges `retirement_quorum` while gateways may still use an earlier membership.
+    `majority_confirms` is false in stored records that predate it. Their retirements could end at
+    `len(members) - required + 1` sites, so a majority does not prove that their version is current.
     """
 
     sequence: int
@@ -45,6 +47,7 @@ class RolloutRecord(Struct, frozen=True, kw_only=True, tag=True):
     required: int
     retirement_complete: bool
     retirement_margin: int = 0
+    majority_confirms: bool = False
 
     @property
     def models(self) -> tuple[ModelReference, ...]:
@@ -53,11 +56,20 @@ class RolloutRecord(Struct, frozen=True, kw_only=True, tag=True):
     @property
     def confirmation_count(self) -> int:
         """The number of sites that must confirm the version of every search (P5)."""
-        return self.required
+        return min(self.required, self._majority_count) if self.majority_confirms else self.required
+
+    @property
+    def confirmation_overlap(self) -> int:
+        """The fewest of `members` among the sites that confirm a search, under this or an earlier record."""
+        return min(self.required - self.retirement_margin, self._majority_count)
 
     @property
     def retirement_quorum(self) -> int:
-        return len(self.members) - self.confirmation_count + 1 + self.retirement_margin
+        return len(self.members) - self.confirmation_overlap + 1
+
+    @property
+    def _majority_count(self) -> int:
+        return len(self.members) // 2 + 1
 
     def supersedes(self, other: "RolloutRecord | None") -> bool:
         """The active version is compared first, so no record can move it backward."""
@@ -110,6 +122,10 @@ RESERVE_NUMBER = Method("reserve_number", Reservation, ReservationReply, _CONTRO
 STORE_MODEL = Method("store_model", StoreModelRequest, Empty, _CONTROL)
 READ_WITNESS = Method("read_witness", Empty, WitnessReport, _CONTROL)
 ADOPT_RECORD = Method("adopt_record", Signed, Empty, _CONTROL | Caller.OWN_GATEWAY)
+# The leader of shard 0 replies once no replica serves a version below the given one under a lease.
+FENCE_VERSIONS = Method("fence_versions", int, Empty, Caller.COORDINATOR)
+# Offers a record. The reply follows once the site has retired every version below its active one.
+AWAIT_RETIREMENT = Method("await_retirement", Signed, Empty, Caller.OWN_GATEWAY | Caller.FOREIGN_GATEWAY)
 
 READ_MODEL = Method("read_model", ReadModelRequest, ModelChunk, _CONTROL | Caller.OWN_GATEWAY, bulk=True)
 READ_COORDINATOR_MODEL = Method(

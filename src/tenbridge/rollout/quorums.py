@@ -32,11 +32,11 @@ def is_witness_quorum(voters: Collection[str], sites: Sequence[str], members: Se
 def change_membership(record: RolloutRecord, members: Sequence[str], min_coverage: float) -> RolloutRecord:
     """Return `record` with other `members`, and a retirement quorum that also blocks the former ones.
 
-    A gateway that has not seen the change still counts coverage by an earlier record. Each such coverage
+    A gateway that has not seen the change still counts confirmations by an earlier record. Each such
     quorum contains at least `overlap` of the new members, so the next retirement must leave fewer than
     `overlap` sites serving the old version.
     """
     required = compute_required(len(members), min_coverage)
     removed_count = len(set(record.members) - set(members))
-    overlap = max(1, min(required, record.required - record.retirement_margin - removed_count))
+    overlap = max(1, min(required, record.confirmation_overlap - removed_count))
     return replace(record, members=tuple(members), required=required, retirement_margin=required - overlap)

@@ -3,7 +3,7 @@
 The driver commits a planned checkpoint to the registry before it applies it or shows its record to anyone.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -73,6 +73,7 @@ class RolloutState:
         self.manifests = manifests
         self.checkpoint = checkpoint
         self.reports: dict[str, SiteReport] = {}
+        self._fenced_versions: dict[str, int] = {}
         self._required = compute_required(len(sites), settings.min_coverage)
         self._newest_inherited_version = select_newest_model(manifests).model.version
 
@@ -90,6 +91,21 @@ class RolloutState:
         return any(
             report.record and get_epoch(report.record) > self.epoch for report in self.reports.values()
         )
+
+    @property
+    def may_announce_record(self) -> bool:
+        """Searches are held from the first retirement until the quorum's, so that quorum is fenced first."""
+        return (
+            self.record.retirement_complete
+            or any(map(self.has_retired, self.record.members))
+            or self._has_retirement_quorum(self.is_fenced)
+        )
+
+    def observe_fence(self, site: str, version: int) -> None:
+        self._fenced_versions[site] = version
+
+    def is_fenced(self, site: str) -> bool:
+        return self._fenced_versions.get(site, 0) >= self.record.active.version
 
     def observe_report(self, site: str, report: SiteReport) -> None:
         self.reports[site] = report
@@ -111,7 +127,7 @@ class RolloutState:
     def confirms_active_version(self, site_versions: Mapping[str, int], record: RolloutRecord) -> bool:
         """Whether too many sites still had `record.active` or less for any newer retirement quorum."""
         versions = [site_versions[site] for site in record.members if site in site_versions]
-        return sum(version <= record.active.version for version in versions) >= record.required
+        return sum(version <= record.active.version for version in versions) >= record.confirmation_count
 
     def get_model_states(self, active_version: int | None) -> dict[int, ModelState]:
         """Only `active_version`, the confirmed one, is reported as active."""
@@ -143,7 +159,8 @@ class RolloutState:
         if (newer_record := self._find_newer_record()) is not None:
             record = newer_record
         elif not record.retirement_complete:
-            record = self._complete_retirement()
+            if self._has_retirement_quorum(self.has_retired):
+                record = replace(record, retirement_complete=True, retirement_margin=0)
         elif (members := self._select_members(now)) is not None:
             record = change_membership(record, members, self.settings.min_coverage)
         elif (
@@ -157,6 +174,9 @@ class RolloutState:
         if record.building is None or self._is_build_cancelled(record):
             newest = select_newest_model(self.manifests).model
             record = replace(record, building=newest if newest.version > record.active.version else None)
+        # A newer inherited version may have been released by a retirement that a majority does not intersect.
+        if record.active.version >= self._newest_inherited_version:
+            record = replace(record, majority_confirms=True)
         if record == previous.record and get_epoch(record) == self.epoch:
             return None
         sequence = max(previous.record.sequence, self.epoch << EPOCH_SHIFT) + 1
@@ -176,14 +196,11 @@ class RolloutState:
         ]
         return max(records, key=lambda record: (record.active.version, record.sequence), default=None)
 
-    def _complete_retirement(self) -> RolloutRecord:
-        record = self.record
+    def _has_retirement_quorum(self, condition: Callable[[str], bool]) -> bool:
         # A site that was removed from the consortium file can no longer be asked.
-        remaining_members = [site for site in record.members if site in self.sites]
-        quorum = min(record.retirement_quorum, len(remaining_members))
-        if sum(map(self.has_retired, remaining_members)) < quorum:
-            return record
-        return replace(record, retirement_complete=True, retirement_margin=0)
+        remaining_members = [site for site in self.record.members if site in self.sites]
+        quorum = min(self.record.retirement_quorum, len(remaining_members))
+        return sum(map(condition, remaining_members)) >= quorum
 
     def _select_members(self, now: float) -> list[str] | None:
         """Return the next membership, which differs by at most one site, or None if it stays."""

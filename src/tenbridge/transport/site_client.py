@@ -59,9 +59,21 @@ class SiteClient:
         """Return the reply of the shard's leader, waiting through an election."""
         return await _call_with_failover(self._leader_order[shard], method, request, timeout_s)
 
+    async def call_replicas(
+        self, shard: int, method: Method[RequestT, ReplyT], request: RequestT, timeout_s: float
+    ) -> ReplyT:
+        """Ask all nodes of `shard` at once and return the first success, so a paused node adds no delay."""
+        order = list(self._any_order[shard])
+        return await _call_with_failover(order, method, request, timeout_s, is_concurrent=True)
+
 
 async def _call_with_failover(
-    order: list[Peer], method: Method[RequestT, ReplyT], request: RequestT, timeout_s: float
+    order: list[Peer],
+    method: Method[RequestT, ReplyT],
+    request: RequestT,
+    timeout_s: float,
+    *,
+    is_concurrent: bool = False,
 ) -> ReplyT:
     deadline = read_clock() + timeout_s
     body = msgspec.msgpack.encode(request)
@@ -80,7 +92,8 @@ async def _call_with_failover(
     try:
         while (remaining_s := deadline - read_clock()) > 0:
             if candidates:
-                start_attempt(candidates.pop(0))
+                for _ in range(len(candidates) if is_concurrent else 1):
+                    start_attempt(candidates.pop(0))
                 wait_s = SILENCE_TIMEOUT_S + size_silence_s
             else:
                 wait_s, retry_delay_s = retry_delay_s, min(2 * retry_delay_s, MAX_RETRY_DELAY_S)
@@ -97,7 +110,7 @@ async def _call_with_failover(
                 order.remove(peer)
                 order.insert(0, peer)
                 return result
-            if not result.retryable or isinstance(result, OverloadedError):
+            if not result.retryable or (isinstance(result, OverloadedError) and not is_concurrent):
                 raise result
             if last_error is None or not isinstance(result, UnreachableError):
                 last_error = result

@@ -2,20 +2,22 @@
 
 import asyncio
 from collections.abc import Callable
+from contextlib import suppress
 
 from tenbridge.clock import read_clock
-from tenbridge.errors import VersionNotReadyError
+from tenbridge.errors import TenbridgeError, VersionNotReadyError
 from tenbridge.gateway.search.coverage import list_missing_sites
 from tenbridge.gateway.search.outcome import Outcome
 from tenbridge.gateway.search.scatter import Scatter, ScatterContext, create_probe
 from tenbridge.gateway.search.versions import VersionTracker
 from tenbridge.protocol.api import MissingSite
 from tenbridge.protocol.search import SiteRequest
-from tenbridge.protocol.versions import RolloutRecord
-from tenbridge.service import TaskSet
+from tenbridge.protocol.versions import AWAIT_RETIREMENT, RolloutRecord, Signed
+from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
 
 PROBE_INTERVAL_S = 0.025
 PROBE_TIMEOUT_S = 0.25
+RETIREMENT_TIMEOUT_S = 5.0
 
 
 class VersionProber:
@@ -27,6 +29,7 @@ class VersionProber:
         self._tasks = tasks
         self._waiter_count = 0
         self._probe_task: asyncio.Task[None] | None = None
+        tasks.repeat(self._collect_retirements, 0, "collect retirements")
 
     async def confirm_active_version(self, timeout_s: float) -> tuple[int | None, list[MissingSite]]:
         """Return the version that a search sent now would be answered under, and the sites it would miss.
@@ -65,7 +68,38 @@ class VersionProber:
             raise VersionNotReadyError("this gateway had not loaded the active model at the deadline")
 
     async def wait_for_release(self, version: int, deadline: float) -> bool:
-        return await self._probe_until(lambda: self._versions.released_version >= version, deadline)
+        versions = self._versions
+        return versions.released_version >= version or await versions.wait_until(
+            lambda: versions.released_version >= version, deadline
+        )
+
+    async def _collect_retirements(self) -> None:
+        """While the active version is unreleased, keep a call open at each site that has not retired."""
+        versions, routes = self._versions, self._get_context().routes
+        record, signed = versions.record, versions.signed_record
+        if record is None or signed is None or versions.released_version >= record.active.version:
+            await versions.wait_until(
+                lambda: versions.record is not record, read_clock() + FALLBACK_INTERVAL_S
+            )
+            return
+        version = record.active.version
+        calls = [
+            self._tasks.spawn(self._await_retirement(site, version, signed), "await a retirement")
+            for site in record.members
+            if versions.site_versions.get(site, 0) < version and routes.get_route(site).targets
+        ]
+        await versions.wait_until(
+            lambda: versions.released_version >= version or versions.record is not record,
+            read_clock() + RETIREMENT_TIMEOUT_S,
+        )
+        for call in calls:
+            call.cancel()
+
+    async def _await_retirement(self, site: str, version: int, signed: Signed) -> None:
+        with suppress(TenbridgeError):
+            client = self._get_context().routes.network.get_site(site)
+            await client.call_replicas(0, AWAIT_RETIREMENT, signed, RETIREMENT_TIMEOUT_S)
+            self._versions.report_site_version(site, version)
 
     async def _probe_until(self, condition: Callable[[], bool], deadline: float) -> bool:
         """Wait for `condition` while one shared task asks the sites for their versions."""

@@ -12,7 +12,7 @@ from tenbridge.rollout.signing import Verifier
 
 class VersionTracker:
     """Responses under a version up to `released_version` may leave the gateway: so many sites have retired
-    the older versions that no query under them can reach the minimum coverage.
+    the older versions that no query under them can be confirmed.
 
     `site_versions` holds the highest active version that each site has reported.
     """
