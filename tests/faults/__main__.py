@@ -90,9 +90,9 @@ async def record_history(arguments, cluster, injector):
         # Only sites that have private documents from the start, so that the others still share scans.
         dict.fromkeys(site_names[::4], RELEASED_FIELDS),
     )
-    has_overload = not isinstance(injector, FailoverInjector)
+    may_fail_searches = not isinstance(injector, FailoverInjector)
     size = WorkloadSize(
-        arguments.documents, arguments.writers, arguments.searchers, has_overload, arguments.large_k
+        arguments.documents, arguments.writers, arguments.searchers, may_fail_searches, arguments.large_k
     )
     with Recorder(arguments.output_directory, parameters) as recorder:
         await record_run(cluster, injector, recorder, arguments.seed, arguments.duration, size)

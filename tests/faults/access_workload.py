@@ -107,6 +107,6 @@ class AccessWorkload:
     async def _send_until_answered(self, kind, site, request):
         async def get_answer():
             record = await self._client.call_access_route(kind, site, request)
-            return record.status not in (NO_RESPONSE, 429) and record.status < 500 and record
+            return record.status not in (NO_RESPONSE, 403, 429) and record.status < 500 and record
 
         return await poll_until(get_answer)

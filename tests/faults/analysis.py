@@ -8,6 +8,7 @@ from functools import cached_property
 
 from tenbridge import load_encoder
 from tests.faults.corpus import get_owner, is_restricted
+from tests.faults.policies import PolicyTimeline
 from tests.faults.registers import SEARCHABLE_WITHIN_S, build_registers
 from tests.faults.scoring import VersionScorer, group_searches_by_version
 
@@ -36,6 +37,10 @@ class Analysis:
     @cached_property
     def registers(self):
         return build_registers(self.history)
+
+    @cached_property
+    def policy_timelines(self):
+        return {site: PolicyTimeline(self.history, site) for site in self.parameters.site_names}
 
     @cached_property
     def shared_id_counts(self):
@@ -77,7 +82,12 @@ class Analysis:
     def score_version(self, version):
         searches = self.searches_by_version[version]
         scorer = VersionScorer(
-            self.load_encoder(version), self.parameters, self.registers, searches, self.staleness_s
+            self.load_encoder(version),
+            self.parameters,
+            self.registers,
+            self.policy_timelines,
+            searches,
+            self.staleness_s,
         )
         return list(scorer.score_searches())
 

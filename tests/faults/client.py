@@ -11,7 +11,7 @@ import aiohttp
 import msgspec
 
 from tests.faults.conditions import get_fields
-from tests.faults.corpus import is_private, is_restricted
+from tests.faults.corpus import INHERITED_FLAG_WORD, is_private, is_restricted
 from tests.faults.history import DEFAULT_TIMEOUT_MS, Record
 
 MODEL_FIELDS = ("version", "sha256", "state", "round", "contributors")
@@ -76,6 +76,8 @@ class RecordingClient:
         elif kind == "bulk_put":
             method, path = "POST", "/v1/documents"
             body = format_lines({"id": name} | format_document(name, text) for name, text in texts.items())
+        elif kind == "case_delete":
+            method, path, body = "POST", "/v1/deletions", json.dumps(write["body"])
         else:
             method, path, body = "POST", "/v1/deletions", json.dumps({"ids": list(texts)})
         record = self._create_gateway_record(kind, site, write)
@@ -90,6 +92,19 @@ class RecordingClient:
     async def release_fields(self, site, field_names):
         record = self._create_gateway_record("policy", site, {"released_fields": field_names})
         return await self._send(record, "PATCH", "/v1/policy", site.tokens["admin"], 10, json=record.request)
+
+    async def change_policy(self, site, request):
+        """The timeout outlasts most faults, so that the gateway's own retries overlap later changes."""
+        record = self._create_gateway_record("policy_change", site, request)
+        return await self._send(record, "PATCH", "/v1/policy", site.tokens["admin"], 30, json=request)
+
+    async def get_policy(self, site):
+        record = self._create_gateway_record("policy_read", site, {})
+        return await self._send(record, "GET", "/v1/policy", site.tokens["admin"], 5)
+
+    async def request_erasure(self, site, request):
+        record = self._create_gateway_record("erasure_request", site, request)
+        return await self._send(record, "POST", "/v1/erasures", site.tokens["admin"], 30, json=request)
 
     async def call_access_route(self, kind, site, request):
         """`request["key"]` joins an operation's attempts. Only a request sends it, not a decision."""
@@ -177,7 +192,9 @@ def format_content(text):
 
 
 def format_document(document_id, text):
-    """An id that is never private gets no flag."""
+    """An id that is never private gets no flag. Half of the puts that inherit their flag send null."""
+    if INHERITED_FLAG_WORD in text:
+        return format_content(text) | ({"private": None} if text < "n" else {})
     has_flag = is_restricted(document_id) or "/switching-" in document_id
     return format_content(text) | ({"private": is_private(document_id, text)} if has_flag else {})
 

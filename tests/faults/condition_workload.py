@@ -14,7 +14,15 @@ class ConditionWorkload:
         self._sites = client.cluster.sites
 
     def list_steps(self):
-        return [(0.4, self.search_with_conditions, ())] * CLIENT_COUNT
+        return [(0.4, self.search_with_conditions, ())] * CLIENT_COUNT + [
+            (0.5, self.search_one_site, (site,)) for site in self._sites
+        ]
+
+    async def search_one_site(self, site):
+        """A site that is cut off can still reach itself, so only the confirmations keep P5 for it."""
+        owner = self._generator.choice([site, self._generator.choice(self._sites)])
+        request = self._documents.create_request(site, self._documents.choose_text(owner))
+        await self._client.search(site, request | {"filter": {"site": [owner.name]}})
 
     async def search_with_conditions(self):
         site = self._generator.choice(self._sites)

@@ -4,6 +4,8 @@ import operator
 import re
 import zlib
 
+from tests.faults.corpus import find_case_id
+
 KINDS = ("fraud", "credit", "aml", 5, "5", None)
 TAGS = ("north", "south", "east")
 # A document's fields are one of these variants, so that a filter is evaluated once per variant.
@@ -13,7 +15,7 @@ FIELD_VARIANTS = [
     | {"tags": list(TAGS[index % 5 :])}
     for index in range(64)
 ]
-RELEASED_FIELDS = ["amount", "kind", "opened"]
+RELEASED_FIELDS = ["amount", "case_id", "kind", "opened"]
 COMPARISONS = {"gt": operator.gt, "gte": operator.ge, "lt": operator.lt, "lte": operator.le}
 
 
@@ -23,7 +25,8 @@ def get_variant_index(text):
 
 
 def get_fields(text):
-    return FIELD_VARIANTS[get_variant_index(text)]
+    case_id = find_case_id(text)
+    return FIELD_VARIANTS[get_variant_index(text)] | ({} if case_id is None else {"case_id": case_id})
 
 
 def get_field_filter(request):
@@ -32,16 +35,6 @@ def get_field_filter(request):
 
 def list_searched_sites(parameters, request):
     return request.get("filter", {}).get("site", parameters.site_names)
-
-
-def list_withholding_sites(parameters, record):
-    """Return the searched sites that do not release every field of the search's filter to its sender."""
-    field_names = get_field_filter(record.request).keys()
-    return [
-        site
-        for site in list_searched_sites(parameters, record.request)
-        if site != record.site and field_names - set(parameters.released_fields.get(site, ()))
-    ]
 
 
 def matches_entry(entry, value):

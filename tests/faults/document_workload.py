@@ -7,6 +7,7 @@ from collections import deque
 from dataclasses import dataclass
 
 from tests.faults.corpus import (
+    CANARY_GROUP,
     TOPIC_COUNT,
     Corpus,
     create_private_text,
@@ -39,8 +40,8 @@ class WorkloadSize:
     cold_document_count: int
     writers_per_site: int
     searchers_per_gateway: int
-    # Adds bursts and short timeouts, under which searches may fail without a fault.
-    has_overload: bool
+    # Adds bursts, short timeouts, blocks and erasures, under which searches may fail without a fault.
+    may_fail_searches: bool
     has_large_k: bool
 
 
@@ -56,7 +57,7 @@ class DocumentWorkload:
         self._size = size
         self._client = client
         self._generator = generator
-        self._corpus = Corpus(generator)
+        self.corpus = Corpus(generator)
         self._sites = client.cluster.sites
         self._group_sizes = {
             "hot": HOT_DOCUMENT_COUNT,
@@ -81,14 +82,14 @@ class DocumentWorkload:
             format_document_id(site.name, "training", index): index % TOPIC_COUNT
             for index in range(TRAINING_DOCUMENT_COUNT)
         }
-        texts = {name: self._corpus.create_text(site.name, topic) for name, topic in topics.items()}
+        texts = {name: self.corpus.create_text(site.name, topic) for name, topic in topics.items()}
         texts[format_document_id(site.name, "private", 0)] = create_private_text(site.name)
         for group in ("cold", *(PRIVATE_GROUPS if self.may_put_private(site) else ())):
             for index in range(self._group_sizes[group]):
-                texts[format_document_id(site.name, group, index)] = self._corpus.create_text(site.name)
+                texts[format_document_id(site.name, group, index)] = self.corpus.create_text(site.name)
         await self.write_until_acknowledged(site, "bulk_put", texts)
         pairs = [
-            {"query": self._corpus.create_training_query(topic), "document_id": name}
+            {"query": self.corpus.create_training_query(topic), "document_id": name}
             for name, topic in topics.items()
         ]
         while (await self._client.put_training_pairs(site, pairs)).status != 200:
@@ -97,7 +98,7 @@ class DocumentWorkload:
     def list_steps(self):
         """Return (mean interval in seconds, coroutine function, arguments) for each concurrent client."""
         steps = [(0.1, self.probe_acknowledged_text, ())] * 2
-        if self._size.has_overload:
+        if self._size.may_fail_searches:
             steps.append((BURST_INTERVAL_S, self.send_burst, ()))
         for site in self._sites:
             steps += [(0.25, self.write_documents, (site,))] * self._size.writers_per_site
@@ -115,7 +116,7 @@ class DocumentWorkload:
             group = "hot"
         ids = [self._choose_id(site, group) for _ in range(id_count)]
         is_put = kind.endswith("put")
-        texts = {name: self._corpus.create_text(site.name) if is_put else None for name in ids}
+        texts = {name: self.corpus.create_text(site.name) if is_put else None for name in ids}
         previous_text = self._last_texts.get(ids[0])
         write = self.write_until_acknowledged(site, kind, texts)
         if previous_text and self._generator.random() < 0.25:
@@ -181,13 +182,13 @@ class DocumentWorkload:
             return self._generator.choice(self._deleted_texts)
         owner = site if self._generator.random() < 0.3 else self._generator.choice(self._sites)
         document_id = self._choose_id(owner, self._choose_weighted(SEARCH_GROUP_WEIGHTS))
-        return self._last_texts.get(document_id) or self._corpus.create_text(owner.name)
+        return self._last_texts.get(document_id) or self.corpus.create_text(owner.name)
 
     def create_request(self, site, text):
         request = {"query": create_query(text, site.name), "k": self._choose_weighted(K_WEIGHTS)}
         if self._generator.random() < 0.25:
             request |= {"exact": True, "timeout_ms": 3000}
-        elif self._size.has_overload and self._generator.random() < 0.1:
+        elif self._size.may_fail_searches and self._generator.random() < 0.1:
             request["timeout_ms"] = 300
         if self._generator.random() < 0.05:
             request["min_coverage"] = 1.0
@@ -201,16 +202,23 @@ class DocumentWorkload:
     def _choose_id(self, site, group):
         return format_document_id(site.name, group, self._generator.randrange(self._group_sizes[group]))
 
-    async def write_until_acknowledged(self, site, kind, texts):
+    async def write_until_acknowledged(self, site, kind, texts, **fields):
+        """Return the number of attempts."""
         write = {"key": f"{self._generator.getrandbits(64):x}-{next(self._key_numbers)}", "texts": texts}
+        write |= fields
         self.written_ids[site.name].update(texts)
         # Some first attempts disconnect after a few milliseconds, which leaves their outcome unknown.
         timeout_s = self._generator.uniform(0.001, 0.02) if self._generator.random() < 0.1 else 10
+        attempt_count = 1
         while (await self._client.send_write(site, kind, write, timeout_s)).status != 200:
+            attempt_count += 1
             timeout_s = 10
             await asyncio.sleep(0.1)
-        self._acknowledged_writes[site.name].append((kind, write))
         self._last_texts.update((name, text) for name, text in texts.items() if text)
         first_id, first_text = next(iter(texts.items()))
+        # A late duplicate would deliver an erased text again.
+        if CANARY_GROUP not in first_id:
+            self._acknowledged_writes[site.name].append((kind, write))
         if first_text and "/hot-" not in first_id:
             self._texts_to_probe.append((time.monotonic(), first_text))
+        return attempt_count

@@ -98,6 +98,21 @@ async def partition_requests(fault):
     await fault.hold()
 
 
+async def isolate_site_minority(fault):
+    """Pause or partition the largest number of sites that leaves a majority."""
+    cluster = fault.cluster
+    sites = fault.generator.sample(cluster.sites, (len(cluster.sites) - 1) // 2)
+    names = [name for site in sites for name in cluster.list_names(site=site.name)]
+    if fault.machine.network and fault.generator.random() < 0.5:
+        other_names = [name for name in cluster.list_names() if name not in names]
+        fault.details["sides"] = [names, other_names]
+        fault.machine.network.drop_packets(fault.index, names, other_names)
+        fault.machine.network.drop_packets(fault.index, other_names, names)
+        await fault.hold()
+    else:
+        await hold_pause(fault, names)
+
+
 async def empty_node_disk(fault):
     await empty_disks(fault, await fault.reserve_node_disk())
 

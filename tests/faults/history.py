@@ -1,6 +1,8 @@
 """The record of a run: one JSON line per request, fault or inspection."""
 
+import math
 from collections import defaultdict
+from fractions import Fraction
 from pathlib import Path
 from typing import Any
 
@@ -28,8 +30,12 @@ class Record(msgspec.Struct, omit_defaults=True):
 
 
 def is_feature_search(record):
-    """Whether the workload for conditions or for access sent it. It must not help to reach any minimum."""
-    return bool(record.request.keys() & {"terms", "filter", "purpose"})
+    """Whether the workload of a single feature sent it. It must not help to reach any minimum."""
+    return bool(record.request.keys() & {"terms", "filter", "purpose", "group_by"})
+
+
+def count_required_sites(site_count, min_coverage):
+    return math.ceil(site_count * Fraction(str(min_coverage)))
 
 
 class Parameters(msgspec.Struct):
@@ -41,8 +47,17 @@ class Parameters(msgspec.Struct):
     min_cutovers: int
     # The consortium has `recall_target = 1`, so no search may omit a document.
     has_full_recall: bool = False
-    # By site name. The policies are set before the first document is loaded.
+    # By site name. The initial policies, which are set before the first document is loaded.
     released_fields: dict[str, list[str]] = {}
+
+    @property
+    def required_site_count(self):
+        return count_required_sites(len(self.site_names), self.min_coverage)
+
+    @property
+    def confirmation_count(self):
+        """The number of sites that must confirm a search's version."""
+        return min(self.required_site_count, len(self.site_names) // 2 + 1)
 
 
 class Recorder:

@@ -2,6 +2,7 @@
 
 import os
 import re
+import subprocess
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -20,6 +21,12 @@ def list_files(*paths):
     for path in paths:
         files += [Path(directory, name) for directory, _, names in os.walk(path) for name in names]
     return sorted(files)
+
+
+def list_files_with_text(directory, text):
+    """Files may be removed during the scan, so the exit code of grep is ignored."""
+    command = ["grep", "--recursive", "--files-with-matches", "--fixed-strings", text, directory]
+    return subprocess.run(command, capture_output=True, text=True).stdout.splitlines()
 
 
 def inspect_indexes(name, site_name, data_directory):

@@ -27,7 +27,7 @@ class LargeKWorkload(DocumentWorkload):
                 format_document_id(site.name, "concentrated", number) for number in range(count)
             ]
             identifiers = [str(5_000_000_000 + 7919 * index)] if index % 3 == 0 else []
-            self._concentrated_words[site.name] = self._corpus.create_words(6) + identifiers
+            self._concentrated_words[site.name] = self.corpus.create_words(6) + identifiers
 
     async def load_site(self, site):
         await super().load_site(site)
@@ -64,4 +64,4 @@ class LargeKWorkload(DocumentWorkload):
         await self.write_until_acknowledged(site, "put" if text else "delete", {document_id: text})
 
     def _create_concentrated_text(self, site):
-        return self._corpus.extend_words(site.name, self._concentrated_words[site.name])
+        return self.corpus.extend_words(site.name, self._concentrated_words[site.name])

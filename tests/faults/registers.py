@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from tests.faults.corpus import is_private
 
 SEARCHABLE_WITHIN_S = 30
-WRITE_KINDS = ("put", "delete", "bulk_put", "bulk_delete")
+WRITE_KINDS = ("put", "delete", "bulk_put", "bulk_delete", "case_delete")
 
 
 @dataclass(eq=False, slots=True)

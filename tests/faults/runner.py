@@ -7,13 +7,17 @@ from contextlib import aclosing, asynccontextmanager, suppress
 
 from tests.faults.access_workload import AccessWorkload
 from tests.faults.audit import is_site_healthy, poll_until, read_everything, wait_for_recovery
+from tests.faults.case_workload import CaseWorkload
 from tests.faults.client import RecordingClient
 from tests.faults.condition_workload import ConditionWorkload
 from tests.faults.document_workload import DocumentWorkload
+from tests.faults.erasure_workload import ErasureWorkload
 from tests.faults.history import Record
 from tests.faults.injector import FaultInjector
 from tests.faults.large_k_workload import LargeKWorkload
 from tests.faults.model_workload import ModelWorkload
+from tests.faults.policy_workload import PolicyWorkload
+from tests.faults.private_flag_workload import PrivateFlagWorkload
 
 STAGE_TIMEOUT_S = 180
 
@@ -26,28 +30,41 @@ async def record_run(cluster, injector: FaultInjector, recorder, seed, duration_
         models = ModelWorkload(client, generator)
         conditions = ConditionWorkload(client, random.Random(f"{seed}/conditions"), documents)
         access = AccessWorkload(client, random.Random(f"{seed}/access"), documents)
+        cases = CaseWorkload(client, random.Random(f"{seed}/cases"), documents)
+        flags = PrivateFlagWorkload(client, random.Random(f"{seed}/flags"), documents)
+        policies = PolicyWorkload(client, random.Random(f"{seed}/policies"), documents)
+        erasures = ErasureWorkload(client, random.Random(f"{seed}/erasures"), documents, injector)
+        workloads = [documents, models, conditions, access, cases, flags]
+        if workload_size.may_fail_searches:
+            workloads += [policies, erasures]
         async with asyncio.timeout(STAGE_TIMEOUT_S):
             await poll_until(models.list_models)
             await asyncio.gather(*(poll_until(is_site_healthy, client, site) for site in cluster.sites))
             await asyncio.gather(*(poll_until(apply_policy, client, site) for site in cluster.sites))
             await asyncio.gather(*map(documents.load_site, cluster.sites))
+            await asyncio.gather(*map(cases.load_site, cluster.sites), policies.read_policies())
 
         stopping = asyncio.Event()
         async with asyncio.TaskGroup() as tasks:
-            steps = (
-                documents.list_steps() + models.list_steps() + conditions.list_steps() + access.list_steps()
-            )
+            steps = [step for workload in workloads for step in workload.list_steps()]
             clients = [tasks.create_task(repeat_step(stopping, generator, *step)) for step in steps]
             async with record_stage(recorder, "faults", timeout_s=None):
                 await injector.inject_faults(client, models, duration_s)
             stopping.set()
             async with record_stage(recorder, "recovery", STAGE_TIMEOUT_S):
-                await asyncio.wait(clients)
+                # A blocked member's access client ends only after the block, which a pending change can set.
+                while (await asyncio.wait(clients, timeout=1))[1]:
+                    await policies.unblock_members()
+                await policies.unblock_members()
                 await wait_for_recovery(client, models)
             for task in clients:
                 task.cancel()
         async with record_stage(recorder, "audit", STAGE_TIMEOUT_S):
-            await asyncio.gather(read_everything(client, documents, models), access.read_all_requests())
+            await asyncio.gather(
+                read_everything(client, documents, models),
+                access.read_all_requests(),
+                policies.read_policies(),
+            )
         await injector.inspect_hosts(client)
 
 

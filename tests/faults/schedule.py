@@ -9,9 +9,15 @@ from collections import Counter
 from contextlib import suppress
 
 from tests.faults.fault import Episode, Fault
-from tests.faults.fault_types import PRIVILEGED_FAULTS, UNPRIVILEGED_FAULTS
+from tests.faults.fault_types import PRIVILEGED_FAULTS, UNPRIVILEGED_FAULTS, isolate_site_minority
 from tests.faults.history import Record
-from tests.faults.inspection import create_leak_patterns, inspect_contents, inspect_indexes, list_files
+from tests.faults.inspection import (
+    create_leak_patterns,
+    inspect_contents,
+    inspect_indexes,
+    list_files,
+    list_files_with_text,
+)
 from tests.faults.machine import StartError
 
 RECENT_MODEL_COUNT = 3
@@ -31,6 +37,12 @@ class LocalInjector:
             await self._run_episodes(client, models, time.monotonic() + duration_s)
             sampler.cancel()
 
+    async def find_text(self, site, text):
+        return {
+            name: await asyncio.to_thread(list_files_with_text, self._machine.get_data_directory(name), text)
+            for name in self._machine.cluster.list_names("node", site.name)
+        }
+
     async def inspect_hosts(self, client):
         await self._restart_exited_processes(client)
         cluster = self._machine.cluster
@@ -43,7 +55,7 @@ class LocalInjector:
             client.recorder.append(inspect_contents(process.name, process.site, paths, patterns))
 
     async def _run_episodes(self, client, models, deadline):
-        schedule = enumerate(self._generate_schedule())
+        schedule = enumerate(self._generate_schedule(client.recorder.parameters))
         crash_counts = Counter()
         while time.monotonic() < deadline:
             episode = Episode()
@@ -55,8 +67,11 @@ class LocalInjector:
             await asyncio.sleep(self._generator.uniform(0, 6))
             await self._restart_exited_processes(client)
 
-    def _generate_schedule(self):
+    def _generate_schedule(self, parameters):
         counts = UNPRIVILEGED_FAULTS | (PRIVILEGED_FAULTS if self._machine.is_privileged else {})
+        # Only then does a search with a site filter need fewer sites than any other search.
+        if parameters.confirmation_count < parameters.required_site_count:
+            counts[isolate_site_minority] = 3
         faults = list(Counter(counts).elements())
         while True:
             yield from self._generator.sample(faults, len(faults))

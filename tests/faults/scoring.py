@@ -1,7 +1,7 @@
 """Recomputes each recorded search from the named version's weights and the recorded writes."""
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -11,14 +11,14 @@ from tests.faults.conditions import (
     get_fields,
     get_variant_index,
     list_searched_sites,
-    list_withholding_sites,
     matches_conditions,
     matches_filter,
     selects_rows,
     split_words,
 )
-from tests.faults.corpus import find_identifier, get_owner
+from tests.faults.corpus import find_case_id, find_identifier, get_owner
 from tests.faults.history import Record
+from tests.faults.policies import list_withholding_sites
 
 SCORE_TOLERANCE = 0.01
 IDENTICAL_SCORE = 0.999
@@ -34,7 +34,9 @@ class ScoredSearch:
 
     `omissions` maps a document id to its lowest possible score, for documents of covered sites that were
     certainly searchable and score above the last hit. `has_verified_probe` says that the query was the text
-    of such a document and found it.
+    of such a document and found it. With `group_by`, a case has at most one omission.
+
+    The match counts of `identifier_hits` bound each covered site's number of documents with the identifier.
     """
 
     record: Record
@@ -43,6 +45,8 @@ class ScoredSearch:
     verdicts: list = field(default_factory=list)
     omissions: dict = field(default_factory=dict)
     has_verified_probe: bool = False
+    min_match_counts: Counter | None = None
+    max_match_counts: Counter | None = None
 
     @property
     def hits(self):
@@ -52,7 +56,8 @@ class ScoredSearch:
 class VersionScorer:
     """Scores the searches that name one version."""
 
-    def __init__(self, encoder, parameters, registers, searches, staleness_s):
+    def __init__(self, encoder, parameters, registers, policy_timelines, searches, staleness_s):
+        self._policy_timelines = policy_timelines
         self._parameters = parameters
         self._staleness_s = staleness_s
         self._encoder = encoder
@@ -76,11 +81,16 @@ class VersionScorer:
             queries = self._encoder.encode_queries([record.request["query"] for record in batch])
             for record, query, scores in zip(batch, queries, queries @ document_vectors.T, strict=True):
                 sites = frozenset(list_searched_sites(self._parameters, record.request))
-                sites = sites.difference(list_withholding_sites(self._parameters, record))
+                sites = sites.difference(
+                    list_withholding_sites(self._parameters, self._policy_timelines, record, all),
+                    record.response.get("withheld_sites", ()),
+                )
                 for identifier in dict.fromkeys([None, find_identifier(record.request["query"])]):
                     result = ScoredSearch(record, sites, identifier)
                     result.verdicts = [self._judge_hit(result, hit, query, scores) for hit in result.hits]
                     self._find_omissions(result, scores)
+                    if identifier:
+                        self._count_matches(result)
                     yield result
 
     def _list_visible(self, record, document_id):
@@ -116,16 +126,28 @@ class VersionScorer:
             return "no_identifier"
         if not (writes := [write for write in writes if is_selected(result, write)]):
             return "excluded"
-        names = self._parameters.released_fields.get(hit["site"], ())
+        if hit["site"] == result.record.site:
+            return "correct"
         released = [
-            {name: value for name, value in get_fields(write.text).items() if name in names}
+            {name: value for name, value in get_fields(write.text).items() if name in policy.released_fields}
+            for policy in self._policy_timelines[hit["site"]].list_possible(result.record)
             for write in writes
         ]
-        return (
-            "correct"
-            if hit["site"] == result.record.site or hit["metadata"] in released
-            else "wrong_metadata"
-        )
+        return "correct" if hit["metadata"] in released else "wrong_metadata"
+
+    def _count_matches(self, result):
+        record = result.record
+        result.min_match_counts, result.max_match_counts = Counter(), Counter()
+        covered_sites = result.sites - {entry["site"] for entry in record.response["missing_sites"]}
+        indexes = np.flatnonzero(self._identifiers == result.identifier)
+        for document_id in {self._puts[index].document_id for index in indexes}:
+            if (owner := get_owner(document_id)) in covered_sites:
+                writes = self._list_visible(record, document_id)
+                eligible = [write for write in writes if is_eligible(result, write)]
+                result.min_match_counts[owner] += len(eligible) == len(writes) > 0
+                result.max_match_counts[owner] += any(
+                    owner == record.site or write.is_shared(record.start) for write in eligible
+                )
 
     def _preselect_rows(self, request):
         """Return a mask that includes every put that satisfies the conditions of `request`."""
@@ -145,7 +167,8 @@ class VersionScorer:
             is_candidate &= self._identifiers == result.identifier
         if selects_rows(record.request):
             is_candidate &= self._preselect_rows(record.request)
-        for index in np.flatnonzero(is_candidate):
+        case_scores = {get_hit_case(hit): hit["score"] for hit in hits}
+        for index in sorted(np.flatnonzero(is_candidate), key=lambda index: -scores[index]):
             document_id = self._puts[index].document_id
             owner = get_owner(document_id)
             if owner in missing_sites or owner not in result.sites:
@@ -157,7 +180,24 @@ class VersionScorer:
             if document_id in hit_ids:
                 result.has_verified_probe |= lowest_score > IDENTICAL_SCORE
             elif lowest_score > threshold:
+                if case := self._find_grouped_case(result, self._puts[index]):
+                    if lowest_score <= case_scores.get(case, -math.inf) + SCORE_TOLERANCE:
+                        continue
+                    case_scores[case] = math.inf
                 result.omissions[document_id] = lowest_score
+
+    def _find_grouped_case(self, result, write):
+        """Return (site, case id) if the search may have grouped `write` with its case."""
+        record, owner = result.record, get_owner(write.document_id)
+        if "group_by" not in record.request or (case_id := find_case_id(write.text)) is None:
+            return None
+        policies = self._policy_timelines[owner].list_possible(record)
+        is_readable = owner == record.site or any("case_id" in policy.released_fields for policy in policies)
+        return (owner, case_id) if is_readable else None
+
+
+def get_hit_case(hit):
+    return (hit["site"], hit["metadata"]["case_id"]) if "case_id" in hit["metadata"] else None
 
 
 def has_identifier(result, write):

@@ -127,6 +127,7 @@ def search_identifier(history, returned_ids):
         50, IDENTIFIER_DOCUMENT[1], texts=[*LIVE_TEXTS, IDENTIFIER_DOCUMENT]
     ).response
     response["identifier_hits"] = [dict(hit) for hit in response["hits"] if hit["id"] in returned_ids]
+    response |= {"identifiers": ["4000000000"], "identifier_sites": [{"site": "a", "document_count": 1}]}
     return response["identifier_hits"]
 
 
@@ -307,7 +308,7 @@ def test_violation_is_reported(history, checker_name, expected_message, change):
 
 
 def test_every_checker_has_a_violation_test():
-    checkers_with_own_module = {"conditions", "access"}
+    checkers_with_own_module = {"conditions", "access", "identifiers", "confirmations", "policy", "erasure"}
     assert {checker_name for checker_name, _, _ in VIOLATIONS} | checkers_with_own_module == set(CHECKERS)
 
 

@@ -93,16 +93,16 @@ def test_wrong_released_fields_are_reported(tmp_path, metadata, expected_message
 @pytest.mark.parametrize(
     ("status", "missing_sites", "expected_messages"),
     [
-        (503, ["b", "c"], []),
+        (503, ["b", "c"], ["does not agree", "status=503 with 1"]),
         (503, ["b"], ["does not agree", "status=503 with 1"]),
         (503, [], ["status=503 with 1"]),
-        (503, ["b", "c", "c"], ["does not agree"]),
-        (503, ["b", "c", "unknown"], ["does not agree"]),
+        (503, ["b", "c", "c"], ["does not agree", "status=503 with 1"]),
+        (503, ["b", "c", "unknown"], ["does not agree", "status=503 with 1"]),
         (200, ["b", "c"], ["does not agree"]),
     ],
 )
-def test_unnamed_sites_are_missing_only_below_the_minimum(tmp_path, status, missing_sites, expected_messages):
-    """The filter names site a, and two of the three sites must confirm the version."""
+def test_coverage_refers_to_the_named_sites_only(tmp_path, status, missing_sites, expected_messages):
+    """The filter names site a, which has answered."""
     history = ExampleHistory(tmp_path)
     fields = {
         "coverage": {"fraction": 1.0, "covered_site_count": 1, "site_count": 1},
@@ -121,5 +121,5 @@ def test_low_recall_with_site_filter_is_reported(tmp_path, search_count, is_repo
     for _ in range(search_count):
         record = add_search(history, {"filter": {"site": SITE_NAMES}, "exact": False, "k": 1}, TEXTS, {})
         del record.response["hits"][:-1]
-    expected_messages = ["recall=0.000 with a site filter or purpose is below 0.95"] if is_reported else []
+    expected_messages = ["recall=0.000 of kind='site filter' is below 0.95"] if is_reported else []
     assert history.list_messages(CHECKERS["P8"]) == expected_messages

@@ -3,9 +3,13 @@
 from tests.faults.checkers.access import check_access_requests
 from tests.faults.checkers.boundaries import check_coverage, check_site_boundaries
 from tests.faults.checkers.conditions import check_conditions
+from tests.faults.checkers.confirmations import check_confirmations
 from tests.faults.checkers.deadlines import check_deadlines
 from tests.faults.checkers.documents import check_deletes, check_durability, check_searchability
+from tests.faults.checkers.erasure import check_erasures
+from tests.faults.checkers.identifiers import check_identifiers
 from tests.faults.checkers.models import check_committed_versions, check_rounds
+from tests.faults.checkers.policy import check_policies
 from tests.faults.checkers.progress import check_progress, check_recovery
 from tests.faults.checkers.versions import check_index_versions, check_scores, check_version_monotonicity
 
@@ -21,6 +25,10 @@ CHECKERS = {
     "P9": check_site_boundaries,
     "P10": check_index_versions,
     "conditions": check_conditions,
+    "identifiers": check_identifiers,
+    "confirmations": check_confirmations,
+    "policy": check_policies,
+    "erasure": check_erasures,
     "access": check_access_requests,
     "deadlines": check_deadlines,
     "recovery": check_recovery,

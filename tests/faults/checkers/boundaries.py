@@ -2,17 +2,15 @@
 
 import math
 from collections import Counter
-from fractions import Fraction
 
-from tests.faults.checkers.deadlines import MIN_SAMPLE_SIZE
+from tests.faults.checkers.recall import check_recall
 from tests.faults.client import format_content
 from tests.faults.conditions import list_searched_sites, selects_rows
 from tests.faults.corpus import find_identifier, get_owner, is_private, is_restricted
-from tests.faults.history import is_feature_search
+from tests.faults.history import count_required_sites, is_feature_search
 
 MISSING_REASONS = {"unreachable", "timeout", "incomplete", "version_not_ready", "overloaded", "refused"}
 FOREIGN_HIT_FIELDS = {"site", "id", "score", "metadata"}
-MIN_RECALL = 0.95
 MIN_HALVED_K = 64
 
 
@@ -34,26 +32,13 @@ def check_coverage(analysis):
             approximate_searches.append(search)
         elif search.omissions:
             yield f"an exact search omits ids={list(search.omissions)[:5]} of covered sites", [search.record]
-    recall = compute_recall([each for each in approximate_searches if not is_feature_search(each.record)])
-    feature_searches = [each for each in approximate_searches if is_feature_search(each.record)]
-    feature_recall = compute_recall(feature_searches)
-    analysis.figures["recall_of_covered_sites"] = round(recall, 5)
-    analysis.figures["recall_with_site_filter_or_purpose"] = round(feature_recall, 5)
+    yield from check_recall(analysis, approximate_searches)
     analysis.figures["lists_that_halving_would_truncate"] = sum(
         map(exceeds_half_of_k, analysis.scored_searches)
     )
     analysis.figures["partial_responses"] = sum(
         bool(record.response["missing_sites"]) for record in analysis.history.select_successes("search")
     )
-    if recall < MIN_RECALL:
-        yield f"recall={recall:.3f} of the covered sites is below {MIN_RECALL}", []
-    if len(feature_searches) >= MIN_SAMPLE_SIZE and feature_recall < MIN_RECALL:
-        yield f"recall={feature_recall:.3f} with a site filter or purpose is below {MIN_RECALL}", []
-
-
-def compute_recall(searches):
-    omission_count = sum(min(len(search.omissions), search.record.request["k"]) for search in searches)
-    return 1 - omission_count / max(1, sum(len(search.verdicts) for search in searches))
 
 
 def exceeds_half_of_k(search):
@@ -70,39 +55,25 @@ def exceeds_half_of_k(search):
     return max(hit_counts.values(), default=0) > math.ceil(request["k"] / 2)
 
 
-def count_required_sites(site_count, min_coverage):
-    return math.ceil(site_count * Fraction(str(min_coverage)))
-
-
 def list_coverage_errors(parameters, record):
     coverage, missing = record.response["coverage"], record.response["missing_sites"]
     hits = list_all_hits(record)
     searched_sites = list_searched_sites(parameters, record.request)
     site_count = len(searched_sites)
-    missing_sites = {entry["site"] for entry in missing}
-    covered_sites = set(searched_sites) - missing_sites
-    is_unconfirmed = is_version_unconfirmed(parameters, record, missing_sites)
-    unnamed_sites = missing_sites.intersection(parameters.site_names).difference(searched_sites)
+    covered_sites = set(searched_sites) - {entry["site"] for entry in missing}
     min_coverage = max(parameters.min_coverage, record.request.get("min_coverage", 0))
     required_count = count_required_sites(site_count, min_coverage)
     if (
         (coverage["site_count"], coverage["covered_site_count"]) != (site_count, len(covered_sites))
-        or len(covered_sites) + len(missing) != site_count + (len(unnamed_sites) if is_unconfirmed else 0)
+        or len(covered_sites) + len(missing) != site_count
         or not math.isclose(coverage["fraction"], len(covered_sites) / site_count, abs_tol=0.001)
         or any(entry["reason"] not in MISSING_REASONS for entry in missing)
     ):
         yield f"coverage={coverage} does not agree with missing_sites={missing}"
-    if (record.status == 200) != (len(covered_sites) >= required_count) and not is_unconfirmed:
+    if (record.status == 200) != (len(covered_sites) >= required_count):
         yield f"status={record.status} with {len(covered_sites)} covered sites, required={required_count}"
     if any(record.status != 200 or hit["site"] not in covered_sites for hit in hits):
         yield "a refused search or a missing site has hits"
-
-
-def is_version_unconfirmed(parameters, record, missing_sites):
-    """Whether a search with a site filter was refused, and too few sites remain to confirm the version."""
-    required_count = count_required_sites(len(parameters.site_names), parameters.min_coverage)
-    is_refused = record.status == 503 and "site" in record.request.get("filter", {})
-    return is_refused and len(set(parameters.site_names) - missing_sites) < required_count
 
 
 def list_all_hits(record):
@@ -131,9 +102,10 @@ def has_complete_content(hit):
     return bool(hit.get("text")) and hit["metadata"] == format_content(hit["text"])["metadata"]
 
 
-def has_unreleased_content(parameters, hit):
-    released_fields = set(parameters.released_fields.get(hit["site"], ()))
-    return bool(hit.keys() - FOREIGN_HIT_FIELDS or hit["metadata"].keys() - released_fields)
+def has_unreleased_content(analysis, record, hit):
+    policies = analysis.policy_timelines[hit["site"]].list_possible(record)
+    is_released = any(hit["metadata"].keys() <= policy.released_fields for policy in policies)
+    return bool(hit.keys() - FOREIGN_HIT_FIELDS) or not is_released
 
 
 def check_site_boundaries(analysis):
@@ -146,7 +118,7 @@ def check_site_boundaries(analysis):
                 analysis.figures["own_private_hits"] += is_private(hit["id"], hit.get("text", ""))
             elif is_restricted(hit["id"]):
                 yield f"the private id={hit['id']} is a hit at site={record.site}", [record]
-            if hit["site"] != record.site and has_unreleased_content(analysis.parameters, hit):
+            if hit["site"] != record.site and has_unreleased_content(analysis, record, hit):
                 yield f"the hit id={hit['id']} discloses content to site={record.site}", [record]
     for record, hit in analysis.list_hits("private"):
         yield f"id={hit['id']} is a hit at site={record.site} although it has been saved as private", [record]

@@ -7,7 +7,7 @@ SCHEDULING_MARGIN_MS = 1000
 MAX_MISSED_FRACTION = 0.5
 MIN_SAMPLE_SIZE = 20
 # Refusals that are documented whatever time the gateway has left.
-REFUSAL_CODES = {"insufficient_coverage", "version_not_ready", "overloaded"}
+REFUSAL_CODES = {"insufficient_coverage", "version_not_ready", "version_unconfirmed", "overloaded"}
 
 
 def check_deadlines(analysis):
@@ -46,9 +46,12 @@ def list_searches_of_intact_sites(analysis):
     ]
 
 
-def is_site_affected(fault, site):
+def is_site_affected(fault, *sites):
+    """Whether `fault` holds a process of `sites`, or separates two of their processes."""
+    prefixes = tuple(f"{site}-" for site in sites)
+
     def has_site(names):
-        return any(name.startswith(f"{site}-") for name in names)
+        return any(name.startswith(prefixes) for name in names)
 
     sides = fault.response.get("sides", [[]])
     return has_site(fault.response["names"]) or all(map(has_site, sides))

@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from tests.faults.corpus import ACCESS_GROUP
+from tests.faults.corpus import FEATURE_GROUPS
 from tests.faults.history import NO_RESPONSE, is_feature_search
 from tests.faults.registers import WRITE_KINDS, get_write_intervals
 
@@ -14,8 +14,9 @@ OTHER_STATUSES = {
     "get": {404},
     "round": {404},
     "start_round": {409},
-    "access_request": {404},
-    "access_read": {404},
+    "policy_change": {409},
+    "access_request": {403, 404},
+    "access_read": {403, 404},
     "access_approval": {409},
     "access_denial": {409},
 }
@@ -77,17 +78,29 @@ def check_progress(analysis):
 def check_feature_successes(history, stage):
     records = history.select_successes("search", "access_read")
     records = [record for record in records if stage.start <= record.start < stage.end]
-    for request_field, response_field in (("terms", "hits"), ("filter", "hits"), ("request_id", "content")):
+    for request_field, response_field in (
+        ("terms", "hits"),
+        ("filter", "hits"),
+        ("group_by", "hits"),
+        ("query", "identifier_sites"),
+        ("request_id", "content"),
+    ):
         if not any(
             request_field in record.request and record.response.get(response_field) for record in records
         ):
             yield f"no request with {request_field} was answered with {response_field} under faults", []
+    for kind in ("case_delete", "policy_change", "erasure_request"):
+        if not any(
+            stage.start <= record.start < stage.end for record in history.select(kind, statuses=(200,))
+        ):
+            yield f"no request of kind={kind} was completed under faults", []
 
 
 def is_counted(record):
-    """Bursts, and the requests of the workloads for conditions and access, do not help to reach a minimum."""
-    is_access_write = any(ACCESS_GROUP in document_id for document_id in record.request.get("texts", ()))
-    return not (record.is_batch_entry or is_access_write or is_feature_search(record))
+    """Bursts, and the requests of the workloads of single features, do not help to reach a minimum."""
+    ids = record.request.get("texts") or [record.request.get("id", "")]
+    has_feature_id = any(f"/{group}-" in document_id for group in FEATURE_GROUPS for document_id in ids)
+    return not (record.is_batch_entry or has_feature_id or is_feature_search(record))
 
 
 def check_success_counts(history, site, stage):
