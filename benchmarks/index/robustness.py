@@ -46,6 +46,14 @@ def report_row_recall(name: str, site: Site, queries: np.ndarray, rows: range) -
     print(f"{name:32} recall@10   {np.mean(is_found):.3f} of {len(is_found)} hits")
 
 
+def select_isolated_documents(site: Site, vectors: np.ndarray) -> np.ndarray:
+    """Return the 2% of the first 10,000 vectors whose 10th nearest neighbours are the most distant."""
+    candidates = vectors[:10_000].astype(np.float32)
+    limits = [10] * len(candidates)
+    scores = np.array(select_scores([site.search(candidates, limits, exact=True)], limits))
+    return candidates[np.argsort(scores[:, -1])[: len(candidates) // 50]]
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("dataset", type=Path)
@@ -71,6 +79,9 @@ def main() -> None:
         for limit in (10, 100):
             report_recall("long queries", site, long, limit)
         report_recall("documents as queries", site, vectors[:300].astype(np.float32))
+        report_recall("documents on rare topics", site, select_isolated_documents(site, vectors))
+        noise = random.standard_normal(short.shape, np.float32)
+        report_recall("absent topics", site, noise / np.linalg.norm(noise, axis=1, keepdims=True))
         site.snapshots = {0: site.snapshots[0]}
         report_recall("one shard of eight", site, short)
         for share in (0.6, 0.2, 0.05, 0.01):

@@ -183,7 +183,9 @@ def test_inconsistent_arrays_are_refused():
     with pytest.raises(ValueError, match="weights has size=12"):
         scan.assign_lists(*arguments, np.zeros(4, np.uint32), np.zeros(3, np.float32))
     with pytest.raises(ValueError, match="mean has size=28"):
-        scan.SegmentView(8, {0: 4}, (0, 0, 0, 1), codebook.mean[:7], codebook.groups, offsets, blocks, rows)
+        scan.SegmentView(
+            8, {0: 4}, Effort(0, 0, 0, 1), codebook.mean[:7], codebook.groups, offsets, blocks, rows
+        )
     with pytest.raises(ValueError, match="out of range"):
         scan.write_postings(
             8,

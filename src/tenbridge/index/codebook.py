@@ -20,8 +20,11 @@ _CLIPPING_LIMIT = 2.6
 _MAX_LIST_COUNT = 24_576
 _LISTS_PER_SQUARE_ROOT = 12
 _MIN_ROWS_PER_LIST = 20
-# Lists per vector in each training iteration. All centroids move at once, and a full step would oscillate.
-_ITERATIONS = (1, 2, 2, 2, 2, 2)
+# Lists per vector in each training iteration, and the share of the centroids that restart after it.
+_ITERATIONS = ((1, 0.1), (2, 0.1), (2, 0.1), (2, 0.1), (2, 0.0), (2, 0.0))
+_CANDIDATES_PER_RESTART = 4
+_SIMILARITY_CHUNK_ROWS = 256
+# All centroids move at once, and a full step would oscillate.
 _STEP_SIZES = {1: 1.0, 2: 0.8}
 # Assignment is most of a large build. Its threads inherit the worker's low priority.
 _SCORES_PER_PART = 1 << 25
@@ -90,29 +93,58 @@ class Codebook:
 def train_codebook(vectors: NDArray[np.float16], list_count: int, random: np.random.Generator) -> Codebook:
     """Fit centroids so that each of at least one vector is near the mean plus a weighted sum of its two.
 
-    A document on two topics then pulls each centroid toward one topic, where k-means would mix them. An empty
-    cluster restarts at a random vector.
+    A document on two topics then pulls each centroid toward one topic, where k-means would mix them. Random
+    seeds give common topics many centroids and rare ones none, so the most redundant centroids restart at the
+    vectors that fit worst. An empty cluster restarts at a random vector.
     """
+    mean = vectors.mean(axis=0, dtype=np.float64).astype(np.float32)
+    codebook = Codebook(mean, vectors[np.resize(random.permutation(len(vectors)), list_count)] - mean)
+    for lists_per_vector, restart_share in _ITERATIONS:
+        directions, usages, errors = _fit_directions(codebook, vectors, lists_per_vector)
+        if restart_count := min(int(restart_share * list_count), len(vectors)):
+            candidates = np.argsort(errors)[-_CANDIDATES_PER_RESTART * restart_count :]
+            redundant_lists = np.argsort(_estimate_removal_losses(directions, usages))[:restart_count]
+            directions[redundant_lists] = vectors[random.permutation(candidates)[:restart_count]] - mean
+        is_empty = ~directions.any(axis=1)
+        directions[is_empty] = vectors[random.integers(len(vectors), size=is_empty.sum())] - mean
+        codebook = Codebook(mean, directions)
+    return codebook
+
+
+def _fit_directions(
+    codebook: Codebook, vectors: NDArray[np.float16], lists_per_vector: int
+) -> tuple[NDArray[np.float32], NDArray[np.float32], NDArray[np.float32]]:
+    """Return each centroid's next direction and sum of squared weights, and each vector's squared error."""
     # Imported here so that only worker processes load SciPy.
     from scipy import sparse
 
-    values = vectors.astype(np.float32)
-    mean = values.mean(axis=0, dtype=np.float64).astype(np.float32)
-    values -= mean
-    codebook = Codebook(mean, values[np.resize(random.permutation(len(values)), list_count)])
-    for lists_per_vector in _ITERATIONS:
-        lists, weights = codebook.assign_lists(vectors, lists_per_vector)
-        membership = sparse.csc_array(
-            (weights.ravel(), lists.ravel(), np.arange(len(lists) + 1) * lists_per_vector),
-            shape=(list_count, len(lists)),
-        )
-        overlaps, centroids = membership @ membership.T, codebook.centroids.astype(np.float32)
-        residual_sums = membership @ values - overlaps @ centroids
-        directions = overlaps.diagonal()[:, None] * centroids + _STEP_SIZES[lists_per_vector] * residual_sums
-        is_empty = ~directions.any(axis=1)
-        directions[is_empty] = values[random.integers(len(values), size=is_empty.sum())]
-        codebook = Codebook(mean, directions)
-    return codebook
+    lists, weights = codebook.assign_lists(vectors, lists_per_vector)
+    membership = sparse.csc_array(
+        (weights.ravel(), lists.ravel(), np.arange(len(lists) + 1) * lists_per_vector),
+        shape=(codebook.list_count, len(lists)),
+    )
+    centroids = codebook.centroids.astype(np.float32)
+    residuals = membership.T @ -centroids
+    residuals += vectors
+    residuals -= codebook.mean
+    usages = membership.power(2).sum(axis=1)
+    directions = usages[:, None] * centroids + _STEP_SIZES[lists_per_vector] * (membership @ residuals)
+    return directions, usages, np.einsum("ij,ij->i", residuals, residuals)
+
+
+def _estimate_removal_losses(
+    directions: NDArray[np.float32], usages: NDArray[np.float32]
+) -> NDArray[np.float32]:
+    """Return the squared error of replacing each direction by the most similar one with a higher usage."""
+    order = np.argsort(-usages)
+    units = (directions / np.maximum(np.linalg.norm(directions, axis=1, keepdims=True), 1e-30))[order]
+    similarities = np.empty_like(usages)
+    for start in range(0, len(units), _SIMILARITY_CHUNK_ROWS):
+        stop = start + _SIMILARITY_CHUNK_ROWS
+        products = units[start:stop] @ units[:stop].T
+        products[:, start:] = np.tril(products[:, start:], -1)
+        similarities[order[start:stop]] = products.max(axis=1)
+    return usages * (1 - similarities**2)
 
 
 def _quantize_directions(directions: NDArray[np.float32]) -> NDArray[np.float32]:

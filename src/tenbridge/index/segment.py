@@ -24,6 +24,13 @@ _CHECKSUM_BYTES = 4
 _ALIGNMENT = 64
 
 
+class GroupLimit(NamedTuple):
+    """The lowest centroid score to probe while the scaled k-th score is at most `last_score`."""
+
+    last_score: float
+    probe_limit: float
+
+
 class Effort(NamedTuple):
     """How much of a segment a search reads. docs/index.md defines the rules that use these values."""
 
@@ -31,6 +38,7 @@ class Effort(NamedTuple):
     error_margin: float
     score_ratio: float
     spread: float
+    group_limits: tuple[GroupLimit, ...] = ()
 
 
 class SegmentHeader(msgspec.Struct, frozen=True):

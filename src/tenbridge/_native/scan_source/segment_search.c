@@ -232,16 +232,29 @@ static void scan_chunk(Workspace *workspace, Probe *probe, uint16_t list, uint32
 
 /* Choice of lists */
 
+/* The lowest centroid score that any of the calibrated query groups requires at this k-th score. */
+static float compute_group_limit(const Effort *effort, float last_score) {
+    float limit = INFINITY;
+    for (size_t i = 0; i < effort->group_limit_count; i++) {
+        GroupLimit group = effort->group_limits[i];
+        float excess_score = select_maximum(last_score - group.last_score, 0);
+        limit = select_minimum(limit, group.probe_limit + WIDENING_SLOPE * excess_score);
+    }
+    return limit;
+}
+
 /* The lowest centroid score to probe. It follows the k-th score so far, but only up to the typical one: a row
  * with a high score need not be near its centroids, least of all in a small segment. Far below, where
  * calibration saw no query, it falls faster, unless a large k is the cause. */
 static float compute_probe_limit(const Probe *probe, const Effort *effort) {
+    float last_score = get_threshold(probe) / effort->spread;
     float typical_score = effort->score_ratio * probe->best_centroid_score;
-    float shortfall = select_maximum(typical_score - get_threshold(probe) / effort->spread, 0);
+    float shortfall = select_maximum(typical_score - last_score, 0);
     float curvature = WIDENING_CURVATURE * select_minimum((float)CALIBRATED_RANK / probe->ranking->limit, 1) /
                       select_maximum(typical_score, MIN_STEP);
     float limit = WIDENING_SLOPE * (typical_score - shortfall) - curvature * shortfall * shortfall;
-    return select_minimum(limit - effort->probe_margin, probe->best_centroid_score);
+    limit = select_minimum(limit - effort->probe_margin, compute_group_limit(effort, last_score));
+    return select_minimum(limit, probe->best_centroid_score);
 }
 
 static inline void mark_list(Workspace *workspace, uint16_t list, size_t probe_index) {

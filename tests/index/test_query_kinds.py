@@ -1,0 +1,99 @@
+"""Each kind of query reaches the recall target by itself, however rare it is among the sample queries."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from tenbridge._native import scan
+from tenbridge.index.codebook import choose_list_count, train_codebook
+from tenbridge.index.segment import get_segment_path, open_segment, write_segment
+from tests.index.support import IndexedShards, create_vectors, normalize_rows
+
+DIMENSION = 128
+COMMON_ROW_COUNT = 30_000
+
+
+def create_common_vectors(count, seed):
+    return create_vectors(count, DIMENSION, seed)
+
+
+def create_new_topic_vectors(count, seed):
+    """A model clusters the topics that it was not trained on only loosely."""
+    return create_vectors(count, DIMENSION, seed, noise=2.5, topic_seed=100)
+
+
+def create_absent_topic_vectors(count, seed):
+    return normalize_rows(np.random.default_rng(seed).standard_normal((count, DIMENSION)))
+
+
+SAMPLE_QUERIES = create_common_vectors(512, 1)
+
+
+@pytest.fixture(scope="module")
+def node(tmp_path_factory):
+    node = IndexedShards(tmp_path_factory.mktemp("index"), DIMENSION)
+    node.add_vectors(create_common_vectors(COMMON_ROW_COUNT, 2))
+    node.add_vectors(create_new_topic_vectors(600, 3))
+    node.run_jobs(SAMPLE_QUERIES)
+    assert node.uses_segments()
+    return node
+
+
+@pytest.mark.parametrize(
+    "create_queries", [create_common_vectors, create_new_topic_vectors, create_absent_topic_vectors]
+)
+def test_recall_holds_for_each_kind_of_query(node, create_queries):
+    assert node.measure_recall(create_queries(400, 4)) >= 0.95
+
+
+def test_queries_on_common_topics_scan_only_their_topic(node):
+    prepared = node.index.prepare_scan(node.get_snapshots(), exact=False)
+    queries = create_common_vectors(200, 4)
+    _, posting_count, _ = scan.search(prepared.shards, prepared.segments, queries, DIMENSION, (10,) * 200)
+    postings_per_topic = 2 * COMMON_ROW_COUNT / 50
+    assert posting_count / len(queries) < 1.5 * postings_per_topic
+
+
+def test_easy_sample_queries_do_not_compensate_for_hard_ones(tmp_path):
+    node = IndexedShards(tmp_path, DIMENSION)
+    node.add_vectors(np.concatenate([create_common_vectors(8000, 2), create_new_topic_vectors(12_000, 3)]))
+    node.run_jobs(np.concatenate([SAMPLE_QUERIES[:384], create_new_topic_vectors(128, 5)]))
+    assert node.uses_segments()
+    assert node.measure_recall(create_new_topic_vectors(400, 4)) >= 0.95
+
+
+def test_recall_of_new_topics_holds_after_every_build_under_churn(tmp_path):
+    node = IndexedShards(tmp_path, DIMENSION)
+    node.add_vectors(create_common_vectors(10_000, 2))
+    levels = set()
+    for seed in range(10, 18):
+        node.delete_share(0.05, seed)
+        node.add_vectors(create_common_vectors(500, seed))
+        node.add_vectors(create_new_topic_vectors(100, seed + 10))
+        levels |= {job.level for job in node.run_jobs(SAMPLE_QUERIES)}
+        assert node.uses_segments()
+        assert node.measure_recall(create_new_topic_vectors(300, 4)) >= 0.95
+    assert levels == {0, 1}
+
+
+def test_rare_topics_get_their_own_centroids():
+    """Each has fewer rows than an average list, so most get none of the random seeds."""
+    rare_vectors = create_vectors(600, DIMENSION, 3, topic_seed=100)
+    vectors = np.concatenate([create_common_vectors(20_000, 2), rare_vectors]).astype(np.float16)
+    codebook = train_codebook(vectors, choose_list_count(len(vectors)), np.random.default_rng(0))
+    topics = create_vectors(500, DIMENSION, 4, noise=0, topic_seed=100)
+    assert codebook.assign_lists(topics.astype(np.float16), 1).weights.min() > 0.7
+
+
+def test_segment_without_group_limits_is_searched_after_a_restart(tmp_path):
+    node = IndexedShards(tmp_path, DIMENSION)
+    node.add_vectors(create_common_vectors(6000, 2))
+    node.run_jobs(SAMPLE_QUERIES)
+    path = get_segment_path(tmp_path, 0)
+    segment = open_segment(path, verify_checksum=True)
+    path.unlink()
+    with path.open("wb") as file:
+        write_segment(file, replace(segment.header, effort=segment.header.effort[:4]), segment.arrays)
+    node.reopen_index()
+    assert node.uses_segments()
+    assert node.measure_recall(create_common_vectors(200, 4)) >= 0.95
