@@ -15,12 +15,16 @@ from tenbridge.security import certificates
 
 
 class ScriptedHandler(BaseHTTPRequestHandler):
-    """Answers with the server's next `(status, body, headers?)`. None closes the connection instead."""
+    """Answers with the server's next `(status, body, headers?)`. None closes the connection instead.
+
+    A function returns one of those, and may block.
+    """
 
     def handle_request(self):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         self.server.requests.append(SimpleNamespace(path=self.path, headers=self.headers, body=body))
-        if (reply := self.server.replies.popleft()) is None:
+        reply = self.server.replies.popleft()
+        if (reply := reply() if callable(reply) else reply) is None:
             return
         status, content, headers = (*reply, {})[:3]
         content = content if isinstance(content, bytes) else json.dumps(content).encode()

@@ -3,14 +3,16 @@
 import asyncio
 import os
 import ssl
+import threading
 import time
 from collections.abc import Callable, Coroutine, Sequence
+from concurrent import futures
 from functools import cached_property, wraps
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 import httpx
 
-from tenbridge.client.session import ConnectError, Operation, Session, Sleep
+from tenbridge.client.session import AttemptResult, ConnectError, Hedge, Operation, Session, Sleep
 from tenbridge.errors import ConfigurationError, DeadlineExceededError, TenbridgeError, UnreachableError
 
 P = ParamSpec("P")
@@ -67,11 +69,38 @@ class SyncDriver(BaseClient):
                 return value
             if isinstance(step, Sleep):
                 time.sleep(step.duration_s)
-                continue
+            elif isinstance(step, Hedge):
+                result = self._run_hedge(step)
+            else:
+                try:
+                    result = self._http.send(step)
+                except httpx.RequestError as error:
+                    result = _translate_error(step, error)
+
+    def _run_hedge(self, step: Hedge) -> dict[int, AttemptResult]:
+        """A blocking read cannot be cancelled, so the slower attempt runs until its response or timeout."""
+        indexes = {self._start_attempt(step.attempts[0]): 0}
+        if futures.wait(indexes, step.delay_s).not_done and step.spend_budget():
+            indexes[self._start_attempt(step.attempts[1])] = 1
+        results = {}
+        for future in futures.as_completed(indexes):
+            results[indexes[future]] = future.result()
+            if step.is_decisive(indexes[future], future.result()):
+                break
+        return results
+
+    def _start_attempt(self, attempt: Operation[AttemptResult]) -> futures.Future[AttemptResult]:
+        future: futures.Future[AttemptResult] = futures.Future()
+
+        def run_attempt() -> None:
             try:
-                result = self._http.send(step)
-            except httpx.RequestError as error:
-                result = _translate_error(step, error)
+                future.set_result(self._run_operation(attempt))
+            except Exception as error:
+                future.set_exception(error)
+
+        # Unlike an executor's thread, a daemon thread does not delay the exit of the process.
+        threading.Thread(target=run_attempt, name="tenbridge search", daemon=True).start()
+        return future
 
 
 class AsyncDriver(BaseClient):
@@ -102,11 +131,29 @@ class AsyncDriver(BaseClient):
                 return value
             if isinstance(step, Sleep):
                 await asyncio.sleep(step.duration_s)
-                continue
-            try:
-                result = await self._http.send(step)
-            except httpx.RequestError as error:
-                result = _translate_error(step, error)
+            elif isinstance(step, Hedge):
+                result = await self._run_hedge(step)
+            else:
+                try:
+                    result = await self._http.send(step)
+                except httpx.RequestError as error:
+                    result = _translate_error(step, error)
+
+    async def _run_hedge(self, step: Hedge) -> dict[int, AttemptResult]:
+        indexes = {asyncio.create_task(self._run_operation(step.attempts[0])): 0}
+        results: dict[int, AttemptResult] = {}
+        try:
+            _, pending = await asyncio.wait(indexes, timeout=step.delay_s)
+            if pending and step.spend_budget():
+                indexes[asyncio.create_task(self._run_operation(step.attempts[1]))] = 1
+            while indexes and not any(step.is_decisive(*item) for item in results.items()):
+                done, _ = await asyncio.wait(indexes, return_when=asyncio.FIRST_COMPLETED)
+                results |= {indexes.pop(task): task.result() for task in done}
+            return results
+        finally:
+            for task in indexes:
+                task.cancel()
+            await asyncio.gather(*indexes, return_exceptions=True)
 
 
 def create_sync_method(

@@ -61,6 +61,7 @@ def search(
     terms: Iterable[str] | None = None,
     filter: Mapping[str, Any] | None = None,
     group_by: Literal["case_id"] | None = None,
+    trace: bool = False,
 ) -> Operation[SearchResponse]:
     """Return the top `k` of all sites, under a version no older than any that this client has seen.
 
@@ -79,8 +80,10 @@ def search(
         terms=None if terms is None else [terms] if isinstance(terms, str) else list(terms),
         filter=None if filter is None else dict(filter),
         group_by=group_by,
+        trace=trace,
     )
-    call = Call("POST", "/v1/search", encode_json(request), timeout_s=_compute_timeout(session, request))
+    timeout_s = _compute_timeout(session, request)
+    call = Call("POST", "/v1/search", encode_json(request), timeout_s=timeout_s, is_hedged=not exact)
     response = yield from session.fetch_json(call, SearchResponse)
     session.min_version = _get_newest_version(response.model_version, session.min_version)
     return response

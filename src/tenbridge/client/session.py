@@ -8,7 +8,7 @@ import logging
 import random
 import secrets
 import time
-from collections.abc import Generator, Sequence
+from collections.abc import Callable, Generator, Sequence
 from dataclasses import dataclass
 from http import HTTPStatus
 from typing import Any, NamedTuple, TypeVar
@@ -16,6 +16,7 @@ from typing import Any, NamedTuple, TypeVar
 import httpx
 import msgspec
 
+from tenbridge.client.hedging import SearchHedger
 from tenbridge.client.pacing import BatchPacer
 from tenbridge.errors import (
     ConfigurationError,
@@ -50,8 +51,26 @@ class Sleep(NamedTuple):
     duration_s: float
 
 
+class Hedge(NamedTuple):
+    """Runs the first of `attempts` and, if it outlasts `delay_s` and `spend_budget()` is true, the second.
+
+    The step ends when they have finished, or at the first decisive result. Its result maps the indexes of
+    the finished attempts to their results.
+    """
+
+    attempts: "Sequence[Operation[AttemptResult]]"
+    delay_s: float
+    spend_budget: Callable[[], bool]
+
+    @staticmethod
+    def is_decisive(index: int, result: "AttemptResult") -> bool:
+        """The second attempt's error must not fail a call that would succeed without it."""
+        return isinstance(result, bytes) or (index == 0 and not _allows_failover(result))
+
+
+AttemptResult = bytes | TenbridgeError
 # The result of a request step is an httpx.Response, or the TenbridgeError of a transport failure.
-Operation = Generator[httpx.Request | Sleep, Any, T]
+Operation = Generator[httpx.Request | Sleep | Hedge, Any, T]
 
 
 @dataclass(frozen=True)
@@ -64,6 +83,7 @@ class Call:
     content_type: str = "application/json"
     timeout_s: float | None = None
     idempotency_key: str | None = None
+    is_hedged: bool = False
 
 
 def create_write(
@@ -96,6 +116,7 @@ class Session:
         self.document_pacer = BatchPacer()
         self._urls = [_check_url(url) for url in urls]
         self._preferred_index = 0
+        self._hedger = SearchHedger()
         self._has_reached_server = False
         self._token = token
         self._read_retry_timeout_s = read_retry_timeout_s
@@ -116,14 +137,21 @@ class Session:
         while True:
             errors = []
             first_index = self._preferred_index
-            for offset in range(len(self._urls)):
-                index = (first_index + offset) % len(self._urls)
-                result = yield from self._send_request(self._urls[index] + call.path, call)
+            indexes = [*range(first_index, len(self._urls)), *range(first_index)]
+            attempts = [self._send_request(self._urls[index] + call.path, call) for index in indexes]
+            results = (
+                (yield from self._hedge_attempts(attempts[:2])) if call.is_hedged and attempts[1:] else {}
+            )
+            for offset, result in results.items():
                 if isinstance(result, bytes):
-                    self._preferred_index = index
+                    self._preferred_index = indexes[offset]
                     return result
-                # A ConfigurationError, such as an expired certificate, may concern only that server.
-                if not (result.retryable or isinstance(result, ConfigurationError)):
+            for offset, attempt in enumerate(attempts):
+                result = results[offset] if offset in results else (yield from attempt)
+                if isinstance(result, bytes):
+                    self._preferred_index = indexes[offset]
+                    return result
+                if not _allows_failover(result):
                     raise result
                 errors.append(result)
             # A server's own refusal explains more than another server's refused connection.
@@ -144,7 +172,16 @@ class Session:
             yield Sleep(delay_s)
             backoff_s = min(2 * backoff_s, _MAX_BACKOFF_S)
 
-    def _send_request(self, url: str, call: Call) -> Operation[bytes | TenbridgeError]:
+    def _hedge_attempts(
+        self, attempts: list[Operation[AttemptResult]]
+    ) -> Operation[dict[int, AttemptResult]]:
+        hedger, start_time = self._hedger, time.monotonic()
+        results: dict[int, AttemptResult] = yield Hedge(attempts, hedger.compute_delay(), hedger.spend_budget)
+        if any(isinstance(result, bytes) for result in results.values()):
+            hedger.record_search(time.monotonic() - start_time)
+        return results
+
+    def _send_request(self, url: str, call: Call) -> Operation[AttemptResult]:
         timeout_s = call.timeout_s or self.timeout_s
         timeout = httpx.Timeout(timeout_s, connect=min(timeout_s, _CONNECT_TIMEOUT_S))
         headers = {"Authorization": f"Bearer {self._token}", "Content-Type": call.content_type}
@@ -167,6 +204,11 @@ class Session:
                 return response.content if response.is_success else _decode_problem(response)
             url = _check_url(str(request.url.join(response.headers.get("Location", ""))))
         return NotLeaderError(f"url={url} was reached after more than {_MAX_REDIRECTS} redirects")
+
+
+def _allows_failover(error: TenbridgeError) -> bool:
+    """A ConfigurationError, such as an expired certificate, may concern only one server."""
+    return error.retryable or isinstance(error, ConfigurationError)
 
 
 def _decode_problem(response: httpx.Response) -> TenbridgeError:

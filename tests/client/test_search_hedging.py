@@ -1,0 +1,108 @@
+import asyncio
+import threading
+
+import httpx
+import pytest
+
+import tenbridge
+from tenbridge import errors
+from tenbridge.client import hedging
+from tenbridge.client.gateway import search
+from tenbridge.client.session import Hedge, Session
+from tests.client.test_clients import UNAVAILABLE, create_search_reply
+
+URLS = ["https://127.0.0.1:1", "https://127.0.0.1:2"]
+
+
+@pytest.fixture(autouse=True)
+def shorten_initial_delay(monkeypatch):
+    monkeypatch.setattr(hedging, "INITIAL_HEDGE_DELAY_S", 0.01)
+
+
+@pytest.fixture
+def resume_event():
+    event = threading.Event()
+    yield event
+    event.set()
+
+
+def test_second_gateway_answers_for_a_paused_one_and_is_preferred(
+    start_server, create_client, resume_event, monkeypatch
+):
+    monkeypatch.setattr(hedging, "MIN_HEDGE_DELAY_S", 60)
+    paused = start_server(lambda: None if resume_event.wait(30) else create_search_reply(1))
+    client = create_client(paused, start_server(create_search_reply(2), create_search_reply(3)))
+    assert [client.search("q", timeout_ms=60_000).model_version for _ in range(2)] == [2, 3]
+    assert len(paused.requests) <= 1
+
+
+@pytest.mark.parametrize("reply", [None, UNAVAILABLE, (403, {"code": "permission_denied"})])
+def test_failed_hedge_does_not_fail_the_search(start_server, create_client, resume_event, reply):
+    def refuse_search():
+        threading.Timer(0.1, resume_event.set).start()
+        return reply
+
+    slow = start_server(lambda: resume_event.wait() and create_search_reply(1))
+    client = create_client(slow, start_server(refuse_search), read_retry_timeout_s=0)
+    assert client.search("q").model_version == 1
+
+
+def test_third_gateway_is_tried_after_both_attempts_fail(start_server, create_client, resume_event):
+    servers = [
+        start_server(lambda: resume_event.wait() and UNAVAILABLE),
+        start_server(resume_event.set),
+        start_server(create_search_reply(1)),
+    ]
+    assert create_client(*servers, read_retry_timeout_s=0).search("q").model_version == 1
+    assert [len(server.requests) for server in servers] == [1, 1, 1]
+
+
+def test_refusal_within_the_delay_is_not_hedged(start_server, create_client, monkeypatch):
+    monkeypatch.setattr(hedging, "INITIAL_HEDGE_DELAY_S", 60)
+    second = start_server()
+    with pytest.raises(errors.InvalidRequestError):
+        create_client(start_server((400, {"code": "invalid_request"})), second).search("q")
+    assert second.requests == []
+
+
+def test_asynchronous_client_cancels_the_slower_attempt():
+    cancelled_ports = []
+
+    async def answer_request(request):
+        if request.url.port == 1:
+            try:
+                await asyncio.Event().wait()
+            finally:
+                cancelled_ports.append(request.url.port)
+        return httpx.Response(200, json=create_search_reply(1)[1])
+
+    async def run_search():
+        async with tenbridge.AsyncClient(URLS, "t") as client:
+            client._http = httpx.AsyncClient(transport=httpx.MockTransport(answer_request))
+            await client.search("q")
+            assert cancelled_ports == [1]
+
+    asyncio.run(run_search())
+
+
+@pytest.mark.parametrize(
+    ("url_count", "exact", "expected"), [(2, False, True), (1, False, False), (2, True, False)]
+)
+def test_only_approximate_searches_with_several_urls_are_hedged(url_count, exact, expected):
+    step = next(search(Session(URLS[:url_count], "t", 60, 5, 120), "q", exact=exact))
+    assert isinstance(step, Hedge) == expected
+
+
+def test_delay_follows_the_latency_and_ignores_rare_stalls():
+    hedger = hedging.SearchHedger()
+    for latency_s in [0.2] * 95 + [5] * 5:
+        hedger.record_search(latency_s)
+    assert hedger.compute_delay() == pytest.approx(0.3)
+
+
+def test_hedges_are_limited_to_a_share_of_the_searches():
+    hedger, hedge_count = hedging.SearchHedger(), 0
+    for _ in range(1000):
+        hedge_count += hedger.spend_budget()
+        hedger.record_search(1)
+    assert 100 <= hedge_count <= 110
