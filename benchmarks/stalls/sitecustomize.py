@@ -34,3 +34,9 @@ def delay_shard_requests(fraction: float) -> None:
 
 if {"tenbridge.node", "node"} & set(sys.orig_argv):
     delay_shard_requests(float(os.environ.get("TENBRIDGE_STALL_FRACTION", "0")))
+
+for variant in os.environ.get("TENBRIDGE_VARIANTS", "").split():
+    from benchmarks.alternatives import search_variants
+
+    name, *values = variant.split("=")
+    getattr(search_variants, name)(*map(float, values))

@@ -67,7 +67,8 @@ class Scatter(FanoutDriver[str, SiteReply]):
         routes = context.routes
         self._subrequests = [Subrequest(site, routes.get_route(site)) for site in sorted(record.members)]
         relative_cost = routes.cost_meter.compute_relative_cost(sum(request.batch.limits))
-        super().__init__(routes.network, self._subrequests, relative_cost, deadline)
+        farthest_first = sorted(self._subrequests, key=lambda each: -routes.round_trips_s[each.unit])
+        super().__init__(routes.network, farthest_first, relative_cost, deadline)
         self._context = context
         self._record = record
         self._request = request

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from collections import defaultdict
 
 from tenbridge.clock import read_clock
 from tenbridge.config import Consortium
@@ -33,7 +34,8 @@ class SiteRoutes:
             self._routes[site.name] = Route(random.sample(targets, len(targets)), self.policy)
         self._targets = [target for route in self._routes.values() for target in route.targets]
         self._pinged_targets: set[Target] = set()
-        self._longest_round_trip_s = self._distance_time = 0.0
+        self._distance_time = 0.0
+        self.round_trips_s: defaultdict[str, float] = defaultdict(float)
 
     def get_route(self, site: str) -> Route:
         """A member that the consortium file does not list yet gets a route without targets."""
@@ -47,8 +49,8 @@ class SiteRoutes:
         """
         if now - self._distance_time >= DISTANCE_INTERVAL_S:
             self._distance_time = now
-            self._longest_round_trip_s = max(map(measure_round_trip, self._routes.values()))
-        return (self._longest_round_trip_s + self.policy.min_delay_s) / 2
+            self.round_trips_s |= {site: measure_round_trip(route) for site, route in self._routes.items()}
+        return (max(self.round_trips_s.values()) + self.policy.min_delay_s) / 2
 
     def is_unresponsive(self, site: str) -> bool:
         return self.overdue_times.get(site, 0.0) > self.get_route(site).last_success_time
