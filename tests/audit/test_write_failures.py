@@ -1,6 +1,7 @@
 """A process that cannot write its audit log serves nothing that needs a record."""
 
 import contextlib
+import shutil
 from pathlib import Path
 
 import pytest
@@ -38,7 +39,7 @@ def fail_audit_writes(cluster, site, *names):
     directories = [Path(cluster.get_process(name).data_directory, "audit") for name in names]
     cluster.pause(*names)
     for directory in directories:
-        directory.rename(directory.with_suffix(".moved"))
+        shutil.rmtree(directory)
         directory.touch()
     cluster.resume(*names)
     try:
@@ -75,7 +76,11 @@ def test_gateway_refuses_all_but_diagnosis_and_the_withdrawal_of_access(cluster)
         assert http.get(f"{cluster.state.sites[0].gateway_urls[0]}/readyz").status_code == 503
         assert read_metric(cluster, "audit_failing", "process")[GATEWAY] == 1
         assert read_metric(cluster, "search_errors_total", "code")["unavailable"] > 0
-    assert len(auditor.query_audit(kind="requests_refused", include_nodes=False).records) == 1
+        admin.revoke_token("ana")
+        admin.change_policy(block_sites=["site-01"])
+    for kind in ("token_revocation", "policy_change", "requests_refused"):
+        assert len(auditor.query_audit(kind=kind, include_nodes=False).records) == 1
+    admin.change_policy(unblock_sites=["site-01"])
     assert cluster.create_client().search("invoice").missing_sites == []
 
 
@@ -83,8 +88,24 @@ def test_nodes_refuse_other_sites_but_serve_their_own_gateway(cluster):
     with fail_audit_writes(cluster, "site-01", *cluster.list_names("node", "site-01")):
         with pytest.raises(InsufficientCoverageError):
             cluster.create_client(read_retry_timeout_s=0).search("invoice")
+        with pytest.raises(UnavailableError, match="cannot write its audit log"):
+            cluster.create_client(write_retry_timeout_s=0).request_access("site-01", "case-1", "review")
         assert cluster.create_client("site-01").search("invoice").missing_sites == []
     assert cluster.create_client().search("invoice").missing_sites == []
+
+
+def test_search_fails_over_to_the_only_node_that_can_record_it(cluster):
+    *failing_names, intact_name = cluster.list_names("node", "site-01")
+    client = cluster.create_client(read_retry_timeout_s=0)
+    # A node notices the failure only when it has a record to write, so the searches must avoid this one.
+    cluster.pause(intact_name)
+    with fail_audit_writes(cluster, "site-01", *failing_names):
+        cluster.resume(intact_name)
+        cluster.wait_until_healthy()
+        wait_until(lambda: client.search("invoice"))
+        request_ids = {client.search("invoice", timeout_ms=20_000).request_id for _ in range(50)}
+    records = cluster.create_client("site-01", "auditor").query_audit(kind="foreign_search").records
+    assert request_ids <= {record.request_id for record in records if record.process == intact_name}
 
 
 def test_refused_token_counts_as_a_failed_search(cluster):
