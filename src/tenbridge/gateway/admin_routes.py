@@ -92,6 +92,7 @@ class AdminRoutes:
                 "Change the policy",
                 request_type=PolicyChange,
                 response_type=PolicyResponse,
+                is_audit_deferrable=True,
             ),
             Route("GET", "/v1/tokens", self._list_tokens, "List the named tokens", readers, None, TokenList),
             change_route(
@@ -109,6 +110,7 @@ class AdminRoutes:
                 self._revoke_token,
                 "Revoke a named token",
                 response_type=TokenSummary,
+                is_audit_deferrable=True,
             ),
         ]
 
@@ -118,6 +120,10 @@ class AdminRoutes:
     async def _change_policy(self, request: web.Request) -> web.Response:
         write = await self._read_write(request)
         change = decode_json(write.body, PolicyChange)
+        block = PolicyChange(
+            block_sites=change.block_sites, serve_foreign=change.serve_foreign, if_revision=change.if_revision
+        )
+        self._audit.admit_request(is_deferrable=change == block and change.serve_foreign is not True)
         # Excluded terms are customers' names, and erasure cannot remove them from an audit log.
         recorded = msgspec.to_builtins(change)
         if "excluded_terms" in recorded:

@@ -45,6 +45,7 @@ class ForeignAccessService:
         network.register(methods.LIST_OWN_ACCESS_REQUESTS, self._list_requests)
 
     async def _submit_request(self, caller: Identity, submission: Submission) -> AccessRequest:
+        self._audit.admit_request()
         entry = self._site.entry
         shard = compute_shard(submission.document_id, entry.shard_count)
         identity = (caller.site, submission.requester, submission.key)
