@@ -147,6 +147,9 @@ class FakeCall:
         handler()
 
     def cancel(self):
-        self.future.cancel()
+        self.discard()
+        self.report_cancellation()
+
+    def report_cancellation(self):
         if self.on_cancel is not None:
             self.on_cancel()

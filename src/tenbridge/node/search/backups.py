@@ -8,8 +8,8 @@ from tenbridge.errors import InvalidRequestError
 from tenbridge.protocol.search import CANCEL_BACKUP, Tie
 from tenbridge.transport.network import IncomingCall, Network
 
-# A cancellation may overtake its request. One that has no request, because the backup ran, ages out.
-MAX_EARLY_CANCELLATIONS = 1_024
+# Bounds the started backups that are remembered, and the cancellations that overtook their request.
+MAX_RECENT_TIES = 1_024
 
 # The gateway's name, and the id of the tie.
 _Key = tuple[str, int]
@@ -19,7 +19,8 @@ class BackupRequests:
     def __init__(self, network: Network) -> None:
         self._peers = {peer.name: peer for peer in network.get_site(network.identity.site).peers}
         self._held: dict[_Key, tuple[IncomingCall, asyncio.TimerHandle]] = {}
-        self._early_cancellations: OrderedDict[_Key, None] = OrderedDict()
+        # The call of a backup that has started, or None after a cancellation without a request.
+        self._recent_ties: OrderedDict[_Key, IncomingCall | None] = OrderedDict()
         network.register_callback(CANCEL_BACKUP, self._discard_backup)
 
     def hold_backup(self, call: IncomingCall, tie: Tie, delay_s: float, start: Callable[[], None]) -> None:
@@ -27,7 +28,7 @@ class BackupRequests:
         key = (call.caller.name, tie.id)
         if key in self._held or tie.partner not in self._peers:
             raise InvalidRequestError(f"tie={tie} is in use, or names no node of this site")
-        if key in self._early_cancellations:
+        if key in self._recent_ties:
             call.discard()
             return
         delay_s += self._peers[tie.partner].round_trip_s
@@ -44,6 +45,7 @@ class BackupRequests:
     def _start_backup(self, key: _Key, start: Callable[[], None]) -> None:
         call, _ = self._held.pop(key)
         if call.is_open:
+            self._remember_tie(key, call)
             call.run_handler(start)
 
     def _discard_backup(self, _: IncomingCall, key: _Key) -> None:
@@ -51,7 +53,13 @@ class BackupRequests:
             call, timer = held
             timer.cancel()
             call.discard()
+        elif started_call := self._recent_ties.pop(key, None):
+            started_call.discard()
+            started_call.report_cancellation()
         else:
-            self._early_cancellations[key] = None
-            if len(self._early_cancellations) > MAX_EARLY_CANCELLATIONS:
-                self._early_cancellations.popitem(last=False)
+            self._remember_tie(key, None)
+
+    def _remember_tie(self, key: _Key, call: IncomingCall | None) -> None:
+        self._recent_ties[key] = call
+        if len(self._recent_ties) > MAX_RECENT_TIES:
+            self._recent_ties.popitem(last=False)

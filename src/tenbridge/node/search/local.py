@@ -74,7 +74,10 @@ class _LocalSearch:
         self._queue_delay_s = math.inf
 
     def run_plan(self, confirmed_shards: tuple[int, ...]) -> None:
-        plan = plan_search(self._searcher.shards, self._request, confirmed_shards)
+        try:
+            plan = plan_search(self._searcher.shards, self._request, confirmed_shards)
+        except TenbridgeError as error:
+            plan = SearchPlan(failure=classify_error(error))
         if plan.unconfirmed_shards:
             confirmation = self._confirm_shards(plan.unconfirmed_shards, confirmed_shards)
             self._operations = [self._searcher.tasks.spawn(confirmation, "confirm shards for a search")]

@@ -135,5 +135,6 @@ class SearchService:
         )
         with self._flusher:
             call.reply(reply)
-            if request.tie is not None and not request.tie.is_backup and result.failure is None:
+            is_final = result.failure in (None, "limit_exceeded")
+            if request.tie is not None and not request.tie.is_backup and is_final:
                 self._backups.cancel_backup(call, request.tie)
