@@ -24,7 +24,7 @@ from tests.search.support import FakeNetwork
 
 
 def search_groups(replies, limits=(10,), timeout_s=3600):
-    """`replies` has the answer of each shard's node. Return the site's reply and the nodes' request counts."""
+    """`replies` has the answer of each shard's node. Return the site's reply and the request counts."""
 
     async def run_search():
         network = FakeNetwork(Identity("site-00", "node", "site-00-node-2"), 1, lambda _: None)
