@@ -4,6 +4,7 @@ import pytest
 from playwright.sync_api import expect
 
 from tests.console.support import click_button, submit_query
+from tests.support.waiting import wait_until
 
 CASE_TEXT = "okapi paid overnight"
 
@@ -33,9 +34,9 @@ def hold_review_requests(page):
     return routes
 
 
-def release_requests(page, routes, expected_count):
-    while len(routes) < expected_count:
-        page.wait_for_timeout(10)
+def release_requests(page, routes):
+    # Playwright runs route handlers only during its own calls.
+    wait_until(lambda: page.title() and routes)
     for route in routes:
         with page.expect_request_finished(lambda request, route=route: request == route.request):
             route.continue_()
@@ -71,7 +72,7 @@ def test_response_after_sign_out_opens_no_dialog(open_console):
     routes = hold_review_requests(page)
     click_button(page, "Review")
     click_button(page, "Sign out")
-    release_requests(page, routes, 1)
+    release_requests(page, routes)
     expect_sign_in_page(page)
 
 
@@ -79,6 +80,6 @@ def test_double_click_opens_one_dialog(open_console):
     page = open_console("site-00", "approver")
     routes = hold_review_requests(page)
     page.get_by_role("button", name="Review").dblclick()
-    release_requests(page, routes, 2)
+    release_requests(page, routes)
     expect(page.locator("dialog")).to_have_count(1)
     expect(page.locator("dialog")).to_contain_text(CASE_TEXT)

@@ -81,9 +81,8 @@ export function createForm(failureTitle, submit, ...children) {
   return createElement("form.stack", { onsubmit }, fields, failure);
 }
 
-/** Show a modal dialog, unless one is open. `createContent(close)` returns its children. */
+/** Show a modal dialog. `createContent(close)` returns its children. */
 export function openDialog(title, createContent) {
-  if (document.querySelector("dialog[open]")) return;
   const dialog = createElement("dialog", { "aria-label": title, onclose: () => dialog.remove() });
   setChildren(
     dialog,
