@@ -77,11 +77,11 @@ def test_recall_of_new_topics_holds_after_every_build_under_churn(tmp_path):
 
 
 def test_rare_topics_get_their_own_centroids():
-    """Each has fewer rows than an average list, so most get none of the random seeds."""
-    rare_vectors = create_vectors(600, DIMENSION, 3, topic_seed=100)
+    """Each has a quarter of the rows of an average list, so most get none of the random seeds."""
+    topics = create_absent_topic_vectors(50, 100)
+    rare_vectors = normalize_rows(np.repeat(topics, 5, axis=0) + 0.8 * create_absent_topic_vectors(250, 3))
     vectors = np.concatenate([create_common_vectors(20_000, 2), rare_vectors]).astype(np.float16)
     codebook = train_codebook(vectors, choose_list_count(len(vectors)), np.random.default_rng(0))
-    topics = create_vectors(500, DIMENSION, 4, noise=0, topic_seed=100)
     assert codebook.assign_lists(topics.astype(np.float16), 1).weights.min() > 0.7
 
 
