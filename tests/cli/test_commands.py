@@ -34,6 +34,14 @@ def test_column_spelling_in_a_filter_gets_a_warning(directory):
     assert run_command("search", *directory, "x", "--filter", "account_no=1").stderr == ""
 
 
+def test_trace_lists_the_stages_and_the_sites(directory):
+    assert "Stages" not in run_command("search", *directory, "x").stdout
+    output = run_command("search", *directory, "x", "--trace").stdout
+    stages, header, *rows = output.partition("Stages in ms: ")[2].splitlines()
+    assert "scatter" in stages and "ROUND TRIP MS" in header
+    assert "site-00" in [row.split()[0] for row in rows]
+
+
 def test_get_shows_the_private_flag(directory):
     run_command("load", *directory, "-", stdin='{"id": "hidden", "text": "x", "private": true}')
     assert run_command("get", *directory, "hidden").stdout.splitlines()[1].split()[2] == "yes"

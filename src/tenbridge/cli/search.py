@@ -14,7 +14,7 @@ from tenbridge.limits import MAX_K
 from tenbridge.terms.syntax import find_quoted_phrases, remove_quotes
 
 if TYPE_CHECKING:
-    from tenbridge.protocol.api import Hit, SearchResponse
+    from tenbridge.protocol.api import Hit, SearchResponse, SearchTrace
 
 app = typer.Typer()
 
@@ -51,6 +51,7 @@ def search_documents(
     sites: SitesOption = None,
     group_by_case: GroupFlag = False,
     ignore_quotes: IgnoreQuotesFlag = False,
+    trace: Annotated[bool, typer.Option("--trace", help="Show the time of each stage and site.")] = False,
     as_json: JsonFlag = False,
 ) -> None:
     """Search all sites."""
@@ -64,6 +65,7 @@ def search_documents(
                 min_version=min_version,
                 timeout_ms=timeout_ms,
                 exact=exact,
+                trace=trace,
                 purpose=purpose,
                 terms=[*(terms or ()), *find_quoted_phrases(text)] or None,
                 filter=parse_filter(conditions or (), sites or ()) or None,
@@ -146,6 +148,20 @@ def print_search_response(response: "SearchResponse") -> None:
         print_text(f"NOT SEARCHED: {site} (it does not release a field of the filter)")
     for notice in response.notices:
         print_text(f"NOTICE: {notice.detail}")
+    if response.trace is not None:
+        _print_trace(response.trace)
+
+
+def _print_trace(trace: "SearchTrace") -> None:
+    print_text(
+        f"Stages in ms: batch {trace.batch_ms}, encode {trace.encode_ms}, scatter {trace.scatter_ms}, "
+        f"merge {trace.merge_ms}, respond {trace.respond_ms}. Reruns: {trace.rerun_count}."
+    )
+    rows = [
+        (each.site, each.took_ms, each.attempt_count, each.round_trip_ms, each.queue_delay_ms)
+        for each in sorted(trace.sites, key=lambda each: -each.took_ms)
+    ]
+    print_table(("site", "took ms", "attempts", "round trip ms", "queue delay ms"), rows)
 
 
 def _print_identifier_hits(response: "SearchResponse", hits: "list[Hit]") -> None:
