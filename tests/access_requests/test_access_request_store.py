@@ -1,5 +1,7 @@
 """The limits and the persistence of a shard's access requests."""
 
+from types import SimpleNamespace
+
 import msgspec
 import pytest
 
@@ -12,6 +14,8 @@ from tenbridge.storage.commands import (
     AddAccessRequestCommand,
     DecideAccessRequestCommand,
     DeleteCommand,
+    PutCommand,
+    PutKeepingFlagsCommand,
 )
 from tenbridge.storage.shard_state import ShardState
 from tests.storage.support import apply_command
@@ -88,6 +92,18 @@ def test_entries_of_release_0_1_replay_with_their_evictions_and_excerpts(state):
         decide_request(state, number, approval=Approval(1, excerpt=f"excerpt {number}"))
     assert list_states(state) == {"1": "pending", "3": "approved", "4": "approved"}
     assert not any(b"excerpt 2" in value for value in state.store.scan_entries(b""))
+
+
+@pytest.mark.parametrize(
+    ("put_type", "expected_state"), [(PutCommand, "ended"), (PutKeepingFlagsCommand, "approved")]
+)
+def test_only_a_put_of_release_0_1_ends_its_approval_for_an_unreleased_field(state, put_type, expected_state):
+    add_request(state, 1, keeps_approvals=False)
+    decide_request(state, 1, approval=Approval(1, excerpt="a summary"))
+    state.record = SimpleNamespace(active=SimpleNamespace(sha256="digest"))
+    record = msgspec.msgpack.encode(Document("a", "text", b'{"status":"closed"}'))
+    apply_command(state, put_type(b"key", [b"a"], [record], {"digest": b""}))
+    assert list_states(state) == {"1": expected_state}
 
 
 def test_replica_from_a_snapshot_ends_the_same_requests(state, tmp_path):

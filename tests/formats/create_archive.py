@@ -32,7 +32,8 @@ def write_flushed_state(cluster):
     admin.change_policy(released_fields=["amount"])
     admin.create_token("former-analyst", "analyst")
     request = cluster.create_client(content.REQUESTER).request_access(content.OWNER, "file/5", "reason")
-    revision = loader.get_document("file/5").revision
+    document = loader.get_document("file/5")
+    revision = loader.put_document("file/5", f"{document.text} {content.EXCERPT}", document.metadata).revision
     approver.approve_access_request(request.request_id, revision, excerpt=content.EXCERPT)
     coordinator = cluster.create_coordinator_client()
     coordinator.wait_for_version(coordinator.roll_back_model(1))

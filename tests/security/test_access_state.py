@@ -3,6 +3,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tenbridge.errors import ConflictError, LimitExceededError
+from tenbridge.protocol.data_loss import DataLoss
 from tenbridge.protocol.policy import SitePolicy, StoredToken
 from tenbridge.security.quotas import QuotaLedger
 from tenbridge.storage import access_state
@@ -75,3 +76,10 @@ def test_nodes_that_report_their_usage_stay_within_one_quota(batches):
         for peer in ledgers[:node] + ledgers[node + 1 :]:
             peer.add_peer_usage(usage, policy, now)
         assert admitted_count <= 100 * (1 + now / 60) + 1e-6
+
+
+def test_closed_site_names_each_cause_once():
+    state = AccessState()
+    for reason in ("shard 1 was lost", "shard 2 was lost", "shard 1 was lost"):
+        state.close_site(DataLoss(reason), 0)
+    assert state.policy.closed_reason == "shard 1 was lost; shard 2 was lost"

@@ -54,9 +54,9 @@ class DataLossGuard:
             )
 
     async def close_site(self, reason: str) -> None:
-        """Return once the site is closed."""
+        """Return once the site is closed, with `reason` among the causes."""
         policy = await self._site.call_any(READ_POLICY, Empty(), CALL_TIMEOUT_S, 0)
-        if policy.closed_reason is None:
+        if reason not in policy.list_closed_reasons():
             await self._site.call_leader(0, CLOSE_SITE, DataLoss(reason), CALL_TIMEOUT_S)
 
     async def detect_shard_loss(self, replica: ShardReplica) -> None:

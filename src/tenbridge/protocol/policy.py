@@ -7,6 +7,8 @@ from msgspec import Meta, Struct
 from tenbridge.config import TokenRole
 from tenbridge.protocol.method import Caller, Empty, Method
 
+REASON_SEPARATOR = "; "
+
 Quota = Annotated[int, Meta(ge=1, le=1_000_000_000)]
 
 
@@ -28,6 +30,9 @@ class SitePolicy(Struct, frozen=True, kw_only=True):
 
     def is_serving(self, site: str) -> bool:
         return self.closed_reason is None and self.serve_foreign and site not in self.blocked_sites
+
+    def list_closed_reasons(self) -> list[str]:
+        return self.closed_reason.split(REASON_SEPARATOR) if self.closed_reason else []
 
     def get_quota(self, site: str) -> int | None:
         return self.quotas.get(site, self.default_quota)

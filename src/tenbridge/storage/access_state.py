@@ -22,7 +22,7 @@ from tenbridge.protocol.administration import (
     TokenRevocation,
 )
 from tenbridge.protocol.data_loss import DataLoss
-from tenbridge.protocol.policy import SitePolicy, StoredToken, TrainingSettings
+from tenbridge.protocol.policy import REASON_SEPARATOR, SitePolicy, StoredToken, TrainingSettings
 
 MAX_TOKENS = 5_000
 
@@ -81,7 +81,7 @@ class AccessState(msgspec.Struct):
         self.policy = replace(
             policy,
             revision=max(policy.revision + 1, time_ms),
-            closed_reason=policy.closed_reason or loss.reason,
+            closed_reason=REASON_SEPARATOR.join(dict.fromkeys([*policy.list_closed_reasons(), loss.reason])),
             loss_ids=policy.loss_ids | {loss.loss_id},
         )
         if loss.suspends_tokens:
