@@ -11,7 +11,7 @@ from tests.faults.history import NO_RESPONSE, SEARCH_AFTER_PUT
 CLIENT_COUNT = 3
 # Beyond 512 requests of one member in a shard, the oldest one is removed.
 MAX_REQUESTS_PER_MEMBER = 500
-ACTION_WEIGHTS = {"approval": 8, "denial": 3, "overwrite": 2, "private_put": 1, "delete": 2}
+ACTION_WEIGHTS = {"approval": 8, "denial": 3, "overwrite": 2, "edit": 2, "private_put": 1, "delete": 2}
 RECENT_REQUEST_COUNT = 5
 
 
@@ -27,6 +27,7 @@ class AccessWorkload:
         self._numbers = itertools.count()
         self._request_counts = Counter()
         self._requests = []
+        self._last_texts = {}
 
     def list_steps(self):
         readers = [(0.2, self.read_request, ()), (2, self.list_requests, ())]
@@ -96,11 +97,17 @@ class AccessWorkload:
         }
 
     async def _change_document(self, site, document_id, action):
-        """Return the new text. A site that has no private documents yet overwrites instead."""
+        """Return the new text. A site that has no private documents yet overwrites instead.
+
+        An edit keeps the first four words, which contain any excerpt of the last text.
+        """
         text = None
         has_private_flag = action == "private_put" and self._documents.may_put_private(site)
         while action != "delete" and not (text and is_private(document_id, text) == has_private_flag):
             text = self._corpus.create_text(site.name)
+            if action == "edit":
+                text = " ".join(self._last_texts[document_id].split(" ")[:4] + text.split(" ")[4:])
+            self._last_texts[document_id] = text
         await self._documents.write_until_acknowledged(site, "put" if text else "delete", {document_id: text})
         return text
 

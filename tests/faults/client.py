@@ -93,10 +93,13 @@ class RecordingClient:
         record = self._create_gateway_record("policy", site, {"released_fields": field_names})
         return await self._send(record, "PATCH", "/v1/policy", site.tokens["admin"], 10, json=record.request)
 
-    async def change_policy(self, site, request):
+    async def change_policy(self, site, request, key=None, kind="policy_change"):
         """The timeout outlasts most faults, so that the gateway's own retries overlap later changes."""
-        record = self._create_gateway_record("policy_change", site, request)
-        return await self._send(record, "PATCH", "/v1/policy", site.tokens["admin"], 30, json=request)
+        record = self._create_gateway_record(kind, site, request)
+        headers = key and {"Idempotency-Key": key}
+        return await self._send(
+            record, "PATCH", "/v1/policy", site.tokens["admin"], 30, headers, json=request
+        )
 
     async def get_policy(self, site):
         record = self._create_gateway_record("policy_read", site, {})

@@ -29,7 +29,7 @@ def list_policy_observations(history, site):
 
 
 class PolicyTimeline:
-    """Every change sets the whole policy of `site`, and is sent once. A 409 or 429 has no effect."""
+    """Every change sets the whole policy of `site`. A 409 or 429 has no effect."""
 
     def __init__(self, history, site):
         changes = [

@@ -48,10 +48,19 @@ def get_approved_content(approval):
     }
 
 
-def get_next_state(state, text, operation):
+def keeps_content(text, content):
+    """Whether the document with `text` still has the approved `content`."""
+    has_text = content["text"] in text if content["is_excerpt"] else content["text"] == text
+    return has_text and content["metadata"].items() <= format_content(text)["metadata"].items()
+
+
+def get_next_state(phase, text, operation):
     """Apply the table of states in docs/access-requests.md. `text` is the document's before `operation`."""
+    state = phase.state
     if isinstance(operation, Write):
-        return "ended" if not operation.text or operation.is_private or state == "approved" else state
+        if not operation.text or operation.is_private:
+            return "ended"
+        return "ended" if state == "approved" and not keeps_content(operation.text, phase.content) else state
     if operation.record.kind == "access_denial":
         return "ended" if state == "ended" else "declined"
     return "approved" if state == "pending" and operation.record.request["reviewed_text"] == text else state
@@ -67,7 +76,7 @@ def replay_request(creation, writes, decisions):
     later_writes = [write for write in writes if write.start >= creation.start]
     for operation in sorted(later_writes + decisions, key=lambda operation: operation.start):
         state, content = phases[-1].state, None
-        next_state = get_next_state(state, text, operation)
+        next_state = get_next_state(phases[-1], text, operation)
         if isinstance(operation, Write):
             text = operation.text
         else:

@@ -15,6 +15,7 @@ OTHER_STATUSES = {
     "round": {404},
     "start_round": {409},
     "policy_change": {409},
+    "policy_duplicate": {409},
     "access_request": {403, 404},
     "access_read": {403, 404},
     "access_approval": {409},
