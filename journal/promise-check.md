@@ -278,6 +278,38 @@ were not repeated. Every logged error names a full disk or a corrupt database.
 | 74 | As run 37 | 58 | 15 | 16 of 30 | 57,660 of 60,653 | 1.0 | No violation |
 | 75 | As run 26 | 69 | 10 | 21 of 37 | 25,898 of 28,340 | 0.985 | No violation; 47 copied segments |
 
+### Runs 63, 68 and 69 in detail
+
+All are from 48fbf6a, and their violations were counted with the relaxed P8 checker (below).
+
+| | One machine | Separate machines |
+|---|---|---|
+| Hardware | An AMD EPYC virtual machine of 8 cores | 12 virtual machines of 1 to 4 cores, and a client. Two sites' hosts are kept over 75% busy. |
+| Topology, with 3 coordinators on etcd | 4 sites of 4 nodes and 2 gateways | 3 sites of 3 nodes and 2 gateways |
+| Duration | 30 min | 16 min |
+| Faults | 333, of all kinds above | 14 power losses of hosts, sites and everything, 10 of them before a cutover's record was saved; one-way and two-way partitions; 3 destroyed hosts; pauses; packet loss; clock steps of up to 3 h |
+| Cutovers | 118 | 87 |
+| Searches answered | 183,814 of 196,796; 5,701 were refused as overload | 78,794 of 84,549; 1,181 were refused as overload |
+| Of those, with terms or fields; with a site filter | 10,069; 1,702 | 5,121; 825 |
+| Scores recomputed | 3,093,753 | 1,302,828 |
+| Write requests acknowledged | 99,483 | 38,924 |
+| Searches right after a put that missed it, which P2 allows | 0 of 661 between faults, 3 of 1,863 during faults | 2 of 1,145 |
+| Access requests; decisions; reads by the requester | 2,410; 2,214; 14,009 | 1,135; 1,020; 6,678 |
+| Reads with an older state than the latest acknowledged | 0 | 0 |
+| From healing to a new version at every gateway | 9.5 s | 12.3 s |
+| **Violations** | **0** | **0** (with the vectors of all versions in the scan of files) |
+| Responses with an undocumented status | 0 | 0 |
+
+Failover under load on 8 cores, five trials each:
+
+| Fault | Searches that failed or lost a site | Delay |
+|---|---|---|
+| One replica of every shard is killed at every site | 0 of 5,075 | Puts at most 0.34 s; deletes and private puts at most 2.70 s, since they wait for the dead replica's lease |
+| The leading coordinator is killed | 0 of 5,539 | 3.4 to 4.0 s until another one answers |
+
+Run 72 reaches merged batches, run 73 halved requests (886 lists needed more than half of `k` from one site), run 74 shard groups
+and run 75 copied segments.
+
 ## What went wrong
 
 **Run 4.** A node exits when its disk is full, as `docs/replication.md` says, and the harness restarts it on healing.
