@@ -1,4 +1,4 @@
-"""Overlapping searches whose `k` is large enough for a gateway to ask each site for half of it."""
+"""Overlapping searches with a large `k`, some of which have most of their hits at one site."""
 
 import asyncio
 
@@ -8,7 +8,6 @@ from tests.faults.document_workload import DocumentWorkload
 K_VALUES = (64, 65, 100, 128)
 # By site index: far above, and just above, half of the values of `k`.
 CONCENTRATED_DOCUMENT_COUNTS = (150, 56, 36, 70)
-# A gateway stops halving while over 4% of the searches would be repeated.
 CONCENTRATED_QUERY_FRACTION = 0.025
 ASKING_SITE_COUNT = 4
 CONCURRENT_SEARCH_COUNT = 4

@@ -1,17 +1,15 @@
 """P8 and P9: what a response says about other sites, and what crosses a site boundary."""
 
 import math
-from collections import Counter
 
 from tests.faults.checkers.recall import check_recall
 from tests.faults.client import format_content
 from tests.faults.conditions import list_searched_sites, selects_rows
 from tests.faults.corpus import find_identifier, get_owner, is_private, is_restricted
-from tests.faults.history import count_required_sites, is_feature_search
+from tests.faults.history import count_required_sites
 
 MISSING_REASONS = {"unreachable", "timeout", "incomplete", "version_not_ready", "overloaded", "refused"}
 FOREIGN_HIT_FIELDS = {"site", "id", "score", "metadata"}
-MIN_HALVED_K = 64
 
 
 def check_coverage(analysis):
@@ -33,26 +31,9 @@ def check_coverage(analysis):
         elif search.omissions:
             yield f"an exact search omits ids={list(search.omissions)[:5]} of covered sites", [search.record]
     yield from check_recall(analysis, approximate_searches)
-    analysis.figures["lists_that_halving_would_truncate"] = sum(
-        map(exceeds_half_of_k, analysis.scored_searches)
-    )
     analysis.figures["partial_responses"] = sum(
         bool(record.response["missing_sites"]) for record in analysis.history.select_successes("search")
     )
-
-
-def exceeds_half_of_k(search):
-    """Whether the request is eligible for halving, and one site has more than half of `k` hits."""
-    request = search.record.request
-    if (
-        request["k"] < MIN_HALVED_K
-        or "timeout_ms" in request
-        or request.get("exact")
-        or is_feature_search(search.record)
-    ):
-        return False
-    hit_counts = Counter(hit["site"] for hit in search.hits)
-    return max(hit_counts.values(), default=0) > math.ceil(request["k"] / 2)
 
 
 def list_coverage_errors(parameters, record):
