@@ -15,6 +15,7 @@ from tenbridge.security.tls_session import TlsSession
 NO_RESPONSE = 0
 
 _CONTENT_LENGTH = re.compile(rb"\r\ncontent-length: *(\d+)", re.IGNORECASE)
+_CONNECTION_CLOSE = re.compile(rb"\r\nconnection: *close", re.IGNORECASE)
 _MAX_CONCURRENT_HANDSHAKES = 8
 _RECONNECT_DELAY_S = 0.1
 _HANDSHAKE_TIMEOUT_S = 60
@@ -77,7 +78,10 @@ class _Connection(asyncio.Protocol):
             self.transport.abort()
         elif len(data) >= header_end + 4 + int(length[1]):
             request, self.request, self._buffer = self.request, None, b""
-            self._pool.release_connection(self)
+            if _CONNECTION_CLOSE.search(data, 0, header_end):
+                self.transport.abort()
+            else:
+                self._pool.release_connection(self)
             request.callback(int(data[9:12]), data[header_end + 4 :])
 
     def connection_lost(self, exc: Exception | None) -> None:

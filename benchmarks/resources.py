@@ -33,7 +33,7 @@ class UsageSample(Struct):
 
 
 class ResourceMonitor:
-    """Follows the processes in `server_roles`, keyed by pid, and their children, which count as workers."""
+    """Follows the processes in `server_roles`, keyed by pid, and their children."""
 
     def __init__(self, server_roles: Mapping[int, str], driver_pids: Iterable[int] = ()) -> None:
         self._server_roles = server_roles
@@ -54,9 +54,9 @@ class ResourceMonitor:
                 continue
             if pid in self._server_roles:
                 ticks[pid, self._server_roles[pid]] = own
-                ticks[pid, "worker"] += reaped
+                ticks[pid, self._get_child_role(pid)] += reaped
             elif parent in self._server_roles:
-                ticks[parent, "worker"] += own + reaped
+                ticks[parent, self._get_child_role(parent)] += own + reaped
             else:
                 continue
             with contextlib.suppress(OSError):
@@ -68,6 +68,9 @@ class ResourceMonitor:
         self._ticks |= ticks
         self._peak_resident_pages = max(self._peak_resident_pages, resident_pages)
         self._peak_anonymous_pages = max(self._peak_anonymous_pages, anonymous_pages)
+
+    def _get_child_role(self, pid: int) -> str:
+        return "gateway" if self._server_roles[pid] == "gateway" else "worker"
 
     def get_usage(self) -> ResourceUsage:
         """Use between the construction of the monitor and its last sample."""

@@ -19,6 +19,7 @@ Name = Annotated[str, Meta(pattern=r"^[a-z0-9][a-z0-9-]{0,62}$")]
 Address = Annotated[
     str, Meta(pattern=r"^.+:([1-5]?[0-9]{1,4}|6[0-4][0-9]{3}|65[0-4][0-9]{2}|655[0-2][0-9]|6553[0-5])$")
 ]
+ProcessCount = Annotated[int, Meta(ge=1, le=256)]
 Serial = Annotated[str, Meta(pattern=r"^[1-9a-f][0-9a-f]{0,39}$")]
 TokenRole = Literal["analyst", "loader", "approver", "auditor", "admin"]
 ALL_ROLES: tuple[TokenRole, ...] = get_args(TokenRole)
@@ -170,6 +171,14 @@ class GatewayConfig(SiteProcessConfig, kw_only=True, frozen=True):
     # Shows auditors what was searched for. It is off because erasure cannot remove text from a hash chain.
     # Turn it on where retention rules require the text (journal/audit-log.md).
     record_query_text: bool = False
+    # The share of the machine's cores that the gateway may use. `max_processes` overrides it.
+    cpu_share: Annotated[float, Meta(gt=0, le=1)] = 1.0
+    min_processes: ProcessCount = 1
+    max_processes: ProcessCount | None = None
+
+    def __post_init__(self) -> None:
+        if self.max_processes is not None and self.min_processes > self.max_processes:
+            raise ValueError(f"min_processes={self.min_processes} exceeds max_processes={self.max_processes}")
 
 
 class EtcdConfig(Section, kw_only=True, frozen=True):

@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import logging
 import time
+from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator
 from typing import Any
 
@@ -32,49 +33,70 @@ MAX_PENDING_BYTES = 64 * 1024 * 1024
 _encode_record = msgspec.msgpack.Encoder().encode
 
 
-class AuditLog:
-    """Use it inside `async with audit.run_writer()`."""
+class AuditRecorder(ABC):
+    """Admits work and buffers its records."""
 
-    def __init__(self, config: SiteProcessConfig) -> None:
-        self.process_name = config.name
-        self.directory = config.audit.directory or config.data_directory / "audit"
-        self._writer = ChainWriter(self.directory, config.audit.max_file_bytes)
-        self._config = config.audit
+    def __init__(self, process_name: str) -> None:
+        self.process_name = process_name
+        self.write_failure: str | None = None
         self._pending = bytearray()
         self._pending_count = 0
         self._refused_count = 0
-        self._write_failure: str | None = None
-        self.is_archive_overdue = False
-        self._write_lock = asyncio.Lock()
-        self._read_lock = asyncio.Lock()
+
+    @property
+    def pending_bytes(self) -> int:
+        return len(self._pending)
 
     @property
     def is_writable(self) -> bool:
-        return self._write_failure is None and len(self._pending) < MAX_PENDING_BYTES
+        return self.write_failure is None and self.pending_bytes < MAX_PENDING_BYTES
 
     def admit_request(self, is_deferrable: bool = False) -> None:
         """Raise UnavailableError, and count the refusal, unless the request's records can be written.
 
         With `is_deferrable`, it is enough that they fit into memory until the disk recovers.
         """
-        if self.is_writable or (is_deferrable and len(self._pending) < MAX_PENDING_BYTES):
+        if self.is_writable or (is_deferrable and self.pending_bytes < MAX_PENDING_BYTES):
             return
         self._refused_count += 1
-        cause = self._write_failure or f"unwritten records exceed {MAX_PENDING_BYTES} bytes"
+        cause = self.write_failure or f"unwritten records exceed {MAX_PENDING_BYTES} bytes"
         raise UnavailableError(f"{self.process_name} cannot write its audit log: {cause}")
 
     def record_event(self, kind: str, token: Principal | None, request_id: str | None, **fields: Any) -> None:
         """Record admitted work. `fields` must be JSON-compatible and hold no document text."""
         user, role = (token.name, token.role) if token else (None, None)
-        self._append_record(Event(time.time(), kind, request_id, user, role, fields))
+        self.append_records(_encode_record(Event(time.time(), kind, request_id, user, role, fields)))
 
     def add_record(self, batch: ServedBatch) -> None:
         """Admit and record a batch, or raise UnavailableError."""
         self.admit_request()
-        self._append_record(batch)
+        self.append_records(_encode_record(batch))
+
+    def append_records(self, content: bytes, record_count: int = 1, refused_count: int = 0) -> None:
+        """Buffer encoded records, and count the requests that their sender has refused."""
+        self._pending += content
+        self._pending_count += record_count
+        self._refused_count += refused_count
+
+    @abstractmethod
+    async def flush(self) -> None:
+        """Return once every earlier record is durable, or raise OSError."""
+
+
+class AuditLog(AuditRecorder):
+    """Use it inside `async with audit.run_writer()`."""
+
+    def __init__(self, config: SiteProcessConfig) -> None:
+        super().__init__(config.name)
+        self.directory = config.audit.directory or config.data_directory / "audit"
+        self._writer = ChainWriter(self.directory, config.audit.max_file_bytes)
+        self._config = config.audit
+        self.is_archive_overdue = False
+        self._write_lock = asyncio.Lock()
+        self._read_lock = asyncio.Lock()
 
     async def flush(self) -> None:
-        """Return once every earlier record is durable. A cancelled call still completes its write."""
+        """A cancelled call still completes its write."""
         await asyncio.shield(self._write_block())
 
     async def read_chunk(self, query: AuditQuery) -> AuditChunk:
@@ -102,20 +124,15 @@ class AuditLog:
             self.record_event("stop", None, None)
             await self.flush()
 
-    def _append_record(self, record: Event | ServedBatch) -> None:
-        # Encoding into `_pending` would corrupt the block if it failed halfway.
-        self._pending += _encode_record(record)
-        self._pending_count += 1
-
     async def _enforce_retention(self) -> None:
         # A read fails if a file that it has listed disappears.
         async with self._read_lock:
             self.is_archive_overdue = await asyncio.to_thread(enforce_retention, self.directory, self._config)
 
     def _report_failure(self, cause: str) -> None:
-        if self._write_failure is None:
+        if self.write_failure is None:
             logger.error("refusing requests until the audit log can be written: %s", cause)
-        self._write_failure = cause
+        self.write_failure = cause
 
     async def _write_block(self) -> None:
         async with self._write_lock:
@@ -134,7 +151,7 @@ class AuditLog:
                 raise
             finally:
                 timer.cancel()
-            self._write_failure = None
+            self.write_failure = None
             del self._pending[:byte_count]
             self._pending_count -= record_count
             if self._refused_count:

@@ -69,6 +69,8 @@ def verify_chain(directory: Path, expected_head: str | None = None) -> ChainSumm
             if isinstance(record, Event) and record.kind in ("start", "stop"):
                 summary.unclean_stop_count += is_running and record.kind == "start"
                 is_running = record.kind == "start"
+            elif isinstance(record, Event) and record.kind == "child_crash":
+                summary.unclean_stop_count += 1
             elif isinstance(record, Event) and record.kind == "records_dropped":
                 summary.dropped_record_count += record.fields["record_count"]
     if expected_head is not None and not has_expected_head:

@@ -47,6 +47,7 @@ from tenbridge.config import (
     TokenRole,
     encode_config,
     load_config,
+    split_address,
 )
 from tenbridge.errors import ConfigurationError
 from tenbridge.files import write_atomically
@@ -84,7 +85,12 @@ def provision_site(
             NodeConfig(**common, site=site.name, listen_address=address)
             if process.role == "node"
             else GatewayConfig(
-                **common, site=site.name, https_address=address, tokens=tokens, pseudonym_key=pseudonym_key
+                **common,
+                site=site.name,
+                https_address=address,
+                tokens=tokens,
+                pseudonym_key=pseudonym_key,
+                cpu_share=_compute_cpu_share(site, process),
             )
         )
         directory.ensure_kit(site, process, {CONFIG_FILE: encode_config(config)})
@@ -93,6 +99,12 @@ def provision_site(
         _write_training_fields(site, directory.kits_directory / node.name / CONFIG_FILE)
     directory.write_entry(entry)
     return entry
+
+
+def _compute_cpu_share(site: SiteDescription, process: ProcessDescription) -> float:
+    """The site's processes on one host get equal shares."""
+    hosts = [split_address(each.address)[0] for each in site.processes]
+    return 1 / hosts.count(split_address(process.address)[0])
 
 
 def provision_operator(

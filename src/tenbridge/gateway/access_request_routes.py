@@ -10,7 +10,7 @@ from typing import Any
 import msgspec
 from aiohttp import web
 
-from tenbridge.audit.log import AuditLog
+from tenbridge.audit.log import AuditRecorder
 from tenbridge.errors import InvalidRequestError, PermissionDeniedError, TenbridgeError
 from tenbridge.gateway.bodies import MAX_SMALL_BODY_BYTES, WriteAdmission
 from tenbridge.gateway.parsing import MAX_LINE_BYTES
@@ -47,7 +47,7 @@ LIST_TIMEOUT_S = 2.0
 
 
 class AccessRequestRoutes:
-    def __init__(self, network: Network, audit: AuditLog) -> None:
+    def __init__(self, network: Network, audit: AuditRecorder) -> None:
         self._network = network
         self._audit = audit
         self._site = network.get_site(network.identity.site)

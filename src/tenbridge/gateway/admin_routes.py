@@ -2,13 +2,14 @@
 
 import logging
 import time
+from collections.abc import Awaitable, Callable
 from datetime import UTC, datetime
 from functools import partial
 
 import msgspec
 from aiohttp import web
 
-from tenbridge.audit.log import AuditLog
+from tenbridge.audit.log import AuditRecorder
 from tenbridge.config import GatewayConfig
 from tenbridge.errors import ConflictError, restore_error
 from tenbridge.gateway.authentication import READ_TIMEOUT_S, NamedTokens
@@ -70,10 +71,12 @@ class AdminRoutes:
         network: Network,
         site: SiteClient,
         tokens: NamedTokens,
-        audit: AuditLog,
+        expire_tokens: Callable[[], Awaitable[None]],
+        audit: AuditRecorder,
     ) -> None:
         self._site = site
         self._tokens = tokens
+        self._expire_tokens = expire_tokens
         self._audit = audit
         self._bootstrap_names = {entry.name for entry in config.tokens}
         self._network = network
@@ -165,7 +168,7 @@ class AdminRoutes:
         write = await self._read_write(request)
         await self._record_change("token_revocation", request, name=name)
         outcome = await self._commit_action(write, TokenRevocation(name))
-        await self._tokens.read_tokens()
+        await self._expire_tokens()
         return create_json_response(outcome.token and _describe_token(outcome.token))
 
     async def _read_write(self, request: web.Request) -> WriteRequest:

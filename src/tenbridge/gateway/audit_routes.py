@@ -1,14 +1,14 @@
 """The auditor's route: one query over the logs of this gateway and of the site's nodes."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
 
 import msgspec
 from aiohttp import web
 
-from tenbridge.audit.log import AuditLog
 from tenbridge.errors import TenbridgeError
 from tenbridge.protocol.admin_api import AuditPage, AuditQuery, AuditRecord
-from tenbridge.protocol.audit import READ_AUDIT
+from tenbridge.protocol.audit import READ_AUDIT, AuditChunk
 from tenbridge.transport.network import SiteClient
 from tenbridge.web.json import create_json_response, decode_json
 from tenbridge.web.routes import Route, annotate_request, read_body
@@ -18,8 +18,14 @@ READ_TIMEOUT_S = 10.0
 
 
 class AuditRoutes:
-    def __init__(self, audit: AuditLog, site: SiteClient) -> None:
-        self._audit = audit
+    def __init__(
+        self,
+        gateway_name: str,
+        query_own_log: Callable[[AuditQuery], Awaitable[AuditChunk]],
+        site: SiteClient,
+    ) -> None:
+        self._gateway_name = gateway_name
+        self._query_own_log = query_own_log
         self._peers = {peer.name: peer for peer in site.peers}
 
     def list_routes(self) -> list[Route]:
@@ -46,8 +52,8 @@ class AuditRoutes:
 
         async def read_log(process: str) -> None:
             try:
-                if process == self._audit.process_name:
-                    chunk = await self._audit.read_chunk(query)
+                if process == self._gateway_name:
+                    chunk = await self._query_own_log(query)
                 elif process in self._peers:
                     chunk = await self._peers[process].call(READ_AUDIT, query, READ_TIMEOUT_S)
                 else:
@@ -60,7 +66,7 @@ class AuditRoutes:
             if chunk.next_block is not None:
                 cursor[process] = chunk.next_block
 
-        processes = [self._audit.process_name, *(self._peers if query.include_nodes else ())]
+        processes = [self._gateway_name, *(self._peers if query.include_nodes else ())]
         await asyncio.gather(*map(read_log, query.cursor or processes))
         records.sort(key=lambda record: record.time)
         return create_json_response(AuditPage(records=records, cursor=cursor or None, problems=problems))

@@ -29,11 +29,14 @@ class NamedTokens:
         self._revision = 0
         # The copy holds every change that was acknowledged before this time.
         self._read_time = -math.inf
+        self._expiry_time = -math.inf
         self._read_task: asyncio.Task[bool] | None = None
 
     async def authenticate(self, secret: str, allowed_roles: Collection[str]) -> Principal:
         sha256, now = hash_token(secret), read_clock()
-        if sha256 not in self._tokens or now - self._read_time > MAX_REVOCATION_DELAY_S:
+        if sha256 not in self._tokens or self._read_time < max(
+            self._expiry_time, now - MAX_REVOCATION_DELAY_S
+        ):
             await self.read_tokens()
         elif now - self._read_time > TOKEN_REFRESH_S:
             self._start_read()
@@ -47,6 +50,10 @@ class NamedTokens:
         if token.is_suspended:
             raise AuthenticationError(f"token={token.name!r} is suspended until the site is reopened")
         return Principal(name=token.name, role=token.role)
+
+    def expire_copy(self) -> None:
+        """Make the next authentication read the tokens again."""
+        self._expiry_time = read_clock()
 
     async def read_tokens(self) -> list[StoredToken]:
         """Return the tokens, with every change acknowledged before this call. Callers share their reads."""

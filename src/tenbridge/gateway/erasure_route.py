@@ -5,7 +5,7 @@ import secrets
 
 from aiohttp import web
 
-from tenbridge.audit.log import AuditLog
+from tenbridge.audit.log import AuditRecorder
 from tenbridge.errors import DeadlineExceededError, TenbridgeError, UnreachableError
 from tenbridge.gateway.bodies import MAX_SMALL_BODY_BYTES
 from tenbridge.protocol.erasure import (
@@ -25,7 +25,7 @@ NODE_TIMEOUT_S = ERASURE_REPLY_S + 3
 
 
 class ErasureRoute:
-    def __init__(self, site: SiteClient, audit: AuditLog) -> None:
+    def __init__(self, site: SiteClient, audit: AuditRecorder) -> None:
         self._site = site
         self._audit = audit
 

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import random
+from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
 
@@ -12,7 +13,7 @@ from tenbridge.errors import UnavailableError
 from tenbridge.gateway.search.versions import VersionTracker
 from tenbridge.machine_load import draw_cleanup_delay, machine_load
 from tenbridge.protocol.status import SEND_GATEWAY_HEARTBEAT, GatewayHeartbeat
-from tenbridge.protocol.versions import READ_MODEL
+from tenbridge.protocol.versions import READ_MODEL, Signed
 from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
 from tenbridge.storage.models import ModelStore
 from tenbridge.storage.record_file import RecordFile
@@ -26,27 +27,14 @@ HEARTBEAT_TIMEOUT_S = 2.0
 LOAD_RETRY_INTERVAL_S = 0.25
 
 
-class ModelSlots:
-    """The record and its weights stay on disk, so a restarted gateway serves while its own site is down."""
+class EncoderSlots:
+    """Keeps the models of the newest record loaded. `fetch_model` returns the path for a digest."""
 
-    def __init__(self, directory: Path, site: SiteClient, versions: VersionTracker, site_count: int) -> None:
-        self._store = ModelStore(directory / "models", site_count)
-        self._record_file = RecordFile(directory)
-        self._site = site
+    def __init__(self, versions: VersionTracker, fetch_model: Callable[[str], Awaitable[str]]) -> None:
         self._versions = versions
-        self._heartbeat_events = {peer: asyncio.Event() for peer in site.peers}
-        self._record_file.restore_record(versions.adopt_record)
+        self._fetch_model = fetch_model
 
     def start(self, tasks: TaskSet) -> None:
-        for peer, event in self._heartbeat_events.items():
-            send_heartbeat = partial(self._send_heartbeat, peer)
-            tasks.repeat(
-                send_heartbeat,
-                HEARTBEAT_INTERVAL_S,
-                f"heartbeat to {peer.name}",
-                event,
-                HEARTBEAT_RETRY_INTERVAL_S,
-            )
         tasks.repeat(
             self._load_models,
             FALLBACK_INTERVAL_S,
@@ -54,13 +42,6 @@ class ModelSlots:
             self._versions.record_changed,
             LOAD_RETRY_INTERVAL_S,
         )
-
-    async def _send_heartbeat(self, peer: Peer) -> None:
-        heartbeat = GatewayHeartbeat(list(self._versions.encoders))
-        reply = await peer.call(SEND_GATEWAY_HEARTBEAT, heartbeat, HEARTBEAT_TIMEOUT_S)
-        if reply.record is not None:
-            record = self._versions.adopt_record(reply.record)
-            self._versions.report_site_version(self._site.entry.name, record.active.version)
 
     def _find_retired_digests(self) -> set[str]:
         record = self._versions.record
@@ -80,22 +61,72 @@ class ModelSlots:
             versions.set_encoders(encoders)
             # Dropping the last reference unmaps the weights, which takes milliseconds.
             await asyncio.to_thread(retired.clear)
-        if await self._record_file.save_record(signed):
-            await asyncio.to_thread(self._store.remove_except, digests, 0)
+        await self._save_record(signed, digests)
         for sha256 in digests:
             if sha256 not in versions.encoders:
                 await self._load_model(sha256)
 
+    async def _save_record(self, signed: Signed | None, digests: list[str]) -> None:
+        """Only the process that owns the data directory saves anything."""
+
     async def _load_model(self, sha256: str) -> None:
+        encoder = await asyncio.to_thread(load_encoder, await self._fetch_model(sha256), for_server=True)
+        self._versions.set_encoders({**self._versions.encoders, sha256: encoder})
+
+
+class ModelSlots(EncoderSlots):
+    """The record and its weights stay on disk, so a restarted gateway serves while its own site is down."""
+
+    def __init__(
+        self,
+        directory: Path,
+        site: SiteClient,
+        versions: VersionTracker,
+        site_count: int,
+        is_loaded_by_children: Callable[[str], bool] = lambda _: True,
+    ) -> None:
+        super().__init__(versions, self.fetch_model)
+        self._store = ModelStore(directory / "models", site_count)
+        self._record_file = RecordFile(directory)
+        self._site = site
+        self._is_loaded_by_children = is_loaded_by_children
+        self._heartbeat_events = {peer: asyncio.Event() for peer in site.peers}
+        self._record_file.restore_record(versions.adopt_record)
+
+    def start(self, tasks: TaskSet) -> None:
+        for peer, event in self._heartbeat_events.items():
+            send_heartbeat = partial(self._send_heartbeat, peer)
+            tasks.repeat(
+                send_heartbeat,
+                HEARTBEAT_INTERVAL_S,
+                f"heartbeat to {peer.name}",
+                event,
+                HEARTBEAT_RETRY_INTERVAL_S,
+            )
+        super().start(tasks)
+
+    async def _send_heartbeat(self, peer: Peer) -> None:
+        heartbeat = GatewayHeartbeat(list(filter(self._is_loaded_by_children, self._versions.encoders)))
+        reply = await peer.call(SEND_GATEWAY_HEARTBEAT, heartbeat, HEARTBEAT_TIMEOUT_S)
+        if reply.record is not None:
+            record = self._versions.adopt_record(reply.record)
+            self._versions.report_site_version(self._site.entry.name, record.active.version)
+
+    async def fetch_model(self, sha256: str) -> str:
         peers = random.sample(self._site.peers, len(self._site.peers))
         peers.sort(key=lambda peer: not peer.is_connected)
         try:
-            path = await self._store.fetch(sha256, [(peer, READ_MODEL) for peer in peers])
+            return str(await self._store.fetch(sha256, [(peer, READ_MODEL) for peer in peers]))
         except UnavailableError as error:
             # The detail lists the nodes in a random order, which would be logged as a new failure each time.
             raise UnavailableError(f"no node delivered the weights with sha256={sha256}") from error
-        encoder = await asyncio.to_thread(load_encoder, path, for_server=True)
-        self._versions.set_encoders({**self._versions.encoders, sha256: encoder})
+
+    async def _save_record(self, signed: Signed | None, digests: list[str]) -> None:
+        if await self._record_file.save_record(signed):
+            await asyncio.to_thread(self._store.remove_except, digests, 0)
+
+    async def _load_model(self, sha256: str) -> None:
+        await super()._load_model(sha256)
         logger.info("loaded the model with sha256=%s", sha256)
         for event in self._heartbeat_events.values():
             event.set()

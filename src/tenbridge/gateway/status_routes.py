@@ -2,9 +2,10 @@
 
 import asyncio
 import contextlib
+from collections.abc import Awaitable, Callable
 
 from aiohttp import web
-from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_latest
+from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from tenbridge.clock import read_clock
 from tenbridge.config import ALL_ROLES
@@ -12,11 +13,10 @@ from tenbridge.errors import TenbridgeError, UnavailableError
 from tenbridge.gateway.search.engine import SearchEngine
 from tenbridge.gateway.search.versions import VersionTracker
 from tenbridge.gateway.site_metrics import SiteScrape
-from tenbridge.operations.metrics import ProcessMonitor
 from tenbridge.protocol.api import MissingSite, NodeSummary, ReadinessResponse, StatusResponse
 from tenbridge.protocol.method import Empty
 from tenbridge.protocol.search import GET_SEARCH_COUNTERS
-from tenbridge.protocol.status import GET_SITE_STATUS, NodeStatus, SiteStatus
+from tenbridge.protocol.status import GET_SITE_STATUS, NodeStatus, ProcessFigures, SiteStatus
 from tenbridge.transport.network import SiteClient
 from tenbridge.transport.peer import MAX_RECONNECT_DELAY_S
 from tenbridge.web.json import create_json_response
@@ -48,17 +48,19 @@ def _summarize_node(name: str, status: NodeStatus | None) -> NodeSummary:
 class StatusRoutes:
     def __init__(
         self,
+        gateway_name: str,
         engine: SearchEngine,
         versions: VersionTracker,
         site: SiteClient,
-        registry: CollectorRegistry,
-        monitor: ProcessMonitor,
+        read_figures: Callable[[], Awaitable[ProcessFigures]],
+        render_metrics: Callable[[], Awaitable[bytes]],
     ) -> None:
         self._engine = engine
         self._versions = versions
         self._site = site
-        self._registry = registry
-        self._monitor = monitor
+        self._gateway_name = gateway_name
+        self._read_figures = read_figures
+        self._render_metrics = render_metrics
 
     def list_routes(self) -> list[Route]:
         roles = ALL_ROLES
@@ -102,7 +104,7 @@ class StatusRoutes:
                 healthy=replicas_healthy and not search_problems,
                 replicas_healthy=replicas_healthy,
                 builds=builds,
-                problems=problems + search_problems + self._list_process_problems(nodes),
+                problems=problems + search_problems + await self._list_process_problems(nodes),
                 nodes=[_summarize_node(peer.name, nodes.get(peer.name)) for peer in self._site.peers],
             )
         )
@@ -120,11 +122,11 @@ class StatusRoutes:
             ]
         return ["searches are refused: no model version is confirmed"] if active_version is None else []
 
-    def _list_process_problems(self, nodes: dict[str, NodeStatus]) -> list[str]:
+    async def _list_process_problems(self, nodes: dict[str, NodeStatus]) -> list[str]:
         figures_by_name = {name: node.figures for name, node in nodes.items()}
         return [
             f"{name} {description}"
-            for name, figures in (figures_by_name | self._monitor.read_named_figures()).items()
+            for name, figures in (figures_by_name | {self._gateway_name: await self._read_figures()}).items()
             for field, description in _PROCESS_PROBLEMS.items()
             if figures is not None and getattr(figures, field)
         ]
@@ -138,7 +140,7 @@ class StatusRoutes:
     async def _get_readiness(self, request: web.Request) -> web.Response:
         if self._versions.get_active_encoder() is None:
             raise UnavailableError("this gateway has not loaded the active model")
-        if self._monitor.read_figures().audit_failing:
+        if (await self._read_figures()).audit_failing:
             raise UnavailableError("this gateway cannot write its audit log")
         deadline = read_clock() + CONNECT_WAIT_S
         while not self._engine.routes.is_every_site_connected() and read_clock() < deadline:
@@ -149,9 +151,9 @@ class StatusRoutes:
         status, counters_by_node = await asyncio.gather(
             self._fetch_site_status(), self._site.call_all(GET_SEARCH_COUNTERS, Empty(), COUNTERS_TIMEOUT_S)
         )
-        figures = self._monitor.read_named_figures()
+        figures = {self._gateway_name: await self._read_figures()}
         scrape = SiteScrape(
             self._site.entry, status, counters_by_node, figures, self._versions.released_version
         )
-        body = generate_latest(self._registry) + generate_latest(scrape)
+        body = await self._render_metrics() + await asyncio.to_thread(generate_latest, scrape)
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})

@@ -7,7 +7,9 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Generic, TypeVar
 
-from tenbridge.config import Consortium, ProcessConfig, Section, load_config, load_consortium
+import msgspec
+
+from tenbridge.config import Consortium, ProcessConfig, Section, SectionT, load_config, load_consortium
 from tenbridge.errors import ConfigurationError
 from tenbridge.service import TaskSet
 from tenbridge.transport.network import Network
@@ -31,6 +33,7 @@ class Reloader(Generic[ConfigT]):
         self.callbacks: list[Callable[[ConfigT, Consortium], None]] = []
         self.config = config
         self.has_failed = False
+        self.reload_count = 0
         # The changed fields that only a restart applies.
         self.pending_fields: list[str] = []
         self._config_path = config_path
@@ -39,6 +42,13 @@ class Reloader(Generic[ConfigT]):
         self._network = network
         self._tasks = tasks
         asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, self.reload_files)
+
+    def get_effective_files(self) -> tuple[ConfigT, Consortium]:
+        """Return the last valid files, without the changes that await a restart."""
+        return (
+            _revert_pending_fields(self._initial_config, self.config),
+            _revert_pending_fields(self._initial_consortium, self._network.consortium),
+        )
 
     def reload_files(self) -> None:
         network = self._network
@@ -54,6 +64,7 @@ class Reloader(Generic[ConfigT]):
             logger.error("reload failed: %s", error)
             return
         self.config, self.has_failed = config, False
+        self.reload_count += 1
         self.pending_fields = [
             *_list_pending_fields(self._initial_config, config),
             *_list_pending_fields(self._initial_consortium, consortium),
@@ -69,6 +80,11 @@ class Reloader(Generic[ConfigT]):
             len(self._network.consortium.sites),
             self.pending_fields,
         )
+
+
+def _revert_pending_fields(initial: SectionT, current: SectionT) -> SectionT:
+    fields = {field: getattr(initial, field) for field in _list_pending_fields(initial, current)}
+    return msgspec.structs.replace(current, **fields)
 
 
 def _list_pending_fields(initial: Section, current: Section) -> Iterator[str]:

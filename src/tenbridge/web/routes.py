@@ -9,7 +9,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_latest
 
-from tenbridge.audit.log import AuditLog
+from tenbridge.audit.log import AuditRecorder
 from tenbridge.config import Principal
 from tenbridge.errors import PermissionDeniedError, TenbridgeError
 from tenbridge.security.tokens import Authenticator, parse_authorization
@@ -52,7 +52,7 @@ def create_metrics_route(registry: CollectorRegistry) -> Route:
 
 
 def create_application(
-    routes: Sequence[Route], authenticator: Authenticator, title: str, audit: AuditLog | None = None
+    routes: Sequence[Route], authenticator: Authenticator, title: str, audit: AuditRecorder | None = None
 ) -> web.Application:
     @cache
     def describe_routes() -> object:
@@ -78,7 +78,7 @@ def create_application(
     return application
 
 
-def _require_role(route: Route, authenticator: Authenticator, audit: AuditLog | None) -> Handler:
+def _require_role(route: Route, authenticator: Authenticator, audit: AuditRecorder | None) -> Handler:
     """A request that the audit log admits leaves one record, also when it fails or its client disconnects."""
     route_name = f"{route.method} {route.template}"
 

@@ -2,8 +2,10 @@
 
 import asyncio
 import logging
+import random
 import socket
 import ssl
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any, cast
 
@@ -24,6 +26,8 @@ SHUTDOWN_TIMEOUT_S = 2.0
 CONNECTION_BACKLOG = 2048
 MAX_CONNECTIONS = 4096
 CHECK_INTERVAL_S = 1.0
+# Spreads the TLS handshakes of the clients that are asked to reconnect.
+RECONNECTIONS_PER_S = 400
 # The limit on the buffers of all connections that made no progress between two checks.
 MAX_STALLED_BYTES = 128 * 1024 * 1024
 
@@ -44,6 +48,8 @@ class HttpsServer:
         # An insertion-ordered set, so that the oldest of equally stalled connections is evicted.
         self._connections: dict[HttpProtocol, None] = {}
         self._tasks = TaskSet()
+        # Receives each accepted socket.
+        self.dispatch_connection: Callable[[socket.socket], None] = self.serve_connection
 
     @property
     def addresses(self) -> list[Any]:
@@ -60,18 +66,37 @@ class HttpsServer:
                 f"cannot load certificate_file={certificate_file} with key_file={key_file}: {error}"
             ) from error
 
-    async def start_listening(self, address: str) -> None:
+    async def start_serving(self) -> None:
         await self._runner.setup()
-        binding = await self._loop.create_server(
-            asyncio.Protocol, *split_address(address), start_serving=False
-        )
-        async with binding:
-            self._listeners = [bound_socket.dup() for bound_socket in binding.sockets]
-        for listener in self._listeners:
-            listener.setblocking(False)
-            listener.listen(CONNECTION_BACKLOG)
-            self._watch_listener(listener)
         self._tasks.repeat(self._check_connections, CHECK_INTERVAL_S, "check HTTP connections")
+
+    async def start_listening(self, address: str) -> None:
+        try:
+            binding = await self._loop.create_server(
+                asyncio.Protocol, *split_address(address), start_serving=False
+            )
+            async with binding:
+                self._listeners = [bound_socket.dup() for bound_socket in binding.sockets]
+            for listener in self._listeners:
+                listener.setblocking(False)
+                listener.listen(CONNECTION_BACKLOG)
+                self._watch_listener(listener)
+        except OSError as error:
+            await self.cleanup()
+            raise ConfigurationError(f"cannot listen on https_address={address!r}: {error}") from error
+
+    def serve_connection(self, client_socket: socket.socket) -> None:
+        if len(self._connections) >= MAX_CONNECTIONS and not self._evict_connection():
+            client_socket.close()
+            return
+        connection = HttpProtocol(cast(web.Server, self._runner.server), self._remove_connection)
+        self._connections[connection] = None
+        connection.start_handshake(client_socket, self.context)
+
+    def release_connections(self) -> None:
+        """End each open connection with a `Connection: close` response, so that no request fails."""
+        for index, connection in enumerate(random.sample(list(self._connections), len(self._connections))):
+            self._loop.call_later(index / RECONNECTIONS_PER_S, setattr, connection, "is_draining", True)
 
     async def drain_requests(self) -> None:
         """Stop listening, and keep serving the open connections until they are idle."""
@@ -112,12 +137,7 @@ class HttpsServer:
             self._loop.remove_reader(listener)
             self._loop.call_later(CHECK_INTERVAL_S, self._watch_listener, listener)
             return
-        if len(self._connections) >= MAX_CONNECTIONS and not self._evict_connection():
-            client_socket.close()
-            return
-        connection = HttpProtocol(cast(web.Server, self._runner.server), self._remove_connection)
-        self._connections[connection] = None
-        connection.start_handshake(client_socket, self.context)
+        self.dispatch_connection(client_socket)
 
     def _remove_connection(self, connection: HttpProtocol) -> None:
         self._connections.pop(connection, None)
@@ -148,9 +168,6 @@ async def start_https_server(
     """Listen on `address` until `cleanup` is called on the result."""
     server = HttpsServer(application)
     server.load_certificate(certificate_file, key_file)
-    try:
-        await server.start_listening(address)
-    except OSError as error:
-        await server.cleanup()
-        raise ConfigurationError(f"cannot listen on https_address={address!r}: {error}") from error
+    await server.start_serving()
+    await server.start_listening(address)
     return server

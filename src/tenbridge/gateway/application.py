@@ -1,0 +1,112 @@
+"""What each process of a gateway runs: connections to the nodes, a search engine and the HTTP routes."""
+
+from abc import ABC, abstractmethod
+from dataclasses import replace
+from pathlib import Path
+from typing import Self
+
+import msgspec
+from prometheus_client import CollectorRegistry
+
+from tenbridge.audit.log import AuditRecorder
+from tenbridge.audit.origins import SearchAuditor
+from tenbridge.config import Consortium, GatewayConfig
+from tenbridge.errors import TenbridgeError
+from tenbridge.gateway.access_request_routes import AccessRequestRoutes
+from tenbridge.gateway.admin_routes import AdminRoutes
+from tenbridge.gateway.audit_routes import AuditRoutes
+from tenbridge.gateway.authentication import GatewayAuthenticator, NamedTokens
+from tenbridge.gateway.backup_routes import BackupRoutes
+from tenbridge.gateway.console_routes import ConsoleRoutes
+from tenbridge.gateway.document_routes import DocumentRoutes
+from tenbridge.gateway.erasure_route import ErasureRoute
+from tenbridge.gateway.search.engine import SearchEngine
+from tenbridge.gateway.search.metrics import SearchMetrics
+from tenbridge.gateway.search.versions import VersionTracker
+from tenbridge.gateway.search_route import SearchRoute
+from tenbridge.gateway.status_routes import StatusRoutes
+from tenbridge.operations.reloading import Reloader
+from tenbridge.protocol.admin_api import AuditQuery
+from tenbridge.protocol.audit import AuditChunk
+from tenbridge.protocol.status import ProcessFigures
+from tenbridge.rollout.signing import Verifier
+from tenbridge.service import TaskSet
+from tenbridge.transport.network import Network
+from tenbridge.web.routes import create_application
+from tenbridge.web.server import HttpsServer
+
+
+class GatewayProcess(ABC):
+    """An async context manager. The abstract methods concern all processes of the gateway."""
+
+    def __init__(
+        self,
+        config_path: Path,
+        config: GatewayConfig,
+        consortium: Consortium,
+        pseudonym_key: str,
+        audit: AuditRecorder,
+    ) -> None:
+        network = self.network = Network(config, consortium)
+        tasks = self.tasks = TaskSet()
+        self.reloader = Reloader(config_path, config, network, tasks)
+        site = self.site = network.get_site(consortium.get_site(config.site).name)
+        versions = self.versions = VersionTracker(Verifier(consortium.signing_public_key))
+        self.registry = CollectorRegistry()
+        metrics = SearchMetrics(self.registry)
+        engine = self.engine = SearchEngine(network, consortium, versions, metrics, tasks)
+        self.named_tokens = NamedTokens(site, tasks)
+
+        def count_search_error(error: TenbridgeError) -> None:
+            metrics.errors.labels(error.code).inc()
+
+        auditor = SearchAuditor(msgspec.structs.replace(config, pseudonym_key=pseudonym_key))
+        search_routes = SearchRoute(engine, metrics, auditor).list_routes()
+        routes = [
+            *(replace(route, count_refusal=count_search_error) for route in search_routes),
+            *AdminRoutes(config, network, site, self.named_tokens, self.expire_tokens, audit).list_routes(),
+            *ConsoleRoutes(network, consortium).list_routes(),
+            *AuditRoutes(config.name, self.query_audit, site).list_routes(),
+            *DocumentRoutes(site, consortium.settings.lease_duration_s).list_routes(),
+            *AccessRequestRoutes(network, audit).list_routes(),
+            *ErasureRoute(site, audit).list_routes(),
+            *BackupRoutes(site).list_routes(),
+            *StatusRoutes(
+                config.name, engine, versions, site, self.read_figures, self.render_metrics
+            ).list_routes(),
+        ]
+        authenticator = GatewayAuthenticator(config, self.named_tokens)
+        self.server = HttpsServer(create_application(routes, authenticator, "Tenbridge gateway", audit))
+        self.server.load_certificate(config.certificate_file, config.key_file)
+        self.reloader.callbacks.append(self._apply_reload)
+
+    async def __aenter__(self) -> Self:
+        await self.server.start_serving()
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.tasks.close()
+        self.network.close()
+
+    async def stop_serving(self) -> None:
+        await self.server.drain_requests()
+        await self.server.cleanup()
+
+    @abstractmethod
+    async def expire_tokens(self) -> None:
+        """Return once no process trusts its present copy of the named tokens."""
+
+    @abstractmethod
+    async def query_audit(self, query: AuditQuery) -> AuditChunk:
+        """The log holds the record of every request that was answered before this call."""
+
+    @abstractmethod
+    async def read_figures(self) -> ProcessFigures: ...
+
+    @abstractmethod
+    async def render_metrics(self) -> bytes:
+        """Return the sum of every process's `registry`, in the Prometheus text format."""
+
+    def _apply_reload(self, config: GatewayConfig, consortium: Consortium) -> None:
+        self.engine.create_routes(self.network, consortium)
+        self.server.load_certificate(config.certificate_file, config.key_file)

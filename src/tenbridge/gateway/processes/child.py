@@ -1,0 +1,154 @@
+"""A gateway's child process. It serves the connections that the parent passes to it, and writes no file."""
+
+import asyncio
+import contextlib
+import os
+import socket
+import sys
+import time
+from pathlib import Path
+
+import msgspec
+
+from tenbridge.audit.log import AuditRecorder
+from tenbridge.clock import read_clock
+from tenbridge.config import GatewayConfig
+from tenbridge.gateway.application import GatewayProcess
+from tenbridge.gateway.models import EncoderSlots
+from tenbridge.gateway.processes import messages
+from tenbridge.gateway.processes.channel import Channel
+from tenbridge.gateway.processes.metrics import export_metrics
+from tenbridge.gateway.status_routes import CONNECT_WAIT_S
+from tenbridge.logs import configure_logging
+from tenbridge.protocol.admin_api import AuditQuery
+from tenbridge.protocol.audit import AuditChunk
+from tenbridge.protocol.method import Empty
+from tenbridge.protocol.status import ProcessFigures
+from tenbridge.service import TaskSet, run_service
+
+AUDIT_FORWARD_DELAY_S = 0.02
+
+
+class AuditForwarder(AuditRecorder):
+    """Sends records to the parent's log, and refuses requests whenever that log would."""
+
+    def __init__(self, process_name: str, channel: Channel) -> None:
+        super().__init__(process_name)
+        self._channel = channel
+        self._forwarded_bytes = 0
+
+    @property
+    def pending_bytes(self) -> int:
+        return len(self._pending) + self._forwarded_bytes
+
+    def adopt_state(self, state: messages.AuditState) -> None:
+        self.write_failure = state.write_failure
+        self._forwarded_bytes = state.pending_bytes + self._channel.unsent_bytes
+
+    def append_records(self, content: bytes, record_count: int = 1, refused_count: int = 0) -> None:
+        if not self._pending:
+            asyncio.get_running_loop().call_later(AUDIT_FORWARD_DELAY_S, self.forward_records)
+        super().append_records(content, record_count, refused_count)
+
+    def forward_records(self) -> None:
+        if self._pending or self._refused_count:
+            records = messages.AuditRecords(bytes(self._pending), self._pending_count, self._refused_count)
+            self._channel.notify(messages.APPEND_AUDIT, records)
+            self._forwarded_bytes += len(self._pending)
+            self._pending.clear()
+            self._pending_count = self._refused_count = 0
+
+    async def flush(self) -> None:
+        self.forward_records()
+        self.adopt_state(await self._channel.call(messages.FLUSH_AUDIT, Empty()))
+        if self.write_failure is not None:
+            raise OSError(self.write_failure)
+
+
+class ChildGateway(GatewayProcess):
+    """For P4 and P5 it is a gateway of its own: it confirms and releases versions by the same quorums."""
+
+    def __init__(self, setup: messages.ChildSetup, channel: Channel) -> None:
+        config = msgspec.toml.decode(
+            setup.config_toml, type=GatewayConfig, dec_hook=lambda _, path: Path(path)
+        )
+        self.audit = AuditForwarder(config.name, channel)
+        super().__init__(Path(setup.config_path), config, setup.consortium, setup.pseudonym_key, self.audit)
+        self._channel = channel
+        self._parent_reload_count = setup.reload_count
+        self._connect_deadline = read_clock() + CONNECT_WAIT_S
+        EncoderSlots(self.versions, lambda sha256: channel.call(messages.FETCH_MODEL, sha256)).start(
+            self.tasks
+        )
+        channel.register(messages.EXCHANGE_STATE, self._exchange_state)
+        channel.register(messages.RELEASE_CONNECTIONS, lambda _: self.server.release_connections())
+        channel.register(messages.COLLECT_METRICS, lambda _: asyncio.to_thread(export_metrics, self.registry))
+        channel.register(messages.EXPIRE_TOKENS, lambda _: self.named_tokens.expire_copy())
+
+    async def expire_tokens(self) -> None:
+        await self._channel.call(messages.EXPIRE_TOKENS, Empty())
+
+    async def query_audit(self, query: AuditQuery) -> AuditChunk:
+        return await self._channel.call(messages.QUERY_AUDIT, query)
+
+    async def read_figures(self) -> ProcessFigures:
+        return await self._channel.call(messages.READ_FIGURES, Empty())
+
+    async def render_metrics(self) -> bytes:
+        return await self._channel.call(messages.RENDER_METRICS, Empty())
+
+    def receive_connections(self, handoff: socket.socket) -> None:
+        with contextlib.suppress(BlockingIOError):
+            while descriptors := socket.recv_fds(handoff, 1, 1)[1]:
+                self.server.serve_connection(socket.socket(fileno=descriptors[0]))
+
+    def _exchange_state(self, parent: messages.ParentState) -> messages.ChildState:
+        self.audit.adopt_state(parent.audit)
+        self.audit.forward_records()
+        if parent.reload_count != self._parent_reload_count:
+            self._parent_reload_count = parent.reload_count
+            self.reloader.reload_files()
+        if parent.record is not None:
+            self.versions.adopt_record(parent.record)
+        for site, version in parent.site_versions.items():
+            self.versions.report_site_version(site, version)
+        return messages.ChildState(
+            self.versions.signed_record,
+            frozenset(self.versions.encoders),
+            read_clock() > self._connect_deadline or self.engine.routes.is_every_site_connected(),
+            time.thread_time(),
+            time.process_time(),
+            self.reloader.has_failed,
+        )
+
+
+async def _exit_with_parent(channel: Channel) -> None:
+    await channel.closed.wait()
+    # No further request could be audited, so none is drained.
+    os._exit(1)
+
+
+async def serve(stop_requested: asyncio.Event) -> None:
+    channel_socket, handoff = (socket.socket(fileno=int(argument)) for argument in sys.argv[1:])
+    handoff.setblocking(False)
+    tasks = TaskSet()
+    channel = Channel(tasks)
+    tasks.spawn(_exit_with_parent(channel), "exit with the parent")
+    await channel.attach_socket(channel_socket)
+    async with ChildGateway(await channel.call(messages.GET_SETUP, Empty()), channel) as gateway:
+        configure_logging(gateway.audit.process_name)
+        loop = asyncio.get_running_loop()
+        loop.add_reader(handoff, gateway.receive_connections, handoff)
+        await stop_requested.wait()
+        loop.remove_reader(handoff)
+        # From here on, the parent serves the connections that it fails to pass.
+        handoff.shutdown(socket.SHUT_RD)
+        gateway.receive_connections(handoff)
+        await gateway.stop_serving()
+        # The parent holds the records even if it cannot write them yet.
+        with contextlib.suppress(OSError):
+            await gateway.audit.flush()
+
+
+if __name__ == "__main__":
+    run_service("gateway child", serve)

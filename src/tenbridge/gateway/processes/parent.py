@@ -1,0 +1,150 @@
+"""A gateway's parent process: what it does for the whole gateway, besides serving requests."""
+
+import asyncio
+import contextlib
+import os
+import secrets
+from collections.abc import Awaitable, Callable
+from functools import partial
+from pathlib import Path
+
+import msgspec
+from prometheus_client import Gauge, generate_latest
+
+from tenbridge.audit.log import AuditLog
+from tenbridge.config import Consortium, GatewayConfig, encode_config
+from tenbridge.errors import UnavailableError
+from tenbridge.gateway.application import GatewayProcess
+from tenbridge.gateway.authentication import MAX_REVOCATION_DELAY_S
+from tenbridge.gateway.models import ModelSlots
+from tenbridge.gateway.processes import messages
+from tenbridge.gateway.processes.metrics import MetricSum, export_metrics, sum_metrics
+from tenbridge.gateway.processes.pool import ChildProcess, ProcessPool
+from tenbridge.gateway.processes.scaling import SAMPLE_INTERVAL_S, compute_max_processes
+from tenbridge.gateway.site_id import SiteIdWitness
+from tenbridge.operations.metrics import ProcessMonitor
+from tenbridge.protocol.admin_api import AuditQuery
+from tenbridge.protocol.audit import AuditChunk
+from tenbridge.protocol.method import Empty
+from tenbridge.protocol.status import ProcessFigures
+from tenbridge.service import TaskSet
+
+# By this time, the copy of the tokens in a silent child has expired by itself.
+CHILD_TIMEOUT_S = MAX_REVOCATION_DELAY_S
+
+
+class ParentGateway(GatewayProcess):
+    def __init__(self, config_path: Path, config: GatewayConfig, consortium: Consortium) -> None:
+        self.audit = AuditLog(config)
+        self._pseudonym_key = config.pseudonym_key or secrets.token_hex()
+        super().__init__(config_path, config, consortium, self._pseudonym_key, self.audit)
+        self._config_path = config_path
+        self._monitor = ProcessMonitor(config.data_directory, self.network, self.reloader, self.audit)
+        # The last known counters of the children that have ended. Without them, a sum would decrease.
+        self._ended_metrics: list[messages.MetricFamily] = []
+        self._ended_cpu_s = 0.0
+        max_processes = compute_max_processes(config, consortium, len(os.sched_getaffinity(0)))
+        self.pool = ProcessPool(
+            config.min_processes, max_processes, self.server, self.tasks, self._serve_child, self._record_exit
+        )
+        Gauge(
+            "tenbridge_serving_processes", "Processes that receive connections", registry=self.registry
+        ).set_function(lambda: 1 + len(self.pool.active_children))
+        self._slots = ModelSlots(
+            config.data_directory,
+            self.site,
+            self.versions,
+            len(consortium.sites),
+            self._is_loaded_by_children,
+        )
+        self._slots.start(self.tasks)
+        SiteIdWitness(config.data_directory, self.site, self.tasks)
+
+    async def expire_tokens(self) -> None:
+        self.named_tokens.expire_copy()
+        await self._call_children(lambda child: child.channel.call(messages.EXPIRE_TOKENS, Empty()))
+
+    async def query_audit(self, query: AuditQuery) -> AuditChunk:
+        # A child sends its records ahead of its state.
+        await self._call_children(self._exchange_state)
+        return await self.audit.read_chunk(query)
+
+    async def read_figures(self) -> ProcessFigures:
+        figures, states = self._monitor.read_figures(), [child.state for child in self.pool.children]
+        return msgspec.structs.replace(
+            figures,
+            cpu_seconds=figures.cpu_seconds + self._ended_cpu_s + sum(each.process_cpu_s for each in states),
+            reload_failed=figures.reload_failed or any(each.reload_failed for each in states),
+        )
+
+    async def render_metrics(self) -> bytes:
+        async def collect_metrics(child: ChildProcess) -> None:
+            child.metrics = await child.channel.call(messages.COLLECT_METRICS, Empty())
+
+        await self._call_children(collect_metrics)
+        families = await asyncio.to_thread(export_metrics, self.registry)
+        families += self._ended_metrics + [each for child in self.pool.children for each in child.metrics]
+        return await asyncio.to_thread(generate_latest, MetricSum(families))
+
+    async def _call_children(self, call_child: Callable[[ChildProcess], Awaitable[object]]) -> None:
+        async def try_call(child: ChildProcess) -> None:
+            with contextlib.suppress(UnavailableError, TimeoutError):
+                await asyncio.wait_for(call_child(child), CHILD_TIMEOUT_S)
+
+        await asyncio.gather(*(try_call(child) for child in self.pool.children if child.is_ready))
+
+    def _is_loaded_by_children(self, sha256: str) -> bool:
+        return all(sha256 in child.state.loaded_digests for child in self.pool.children if child.is_ready)
+
+    def _serve_child(self, child: ChildProcess, tasks: TaskSet) -> None:
+        channel = child.channel
+        channel.register(messages.GET_SETUP, lambda _: self._create_setup())
+        channel.register(
+            messages.APPEND_AUDIT,
+            lambda each: self.audit.append_records(each.content, each.record_count, each.refused_count),
+        )
+        channel.register(messages.FLUSH_AUDIT, lambda _: self._flush_audit())
+        channel.register(messages.QUERY_AUDIT, self.query_audit)
+        channel.register(messages.FETCH_MODEL, self._slots.fetch_model)
+        channel.register(messages.READ_FIGURES, lambda _: self.read_figures())
+        channel.register(messages.RENDER_METRICS, lambda _: self.render_metrics())
+        channel.register(messages.EXPIRE_TOKENS, lambda _: self.expire_tokens())
+        tasks.repeat(partial(self._exchange_state, child), SAMPLE_INTERVAL_S, "exchange state with a child")
+
+    def _record_exit(self, child: ChildProcess) -> None:
+        self._ended_metrics = sum_metrics(self._ended_metrics + child.metrics)
+        self._ended_cpu_s += child.state.process_cpu_s
+        if child.is_ready and child.process.returncode != 0:
+            self.audit.record_event("child_crash", None, None, exit_code=child.process.returncode)
+
+    def _create_setup(self) -> messages.ChildSetup:
+        config, consortium = self.reloader.get_effective_files()
+        return messages.ChildSetup(
+            str(self._config_path),
+            encode_config(config),
+            consortium,
+            self._pseudonym_key,
+            self.reloader.reload_count,
+        )
+
+    async def _flush_audit(self) -> messages.AuditState:
+        try:
+            await self.audit.flush()
+        except OSError as error:
+            return messages.AuditState(error.strerror or type(error).__name__, self.audit.pending_bytes)
+        return messages.AuditState(None, self.audit.pending_bytes)
+
+    async def _exchange_state(self, child: ChildProcess) -> None:
+        versions = self.versions
+        audit_state = messages.AuditState(self.audit.write_failure, self.audit.pending_bytes)
+        own_state = messages.ParentState(
+            versions.signed_record, versions.site_versions, audit_state, self.reloader.reload_count
+        )
+        try:
+            state = child.state = await child.channel.call(messages.EXCHANGE_STATE, own_state)
+        except UnavailableError:
+            return
+        child.silence_s = 0.0
+        child.is_ready |= state.is_connected and state.loaded_digests >= versions.encoders.keys()
+        if state.record is not None:
+            versions.adopt_record(state.record)
