@@ -87,7 +87,11 @@ def find_child_pid(cluster):
 
 
 def find_serving_pid(cluster, http):
-    client_port = http.get("/livez").extensions["network_stream"].get_extra_info("client_addr")[1]
+    def send_request():
+        response = http.get("/livez")
+        return response.headers.get("Connection") != "close" and response
+
+    client_port = wait_until(send_request).extensions["network_stream"].get_extra_info("client_addr")[1]
     ports = [f"{port:04X}" for port in (http.base_url.port, client_port)]
 
     def find_owner():
@@ -176,9 +180,7 @@ def test_activation_waits_for_every_process_and_no_version_goes_backward(cluster
     try:
         version = coordinator.publish_model(create_hashed_encoder(4096, seed=1).serialize())
         wait_until(lambda: cluster.read_log(GATEWAY).count("loaded the model") > load_count)
-        wait_until(
-            lambda: [each["fraction"] for each in parent_http.get("/v1/status").json()["builds"]] == [1, 1]
-        )
+        wait_until(lambda: version in parent_http.get("/v1/status").json()["index_versions"])
         # The scrape waits for the paused child for longer than an activation takes.
         assert read_metric(parent_http, "serving_processes") == PROCESS_COUNT - 1
         versions = [send_search(parent_http).json()["model_version"]]
