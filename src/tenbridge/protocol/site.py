@@ -24,6 +24,16 @@ class VectorRequest(Struct, frozen=True):
     generation: int
 
 
+class StoreFeaturesRequest(Struct, frozen=True):
+    """Asks a shard's leader to commit the int8 `features` that a backfill has computed for `rows`."""
+
+    shard: int
+    generation: int
+    backbone_id: str
+    rows: list[int]
+    features: bytes
+
+
 class VectorReply(Struct, frozen=True):
     """`rows` is int64 and `vectors` float16. With `is_pending`, both are empty: ask again."""
 
@@ -75,6 +85,7 @@ _NODE = Caller.OWN_NODE
 REPLICATE = Method("replicate", tuple[int, bytes], Empty, _NODE)
 ANNOUNCE_RECORD = Method("announce_record", Signed, Empty, _NODE)
 FETCH_MODEL = Method("fetch_model", str, Empty, _NODE)
+STORE_FEATURES = Method("store_features", StoreFeaturesRequest, Empty, _NODE, bulk=True)
 GET_VECTORS = Method("get_vectors", VectorRequest, VectorReply, _NODE, bulk=True)
 READ_SEGMENT = Method("read_segment", SegmentRequest, SegmentChunk, _NODE, bulk=True)
 SAMPLE_PAIRS = Method("sample_pairs", PairsRequest, PairsReply, _NODE, bulk=True)

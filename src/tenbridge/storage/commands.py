@@ -26,9 +26,21 @@ class PutCommand(BaseCommand, tag=1):
 
 
 class PutKeepingFlagsCommand(PutCommand, tag=16):
-    """The records at `absent_flag_indexes` become private if the documents that they replace are."""
+    """The records at `absent_flag_indexes` become private if the documents that they replace are.
+
+    `features` maps a backbone id to the records' int8 features.
+    """
 
     absent_flag_indexes: list[int] = []
+    features: dict[str, bytes] = {}
+
+
+class StoreFeaturesCommand(BaseCommand, tag=17):
+    """Stores the int8 `features` of those `rows` that are still live."""
+
+    backbone_id: str
+    rows: list[int]
+    features: bytes
 
 
 class DeleteCommand(BaseCommand, tag=2):
@@ -138,6 +150,7 @@ class RestoreReferencesCommand(BaseCommand, tag=33):
 Command = (
     PutCommand
     | PutKeepingFlagsCommand
+    | StoreFeaturesCommand
     | RestoreDocumentsCommand
     | RestoreReferencesCommand
     | AddAccessRequestCommand

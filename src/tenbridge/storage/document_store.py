@@ -1,11 +1,11 @@
-"""A shard's documents, training pairs and idempotency keys in RocksDB.
+"""A shard's documents, their backbone features, training pairs and idempotency keys in RocksDB.
 
 Changes collect in one batch, which `commit` writes atomically together with the applied log position.
 """
 
 import hashlib
 import struct
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
@@ -31,8 +31,11 @@ from tenbridge.storage.row_table import RowTable
 T = TypeVar("T")
 
 FORMAT_VERSION = 1
+# One for each index slot. The features of a further backbone replace those that were written longest ago.
+MAX_BACKBONE_COUNT = 2
 
 _IDS = b"c"  # first row of a put -> ids of its rows
+_FEATURES = b"f"  # backbone id, live row -> int8 features of its text
 _RESULT = b"k"  # key epoch, idempotency key -> result
 _VALUE = b"m"  # name -> small value
 _PAIR = b"p"  # hash of id, hash of query -> TrainingPair
@@ -50,6 +53,10 @@ _decode_pair = msgspec.msgpack.Decoder(TrainingPair).decode
 
 def _hash_key(key: bytes) -> bytes:
     return hashlib.blake2b(key, digest_size=16).digest()
+
+
+def _get_feature_prefix(backbone_id: str) -> bytes:
+    return _FEATURES + bytes.fromhex(backbone_id)
 
 
 def _get_values(database: Rdict, keys: list[Any]) -> list[bytes | None]:
@@ -108,6 +115,7 @@ class DocumentStore:
         self.applied_index, self.applied_term = _read_position(self._database)
         # A seek reads a block of every level, so a delete seeks only if its document may have pairs.
         self._pair_filter = HashFilter(partial(scan_prefix, self._database, _PAIR))
+        self._feature_prefixes: list[bytes] = self.read_value("feature_prefixes", list[bytes], [])
         self._table = RowTable()
         for _, ids in scan_prefix(self._database, _IDS):
             self._table.append_rows(msgspec.msgpack.decode(ids))
@@ -135,7 +143,11 @@ class DocumentStore:
             self._new_ids, self._private_rows, self._dead_rows = [], [], []
 
     def put_documents(
-        self, ids: list[bytes], records: Sequence[bytes], private_indexes: Sequence[int] = ()
+        self,
+        ids: list[bytes],
+        records: Sequence[bytes],
+        private_indexes: Sequence[int] = (),
+        features: Mapping[str, bytes] | None = None,
     ) -> int:
         """Assign consecutive rows and return the first. Of equal ids, the last wins."""
         first_row = self._table.row_count
@@ -151,7 +163,13 @@ class DocumentStore:
         if private_indexes:
             self._private_rows = [first_row + index for index in private_indexes]
             put(_PRIVATE_ROWS + _pack_number(first_row), _encode(self._private_rows))
+        if features:
+            self._put_features(range(first_row, first_row + len(ids)), set(live_rows.values()), features)
         return first_row
+
+    def write_features(self, rows: Sequence[int], features: Mapping[str, bytes]) -> None:
+        """`features` maps a backbone id to the concatenated features of `rows`. Dead rows are skipped."""
+        self._put_features(rows, {row for row in rows if self.rows.is_live(row)}, features)
 
     def delete_documents(self, ids: Sequence[bytes]) -> None:
         """Also deletes the documents' training pairs."""
@@ -223,6 +241,12 @@ class DocumentStore:
             records = _get_values(self._database, [_RECORD + _pack_number(row) for row in rows])
         return [record for record in records if record is not None]
 
+    def read_features(self, backbone_id: str, rows: Sequence[int]) -> list[bytes | None]:
+        """Return each row's features, or None if it is dead or has none of this backbone. Thread-safe."""
+        prefix = _get_feature_prefix(backbone_id)
+        with translate_errors(self._directory):
+            return _get_values(self._database, [prefix + _pack_number(row) for row in rows])
+
     def read_result(self, key_epoch: int, key: bytes) -> list[Any] | None:
         """Return `[result]` if `key` was applied in this epoch or the previous one."""
         keys = [_RESULT + _pack_number(epoch) + key for epoch in (key_epoch, key_epoch - 1)]
@@ -283,6 +307,25 @@ class DocumentStore:
     def _find_row(self, document_id: bytes) -> int | None:
         return self._table.find_live_rows([document_id])[0]
 
+    def _put_features(
+        self, rows: Sequence[int], live_rows: Container[int | None], features: Mapping[str, bytes]
+    ) -> None:
+        written_prefixes = list(map(_get_feature_prefix, features))
+        for prefix, content in zip(written_prefixes, features.values(), strict=True):
+            for index, row in enumerate(rows):
+                if row in live_rows:
+                    size = len(content) // len(rows)
+                    self._batch.put(prefix + _pack_number(row), content[index * size : (index + 1) * size])
+        prefixes = [each for each in self._feature_prefixes if each not in written_prefixes]
+        prefixes += written_prefixes
+        if prefixes != self._feature_prefixes:
+            for prefix in prefixes[:-MAX_BACKBONE_COUNT]:
+                self._batch.delete_range(prefix, prefix + b"\xff")
+            self._feature_prefixes = prefixes[-MAX_BACKBONE_COUNT:]
+            self.write_value("feature_prefixes", self._feature_prefixes)
+
     def _remove_row(self, row: int) -> None:
         self._batch.delete(_RECORD + _pack_number(row))
+        for prefix in self._feature_prefixes:
+            self._batch.delete(prefix + _pack_number(row))
         self._dead_rows.append(row)

@@ -36,6 +36,7 @@ from tenbridge.storage.commands import (
     RevokeTokenCommand,
     SetPolicyCommand,
     SetSiteIdCommand,
+    StoreFeaturesCommand,
     StoreManifestCommand,
     decode_command,
 )
@@ -98,6 +99,8 @@ class ShardState:
                     result = self._apply_once(command.put)
             elif isinstance(command, RestoreReferencesCommand):
                 self.store.restore_references(command.pairs, command.deleted_ids)
+            elif isinstance(command, StoreFeaturesCommand):
+                self.store.write_features(command.rows, {command.backbone_id: command.features})
             elif command is not None:
                 result = self._apply_control(command)
                 self._write_control()
@@ -161,9 +164,10 @@ class ShardState:
             if self.record is None or self.record.active.sha256 not in command.vectors:
                 return VersionNotReadyError("the active version changed while the documents were embedded")
             compares_records = not isinstance(command, PutKeepingFlagsCommand)
+            features = None
             if isinstance(command, PutKeepingFlagsCommand):
-                command = resolve_private_flags(command, self.store)
-            result = self.store.put_documents(command.ids, command.records, command.private_indexes)
+                features, command = command.features, resolve_private_flags(command, self.store)
+            result = self.store.put_documents(command.ids, command.records, command.private_indexes, features)
             self.access_requests.handle_puts(command, compares_records=compares_records)
             self.on_records(result, command.records)
             self.on_vectors(result, len(command.ids), command.vectors)
