@@ -49,7 +49,7 @@ class Settings(Section, kw_only=True, frozen=True):
     erasure_deadline_s: Annotated[float, Meta(ge=2, le=1e9)] = 86_400
     max_hedges: Annotated[int, Meta(ge=0, le=2)] = 2
     encoder_buckets: Annotated[int, Meta(ge=256, le=1 << 20)] = 1 << 16
-    # Documents per second per node and model; 0 is no limit. It only slows embedding, so it is off. Set it
+    # Documents per second per node; 0 is no limit. It only slows a backfill, so it is off. Set it
     # to rehearse a migration at the speed of a production encoder (journal/hashed-encoder.md).
     encoder_max_documents_per_s: Annotated[float, Meta(ge=0)] = 0
 

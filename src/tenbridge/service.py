@@ -14,11 +14,10 @@ import uvloop
 
 from tenbridge.errors import ConfigurationError, TenbridgeError
 from tenbridge.logs import configure_logging, log_event_loop_error
-from tenbridge.machine_load import machine_load
 
 logger = logging.getLogger(__name__)
 
-MAINTENANCE_INTERVAL_S = 3.0
+STARTUP_DURATION_S = 3.0
 GIL_SWITCH_INTERVAL_S = 0.0005
 TIMER_GRID_S = 0.25
 # The interval of a task whose every known cause sets its `wake_event`.
@@ -35,14 +34,11 @@ def run_module(run: Callable[[Path], None]) -> None:
         sys.exit(f"error: {error}")
 
 
-async def _maintain_process() -> None:
-    await asyncio.sleep(MAINTENANCE_INTERVAL_S)
+async def _freeze_startup_objects() -> None:
+    await asyncio.sleep(STARTUP_DURATION_S)
     # The first full collection would otherwise come under load, and visit the state of every connection.
     gc.collect()
     gc.freeze()
-    while True:
-        machine_load.is_busy()
-        await asyncio.sleep(MAINTENANCE_INTERVAL_S)
 
 
 def run_service(name: str, serve: Callable[[asyncio.Event], Awaitable[None]]) -> None:
@@ -53,11 +49,11 @@ def run_service(name: str, serve: Callable[[asyncio.Event], Awaitable[None]]) ->
         stop_requested = asyncio.Event()
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
-        maintenance = asyncio.create_task(_maintain_process())
+        freeze_task = asyncio.create_task(_freeze_startup_objects())
         try:
             await serve(stop_requested)
         finally:
-            maintenance.cancel()
+            freeze_task.cancel()
 
     configure_logging(name)
     # A reload requested before its handler is installed must not end the process.

@@ -1,14 +1,12 @@
 import json
 import subprocess
 import sys
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
 import safetensors.numpy
 
 from tenbridge.config import Settings
-from tenbridge.encoder import throttle
 from tenbridge.encoder.base import InvalidModelError
 from tenbridge.encoder.loading import create_initial_model, import_pretrained_model
 
@@ -74,17 +72,3 @@ def test_encoding_imports_neither_scipy_nor_torch(tmp_path):
         "load_encoder(sys.argv[1]).encode_queries(['text']); print({'scipy', 'torch'} & set(sys.modules))"
     )
     assert subprocess.check_output([sys.executable, "-c", script, path], text=True) == "set()\n"
-
-
-def test_throttle_queues_document_batches_and_changes_no_result(encoder, load_content, monkeypatch):
-    sleep_durations = []
-    monkeypatch.setattr(
-        throttle, "time", SimpleNamespace(monotonic=lambda: 100.0, sleep=sleep_durations.append)
-    )
-    throttled = load_content(encoder.serialize(), max_documents_per_s=10)
-    texts = ["wire transfer"] * 5
-    for _ in range(2):
-        np.testing.assert_array_equal(throttled.encode_documents(texts), encoder.encode_documents(texts))
-        np.testing.assert_array_equal(throttled.encode_queries(texts), encoder.encode_queries(texts))
-    assert sleep_durations == [0.5, 1.0]
-    assert throttled.serialize() == encoder.serialize()

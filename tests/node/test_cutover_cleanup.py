@@ -1,4 +1,4 @@
-"""On a busy machine, a cutover's cleanup waits, but nothing that the new version needs does."""
+"""A cutover frees the retired version and loads the active one."""
 
 import asyncio
 from unittest.mock import AsyncMock, MagicMock
@@ -9,7 +9,6 @@ from msgspec.structs import replace
 from tenbridge.config import Settings, SiteEntry
 from tenbridge.gateway import models
 from tenbridge.gateway.search.versions import VersionTracker
-from tenbridge.machine_load import machine_load
 from tenbridge.node import slots
 from tenbridge.node.shards import LocalShards
 from tenbridge.rollout.signing import Verifier, sign_message
@@ -37,7 +36,7 @@ class Node:
 class Gateway:
     async def start(self, directory, tasks):
         self._versions = VersionTracker(Verifier(PUBLIC_KEY))
-        models.ModelSlots(directory, MagicMock(peers=[]), self._versions, 4).start(tasks)
+        models.ModelSlots(directory, MagicMock(peers=[]), self._versions).start(tasks)
 
     def adopt_record(self, record):
         self._versions.adopt_record(sign_message(KEY, record))
@@ -48,8 +47,6 @@ class Gateway:
 
 @pytest.fixture(params=[Node, Gateway])
 def run_scenario(request, monkeypatch, tmp_path):
-    monkeypatch.setattr(machine_load, "is_busy", lambda: True)
-    monkeypatch.setattr("tenbridge.machine_load.CLEANUP_DELAY_S", 3600)
     monkeypatch.setattr(models.ModelStore, "fetch", AsyncMock())
     for module in (slots, models):
         monkeypatch.setattr(module, "load_encoder", MagicMock())
@@ -73,11 +70,7 @@ async def activate_built_version(process):
     process.adopt_record(create_record(2))
 
 
-@pytest.mark.parametrize(("is_busy", "delay_s"), [(True, 0.01), (False, 3600)])
-def test_retired_version_is_freed_after_the_delay_or_when_idle(run_scenario, monkeypatch, is_busy, delay_s):
-    monkeypatch.setattr(machine_load, "is_busy", lambda: is_busy)
-    monkeypatch.setattr("tenbridge.machine_load.CLEANUP_DELAY_S", delay_s)
-
+def test_retired_version_is_freed(run_scenario):
     async def scenario(process):
         await activate_built_version(process)
         await wait_for_versions(process, 2)
@@ -85,11 +78,9 @@ def test_retired_version_is_freed_after_the_delay_or_when_idle(run_scenario, mon
     run_scenario(scenario)
 
 
-def test_delay_ends_when_a_version_that_is_not_loaded_becomes_active(run_scenario):
+def test_version_that_was_never_building_is_loaded_when_it_becomes_active(run_scenario):
     async def scenario(process):
         await activate_built_version(process)
-        await asyncio.sleep(0.2)
-        assert process.holds_only({"digest-1", "digest-2"})
         process.adopt_record(create_record(3))
         await wait_for_versions(process, 3)
 

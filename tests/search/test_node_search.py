@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from tenbridge.background_budget import BackgroundBudget
 from tenbridge.config import Settings
 from tenbridge.errors import UnreachableError
 from tenbridge.index.hits import list_hit_rows, select_hits
@@ -80,7 +81,7 @@ class Node:
         consortium = msgspec.structs.replace(
             self.network.consortium, settings=Settings(max_hedges=max_hedges)
         )
-        SearchService(self.network, consortium, self, None, self, self)
+        SearchService(self.network, consortium, self, None, self, self, BackgroundBudget())
 
     def is_policy_current(self, revision):
         return revision == self.policy.revision

@@ -15,6 +15,7 @@ from tenbridge.protocol.versions import (
     READ_WITNESS,
     RESERVE_NUMBER,
     STORE_MODEL,
+    STORE_MODEL_TIMEOUT_S,
     Manifest,
     NumberKind,
     Reservation,
@@ -32,7 +33,6 @@ T = TypeVar("T")
 
 CALL_TIMEOUT_S = 5.0
 # A site downloads the weights before it answers.
-STORE_TIMEOUT_S = 120.0
 # How long a takeover waits for the remaining sites once a majority has answered.
 READ_GRACE_S = 0.5
 MAX_RESERVATION_ATTEMPTS = 5
@@ -129,7 +129,9 @@ class Witnesses:
     async def store_at_site(self, site: str, signed: Signed) -> None:
         client = self._context.network.get_site(site)
         try:
-            await client.call_leader(0, STORE_MODEL, StoreModelRequest(self.epoch, signed), STORE_TIMEOUT_S)
+            await client.call_leader(
+                0, STORE_MODEL, StoreModelRequest(self.epoch, signed), STORE_MODEL_TIMEOUT_S
+            )
         except ConflictError:
             self.stored_versions.pop(site, None)
             raise

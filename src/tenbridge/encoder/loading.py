@@ -10,13 +10,10 @@ from tenbridge.encoder import hashed
 from tenbridge.encoder.base import Encoder, InvalidModelError
 from tenbridge.encoder.model_file import ModelFile, map_model_file
 from tenbridge.encoder.process import ProcessEncoder
-from tenbridge.encoder.throttle import ThrottledEncoder
 
 
-def load_encoder(
-    path: str | os.PathLike[str], max_documents_per_s: float = 0, *, for_server: bool = False
-) -> Encoder:
-    """Open a model file. A positive `max_documents_per_s` throttles `encode_documents`.
+def load_encoder(path: str | os.PathLike[str], *, for_server: bool = False) -> Encoder:
+    """Open a model file.
 
     With `for_server`, a transformer runs in a child process, so that it cannot stall the caller's event loop.
     Raises InvalidModelError for unusable content, and OSError if the file cannot be read.
@@ -27,8 +24,7 @@ def load_encoder(
         encoder = None if is_isolated else _open_encoder(model)
     except InvalidModelError as error:
         raise InvalidModelError(f"model file {Path(path).name}: {error}") from error
-    encoder = encoder or ProcessEncoder(Path(path))
-    return ThrottledEncoder(encoder, max_documents_per_s) if max_documents_per_s else encoder
+    return encoder or ProcessEncoder(Path(path))
 
 
 def create_initial_model(settings: Settings) -> bytes:

@@ -7,11 +7,9 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
 
-from tenbridge.clock import read_clock
 from tenbridge.encoder.loading import load_encoder
 from tenbridge.errors import UnavailableError
 from tenbridge.gateway.search.versions import VersionTracker
-from tenbridge.machine_load import draw_cleanup_delay, machine_load
 from tenbridge.protocol.status import SEND_GATEWAY_HEARTBEAT, GatewayHeartbeat
 from tenbridge.protocol.versions import READ_MODEL, Signed
 from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
@@ -49,9 +47,6 @@ class EncoderSlots:
 
     async def _load_models(self) -> None:
         versions = self._versions
-        if self._find_retired_digests() and machine_load.is_busy():
-            deadline = read_clock() + draw_cleanup_delay()
-            await versions.wait_until(lambda: versions.get_active_encoder() is None, deadline)
         record, signed = versions.record, versions.signed_record
         if record is None:
             return
@@ -82,11 +77,10 @@ class ModelSlots(EncoderSlots):
         directory: Path,
         site: SiteClient,
         versions: VersionTracker,
-        site_count: int,
         is_loaded_by_children: Callable[[str], bool] = lambda _: True,
     ) -> None:
         super().__init__(versions, self.fetch_model)
-        self._store = ModelStore(directory / "models", site_count)
+        self._store = ModelStore(directory / "models")
         self._record_file = RecordFile(directory)
         self._site = site
         self._is_loaded_by_children = is_loaded_by_children

@@ -90,7 +90,6 @@ class VersionIndex:
         self._shards = sorted(shards)
         self._columns = {shard: VectorColumn(directory, shard, dimension) for shard in self._shards}
         self._chain = _SegmentChain(self._shards, ())
-        self.open_time = read_clock()
         self._installed_job_count = 0
         self._last_write_time = -math.inf
         while self._load_segment(len(self._chain.segments), verify_checksum=True):

@@ -22,7 +22,7 @@ from numpy.typing import NDArray
 
 from tenbridge.clock import read_clock
 from tenbridge.errors import TenbridgeError, VersionNotReadyError
-from tenbridge.node.embedding import RowEmbedder
+from tenbridge.node.embedding import JOBS_IN_FLIGHT, RowEmbedder
 from tenbridge.node.shards import LocalShards, ShardReplica
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.site import GET_VECTORS, VectorReply, VectorRequest
@@ -30,10 +30,10 @@ from tenbridge.protocol.versions import ModelReference
 from tenbridge.service import TaskSet
 from tenbridge.transport.network import Network
 
-# Most of a block's cost in the event loop is per block, so a large shard continues with larger ones.
-SMALL_BLOCK_ROWS, SMALL_BLOCK_COUNT, LARGE_BLOCK_ROWS = 1_024, 48, 4_096
-# The blocks awaited from one owner at a time. More only help a large backfill, and each is polled.
-MIN_BLOCKS_PER_OWNER, ROWS_PER_FURTHER_BLOCK = 2, 500_000
+# The vectors of one block are verified, sent and stored in single event-loop turns.
+BLOCK_ROWS = 1_024
+# The blocks awaited from one owner at a time. Each has one job in flight.
+BLOCKS_PER_OWNER = JOBS_IN_FLIGHT
 # The owner answers within this time, if only to say that it is still embedding.
 PENDING_REPLY_S = 2.0
 PEER_TIMEOUT_S = 4.0
@@ -46,9 +46,7 @@ OVERHEAD_BYTES_PER_ROW = 128
 
 def compute_block_range(block: int) -> tuple[int, int]:
     """Return the block's first row, and the row after its last."""
-    small_count = min(block, SMALL_BLOCK_COUNT)
-    start = small_count * SMALL_BLOCK_ROWS + (block - small_count) * LARGE_BLOCK_ROWS
-    return start, start + (SMALL_BLOCK_ROWS if block < SMALL_BLOCK_COUNT else LARGE_BLOCK_ROWS)
+    return block * BLOCK_ROWS, (block + 1) * BLOCK_ROWS
 
 
 class Backfill:
@@ -106,11 +104,14 @@ class Backfill:
             self._embedder.check_disk_space(missing_count * (2 * model.dimension + OVERHEAD_BYTES_PER_ROW))
             self.problem = None
             async with asyncio.TaskGroup() as group:
-                slot_count = MIN_BLOCKS_PER_OWNER + missing_count // ROWS_PER_FURTHER_BLOCK
-                owner_slots = defaultdict[str, asyncio.Semaphore](partial(asyncio.Semaphore, slot_count))
+                owner_semaphores = defaultdict[str, asyncio.Semaphore](
+                    partial(asyncio.Semaphore, BLOCKS_PER_OWNER)
+                )
                 for replica in replicas:
                     for first_block in range(len(replica.members)):
-                        group.create_task(self._fill_blocks(replica, model.sha256, first_block, owner_slots))
+                        group.create_task(
+                            self._fill_blocks(replica, model.sha256, first_block, owner_semaphores)
+                        )
         except* (TenbridgeError, OSError) as errors:
             self.problem = f"the backfill of version {model.version} is waiting: {errors.exceptions[0]}"
             await asyncio.sleep(1)
@@ -121,12 +122,12 @@ class Backfill:
         replica: ShardReplica,
         sha256: str,
         first_block: int,
-        owner_slots: Mapping[str, asyncio.Semaphore],
+        owner_semaphores: Mapping[str, asyncio.Semaphore],
     ) -> None:
         """Fill every block that has the same owner as `first_block`."""
         owner_index = (first_block + replica.shard) % len(replica.members)
         rotation = replica.members[owner_index:] + replica.members[:owner_index]
-        async with owner_slots[rotation[0]]:
+        async with owner_semaphores[rotation[0]]:
             row_count = replica.rows.row_count
             for block in itertools.count(first_block, len(rotation)):
                 if compute_block_range(block)[0] >= row_count:
@@ -165,18 +166,20 @@ class Backfill:
                 self._skip_until[peer_name] = read_clock() + FAILED_PEER_SKIP_S
                 return
             if not reply.is_pending:
-                self._store_reply(request, reply)
+                await self._store_reply(request, reply)
                 return
 
-    def _store_reply(self, request: VectorRequest, reply: VectorReply) -> None:
+    async def _store_reply(self, request: VectorRequest, reply: VectorReply) -> None:
         rows = np.frombuffer(reply.rows, np.int64)
         # Only missing rows: the peer may still hold vectors of rows that were deleted here.
         is_missing = np.isin(rows, self._find_missing_rows(request), kind="table")
         if is_missing.any():
             self._embedder.check_disk_space()
             vectors = np.frombuffer(reply.vectors, np.float16).reshape(len(rows), -1)
-            index = self._embedder.require_index(request.sha256)
-            index.write_vectors(request.shard, rows[is_missing], vectors[is_missing])
+            self._embedder.require_index(request.sha256).write_vectors(
+                request.shard, rows[is_missing], vectors[is_missing]
+            )
+            await self._embedder.pace_rows(int(is_missing.sum()), vectors.nbytes)
 
     def _start_owned_block(self, request: VectorRequest) -> asyncio.Task[None]:
         key = (request.shard, request.sha256, request.block)

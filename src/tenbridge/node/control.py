@@ -149,7 +149,6 @@ class SiteControl:
         if signed is not None and 0 in replicas and replicas[0].log.is_leader:
             for peer in self._other_peers:
                 peer.notify(ANNOUNCE_RECORD, signed)
-        await self._shards.cleanup_allowed.wait()
         record = self._shards.record
         leaders = [replica for replica in replicas.values() if replica.log.is_leader]
         if outdated := [replica for replica in leaders if record and record.supersedes(replica.record)]:

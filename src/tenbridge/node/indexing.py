@@ -1,7 +1,6 @@
 """Has the worker seal, merge and retrain the search structures of a node's indexes."""
 
 import asyncio
-import math
 import weakref
 from collections import defaultdict
 from functools import partial
@@ -9,11 +8,9 @@ from types import NoneType
 
 import msgspec
 
-from tenbridge.clock import read_clock
 from tenbridge.errors import UnavailableError
 from tenbridge.index.jobs import IndexJob
 from tenbridge.index.version_index import VersionIndex
-from tenbridge.node.build_deadlines import compute_slot_timeout
 from tenbridge.node.jobs import BUILD_JOB_THREAD_COUNT, BuildJob
 from tenbridge.node.models import NodeModels
 from tenbridge.node.samples import SiteSampler
@@ -89,15 +86,13 @@ class IndexMaintenance:
         job = index.plan_job(snapshots, purge)
         if job is None:
             return False
-        # The job may wait for a peer or a job slot, which must not keep a retired index's files mapped.
+        # The job may wait for a peer or the worker, which must not keep a retired index's files mapped.
         planner = weakref.ref(index)
         del index
         try:
             with self._sharing.announce_build(sha256):
                 if purge or not await self._sharing.copy_segment(sha256, job):
-                    await self._build_segment(
-                        sha256, planner, job, sum(rows.live_count for rows in snapshots.values())
-                    )
+                    await self._build_segment(sha256, planner, job)
             if (index := self._get_open_index(sha256, planner)) is not None:
                 index.install_job(job)
                 self._shards.search_cache.clear()
@@ -110,22 +105,13 @@ class IndexMaintenance:
         index = self._shards.get_index(sha256)
         return index if index is planner() else None
 
-    async def _build_segment(
-        self, sha256: str, planner: weakref.ref[VersionIndex], job: IndexJob, row_count: int
-    ) -> None:
+    async def _build_segment(self, sha256: str, planner: weakref.ref[VersionIndex], job: IndexJob) -> None:
         model_path = await self._models.fetch(sha256)
         sample_queries = await self._sampler.collect_calibration_queries()
-        slot_timeout_s = _choose_slot_timeout(planner(), row_count)
         build_job = BuildJob(str(model_path), msgspec.msgpack.encode(job), sample_queries)
         try:
-            await self._worker.run(build_job, NoneType, slot_timeout_s)
+            await self._worker.run(build_job, NoneType)
         except UnavailableError:
             # Closing an index cancels its build, whose files may be removed at any time.
             if self._get_open_index(sha256, planner) is not None:
                 raise
-
-
-def _choose_slot_timeout(index: VersionIndex | None, row_count: int) -> float:
-    if index is None or index.indexed_row_count:
-        return math.inf
-    return compute_slot_timeout(row_count, read_clock() - index.open_time)

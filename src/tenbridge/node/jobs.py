@@ -15,7 +15,6 @@ class EmbedJob(msgspec.Struct, frozen=True, tag=True):
     """`records` are encoded `Document`s. The result is their float16 vectors."""
 
     model_path: str
-    max_documents_per_s: float
     records: list[bytes]
 
 

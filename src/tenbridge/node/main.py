@@ -7,6 +7,7 @@ from functools import partial
 from pathlib import Path
 
 from tenbridge.audit.log import AuditLog
+from tenbridge.background_budget import BackgroundBudget
 from tenbridge.config import Consortium, NodeConfig, prepare_process
 from tenbridge.errors import ConfigurationError
 from tenbridge.node.access_requests import ForeignAccessService, ShardAccessService
@@ -86,25 +87,28 @@ async def _run_services(
     shards = LocalShards(network, consortium.get_site(config.site), directory, settings.lease_duration_s)
     if config.data_loss_id is not None:
         shards.learn_loss(config.data_loss_id, config.name)
-    models = NodeModels(network, consortium, directory / "models")
+    budget = BackgroundBudget()
+    models = NodeModels(network, consortium, directory / "models", budget)
     verifier = Verifier(consortium.signing_public_key)
     slots = VersionSlots(shards, models, verifier, directory, settings)
     terms = TermMaintenance(shards, directory / "terms")
     await asyncio.gather(slots.start(tasks), terms.start(tasks))
     worker = WorkerClient(config.name, tasks)
-    sampler = SiteSampler(network, shards)
+    sampler = SiteSampler(network, shards, budget.create_pacer(settings.round_timeout_s))
     loss_guard = DataLossGuard(network, shards, tasks)
     control = SiteControl(network, shards, models, verifier, loss_guard, tasks)
-    embedder = RowEmbedder(network, shards, models, worker, directory, settings)
+    embedder = RowEmbedder(network, shards, models, worker, directory, settings, budget)
     backfill = Backfill(network, shards, embedder, tasks)
-    sharing = SegmentSharing(network, shards, slots.directory)
+    sharing = SegmentSharing(
+        network, shards, slots.directory, budget.create_pacer(settings.rollout_timeout_s)
+    )
     indexes = IndexMaintenance(shards, models, sampler, worker, sharing, tasks)
     eraser = Eraser(shards, slots, indexes, terms, sharing, directory)
     erasure = ErasureService(network, shards, eraser, audit, directory, settings.erasure_deadline_s, tasks)
     BackupService(network, shards, DocumentService(network, shards, slots, control, tasks), loss_guard, tasks)
     CaseDeletionService(network, shards)
     DocumentLookupService(network, shards)
-    SearchService(network, consortium, shards, control, PolicyService(network, shards, tasks), audit)
+    SearchService(network, consortium, shards, control, PolicyService(network, shards, tasks), audit, budget)
     ForeignAccessService(network, audit)
     ShardAccessService(network, shards)
     monitor = ProcessMonitor(directory, network, reloader, audit)

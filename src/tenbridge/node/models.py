@@ -6,10 +6,16 @@ import random
 from collections.abc import Sequence
 from pathlib import Path
 
+from tenbridge.background_budget import BackgroundBudget
 from tenbridge.config import Consortium
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.protocol.site import FETCH_MODEL
-from tenbridge.protocol.versions import READ_COORDINATOR_MODEL, READ_MODEL, ModelReference
+from tenbridge.protocol.versions import (
+    READ_COORDINATOR_MODEL,
+    READ_MODEL,
+    STORE_MODEL_TIMEOUT_S,
+    ModelReference,
+)
 from tenbridge.storage.models import ModelSource, ModelStore
 from tenbridge.transport.network import Network
 
@@ -20,8 +26,16 @@ VERIFIED_FILES_PER_PASS = 2
 
 
 class NodeModels:
-    def __init__(self, network: Network, consortium: Consortium, directory: Path) -> None:
-        self.store = ModelStore(directory, len(consortium.sites))
+    def __init__(
+        self,
+        network: Network,
+        consortium: Consortium,
+        directory: Path,
+        budget: BackgroundBudget | None = None,
+    ) -> None:
+        settings = consortium.settings
+        timeout_s = min(settings.round_timeout_s, settings.rollout_timeout_s, STORE_MODEL_TIMEOUT_S)
+        self.store = ModelStore(directory, budget.create_pacer(timeout_s) if budget else None)
         self._site_sources: list[ModelSource] = [
             (peer, READ_MODEL)
             for peer in network.get_site(network.identity.site).peers

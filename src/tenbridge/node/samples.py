@@ -7,8 +7,8 @@ from itertools import islice
 
 import numpy as np
 
+from tenbridge.background_budget import TaskPacer
 from tenbridge.index.bitmaps import get_bits
-from tenbridge.machine_load import machine_load
 from tenbridge.node.shards import LocalShards, ShardReplica
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.site import SAMPLE_PAIRS, SAMPLE_TEXTS, PairsReply, PairsRequest, TextsRequest
@@ -18,7 +18,6 @@ from tenbridge.transport.network import Network
 # The pairs of one page are listed in one event-loop turn.
 PAGE_SIZE = 64
 MAX_TEXT_CHARACTERS = 8_192
-BUSY_ROWS_PER_S = 2_500
 PAGE_TIMEOUT_S = 10.0
 CALIBRATION_QUERY_COUNT = 512
 
@@ -42,7 +41,8 @@ async def _read_texts(replica: ShardReplica, rows: list[int]) -> list[str]:
 
 
 class SiteSampler:
-    def __init__(self, network: Network, shards: LocalShards) -> None:
+    def __init__(self, network: Network, shards: LocalShards, pacer: TaskPacer) -> None:
+        self._pacer = pacer
         self._site = network.get_site(network.identity.site)
         self._shards = shards
         self._text_samples: dict[int, tuple[tuple[int, int], list[int]]] = {}
@@ -63,7 +63,8 @@ class SiteSampler:
                     reply = await self._site.call_any(SAMPLE_PAIRS, request, PAGE_TIMEOUT_S, shard)
                     pairs += reply.pairs
                     next_key = reply.next_key
-                    await machine_load.pause_if_busy(len(reply.pairs) / BUSY_ROWS_PER_S)
+                    byte_count = sum(len(query) + len(text) for query, text in reply.pairs)
+                    await self._pacer.pace_step(byte_count, len(reply.pairs) / limit)
         return pairs
 
     async def collect_texts(self, limit: int) -> list[str]:
@@ -79,7 +80,7 @@ class SiteSampler:
                 if not page_texts:
                     break
                 texts += page_texts
-                await machine_load.pause_if_busy(len(page_texts) / BUSY_ROWS_PER_S)
+                await self._pacer.pace_step(sum(map(len, page_texts)), len(page_texts) / limit)
         return texts
 
     async def collect_calibration_queries(self) -> list[str]:

@@ -6,19 +6,20 @@ usable copy builds its own, so a failure costs only time. Measurements are in jo
 
 import asyncio
 import logging
+import os
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from msgspec.structs import replace
 
+from tenbridge.background_budget import TaskPacer
 from tenbridge.clock import read_clock
 from tenbridge.errors import TenbridgeError, VersionNotReadyError
 from tenbridge.files import sync_path
 from tenbridge.index.jobs import IndexJob
 from tenbridge.index.segment import SegmentHeader, get_segment_path, open_segment
 from tenbridge.limits import TRANSFER_CHUNK_BYTES
-from tenbridge.machine_load import machine_load
 from tenbridge.node.shards import LocalShards
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.site import READ_SEGMENT, SegmentChunk, SegmentRequest
@@ -35,16 +36,16 @@ MAX_LAG_S = 5.0
 # A peer's build may take this many times the usual cost, which allows for a worker that yields to searches.
 MAX_WAIT_S_PER_ROW = 20 * 30e-6
 MIN_WAIT_S = 120.0
-BUSY_BYTES_PER_S = 20e6
 
 
 class SegmentSharing:
     """`erased_row_counts` holds each shard's number of dead rows at the start of the last erasure pass."""
 
-    def __init__(self, network: Network, shards: LocalShards, directory: Path) -> None:
+    def __init__(self, network: Network, shards: LocalShards, directory: Path, pacer: TaskPacer) -> None:
         self.erased_row_counts: dict[int, int] = {}
         self._shards = shards
         self._directory = directory
+        self._pacer = pacer
         self._building_digests: set[str] = set()
         nodes = network.get_site(network.identity.site).entry.nodes
         names = [node.name for node in reversed(nodes) if set(node.shards) == shards.replicas.keys()]
@@ -106,11 +107,12 @@ class SegmentSharing:
         """A file that the peer replaces meanwhile fails its checksum, with CorruptionError."""
         path.touch(0o600)
         with path.open("wb") as file:
-            while content := (
-                await peer.call(READ_SEGMENT, replace(request, offset=file.tell()), PEER_TIMEOUT_S)
-            ).content:
-                await asyncio.to_thread(file.write, content)
-                await machine_load.pause_if_busy(len(content) / BUSY_BYTES_PER_S)
+            while True:
+                chunk = await peer.call(READ_SEGMENT, replace(request, offset=file.tell()), PEER_TIMEOUT_S)
+                if not chunk.content:
+                    break
+                await asyncio.to_thread(file.write, chunk.content)
+                await self._pacer.pace_step(len(chunk.content), len(chunk.content) / chunk.total_bytes)
         await asyncio.to_thread(sync_path, path)
         return await asyncio.to_thread(lambda: open_segment(path, verify_checksum=True).header)
 
@@ -139,13 +141,15 @@ class SegmentSharing:
             )
         is_building = request.sha256 in self._building_digests
         path = get_segment_path(self._directory / request.sha256, 0)
-        return SegmentChunk(await asyncio.to_thread(_read_file_range, path, request.offset), is_building)
+        content, total_bytes = await asyncio.to_thread(_read_file_range, path, request.offset)
+        return SegmentChunk(content, is_building, total_bytes)
 
 
-def _read_file_range(path: Path, offset: int) -> bytes:
+def _read_file_range(path: Path, offset: int) -> tuple[bytes, int]:
+    """Return the chunk at `offset`, and the size of the file."""
     try:
         with path.open("rb") as file:
             file.seek(offset)
-            return file.read(TRANSFER_CHUNK_BYTES)
+            return file.read(TRANSFER_CHUNK_BYTES), file.seek(0, os.SEEK_END)
     except FileNotFoundError:
-        return b""
+        return b"", 0

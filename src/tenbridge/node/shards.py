@@ -12,7 +12,6 @@ import numpy as np
 from tenbridge.config import SiteEntry
 from tenbridge.errors import InvalidRequestError, NotLeaderError, TenbridgeError, UnavailableError
 from tenbridge.index.version_index import VersionIndex
-from tenbridge.machine_load import draw_cleanup_delay, machine_load
 from tenbridge.node.generation import SiteGeneration
 from tenbridge.protocol.data_loss import ANNOUNCE_DATA_LOSS
 from tenbridge.protocol.policy import SitePolicy
@@ -97,9 +96,6 @@ class LocalShards:
         self.indexes: dict[str, VersionIndex] = {}
         # Holds what searches derive from the state of the shards and indexes. Every change clears it.
         self.search_cache: dict[Hashable, Any] = {}
-        # Clear for about a second after a cutover on a busy machine. Searches need only the new `record`.
-        self.cleanup_allowed = asyncio.Event()
-        self.cleanup_allowed.set()
         self._change_events: list[asyncio.Event] = []
 
         self.generation = SiteGeneration(
@@ -171,8 +167,6 @@ class LocalShards:
     def learn_record(self, signed: Signed, record: RolloutRecord) -> None:
         """Take note of a record that the site's shard 0 has committed."""
         if record.supersedes(self.record):
-            if self.record is not None and record.active != self.record.active:
-                self._schedule_cleanup(record)
             self.signed_record, self.record = signed, record
             self.report_change()
 
@@ -195,16 +189,6 @@ class LocalShards:
     def require_no_pending_loss(self) -> None:
         if self.pending_losses:
             raise UnavailableError("a node was replaced, and shard 0 has not yet recorded that")
-
-    def _schedule_cleanup(self, record: RolloutRecord) -> None:
-        can_serve = record.active.sha256 in self.indexes and all(
-            replica.record and record.active in replica.record.models for replica in self.replicas.values()
-        )
-        if can_serve and machine_load.is_busy():
-            self.cleanup_allowed.clear()
-            asyncio.get_running_loop().call_later(draw_cleanup_delay(), self.cleanup_allowed.set)
-        else:
-            self.cleanup_allowed.set()
 
     def _send_payload(self, peer_name: str, payload: bytes) -> None:
         """A peer learns of this node's loss before the payloads that let it serve what remains."""

@@ -97,7 +97,6 @@ class VersionSlots:
         sync_path(self.directory)
 
     async def _save_record(self) -> None:
-        await self._shards.cleanup_allowed.wait()
         await self._record_file.save_record(self._shards.signed_record)
 
     def _get_dimensions(self) -> dict[str, int]:
@@ -106,7 +105,6 @@ class VersionSlots:
         return {} if record is None else {model.sha256: model.dimension for model in record.models}
 
     async def _update_indexes(self) -> None:
-        await self._shards.cleanup_allowed.wait()
         async with self._directory_lock:
             await self._arrange_indexes(SLOT_COUNT)
 
@@ -138,8 +136,6 @@ class VersionSlots:
                 self._shards.report_change()
 
     async def _update_encoders(self) -> None:
-        if (record := self._shards.record) is not None and record.active.sha256 in self.encoders:
-            await self._shards.cleanup_allowed.wait()
         digests = self._get_dimensions()
         if retired := [self.encoders.pop(sha256) for sha256 in self.encoders.keys() - digests.keys()]:
             # Dropping the last reference unmaps the weights, which takes milliseconds.
@@ -147,8 +143,5 @@ class VersionSlots:
         for sha256 in digests:
             if sha256 not in self.encoders:
                 path = await self._models.fetch(sha256)
-                rate_limit = self._settings.encoder_max_documents_per_s
-                self.encoders[sha256] = await asyncio.to_thread(
-                    load_encoder, path, rate_limit, for_server=True
-                )
+                self.encoders[sha256] = await asyncio.to_thread(load_encoder, path, for_server=True)
                 self._shards.report_change()

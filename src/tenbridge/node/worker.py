@@ -38,16 +38,16 @@ _load_cached_encoder = lru_cache(maxsize=2)(load_encoder)
 _encoder_lock = threading.Lock()
 
 
-def _get_encoder(model_path: str, max_documents_per_s: float = 0) -> Encoder:
-    """Concurrent jobs share one instance, and so its memory and its rate limit."""
+def _get_encoder(model_path: str) -> Encoder:
+    """Concurrent jobs share one instance, and so its memory."""
     with _encoder_lock:
-        return _load_cached_encoder(model_path, max_documents_per_s)
+        return _load_cached_encoder(model_path)
 
 
 def _run_job(job: Job) -> object:
     if isinstance(job, EmbedJob):
         texts = [_decode_document(record).text for record in job.records]
-        encoder = _get_encoder(job.model_path, job.max_documents_per_s)
+        encoder = _get_encoder(job.model_path)
         return encoder.encode_documents(texts).astype(np.float16).tobytes()
     if isinstance(job, BuildJob):
         sample_queries = _get_encoder(job.model_path).encode_queries(job.sample_queries)

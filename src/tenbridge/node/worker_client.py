@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import itertools
-import math
 import os
 import sys
 from typing import TypeVar
@@ -11,8 +10,7 @@ from typing import TypeVar
 import msgspec
 
 from tenbridge.errors import UnavailableError
-from tenbridge.machine_load import machine_load
-from tenbridge.node.jobs import JOB_HEADER, EmbedJob, JobReply
+from tenbridge.node.jobs import JOB_HEADER, JobReply
 from tenbridge.node.worker_priority import WorkerPriority
 from tenbridge.service import TaskSet
 from tenbridge.transport.frames import decode_error
@@ -28,29 +26,11 @@ class WorkerClient:
         self._tasks = tasks
         self._job_input: asyncio.StreamWriter | None = None
         self._start_lock = asyncio.Lock()
-        self._first_embedding_lock = asyncio.Lock()
         self._job_ids = itertools.count()
         self._replies: dict[int, asyncio.Future[JobReply | None]] = {}
 
-    async def run(
-        self, job: msgspec.Struct, result_type: type[ResultT], slot_timeout_s: float = math.inf
-    ) -> ResultT:
+    async def run(self, job: msgspec.Struct, result_type: type[ResultT]) -> ResultT:
         """A cancelled job still runs to its end in the worker."""
-        if not isinstance(job, EmbedJob):
-            return await self._run_job_in_slot(job, result_type, slot_timeout_s)
-        # Embedding jobs are short and paced. The worker's start is not, and all nodes need theirs at once.
-        async with self._first_embedding_lock:
-            if self._job_input is None:
-                return await self._run_job_in_slot(job, result_type, slot_timeout_s)
-        return await self._run_job(job, result_type)
-
-    async def _run_job_in_slot(
-        self, job: msgspec.Struct, result_type: type[ResultT], timeout_s: float
-    ) -> ResultT:
-        async with machine_load.hold_job_slot(timeout_s):
-            return await self._run_job(job, result_type)
-
-    async def _run_job(self, job: msgspec.Struct, result_type: type[ResultT]) -> ResultT:
         job_input = self._job_input or await asyncio.shield(self._start_process())
         job_id = next(self._job_ids)
         body = msgspec.msgpack.encode(job)

@@ -55,6 +55,7 @@ class SegmentChunk(Struct, frozen=True):
 
     content: bytes
     is_building: bool
+    total_bytes: int = 0
 
 
 class PairsRequest(Struct, frozen=True):

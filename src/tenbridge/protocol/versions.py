@@ -121,6 +121,7 @@ _CONTROL = Caller.COORDINATOR | Caller.OWN_NODE
 RESERVE_NUMBER = Method("reserve_number", Reservation, ReservationReply, _CONTROL)
 STORE_MODEL = Method("store_model", StoreModelRequest, Empty, _CONTROL)
 READ_WITNESS = Method("read_witness", Empty, WitnessReport, _CONTROL)
+STORE_MODEL_TIMEOUT_S = 120.0
 ADOPT_RECORD = Method("adopt_record", Signed, Empty, _CONTROL | Caller.OWN_GATEWAY)
 # The leader of shard 0 replies once no replica serves a version below the given one under a lease.
 FENCE_VERSIONS = Method("fence_versions", int, Empty, Caller.COORDINATOR)

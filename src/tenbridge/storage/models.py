@@ -8,6 +8,7 @@ import time
 from collections.abc import AsyncIterator, Collection, Sequence
 from pathlib import Path
 
+from tenbridge.background_budget import TaskPacer
 from tenbridge.errors import (
     CorruptionError,
     InvalidRequestError,
@@ -17,7 +18,6 @@ from tenbridge.errors import (
 )
 from tenbridge.files import sync_path, write_atomically
 from tenbridge.limits import TRANSFER_CHUNK_BYTES
-from tenbridge.machine_load import machine_load
 from tenbridge.protocol.method import Identity, Method
 from tenbridge.protocol.versions import ModelChunk, ReadModelRequest
 from tenbridge.transport.peer import Peer
@@ -30,18 +30,13 @@ MAX_MODEL_BYTES = 4 * 1024**3
 _TYPICAL_MODEL_BYTES = 16 * 1024**2
 CHUNK_TIMEOUT_S = 10.0
 FIRST_CHUNK_TIMEOUT_S = 3.0
-CHUNKS_IN_FLIGHT = 4
-# The chunks in flight pass through each end's event loop in one turn.
-BUSY_CHUNKS_IN_FLIGHT = 1
 # An aligned write of 2 MiB is cached as one huge page, which spares the encoder TLB misses.
 CHUNKS_PER_WRITE = 2 * 1024**2 // TRANSFER_CHUNK_BYTES
-# Every process fetches a new model at the same time. A busy machine spreads that over this time.
-BUSY_DOWNLOAD_S_PER_SITE = 0.1
 
 
 class ModelStore:
-    def __init__(self, directory: Path, site_count: int = 1) -> None:
-        self._busy_download_s = BUSY_DOWNLOAD_S_PER_SITE * site_count
+    def __init__(self, directory: Path, pacer: TaskPacer | None = None) -> None:
+        self._pacer = pacer
         self._directory = directory
         self._verified_digests: set[str] = set()
         self._downloads: dict[str, asyncio.Task[None]] = {}
@@ -139,11 +134,11 @@ class ModelStore:
         try:
             temporary_path.touch(0o600, exist_ok=False)
             pending_chunks: list[bytes] = []
-            async for chunks in _download_chunks(sha256, source, self._busy_download_s):
-                pending_chunks += chunks
-                if len(pending_chunks) >= CHUNKS_PER_WRITE:
-                    await asyncio.to_thread(append_chunks, pending_chunks[:CHUNKS_PER_WRITE])
-                    del pending_chunks[:CHUNKS_PER_WRITE]
+            async for chunk in _download_chunks(sha256, source, self._pacer):
+                pending_chunks.append(chunk)
+                if len(pending_chunks) == CHUNKS_PER_WRITE:
+                    await asyncio.to_thread(append_chunks, pending_chunks)
+                    pending_chunks = []
             await asyncio.to_thread(append_chunks, pending_chunks)
             _check_digest(digest.hexdigest(), sha256)
             await asyncio.to_thread(install_file)
@@ -157,20 +152,14 @@ def _check_digest(sha256: str, expected_sha256: str | None) -> None:
         raise CorruptionError(f"weights have sha256={sha256}, expected {expected_sha256}")
 
 
-async def _download_chunks(
-    sha256: str, source: ModelSource, busy_download_s: float
-) -> AsyncIterator[list[bytes]]:
+async def _download_chunks(sha256: str, source: ModelSource, pacer: TaskPacer | None) -> AsyncIterator[bytes]:
+    """One chunk is in flight, because several would pass through each end's event loop in one turn."""
     peer, method = source
     first = await peer.call(method, ReadModelRequest(sha256, 0), FIRST_CHUNK_TIMEOUT_S)
     if first.total_bytes > MAX_MODEL_BYTES:
         raise CorruptionError(f"total_bytes={first.total_bytes} exceeds the limit of {MAX_MODEL_BYTES}")
-    yield [first.content]
-    offsets = range(TRANSFER_CHUNK_BYTES, first.total_bytes, TRANSFER_CHUNK_BYTES)
-    while offsets:
-        chunk_count = BUSY_CHUNKS_IN_FLIGHT if machine_load.is_busy() else CHUNKS_IN_FLIGHT
-        requests = [ReadModelRequest(sha256, offset) for offset in offsets[:chunk_count]]
-        offsets = offsets[chunk_count:]
-        replies = await asyncio.gather(*(peer.call(method, request, CHUNK_TIMEOUT_S) for request in requests))
-        yield [reply.content for reply in replies]
-        share = len(replies) * TRANSFER_CHUNK_BYTES / max(first.total_bytes, _TYPICAL_MODEL_BYTES)
-        await machine_load.pause_if_busy(share * busy_download_s)
+    yield first.content
+    for offset in range(TRANSFER_CHUNK_BYTES, first.total_bytes, TRANSFER_CHUNK_BYTES):
+        if pacer is not None:
+            await pacer.pace_step(TRANSFER_CHUNK_BYTES, TRANSFER_CHUNK_BYTES / first.total_bytes)
+        yield (await peer.call(method, ReadModelRequest(sha256, offset), CHUNK_TIMEOUT_S)).content

@@ -54,7 +54,6 @@ class ParentGateway(GatewayProcess):
             config.data_directory,
             self.site,
             self.versions,
-            len(consortium.sites),
             self._is_loaded_by_children,
         )
         self._slots.start(self.tasks)

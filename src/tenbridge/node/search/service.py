@@ -6,6 +6,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from tenbridge.audit.log import AuditLog
+from tenbridge.background_budget import BackgroundBudget
 from tenbridge.clock import read_clock
 from tenbridge.config import Consortium
 from tenbridge.errors import InvalidRequestError
@@ -48,6 +49,7 @@ class SearchService:
         control: SiteControl,
         site_policy: PolicyService,
         audit: AuditLog,
+        budget: BackgroundBudget,
     ) -> None:
         site, max_hedges = consortium.get_site(network.identity.site), consortium.settings.max_hedges
         self._site_name = site.name
@@ -56,6 +58,7 @@ class SearchService:
         self._control = control
         self._site_policy = site_policy
         self._audit = audit
+        self._budget = budget
         self._searcher = searcher = LocalSearcher(shards, SearchCounters())
         self._readiness = ReadinessMonitor(shards)
         self._lag_meter = LoopLagMeter()
@@ -124,12 +127,14 @@ class SearchService:
         if hits.block and is_foreign:
             identifier_block = hits.identifier_block and clear_hit_rows(hits.identifier_block)
             hits = replace(hits, block=clear_hit_rows(hits.block), identifier_block=identifier_block)
+        queue_delay_s = result.queue_delay_s + self._lag_meter.read_lag(read_clock())
+        self._budget.record_queue_delay(queue_delay_s)
         reply = SiteReply(
             0 if record is None else record.active.version,
             hits,
             result.failure,
             result.record,
-            result.queue_delay_s + self._lag_meter.read_lag(read_clock()),
+            queue_delay_s,
             self._readiness.is_catching_up(),
             is_foreign and not self._shards.policy.is_serving(call.caller.site),
         )
