@@ -53,7 +53,7 @@ def test_missing_repeated_and_foreign_pages_are_detected():
 
 
 def test_export_is_one_state_and_holds_each_key_once(tmp_path, monkeypatch):
-    monkeypatch.setattr(export, "PAGE_ENTRIES", 2)
+    monkeypatch.setattr(export, "MAX_PAGE_ENTRIES", 2)
     store = DocumentStore(tmp_path)
     store.put_documents([b"a", b"b", b"c", b"d"], [b"1", b"2", b"3", b"4"])
     store.commit(1, 1)

@@ -1,19 +1,24 @@
 import asyncio
+import io
 import json
 import tracemalloc
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from tenbridge.errors import InvalidRequestError
+from tenbridge.errors import CorruptionError, InvalidRequestError
 from tenbridge.gateway import document_routes
+from tenbridge.gateway.backup_routes import BackupRoutes
 from tenbridge.gateway.bodies import WriteRequest
 from tenbridge.gateway.document_routes import DocumentRoutes
 from tenbridge.gateway.id_lists import parse_deletion
-from tenbridge.gateway.parsing import MAX_LINE_BYTES
+from tenbridge.gateway.parsing import MAX_LINE_BYTES, SLICE_BYTES, SLICE_LINES
 from tenbridge.limits import MAX_CASE_IDS
+from tenbridge.protocol.backup import Page, ShardEntries, encode_frame, read_frame
+from tenbridge.protocol.documents import Document
 
 
 async def acknowledge_call(*_):
@@ -94,9 +99,57 @@ def test_sliced_deletion_equals_its_json(ids, case_ids, except_ids, repeat_count
         b'{"ids":["a","b"]',
         b'{"other":["a","b"]}',
         b'{"ids":["a"],"dry_run":true}',
+        b'{"ids":["a"],"ids":["b"]}',
         pytest.param(b'{"case_ids":[%b"a"]}' % (b'"a",' * MAX_CASE_IDS), id="too many cases"),
     ],
 )
 def test_invalid_deletion_is_refused_whole(body):
     with pytest.raises(InvalidRequestError):
         asyncio.run(parse_deletion(body))
+
+
+def count_turns(coroutine):
+    """Return the coroutine's exception or None, and the number of event-loop turns that it took."""
+
+    async def run_coroutine():
+        task, turn_count = asyncio.create_task(coroutine), 0
+        while not task.done():
+            await asyncio.sleep(0)
+            turn_count += 1
+        return task.exception(), turn_count
+
+    return asyncio.run(run_coroutine())
+
+
+@pytest.mark.parametrize("name", ["case_ids", "unknown"])
+def test_refused_list_is_not_read_to_its_end(name):
+    error, turn_count = count_turns(parse_deletion(json.dumps({name: ["a"] * 50 * MAX_CASE_IDS}).encode()))
+    assert name in error.detail
+    assert turn_count < 2 * MAX_CASE_IDS / SLICE_LINES
+
+
+def create_restore(metadata, document_count):
+    routes = BackupRoutes(
+        SimpleNamespace(entry=SimpleNamespace(shard_count=1), peers=[], call_leader=acknowledge_call)
+    )
+    entries = [(b"key", msgspec.msgpack.encode(Document("a", "text", metadata)))] * document_count
+    return routes._restore_content(ShardEntries(0, 0.0, "documents", entries))
+
+
+def test_oversized_parts_of_a_backup_are_refused_without_being_decoded(request):
+    frame = encode_frame(Page("id", 1, None, ShardEntries(0, 0.0, "state", [(b"", b"")] * 200_000)))
+    restore = create_restore(b'{"a":[%b{}]}' % (b"{}," * (len(frame) // 3)), 1)
+    tracemalloc.start()
+    request.addfinalizer(tracemalloc.stop)
+    with pytest.raises(InvalidRequestError, match="metadata has"):
+        asyncio.run(restore)
+    with pytest.raises(CorruptionError, match="entries"):
+        read_frame(io.BytesIO(frame))
+    assert tracemalloc.get_traced_memory()[1] < 4 * len(frame)
+
+
+def test_restore_decodes_large_documents_in_slices():
+    metadata = b'{"a":[%b0]}' % (b"0," * 8_000)
+    error, turn_count = count_turns(create_restore(metadata, 500))
+    assert error is None
+    assert turn_count > 500 * len(metadata) / (SLICE_BYTES + len(metadata))

@@ -1,5 +1,6 @@
 """The routes that read a backup page by page, and restore its pages into the running site."""
 
+import asyncio
 import base64
 import io
 import secrets
@@ -11,7 +12,7 @@ from msgspec.structs import replace
 
 from tenbridge.errors import CorruptionError, InvalidRequestError, TenbridgeError, UnavailableError
 from tenbridge.gateway.bodies import WriteAdmission
-from tenbridge.gateway.parsing import SLICE_LINES, check_query
+from tenbridge.gateway.parsing import SLICE_BYTES, SLICE_LINES, check_query
 from tenbridge.gateway.pipeline import Chunk, ItemT, WritePipeline
 from tenbridge.gateway.writes import BULK_WRITE_TIMEOUT_S, MAX_CHUNKS_IN_FLIGHT
 from tenbridge.protocol import backup
@@ -27,7 +28,7 @@ from tenbridge.protocol.backup import (
     ShardEntries,
     SiteHeader,
 )
-from tenbridge.protocol.document_limits import check_id, create_document
+from tenbridge.protocol.document_limits import check_id, check_metadata_size, create_document
 from tenbridge.protocol.documents import Document, TrainingPair
 from tenbridge.protocol.versions import READ_MODEL, ReadModelRequest
 from tenbridge.transport.network import SiteClient
@@ -163,7 +164,7 @@ class BackupRoutes:
     async def _restore_page(self, request: web.Request) -> web.Response:
         async with self._admission.read_request(request, request.path) as write:
             try:
-                page, _ = backup.read_frame(io.BytesIO(write.body))
+                page, _ = await asyncio.to_thread(backup.read_frame, io.BytesIO(write.body))
             except CorruptionError as error:
                 raise InvalidRequestError(error.detail) from error
             annotate_request(request, backup_id=page.backup_id[:32], page=page.number)
@@ -197,7 +198,7 @@ class BackupRoutes:
         create_request: Callable[[Chunk[ItemT]], RestoreRequest],
     ) -> int:
         """Route by id, so that the site may have another shard count. Return the documents saved."""
-        counts = []
+        counts, slice_bytes = [], 0
 
         async def send_chunk(chunk: Chunk[ItemT]) -> None:
             request = create_request(chunk)
@@ -211,17 +212,20 @@ class BackupRoutes:
             for position, (key, value) in enumerate(content.entries, 1):
                 try:
                     pipeline.add_item(position, *parse_entry(key, value), len(key) + len(value))
-                except ValueError as error:
+                except (ValueError, RecursionError) as error:
                     raise InvalidRequestError(
                         f"entry={position} of section={content.section} is invalid"
                     ) from error
-                if position % SLICE_LINES == 0:
+                slice_bytes += len(value)
+                if slice_bytes >= SLICE_BYTES or position % SLICE_LINES == 0:
+                    slice_bytes = 0
                     await pipeline.send_full_chunks()
         return sum(counts)
 
 
 def _parse_document(key: bytes, value: bytes) -> tuple[str, Document]:
     document = msgspec.msgpack.decode(value, type=Document)
+    check_metadata_size(document.metadata)
     metadata = decode_json(document.metadata, dict)
     return document.id, create_document(
         document.id, document.text, metadata, document.private, document.is_chunk
@@ -231,6 +235,7 @@ def _parse_document(key: bytes, value: bytes) -> tuple[str, Document]:
 def _parse_pair(key: bytes, value: bytes) -> tuple[str, TrainingPair]:
     pair = msgspec.msgpack.decode(value, type=TrainingPair)
     check_query(pair.query)
+    check_id(pair.document_id, "document_id")
     return pair.document_id, pair
 
 

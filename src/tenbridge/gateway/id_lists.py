@@ -2,8 +2,9 @@
 
 import asyncio
 import re
+import reprlib
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from tenbridge.errors import InvalidRequestError, LimitExceededError
 from tenbridge.gateway.parsing import SLICE_BYTES, SLICE_LINES
@@ -22,14 +23,35 @@ _LEADING_STRINGS = re.compile(rb'(?:\s*+%b\s*+,){1,%d}(?=\s*+")' % (_STRING, SLI
 class IdList:
     """Iterates over ids that are still encoded as `slices` of the body, and then over `last_ids`."""
 
-    slices: list[memoryview]
-    last_ids: list[str]
+    name: str
+    max_count: int | None
+    slices: list[memoryview] = field(default_factory=list)
+    last_ids: list[str] = field(default_factory=list)
     id_count: int = 0
 
     def __iter__(self) -> Iterator[str]:
         for content in self.slices:
-            yield from decode_json(b"[%b]" % bytes(content), list[str])
+            yield from _decode_slice(content)
         yield from self.last_ids
+
+    def add_slice(self, content: memoryview) -> None:
+        self._check_ids(_decode_slice(content))
+        self.slices.append(content)
+
+    def add_last_ids(self, last_ids: list[str] | None) -> "IdList":
+        """Return the complete list. Without `last_ids`, the slices are of a value that was overridden."""
+        if not last_ids:
+            return IdList(self.name, self.max_count)
+        self._check_ids(last_ids)
+        self.last_ids = last_ids
+        return self
+
+    def _check_ids(self, ids: list[str]) -> None:
+        for value in ids:
+            if self.id_count == self.max_count:
+                raise InvalidRequestError(f"{self.name} exceeds the limit of {self.max_count} values")
+            check_id(value, f"{self.name}[{self.id_count}]")
+            self.id_count += 1
 
 
 @dataclass
@@ -43,55 +65,49 @@ class Deletion:
 
 
 async def parse_deletion(body: bytes) -> Deletion:
-    remainder, slices = await _split_body(body)
+    remainder, lists = await _split_body(body, {"ids": None, "case_ids": MAX_CASE_IDS, "except_ids": None})
     request = decode_json(remainder, DeletionRequest)
     if request.case_ids is None and (request.ids is None or request.except_ids):
         raise InvalidRequestError("expected ids or case_ids; except_ids needs case_ids")
     if request.dry_run and request.ids:
         raise InvalidRequestError("dry_run=true counts the documents of case_ids, and accepts no ids")
     return Deletion(
-        await _check_ids("ids", request.ids, slices),
-        await _check_ids("case_ids", request.case_ids, slices, MAX_CASE_IDS),
-        await _check_ids("except_ids", request.except_ids, slices),
+        lists["ids"].add_last_ids(request.ids),
+        lists["case_ids"].add_last_ids(request.case_ids),
+        lists["except_ids"].add_last_ids(request.except_ids),
         request.dry_run,
     )
 
 
 async def parse_id_list(body: bytes) -> list[str]:
-    remainder, slices = await _split_body(body)
-    return list(await _check_ids("ids", decode_json(remainder, IdListRequest).ids, slices, MAX_LOOKUP_IDS))
+    remainder, lists = await _split_body(body, {"ids": MAX_LOOKUP_IDS})
+    return list(lists["ids"].add_last_ids(decode_json(remainder, IdListRequest).ids))
 
 
-async def _split_body(body: bytes) -> tuple[bytes, dict[str, list[memoryview]]]:
-    """Cut all strings but the last out of each array. Return the remaining JSON, and the slices by field."""
+async def _split_body(body: bytes, max_counts: dict[str, int | None]) -> tuple[bytes, dict[str, IdList]]:
+    """Cut all strings but the last out of each array. Return the remaining JSON, and the lists by field."""
     remainder, position = b"", 0
-    slices: dict[str, list[memoryview]] = {}
+    lists = {name: IdList(name, max_count) for name, max_count in max_counts.items()}
+    unread_names = set(lists)
     while match := _ARRAY_START.match(body, position, position + SLICE_BYTES - len(remainder)):
-        name = decode_json(match["name"], str)
-        slices[name] = []
+        if (name := decode_json(match["name"], str)) not in unread_names:
+            raise InvalidRequestError(
+                f"unexpected array in field={reprlib.repr(name)}; expected {', '.join(lists)} once at most"
+            )
+        unread_names.remove(name)
         remainder += match[0]
         while match:
             await asyncio.sleep(0)
             position = match.end()
             if match := _LEADING_STRINGS.match(body, position, position + SLICE_BYTES):
-                slices[name].append(memoryview(body)[position : match.end() - 1])
+                lists[name].add_slice(memoryview(body)[position : match.end() - 1])
     if (size := len(remainder) + len(body) - position) > SLICE_BYTES:
         raise LimitExceededError(
             f"the body has {size} bytes besides its ids, above the limit of {SLICE_BYTES} bytes; "
             f"expected strings of up to {MAX_ID_BYTES} bytes at offset={position}"
         )
-    return remainder + body[position:], slices
+    return remainder + body[position:], lists
 
 
-async def _check_ids(
-    name: str, last_ids: list[str] | None, slices: dict[str, list[memoryview]], max_count: int | None = None
-) -> IdList:
-    ids = IdList(slices[name], last_ids) if last_ids else IdList([], [])
-    for value in ids:
-        if ids.id_count == max_count:
-            raise InvalidRequestError(f"{name} exceeds the limit of {max_count} values")
-        check_id(value, f"{name}[{ids.id_count}]")
-        ids.id_count += 1
-        if ids.id_count % SLICE_LINES == 0:
-            await asyncio.sleep(0)
-    return ids
+def _decode_slice(content: memoryview) -> list[str]:
+    return decode_json(b"[%b]" % bytes(content), list[str])

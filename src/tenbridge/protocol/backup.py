@@ -18,6 +18,7 @@ from tenbridge.protocol.method import Caller, Empty, Method
 from tenbridge.protocol.versions import Reservation, Signed
 
 MAX_PAGE_BYTES = 16 * 1024 * 1024
+MAX_PAGE_ENTRIES = 8_192
 
 # In the order of a shard's pages. `state` is every other key of its database.
 Section = Literal["documents", "pairs", "tombstones", "state"]
@@ -38,7 +39,7 @@ class ShardEntries(Struct, frozen=True, tag=True):
     shard: int
     time: float
     section: Section
-    entries: list[tuple[bytes, bytes]]
+    entries: Annotated[list[tuple[bytes, bytes]], Meta(max_length=MAX_PAGE_ENTRIES)]
 
 
 class ModelPart(Struct, frozen=True, tag=True):
@@ -73,7 +74,7 @@ def read_frame(source: BinaryIO) -> tuple[Page, bytes]:
         raise CorruptionError(f"a backup frame of size={size} is truncated or fails its checksum")
     try:
         return msgspec.msgpack.decode(payload, type=Page), header + payload
-    except ValueError as error:
+    except (ValueError, RecursionError) as error:
         raise CorruptionError(f"a backup frame holds no page: {error}") from error
 
 

@@ -24,6 +24,13 @@ def check_id(document_id: str, field_name: str = "id") -> None:
     check_size(field_name, document_id, MAX_ID_BYTES)
 
 
+def check_metadata_size(encoded: bytes) -> None:
+    if len(encoded) > MAX_METADATA_BYTES:
+        raise LimitExceededError(
+            f"metadata has {len(encoded)} bytes, above the limit of {MAX_METADATA_BYTES} bytes"
+        )
+
+
 def create_document(
     document_id: str,
     text: str,
@@ -43,10 +50,7 @@ def _encode_metadata(metadata: dict[str, Any]) -> bytes:
         encoded = _encode_json(metadata)
     except RecursionError as error:
         raise LimitExceededError(depth_error) from error
-    if len(encoded) > MAX_METADATA_BYTES:
-        raise LimitExceededError(
-            f"metadata has {len(encoded)} bytes, above the limit of {MAX_METADATA_BYTES} bytes"
-        )
+    check_metadata_size(encoded)
     bracket_count = encoded.count(b"[") + encoded.count(b"{")
     if bracket_count > MAX_METADATA_DEPTH and _measure_depth(metadata) > MAX_METADATA_DEPTH:
         raise LimitExceededError(depth_error)

@@ -9,11 +9,10 @@ from pathlib import Path
 from rocksdict import Rdict, RdictIter, ReadOptions
 
 from tenbridge.errors import ConflictError
-from tenbridge.protocol.backup import ExportReply, Section
+from tenbridge.protocol.backup import MAX_PAGE_ENTRIES, ExportReply, Section
 from tenbridge.storage.database import translate_errors
 from tenbridge.storage.rows import RowSnapshot
 
-PAGE_ENTRIES = 8_192
 PAGE_BYTES = 2 * 1024 * 1024
 ENTRIES_PER_GIL_RELEASE = 128
 ROWS_PER_SEEK = 4_096
@@ -49,7 +48,7 @@ class DatabaseExport:
         byte_count = 0
         with self._lock, translate_errors(self._directory):
             for key, value in self._scan_section(section, start_key):
-                if len(entries) >= PAGE_ENTRIES or byte_count >= PAGE_BYTES:
+                if len(entries) >= MAX_PAGE_ENTRIES or byte_count >= PAGE_BYTES:
                     return ExportReply(entries, key)
                 entries.append((key, value))
                 byte_count += len(key) + len(value)
