@@ -27,6 +27,7 @@ suspended only if shard 0 may have gone back, so that an admin's named token sur
 
 **`healthy` stays true.** Starting a cluster and rolling restarts wait for it, and would never end at a closed site.
 The closure is a status problem instead. The site's own searches are served, because the admin needs them to check
-what was lost.
+what was lost, and refusing them would fail every search of a small consortium. They carry a notice. Each scanning node
+sets its flag, so it is as current as the hits; a gateway that polled for the closure would miss the first searches.
 
 **Cost.** A new site's shard 0 adopts its first record only once all nodes have answered.

@@ -31,6 +31,11 @@ def search_from_other_site(cluster):
     return cluster.create_client(OTHER).search("case file", timeout_ms=SEARCH_TIMEOUT_MS)
 
 
+def list_own_notices(cluster):
+    response = cluster.create_client(OWNER).search("case file", timeout_ms=SEARCH_TIMEOUT_MS)
+    return [notice.code for notice in response.notices]
+
+
 def check_closure(cluster, reason):
     """No search from the start of the nodes on may count the site as covered."""
     admin = cluster.create_client(OWNER, "admin")
@@ -46,12 +51,14 @@ def check_closure(cluster, reason):
     assert coverages == {(1, 0)}
     assert reason in admin.get_policy().closed_reason
     assert any(reason in each and "tenbridge policy reopen" in each for each in admin.get_status().problems)
+    assert list_own_notices(cluster) == ["data_loss"]
 
 
 def reopen_site(cluster):
     assert run_json_command("policy", "reopen", "--directory", cluster.directory)["closed_reason"] is None
     wait_until(lambda: not search_from_other_site(cluster).missing_sites)
     wait_until(lambda: cluster.create_client(OWNER).get_status().problems == [])
+    wait_until(lambda: list_own_notices(cluster) == [])
 
 
 def open_client(cluster, token):

@@ -14,7 +14,7 @@ from tenbridge.protocol.api import Hit, SearchResponse
 
 # With one of these notices, matching documents may have been excluded.
 _EXCLUSION_CODES = frozenset(
-    ("unknown_field", "type_mismatch", "other_spelling", "rounded_number", "wildcard_ignored")
+    ("unknown_field", "type_mismatch", "other_spelling", "rounded_number", "wildcard_ignored", "data_loss")
 )
 
 

@@ -111,7 +111,7 @@ class BatchHits(Struct, frozen=True, array_like=True, gc=False):
 
     `field_kinds` says for each clause what the documents hold in its field (`terms/conditions.py`).
     The site's policy may forbid the filter, so that it `is_withheld`, or the grouping, so that it
-    `is_ungrouped`.
+    `is_ungrouped`. A site `has_lost_data` from such a loss until it is reopened.
     """
 
     block: bytes = b""
@@ -121,6 +121,7 @@ class BatchHits(Struct, frozen=True, array_like=True, gc=False):
     field_kinds: tuple[int, ...] = ()
     is_withheld: bool = False
     is_ungrouped: bool = False
+    has_lost_data: bool = False
 
 
 class Tie(Struct, frozen=True, array_like=True, gc=False):

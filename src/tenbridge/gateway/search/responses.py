@@ -74,6 +74,13 @@ class ResponseBuilder:
         )
         if limited_sites := list_limited_sites(outcome):
             notices.append(Notice("read_limit", describe_read_limit(limited_sites)))
+        for site, site_hits in zip(outcome.covered_sites, outcome.site_hits, strict=True):
+            if site_hits.has_lost_data:
+                detail = (
+                    f"{site} has lost data and is not yet reopened, so it may lack documents or hold "
+                    "deleted ones. `tenbridge status` gives the cause."
+                )
+                notices.append(Notice("data_loss", detail))
         now = read_clock()
         return SearchResponse(
             outcome.record.active.version,

@@ -126,6 +126,9 @@ class _LocalSearch:
             self._results[index] = result
             if len(self._results) == len(self._operations):
                 hits = join_queries([self._results[index] for index in range(len(self._results))])
+                shards = self._searcher.shards
+                if shards.policy.closed_reason or shards.pending_losses:
+                    hits = replace(hits, has_lost_data=True)
                 self._send_reply(ShardReply(plan.shards, hits, delay_s, plan.failure, plan.needs_lease))
         elif isinstance(result, TenbridgeError):
             self._send_reply(ShardReply(queue_delay_s=delay_s, failure=classify_error(result)))

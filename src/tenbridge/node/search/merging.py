@@ -41,6 +41,8 @@ def merge_shards(batch: QueryBatch, parts: Sequence[BatchHits], shard_count: int
         and merge_hit_blocks([part.identifier_block for part in parts], limits),
         identifier_counts=tuple(map(sum, zip(*[part.identifier_counts for part in parts], strict=True))),
         field_kinds=tuple(reduce(operator.or_, masks) for masks in field_kinds),
+        # Only the replicas of shard 0 are certain to have the current policy.
+        has_lost_data=any(part.has_lost_data for part in parts),
     )
     if (documents := _collect_documents(parts)) is None:
         return hits
