@@ -1,10 +1,12 @@
 import os
+import threading
 
 import pytest
 
 from tenbridge.storage.compaction import Compaction
 from tenbridge.storage.database import open_database
 from tenbridge.storage.read_snapshots import ReadSnapshots
+from tests.support import wait_until
 
 
 def is_on_disk(directory, content):
@@ -92,3 +94,26 @@ def test_compaction_that_rocksdb_skips_after_a_fatal_error_is_a_failure(tmp_path
     with pytest.raises(OSError, match="database"):
         Compaction(database).compact_range((None, None))
     assert is_on_disk(tmp_path, canary)
+
+
+def test_file_that_a_concurrent_read_kept_is_removed(tmp_path):
+    database, keys = open_database(tmp_path), [b"%d" % number for number in range(20_000)]
+    for key in keys:
+        database[key] = os.urandom(64)
+
+    def read_keys(stop):
+        while not stop.is_set():
+            database.get(keys * 5)
+
+    def compact_beside_reads():
+        database.delete(keys.pop())
+        compaction, stop = Compaction(database), threading.Event()
+        (thread := threading.Thread(target=read_keys, args=(stop,))).start()
+        run_compaction(compaction)
+        stop.set()
+        thread.join()
+        return compaction.list_obsolete_files() and compaction
+
+    compaction = wait_until(compact_beside_reads)
+    compaction.remove_unused_files()
+    wait_until(lambda: not compaction.list_obsolete_files())

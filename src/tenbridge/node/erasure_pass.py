@@ -144,7 +144,12 @@ class Eraser:
             await asyncio.to_thread(compaction.compact_range, key_range)
             if not self.is_urgent:
                 await asyncio.sleep(PAUSE_RATIO * (read_clock() - start_time))
-        await self._wait_for_removal(f"a backup of shard {shard}", compaction.list_obsolete_files())
+        timeout_s = POLL_INTERVAL_S
+        while obsolete_files := compaction.list_obsolete_files():
+            await asyncio.to_thread(compaction.remove_unused_files)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(timeout_s := 2 * timeout_s):
+                    await self._wait_for_removal(f"a backup of shard {shard}", obsolete_files)
 
     async def _erase_vectors(self, targets: list[_Target]) -> None:
         """A rollback can reopen the retired index meanwhile, so this repeats until no index is left out."""

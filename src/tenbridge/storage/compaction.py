@@ -62,3 +62,10 @@ class Compaction:
         """Return the replaced files that an open iterator still keeps on disk."""
         names = self._input_names - {Path(file["name"]).name for file in self._database.live_files()}
         return [path for name in names if (path := self._directory / name).exists()]
+
+    def remove_unused_files(self) -> None:
+        """Blocks. A point read that outlives a compaction leaves its files to the next flush."""
+        with translate_errors(self._directory):
+            # No entry has this key. RocksDB skips the flush of an empty memtable.
+            self._database.delete(b"")
+            self._database.flush()
