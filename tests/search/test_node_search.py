@@ -73,7 +73,7 @@ class Node:
         self.replicas = {shard: FakeReplica(shards, shard) for shard in (0, 1)}
         self.record, self.signed_record = create_record(1), Signed(b"record", b"")
         self.policy, self.audit_records = SitePolicy(), []
-        self.search_cache = {}
+        self.search_cache, self.is_replaying = {}, False
         self.shard_count = self.network.consortium.get_site("site-00").shard_count
         self.add_record = self.audit_records.append
         self.indexes = {"digest-1": shards.index}
@@ -88,6 +88,9 @@ class Node:
 
     def admit_queries(self, site, query_count):
         return self.policy.is_serving(site)
+
+    def may_be_outdated(self):
+        return self.is_replaying
 
     def answer(self, request):
         snapshots = self.shards.get_snapshots(request.shards)
@@ -335,5 +338,13 @@ def test_only_a_success_cancels_the_backup(run_scenario):
         for version in (1, 2):
             await node.start_search(version=version, tie=Tie(version, "site-00-node-2", False)).future
         assert node.network.get_peer("site-00-node-2").notifications == [("gateway", 1)]
+
+    run_scenario(scenario)
+
+
+def test_block_is_not_reported_while_the_log_is_replayed(run_scenario):
+    async def scenario(node):
+        node.policy, node.is_replaying = SitePolicy(revision=1, serve_foreign=False), True
+        assert (await node.start_search().future).failure == "incomplete"
 
     run_scenario(scenario)

@@ -52,6 +52,10 @@ class PolicyService:
         quota = policy.get_quota(site)
         return quota is None or self._quotas.admit_queries(site, query_count, quota, read_clock())
 
+    def may_be_outdated(self) -> bool:
+        """A replica that replays its log passes through every earlier policy."""
+        return 0 in self._shards.replicas and not self._shards.replicas[0].log.is_caught_up
+
     async def _commit_action(self, caller: Identity, request: AdminRequest) -> AdminOutcome:
         self._shards.require_no_pending_loss()
         command = AdminCommand(request.key, request.action)
@@ -66,6 +70,8 @@ class PolicyService:
         return replica.state.control.access
 
     async def _describe_policy(self, caller: Identity, request: Empty) -> PolicyResponse:
+        """Under a lease alone, a change could appear at one replica and then be absent at another."""
+        await self._shards.get_replica(0).log.confirm_read()
         return (await self._read_state()).describe_policy()
 
     async def _read_policy(self, caller: Identity, request: Empty) -> SitePolicy:
@@ -87,7 +93,7 @@ class PolicyService:
         policy, usage = self._shards.policy, self._quotas.take_unreported_usage()
         for peer in self._peers:
             # Not only the leader announces, so that a restarted node also learns during an election.
-            if policy.revision and 0 in self._shards.replicas:
+            if policy.revision and 0 in self._shards.replicas and not self.may_be_outdated():
                 peer.notify(ANNOUNCE_POLICY, policy)
             if usage:
                 peer.notify(REPORT_QUOTA_USAGE, usage)

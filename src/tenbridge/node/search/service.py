@@ -97,7 +97,8 @@ class SearchService:
         # A refused member's version probes are still answered, because its P5 depends on them.
         is_foreign = bool(request.batch.limits) and call.caller.site != self._site_name
         if is_foreign and not self._admit_foreign_batch(call.caller, request):
-            self._send_reply(call, request, ShardReply(failure="refused"))
+            is_replaying = self._site_policy.may_be_outdated()
+            self._send_reply(call, request, ShardReply(failure="incomplete" if is_replaying else "refused"))
             return
         policy_revision = self._shards.policy.revision if is_foreign else None
         is_backup = request.tie is not None and request.tie.is_backup
