@@ -3,7 +3,7 @@ from collections import deque
 import pytest
 
 from tenbridge.errors import OverloadedError
-from tenbridge.gateway.search.admission import AdmissionController
+from tenbridge.gateway.search.admission import MIN_BURST_LIMIT, AdmissionController
 
 
 def simulate_queue(phases, round_trip_s):
@@ -18,11 +18,12 @@ def simulate_queue(phases, round_trip_s):
             for tick in range(100):
                 now = 1000 + len(seconds) + tick / 100
                 for _ in range(min(capacity, len(queue))):
-                    replies.append((now + round_trip_s, now - queue.popleft()))
+                    replies.append((now + round_trip_s, now - queue[0], queue.popleft()))
                 while replies and replies[0][0] <= now:
-                    delays.append(replies.popleft()[1])
+                    _, delay_s, admission_time = replies.popleft()
+                    delays.append(delay_s)
                     controller.record_batch(1, delays[-1], delays[-1] + round_trip_s, now)
-                    controller.release_query()
+                    controller.release_query(admission_time)
                 for _ in range(arrival_count):
                     try:
                         controller.admit_query(now)
@@ -48,7 +49,15 @@ def test_a_stall_sheds_nothing():
     assert not any(refusal_count for refusal_count, _ in seconds)
 
 
-@pytest.mark.parametrize("round_trip_s", [0, 0.5])
-def test_a_step_within_capacity_sheds_nothing_at_any_latency(round_trip_s):
-    seconds = simulate_queue([(3, 1, 50), (3, 45, 50)], round_trip_s)
+@pytest.mark.parametrize(("round_trip_s", "arrival_count"), [(0.035, 45), (0.5, 9)])
+def test_a_step_within_capacity_sheds_nothing_at_any_latency(round_trip_s, arrival_count):
+    seconds = simulate_queue([(3, 1, 50), (3, arrival_count, 50)], round_trip_s)
     assert not any(refusal_count for refusal_count, _ in seconds)
+
+
+def test_a_burst_is_bounded_before_any_batch_has_shown_its_queue():
+    controller = AdmissionController(0.05, 4_096)
+    for _ in range(MIN_BURST_LIMIT):
+        controller.admit_query(0)
+    with pytest.raises(OverloadedError):
+        controller.admit_query(0.1)

@@ -350,3 +350,17 @@ def test_trace_accounts_for_the_latency_and_names_the_slow_site(run_scenario):
         assert slowest.attempt_count == len(gateway.list_requests("site-02"))
 
     run_scenario(scenario)
+
+
+def test_batch_is_cancelled_at_the_sites_with_its_last_search(run_scenario):
+    async def scenario(gateway):
+        gateway.scripted_replies["site-03"], peers = None, gateway.network.sites["site-03"]
+        searches = [asyncio.create_task(gateway.search(exact=True)) for _ in range(2)]
+        for search in searches:
+            await asyncio.sleep(0.05)
+            assert any(peer.open_calls for peer in peers)
+            search.cancel()
+        await asyncio.sleep(0.05)
+        assert not any(peer.open_calls for peer in peers)
+
+    run_scenario(scenario)

@@ -11,6 +11,10 @@ INTERVAL_FACTOR = 5
 RESET_INTERVAL_COUNT = 4
 # The limit grows by this share per round trip while batches meet the target.
 GROWTH_PER_QUERY = 0.1
+# A queue takes an interval to show. So of the queries admitted in one, this many may be in flight, or
+# `BURST_FACTOR` times the concurrency that last met the target.
+MIN_BURST_LIMIT = 256
+BURST_FACTOR = 6
 
 
 class AdmissionController:
@@ -21,25 +25,32 @@ class AdmissionController:
         self._interval_s = INTERVAL_FACTOR * target_delay_s
         self._max_limit = max_limit
         self._limit = float(max_limit)
-        self._in_flight_count = 0
+        self._in_flight_count = self._burst_count = self._proven_count = 0
+        self._burst_limit = MIN_BURST_LIMIT
+        self._burst_start_time = -math.inf
         self._reduction_time = self._reset_time = math.inf
 
     def admit_query(self, now: float) -> None:
         """Raise OverloadedError, or count a query that `release_query` must end."""
         if now >= self._reset_time:
             self._limit, self._reduction_time, self._reset_time = self._max_limit, math.inf, math.inf
-        if self._in_flight_count >= self._limit:
-            raise OverloadedError(
-                f"in_flight_count={self._in_flight_count} searches reached the limit of {self._limit:.0f}"
+        if now - self._burst_start_time >= self._interval_s:
+            self._burst_start_time, self._burst_count = now, 0
+            self._burst_limit = max(
+                BURST_FACTOR * min(self._proven_count, self._in_flight_count), MIN_BURST_LIMIT
             )
+        if self._in_flight_count >= self._limit or self._burst_count >= self._burst_limit:
+            raise OverloadedError(f"in_flight_count={self._in_flight_count} searches is the present limit")
         self._in_flight_count += 1
+        self._burst_count += 1
 
-    def release_query(self) -> None:
+    def release_query(self, admission_time: float) -> None:
         self._in_flight_count -= 1
+        self._burst_count -= admission_time >= self._burst_start_time
 
     def record_batch(self, query_count: int, queue_delay_s: float, latency_s: float, now: float) -> None:
         if (excess_s := min(queue_delay_s, latency_s) - self._target_delay_s) <= 0:
-            self._reduction_time = math.inf
+            self._reduction_time, self._proven_count = math.inf, self._in_flight_count
             self._limit = min(self._limit + GROWTH_PER_QUERY * query_count, self._max_limit)
             return
         self._reset_time = now + RESET_INTERVAL_COUNT * self._interval_s

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from typing import Any
 
 import msgspec
 
@@ -57,7 +58,7 @@ class SearchEngine:
         self._tasks = tasks
         self._min_coverage = consortium.settings.min_coverage
         self._responses = ResponseBuilder(network.identity.site, self._min_coverage)
-        self._batcher = Batcher(lambda queries: tasks.spawn(self._answer_batch(queries), "search a batch"))
+        self._batcher = Batcher(self._start_batch)
         self._lag_meter = LoopLagMeter()
         self._slow_log = SlowSearchLog()
         self._admissions = [_create_admission(cost_class) for cost_class in CostClass]
@@ -80,14 +81,14 @@ class SearchEngine:
         """Return hits under one released version from enough sites, or raise a TenbridgeError."""
         query = Query(request, origin, arrival_time)
         admission = self._admissions[query.classify_cost()]
-        admission.admit_query(arrival_time)
+        admission.admit_query(admission_time := read_clock())
         try:
             while (response := await self._try_query(query, budget)) is None:
                 query.rerun_count += 1
                 self._metrics.reruns.inc()
             return response
         finally:
-            admission.release_query()
+            admission.release_query(admission_time)
 
     async def _try_query(self, query: Query, budget: ResponseBudget) -> SearchResponse | None:
         """Return None if the query must be repeated: under a newer version, or for its large documents."""
@@ -114,6 +115,19 @@ class SearchEngine:
             return None
         finally:
             self._slow_log.record_search(query, outcome, read_clock())
+
+    def _start_batch(self, queries: list[Query]) -> None:
+        task = self._tasks.spawn(self._answer_batch(queries), "search a batch")
+        waiting_count = len(queries)
+
+        def cancel_abandoned_batch(future: "asyncio.Future[Any]") -> None:
+            nonlocal waiting_count
+            waiting_count -= future.cancelled()
+            if not waiting_count:
+                task.cancel()
+
+        for query in queries:
+            query.future.add_done_callback(cancel_abandoned_batch)
 
     async def _answer_batch(self, queries: list[Query]) -> None:
         if not (queries := [query for query in queries if not query.future.done()]):
@@ -162,17 +176,29 @@ class SearchEngine:
         scatter = Scatter(self._contexts[cost_class], record, request, scope.sites, required_count, deadline)
         result = scatter.send_requests()
         send_cpu_s = time.thread_time() - start_cpu_s
-        if (outcome := await result) is None:
+        try:
+            outcome = await result
+        except asyncio.CancelledError:
+            scatter.stop_fanout()
+            raise
+        if outcome is None:
             return None
-        now = read_clock()
-        outcome.stage_times = (dispatch_time, send_time, outcome.end_time, now)
-        queue_delay_s = outcome.measure_queue_delay(required_count) + self._lag_meter.read_lag(now)
-        queue_delay_s = min(queue_delay_s, latency_s := now - queries[0].arrival_time)
-        self._admissions[cost_class].record_batch(len(queries), queue_delay_s, latency_s, now)
-        if cost_class is CostClass.SHORT:
-            self._batcher.record_batch(send_cpu_s, queue_delay_s)
-        self._metrics.record_batch((queries[0].arrival_time, *outcome.stage_times), queue_delay_s, outcome)
+        outcome.stage_times = (dispatch_time, send_time, outcome.end_time, read_clock())
+        self._record_batch(queries, outcome, outcome.measure_queue_delay(required_count), send_cpu_s)
         return outcome
+
+    def _record_batch(
+        self, queries: list[Query], outcome: Outcome, site_delay_s: float | None, send_cpu_s: float
+    ) -> None:
+        first, now = queries[0], outcome.stage_times[-1]
+        cost_class, latency_s = first.classify_cost(), now - first.arrival_time
+        queue_delay_s = min((site_delay_s or 0.0) + self._lag_meter.read_lag(now), latency_s)
+        self._metrics.record_batch((first.arrival_time, *outcome.stage_times), queue_delay_s, outcome)
+        # A queue at the sites of one search's filter is no reason to delay or refuse the other searches.
+        if site_delay_s is not None and first.scope.sites is None:
+            self._admissions[cost_class].record_batch(len(queries), queue_delay_s, latency_s, now)
+            if cost_class is CostClass.SHORT:
+                self._batcher.record_batch(send_cpu_s, queue_delay_s)
 
 
 def _create_admission(cost_class: CostClass) -> AdmissionController:

@@ -55,14 +55,14 @@ class Outcome:
         covered_count = len(self.covered_sites)
         self.coverage = Coverage(covered_count / max(len(searched), 1), covered_count, len(searched))
 
-    def measure_queue_delay(self, required_count: int) -> float:
-        """Return the longest queueing delay at the sites that a search cannot do without.
+    def measure_queue_delay(self, required_count: int) -> float | None:
+        """Return the longest queueing delay at the sites that a search cannot do without, if it is known.
 
         The sites beyond the minimum coverage are left out, so that one of them cannot throttle all searches.
         """
         delays_s = [self.replies[site].queue_delay_s for site in self.covered_sites]
-        delays_s += [math.inf if failure == "overloaded" else 0.0 for failure in self.failures.values()]
-        return sorted(delays_s)[required_count - 1]
+        delays_s += [math.inf for failure in self.failures.values() if failure == "overloaded"]
+        return sorted(delays_s)[required_count - 1] if len(delays_s) >= required_count else None
 
     def _merge_hits(self, batch: QueryBatch, searched: Sequence[Subrequest[str]], shard_count: int) -> None:
         self.covered_sites = [each.unit for each in searched if each.failure is None]

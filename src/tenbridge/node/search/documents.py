@@ -31,7 +31,8 @@ def select_documents(
     blocks = [split_hit_block(block) for block in (hits.block, hits.identifier_block) if block]
     documents: dict[str, bytes] = {}
     for limit, query_blocks in zip(batch.limits, zip(*blocks, strict=True), strict=True):
-        remaining_bytes = limit * bytes_per_hit
+        # At least an equal share, so that another query's large k takes none of it.
+        remaining_bytes = max(limit * bytes_per_hit, max_bytes / len(batch.limits))
         for document_id, document in chain.from_iterable(map(read_documents, query_blocks)):
             if (remaining_bytes := remaining_bytes - len(document)) < 0:
                 break
