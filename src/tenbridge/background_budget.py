@@ -6,6 +6,8 @@ The options are compared in journal/background-budget.md.
 
 import asyncio
 import math
+from collections import deque
+from collections.abc import Collection
 
 from tenbridge.clock import read_clock
 
@@ -17,14 +19,18 @@ DELAY_QUANTILE = 0.75
 MAX_ADDED_DELAY_S = 0.001
 # The sampling error of a quantile is proportional to its value.
 BASELINE_NOISE_FACTOR = 1.25
-BASELINE_GAIN = 0.25
+BASELINE_INTERVAL_COUNT = 32
 INCREASE_FACTOR, DECREASE_FACTOR = 1.25, 0.5
 # A rate that was not used is not known to be harmless, so the limit stays within this multiple of the usage.
 MAX_USAGE_MULTIPLE = 3.0
-# Too low to delay searches measurably, so the delay at this rate has other causes.
-MIN_BYTES_PER_S = 2.0 * 1024**2
+# A few percent of an event loop, which cannot move DELAY_QUANTILE: the delay at this rate has other causes.
+MIN_BYTES_PER_S = 8.0 * 1024**2
 # Pacing stretches a task to at most this share of its timeout, which several consecutive tasks share.
 MAX_TIMEOUT_SHARE = 0.125
+
+
+def _compute_quantile(delays: Collection[float]) -> float:
+    return sorted(delays)[int(DELAY_QUANTILE * len(delays))]
 
 
 class BackgroundBudget:
@@ -32,7 +38,7 @@ class BackgroundBudget:
 
     def __init__(self) -> None:
         self.bytes_per_s = math.inf
-        self._baseline_delay_s = 0.0
+        self._baseline_delays = deque([0.0], BASELINE_INTERVAL_COUNT)
         self._queue_delays: list[float] = []
         self._interval_start_time = self._refill_time = read_clock()
         self._interval_start_bytes = self._requested_bytes = self._granted_bytes = 0.0
@@ -70,10 +76,10 @@ class BackgroundBudget:
         if not self._queue_delays:
             self.bytes_per_s = math.inf
             return
-        delay_s = sorted(self._queue_delays)[int(DELAY_QUANTILE * len(self._queue_delays))]
+        delay_s = _compute_quantile(self._queue_delays)
         if min(self.bytes_per_s, used_bytes_per_s) <= MIN_BYTES_PER_S:
-            self._baseline_delay_s += BASELINE_GAIN * (delay_s - self._baseline_delay_s)
-        if delay_s > BASELINE_NOISE_FACTOR * self._baseline_delay_s + MAX_ADDED_DELAY_S:
+            self._baseline_delays.append(delay_s)
+        if delay_s > BASELINE_NOISE_FACTOR * _compute_quantile(self._baseline_delays) + MAX_ADDED_DELAY_S:
             bytes_per_s = DECREASE_FACTOR * min(self.bytes_per_s, used_bytes_per_s)
         else:
             bytes_per_s = min(INCREASE_FACTOR * self.bytes_per_s, MAX_USAGE_MULTIPLE * used_bytes_per_s)

@@ -73,7 +73,7 @@ def test_timer_noise_and_pauses_do_not_throttle_a_build(node, mean_noise_s, seed
     assert node.measure_task_rate(4e9) > 0.4 * UNPACED_BYTES_PER_S
 
 
-@pytest.mark.parametrize("harmless_rate", [8e6, 30e6])
+@pytest.mark.parametrize("harmless_rate", [15e6, 30e6])
 def test_rate_settles_where_the_build_starts_to_delay_searches(node, harmless_rate):
     generator = random.Random(0)
     node.start_searches(lambda rate: generator.expovariate(500) + 0.01 * max(rate / harmless_rate - 1, 0))
@@ -89,9 +89,22 @@ def test_timeout_sets_the_minimum_rate_and_leaves_no_debt(node):
     node.start_searches(lambda _: 2.0 ** min(node.now, 1_000))
     required_rate = 1e9 / (400 * MAX_TIMEOUT_SHARE)
     assert 0 <= node.measure_task_rate(1e9, timeout_s=400) - required_rate < background_budget.MIN_BYTES_PER_S
-    assert node.measure_task_rate(20e6) == pytest.approx(background_budget.MIN_BYTES_PER_S, 0.1)
+    assert node.measure_task_rate(80e6) == pytest.approx(background_budget.MIN_BYTES_PER_S, 0.1)
 
 
 def test_task_under_searches_starts_at_the_minimum_rate(node):
     node.start_searches(lambda _: 0.0)
     assert node.budget.bytes_per_s == background_budget.MIN_BYTES_PER_S
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_noise_that_varies_from_second_to_second_does_not_throttle_a_build(node, seed):
+    generator = random.Random(seed)
+    mean_delays = [generator.uniform(0.0005, 0.005) for _ in range(10_000)]
+    node.start_searches(lambda _: generator.expovariate(1 / mean_delays[int(node.now)]))
+    assert node.measure_task_rate(4e9) > 0.25 * UNPACED_BYTES_PER_S
+
+
+def test_pause_just_before_a_build_does_not_raise_the_baseline(node):
+    node.start_searches(lambda rate: 0.2 if 9 < node.now < 9.8 else 0.01 * max(rate / 20e6 - 1, 0))
+    assert node.measure_task_rate(2e9) < 22e6
