@@ -14,6 +14,7 @@ import numpy as np
 from benchmarks.corpus import SHARE_COUNT, Query, QueryGenerator, QueryKind, get_corpus
 from benchmarks.search_features import SELECTIVITIES
 from tenbridge.config import Settings
+from tenbridge.encoder.folding import get_folding_table
 from tenbridge.encoder.loading import create_initial_model, load_encoder
 from tenbridge.index.hits import select_hits
 from tenbridge.index.jobs import run_index_job
@@ -25,7 +26,6 @@ from tenbridge.protocol.search import BatchHits, QueryBatch, SearchOptions
 from tenbridge.storage.document_store import DocumentReader, DocumentStore
 from tenbridge.storage.rows import RowSnapshot
 from tenbridge.terms.filters import create_selection
-from tenbridge.terms.folding import get_folding_table
 from tenbridge.terms.scan import ShardScan, Steps
 from tenbridge.terms.shard_terms import ShardTerms
 from tenbridge.terms.text import find_identifiers

@@ -3,10 +3,10 @@
 import msgspec
 
 from tenbridge._native import terms as native
+from tenbridge.encoder.folding import get_folding_table
 from tenbridge.protocol.documents import Document
 from tenbridge.storage.document_store import DocumentStore
 from tenbridge.terms.conditions import encode_word_ranges, select_rows
-from tenbridge.terms.folding import get_folding_table
 from tenbridge.terms.shard_terms import ShardTerms
 from tenbridge.terms.text import contains_phrases, find_identifiers, hash_term, list_required_keys
 

@@ -8,10 +8,10 @@ import numpy as np
 import pytest
 
 from tenbridge._native import terms as native
+from tenbridge.encoder.folding import get_folding_table
 from tenbridge.protocol.documents import Document
 from tenbridge.terms import segment, shard_terms
 from tenbridge.terms.conditions import encode_word_ranges, select_rows
-from tenbridge.terms.folding import get_folding_table
 from tenbridge.terms.text import hash_term
 from tests.terms.support import TermShard
 

@@ -10,7 +10,7 @@ from hypothesis import assume, given
 from hypothesis import strategies as st
 
 import tenbridge
-from tenbridge.terms.folding import fold_text
+from tenbridge.encoder.folding import fold_text
 from tenbridge.terms.text import contains_phrases, find_identifiers, hash_term, locate_identifiers
 from tenbridge.training.identifiers import IdentifierFilter
 from tests.terms.support import has_keys, matches_query, matches_term

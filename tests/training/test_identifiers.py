@@ -4,8 +4,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from tenbridge.encoder.features import extract_features
+from tenbridge.encoder.folding import fold_text
 from tenbridge.encoder.hashed import create_hashed_encoder
-from tenbridge.terms.folding import fold_text
 from tenbridge.training import identifiers, jobs
 from tenbridge.training.identifiers import IdentifierFilter
 from tenbridge.training.payload import PayloadLayout

@@ -1,7 +1,7 @@
 """Posting segments, in the format of `terms_source/postings.h`. Inconsistent sizes raise ValueError.
 
 `ranges` holds inclusive key ranges as native uint64: (field, low value, high value).
-`table` is the `FoldingTable` of `terms/folding.py`. `terms_source/queries.h` describes terms.
+`table` is the `FoldingTable` of `encoder/folding.py`. `terms_source/queries.h` describes terms.
 """
 
 import numpy as np
@@ -52,3 +52,22 @@ def hash_term(term: str, table: tuple[bytes, bytes, bytes], /) -> bytes: ...
 def match_terms(text: str, table: tuple[bytes, bytes, bytes], terms: bytes, /) -> bytes: ...
 def list_metadata_keys(metadata: bytes, /) -> list[tuple[int, int]]:
     """Return the (field, value) keys under which `build_segment` indexes `metadata`."""
+
+def choose_query_terms(
+    query: str,
+    table: tuple[bytes, bytes, bytes],
+    idf_codes: NDArray[np.uint8],
+    rare_code: int,
+    weight: float,
+    average_length: float,
+    /,
+) -> tuple[bytes, tuple[tuple[int, str], ...]]:
+    """Return the fields of a `LexicalQuery` (`encoder/lexical.py`)."""
+
+def extract_scored_terms(
+    texts: tuple[bytes, ...], table: tuple[bytes, bytes, bytes], /
+) -> tuple[bytes, bytes, bytes, int]:
+    """Return the fields of the `DocumentTerms` (`encoder/lexical.py`) of UTF-8 `texts`."""
+
+def compute_saturations(average_length: float, /) -> bytes:
+    """Return one float32 per impact code."""

@@ -6,7 +6,10 @@ from typing import Protocol
 import numpy as np
 from numpy.typing import NDArray
 
+from tenbridge.encoder.lexical import LexicalModel
 from tenbridge.errors import InvalidRequestError
+
+PRETRAINED_LEXICAL_WEIGHT = 1.0
 
 
 class InvalidModelError(InvalidRequestError):
@@ -24,12 +27,23 @@ class Encoder(Protocol):
     """Whether a few queries may be encoded inside the event loop."""
     statistics_size: int
     """The length of the result of `count_statistics`; 0 if the encoder needs no statistics."""
+    lexical: LexicalModel | None
+    """None in a model that ranks by the inner product alone. `serialize` keeps it."""
+    default_lexical_weight: float = PRETRAINED_LEXICAL_WEIGHT
+    """The weight that suits this kind of encoder, unless the setting `lexical_weight` overrides it."""
 
     def encode_queries(self, texts: Sequence[str]) -> NDArray[np.float32]:
         """Return one finite unit row per text."""
 
     def encode_documents(self, texts: Sequence[str]) -> NDArray[np.float32]:
         """Return one finite unit row per text."""
+
+    def score_documents(self, query: str, texts: Sequence[str]) -> NDArray[np.float32]:
+        """Return the `score` of each text in a search for `query` with the default ranking."""
+        scores = self.encode_documents(texts) @ self.encode_queries([query])[0]
+        if self.lexical is not None:
+            scores += self.lexical.score_texts([query], texts)[0]
+        return np.asarray(scores, np.float32)
 
     def get_parameters(self) -> NDArray[np.float32]:
         """Return a flat copy of the trainable parameters."""

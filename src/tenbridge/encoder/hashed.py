@@ -5,13 +5,15 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from tenbridge.encoder.base import InvalidModelError
+from tenbridge.encoder.base import Encoder, InvalidModelError
 from tenbridge.encoder.features import encode_texts, extract_features, get_character_classes
 from tenbridge.encoder.hashed_training import compute_table_step, train_table
+from tenbridge.encoder.lexical import LexicalModel
 from tenbridge.encoder.model_file import ModelFile, check_vector_size
 
 ENCODER_TYPE = "hashed"
 DEFAULT_DIMENSION = 128
+DEFAULT_LEXICAL_WEIGHT = 8.0
 
 # Identifies the tokenisation and hash functions. A table is meaningless under any other.
 _FEATURE_VERSION = "1"
@@ -24,12 +26,19 @@ _STATISTICS_BATCH_SIZE = 256
 _STATISTICS_DECAY = 0.9
 
 
-class HashedEncoder:
+class HashedEncoder(Encoder):
     """A text's vector is the normalised sum of its features' rows, weighted by TF-IDF."""
 
     is_fast = True
+    default_lexical_weight = DEFAULT_LEXICAL_WEIGHT
 
-    def __init__(self, table: NDArray[np.float16], idf: NDArray[np.float32], document_count: float) -> None:
+    def __init__(
+        self,
+        table: NDArray[np.float16],
+        idf: NDArray[np.float32],
+        document_count: float,
+        lexical: LexicalModel | None = None,
+    ) -> None:
         """`document_count` is the decayed number of documents from which `idf` was computed."""
         bucket_count, dimension = table.shape
         if not 1 <= bucket_count <= _MAX_BUCKET_COUNT or dimension == 0 or dimension % _DIMENSION_MULTIPLE:
@@ -47,6 +56,7 @@ class HashedEncoder:
         self._table = table
         self._document_count = document_count
         self._idf = idf
+        self.lexical = lexical
         self.dimension: int = dimension
         self.statistics_size: int = 1 + bucket_count
         self.configuration = {
@@ -92,9 +102,11 @@ class HashedEncoder:
             if statistics[0] > 0:
                 idf, document_count = self._merge_statistics(statistics)
         count = np.array(document_count, np.float32)
-        return ModelFile(
-            self.configuration, {"table": table, "idf": idf, "document_count": count}
-        ).serialize()
+        return (
+            ModelFile(self.configuration, {"table": table, "idf": idf, "document_count": count})
+            .replace_lexical_model(self.lexical)
+            .serialize()
+        )
 
     def _merge_statistics(self, statistics: NDArray[np.uint32]) -> tuple[NDArray[np.float32], float]:
         """Return the new IDF and document count. IDF is ln((count + 1) / (frequency + 1)) + 1."""
@@ -111,7 +123,9 @@ def create_hashed_encoder(
     """Return an untrained encoder: a random projection with uniform IDF."""
     table = np.random.default_rng(seed).standard_normal((bucket_count, dimension), np.float32)
     table *= dimension**-0.5
-    return HashedEncoder(table.astype(np.float16), np.ones(bucket_count, np.float32), 0)
+    return HashedEncoder(
+        table.astype(np.float16), np.ones(bucket_count, np.float32), 0, LexicalModel(DEFAULT_LEXICAL_WEIGHT)
+    )
 
 
 def open_hashed_encoder(model: ModelFile) -> HashedEncoder:
@@ -119,6 +133,7 @@ def open_hashed_encoder(model: ModelFile) -> HashedEncoder:
         model.get_tensor("table", np.float16, 2),
         model.get_tensor("idf", np.float32, 1),
         float(model.get_tensor("document_count", np.float32, 0)),
+        model.read_lexical_model(),
     )
     if model.configuration != encoder.configuration:
         raise InvalidModelError(f"configuration={model.configuration}, expected {encoder.configuration}")

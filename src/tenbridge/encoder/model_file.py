@@ -13,10 +13,15 @@ import safetensors.numpy
 from numpy.typing import DTypeLike, NDArray
 
 from tenbridge.encoder.base import InvalidModelError
+from tenbridge.encoder.lexical import LexicalModel
 
 _CONFIGURATION_KEY = "tenbridge"
 _HEADER_LENGTH_BYTES = 8
 _CACHE_LINE_BYTES = 64
+_LEXICAL_PARAMETERS, _LEXICAL_IDF = "lexical.parameters", "lexical.idf"
+# Identifies the scored terms, their hashes and the BM25 constants.
+# Statistics are meaningless under any other.
+_LEXICAL_FORMAT = 1
 _DTYPES: dict[str, DTypeLike] = {"F16": np.float16, "F32": np.float32, "U8": np.uint8}
 
 
@@ -36,6 +41,34 @@ class ModelFile:
             )
         return tensor
 
+    def read_lexical_model(self) -> LexicalModel | None:
+        if _LEXICAL_PARAMETERS not in self.tensors:
+            return None
+        parameters = self.get_tensor(_LEXICAL_PARAMETERS, np.float32, 1)
+        check_vector_size(f"tensor {_LEXICAL_PARAMETERS!r}", parameters, 4)
+        lexical_format, weight, document_count, average_length = parameters.tolist()
+        if lexical_format != _LEXICAL_FORMAT:
+            raise InvalidModelError(f"lexical format={lexical_format:g}, expected {_LEXICAL_FORMAT}")
+        idf_codes = self.get_tensor(_LEXICAL_IDF, np.uint8, 2)
+        try:
+            return LexicalModel(weight, int(document_count), average_length, idf_codes)
+        except ValueError as error:
+            raise InvalidModelError(str(error)) from error
+
+    def replace_lexical_model(self, lexical: LexicalModel | None) -> "ModelFile":
+        tensors = {
+            name: tensor
+            for name, tensor in self.tensors.items()
+            if name not in (_LEXICAL_PARAMETERS, _LEXICAL_IDF)
+        }
+        if lexical is not None:
+            parameters = [_LEXICAL_FORMAT, lexical.weight, lexical.document_count, lexical.average_length]
+            tensors |= {
+                _LEXICAL_PARAMETERS: np.array(parameters, np.float32),
+                _LEXICAL_IDF: lexical.idf_codes,
+            }
+        return ModelFile(self.configuration, tensors)
+
     def serialize(self) -> bytes:
         _check_finite(self.tensors)
         # The library writes several metadata entries in random order, which would change the digest.
@@ -53,7 +86,7 @@ def map_model_file(path: Path) -> ModelFile:
     try:
         with safetensors.safe_open(path, framework="numpy") as validated_file:
             metadata = validated_file.metadata() or {}
-        configuration = msgspec.json.decode(metadata[_CONFIGURATION_KEY], type=dict[str, str])
+        msgspec.json.decode(metadata[_CONFIGURATION_KEY], type=dict[str, str])
     except safetensors.SafetensorError as error:
         raise InvalidModelError(f"not a valid safetensors file: {error}") from error
     except (KeyError, msgspec.DecodeError) as error:
@@ -61,12 +94,20 @@ def map_model_file(path: Path) -> ModelFile:
             f"not a Tenbridge model: metadata entry {_CONFIGURATION_KEY!r} is missing or malformed"
         ) from error
 
-    # The library's NumPy interface copies every tensor, so the views are taken from the header's offsets.
     with path.open("rb") as file:
-        content = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+        return _parse_model_file(memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)))
+
+
+def replace_lexical_model(content: bytes, lexical: LexicalModel | None) -> bytes:
+    """Return the valid model file `content`, of any encoder type, with the same weights and `lexical`."""
+    return _parse_model_file(memoryview(content)).replace_lexical_model(lexical).serialize()
+
+
+def _parse_model_file(content: memoryview) -> ModelFile:
+    """The library's NumPy interface copies every tensor, so the views are taken from the header's offsets."""
     data_offset = _read_data_offset(content)
     header = msgspec.json.decode(content[_HEADER_LENGTH_BYTES:data_offset])
-    del header["__metadata__"]
+    configuration = msgspec.json.decode(header.pop("__metadata__")[_CONFIGURATION_KEY])
     tensors = {}
     for name, entry in header.items():
         if entry["dtype"] not in _DTYPES:

@@ -23,7 +23,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tenbridge.encoder import process_protocol as protocol
-from tenbridge.encoder.base import InvalidModelError
+from tenbridge.encoder.base import Encoder, InvalidModelError
+from tenbridge.encoder.model_file import map_model_file
 from tenbridge.encoder.process_protocol import pack_array, pack_texts, receive_frame, send_message
 from tenbridge.errors import UnavailableError
 
@@ -111,7 +112,7 @@ class _ChildProcess:
             connection.shutdown(socket.SHUT_RDWR)
 
 
-class ProcessEncoder:
+class ProcessEncoder(Encoder):
     """A child that dies or exceeds a timeout is replaced. Meanwhile, calls raise UnavailableError."""
 
     is_fast = False
@@ -124,6 +125,7 @@ class ProcessEncoder:
         attributes = self._child.attributes
         self.dimension = attributes.dimension
         self.configuration = attributes.configuration
+        self.lexical = map_model_file(path).read_lexical_model()
         self.statistics_size = attributes.statistics_size
 
     @property

@@ -11,8 +11,9 @@ from numpy.typing import NDArray
 from tokenizers import Tokenizer
 from transformers import AutoConfig, AutoModel, PreTrainedConfig
 
-from tenbridge.encoder.base import InvalidModelError
+from tenbridge.encoder.base import PRETRAINED_LEXICAL_WEIGHT, Encoder, InvalidModelError
 from tenbridge.encoder.contrastive import clip_update, iterate_batches
+from tenbridge.encoder.lexical import LexicalModel
 from tenbridge.encoder.model_file import ModelFile, check_vector_size
 from tenbridge.validation import convert_value
 
@@ -42,7 +43,7 @@ class TransformerOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True
     document_prefix: str
 
 
-class TransformerEncoder:
+class TransformerEncoder(Encoder):
     """One network for queries and documents, on the GPU if there is one."""
 
     is_fast = False
@@ -54,6 +55,7 @@ class TransformerEncoder:
         except ValueError as error:
             raise InvalidModelError(f"configuration: {error}") from error
         self._model = model
+        self.lexical = model.read_lexical_model()
         self._device = torch.device("cuda" if torch.cuda.is_available() else "cpu")
         try:
             self._tokenizer = _build_tokenizer(model, int(self._options.max_tokens))
@@ -148,7 +150,9 @@ def pack_transformer(options: TransformerOptions, network: Any, tokenizer: Any) 
     tensors["network_settings"] = np.frombuffer(settings, np.uint8)
     tokenizer.enable_padding(pad_id=network.config.pad_token_id)
     tensors["tokenizer"] = np.frombuffer(tokenizer.to_str().encode(), np.uint8)
-    return ModelFile(msgspec.structs.asdict(options), tensors)
+    return ModelFile(msgspec.structs.asdict(options), tensors).replace_lexical_model(
+        LexicalModel(PRETRAINED_LEXICAL_WEIGHT)
+    )
 
 
 def _build_tokenizer(model: ModelFile, max_tokens: int) -> Any:

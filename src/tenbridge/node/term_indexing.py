@@ -6,10 +6,10 @@ from functools import partial
 from pathlib import Path
 
 from tenbridge.clock import read_clock
+from tenbridge.encoder.folding import get_folding_table
 from tenbridge.node.shards import LocalShards, ShardReplica
 from tenbridge.service import TaskSet
 from tenbridge.storage.rows import RowSnapshot
-from tenbridge.terms.folding import get_folding_table
 from tenbridge.terms.shard_terms import ShardTerms
 
 # The jobs run in C without the GIL, so threads spare the copy to the worker (journal/term-index.md).

@@ -8,11 +8,11 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from tenbridge._native import terms as native
+from tenbridge.encoder.folding import get_folding_table
 from tenbridge.errors import CorruptionError
 from tenbridge.files import write_atomically
 from tenbridge.index.bitmaps import count_set_bits
 from tenbridge.storage.rows import RowSnapshot
-from tenbridge.terms.folding import get_folding_table
 
 # The number is the format version. Files of another version are deleted and built again.
 FILE_SUFFIX = ".terms2"

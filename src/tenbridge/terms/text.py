@@ -12,7 +12,7 @@ from itertools import chain, groupby
 from typing import NamedTuple
 
 from tenbridge._native import terms as native
-from tenbridge.terms.folding import get_folding_table, list_variants
+from tenbridge.encoder.folding import get_folding_table, list_variants
 
 # (hash, start, stop), where `text[start:stop]` is the spelling.
 SourceKey = tuple[int, int, int]

@@ -3,8 +3,8 @@
 import re
 from collections.abc import Iterable, Iterator
 
+from tenbridge.encoder.folding import fold_text, list_variants
 from tenbridge.encoder.normalization import normalize_unicode
-from tenbridge.terms.folding import fold_text, list_variants
 from tenbridge.terms.text import locate_identifiers, locate_words
 
 _Span = tuple[int, int]

@@ -288,6 +288,9 @@ static PyMethodDef methods[] = {
     {"find_identifiers", bind_find_identifiers, METH_VARARGS, NULL},
     {"hash_term", bind_hash_term, METH_VARARGS, NULL},
     {"match_terms", bind_match_terms, METH_VARARGS, NULL},
+    {"choose_query_terms", bind_choose_query_terms, METH_VARARGS, NULL},
+    {"extract_scored_terms", bind_extract_scored_terms, METH_VARARGS, NULL},
+    {"compute_saturations", bind_compute_saturations, METH_VARARGS, NULL},
     {"list_metadata_keys", list_metadata_keys, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };

@@ -225,7 +225,7 @@ bool build_segment(Writer *writer, const Source *sources, size_t source_count, c
     for (size_t i = source_count; i--;) {
         builder.row = sources[i].row;
         add_text(&builder, &text, sources[i].text, table, false);
-        /* As in list_variants of terms/folding.py. */
+        /* As in list_variants of encoder/folding.py. */
         if (text.has_zero_width_space) add_text(&builder, &text, sources[i].text, table, true);
         emit_metadata_keys((const char *)sources[i].metadata.data, sources[i].metadata.size, add_key, &builder);
     }

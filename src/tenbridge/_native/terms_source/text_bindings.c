@@ -1,6 +1,7 @@
 #include "text_bindings.h"
 
 #include "queries.h"
+#include "scored_text.h"
 
 /* A shorter text takes a few microseconds, which is less than getting the GIL back can take. */
 enum { MAX_TEXT_BYTES_WITH_GIL = 1024 };
@@ -65,11 +66,14 @@ static void copy_folded_text(const Text *text, Buffer *output) {
     append_bytes(output, text->characters.data + sizeof(uint32_t), size);
 }
 
+static size_t find_source_stop(const Text *text, const Word *word) {
+    const uint32_t *end = word->characters + word->length;
+    return Py_MAX(get_source_index(text, end - 1) + 1, get_source_index(text, end));
+}
+
 static void list_words(const Text *text, Buffer *output) {
     for (const Word *word = text->words; word < text->end; word++) {
-        const uint32_t *end = word->characters + word->length;
-        size_t stop = Py_MAX(get_source_index(text, end - 1) + 1, get_source_index(text, end));
-        SourceKey key = {word->hash, get_source_index(text, word->characters), stop};
+        SourceKey key = {word->hash, get_source_index(text, word->characters), find_source_stop(text, word)};
         append_bytes(output, &key, sizeof key);
     }
 }
@@ -99,4 +103,110 @@ PyObject *bind_match_terms(PyObject *Py_UNUSED(module), PyObject *arguments) {
     if (!PyArg_ParseTuple(arguments, "UO&y#", &string, convert_folding_table, &table, &terms, &size)) return NULL;
     if (start_call(&call, string, &table)) match_terms(&call.text, terms, terms + size / sizeof *terms, &call.output);
     return finish_call(&call);
+}
+
+/* Returns (mask, spelling) of each chosen stem, in the order of the query. */
+static PyObject *list_chosen_words(PyObject *query, const Text *text, const ChosenTerm *chosen, size_t count) {
+    size_t indexes[MAX_QUERY_TERMS], word_count = 0;
+    for (size_t i = 0; i < count; i++) {
+        if (chosen[i].term->kind != STEM_TERM) continue;
+        size_t rank = word_count++;
+        for (; rank && chosen[indexes[rank - 1]].term > chosen[i].term; rank--) indexes[rank] = indexes[rank - 1];
+        indexes[rank] = i;
+    }
+    PyObject *words = PyTuple_New(word_count);
+    for (size_t i = 0; words && i < word_count; i++) {
+        const TextTerm *term = chosen[indexes[i]].term;
+        size_t start = get_source_index(text, term->first->characters), stop = find_source_stop(text, term->stop - 1);
+        PyObject *word = Py_BuildValue("iN", 1 << indexes[i], PyUnicode_Substring(query, start, stop));
+        if (word) PyTuple_SET_ITEM(words, i, word);
+        else Py_CLEAR(words);
+    }
+    return words;
+}
+
+PyObject *bind_choose_query_terms(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    PyObject *query;
+    FoldingTable table;
+    Py_buffer codes;
+    uint8_t rare_code;
+    float weight, average_length;
+    if (!PyArg_ParseTuple(arguments, "UO&y*bff", &query, convert_folding_table, &table, &codes, &rare_code, &weight,
+                          &average_length))
+        return NULL;
+    IdfTable idf = {codes.buf, codes.len / IDF_ROW_COUNT, rare_code};
+    TextCall call = {0};
+    TextTerms terms = {0};
+    ChosenTerm chosen[MAX_QUERY_TERMS];
+    size_t count = 0;
+    if (!idf.column_count) PyErr_Format(PyExc_ValueError, "idf_codes has no column");
+    else if (start_call(&call, query, &table) && collect_text_terms(&terms, &call.text, true))
+        count = choose_query_terms(&terms, &idf, chosen);
+    else call.output.has_failed = true;
+    if (count) append_bytes(&call.output, &average_length, sizeof average_length);
+    for (size_t i = 0; i < count; i++)
+        append_bytes(&call.output, &(QueryTerm){chosen[i].term->hash, weight * chosen[i].weight}, sizeof(QueryTerm));
+    if (call.thread) PyEval_RestoreThread(call.thread);
+    call.thread = NULL;
+    PyObject *words = list_chosen_words(query, &call.text, chosen, count);
+    free_text_terms(&terms);
+    PyBuffer_Release(&codes);
+    return Py_BuildValue("NN", finish_call(&call), words);
+}
+
+typedef struct {
+    Buffer offsets, hashes, codes;
+    Py_ssize_t total_length;
+} TermMatrix;
+
+/* `texts` is a tuple of bytes. Both are immutable, so this needs no GIL. */
+static bool fill_term_matrix(TermMatrix *matrix, PyObject *texts, const FoldingTable *table) {
+    Text text = {0};
+    TextTerms terms = {0};
+    bool is_complete = true;
+    append_bytes(&matrix->offsets, &(int64_t){0}, sizeof(int64_t));
+    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(texts); i++) {
+        PyObject *item = PyTuple_GET_ITEM(texts, i);
+        Span content = {(const uint8_t *)PyBytes_AS_STRING(item), PyBytes_GET_SIZE(item)};
+        if (!(is_complete = parse_text(&text, content, table, false) && collect_text_terms(&terms, &text, false))) break;
+        for (const TextTerm *term = terms.terms; term < terms.terms + terms.count; term++) {
+            append_bytes(&matrix->hashes, &term->hash, sizeof term->hash);
+            append_bytes(&matrix->codes, &(uint8_t){compute_impact_code(&terms, term)}, 1);
+        }
+        append_bytes(&matrix->offsets, &(int64_t){matrix->codes.size}, sizeof(int64_t));
+        matrix->total_length += terms.length;
+    }
+    free_text(&text);
+    free_text_terms(&terms);
+    return is_complete && !matrix->offsets.has_failed && !matrix->hashes.has_failed && !matrix->codes.has_failed;
+}
+
+static PyObject *copy_buffer(void *buffer) {
+    return PyBytes_FromStringAndSize((char *)((Buffer *)buffer)->data, ((Buffer *)buffer)->size);
+}
+
+PyObject *bind_extract_scored_terms(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    PyObject *texts;
+    FoldingTable table;
+    if (!PyArg_ParseTuple(arguments, "O!O&", &PyTuple_Type, &texts, convert_folding_table, &table)) return NULL;
+    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(texts); i++)
+        if (!PyBytes_Check(PyTuple_GET_ITEM(texts, i))) return PyErr_Format(PyExc_TypeError, "texts[%zd] is not bytes", i);
+    TermMatrix matrix = {0};
+    PyThreadState *thread = PyEval_SaveThread();
+    bool is_complete = fill_term_matrix(&matrix, texts, &table);
+    PyEval_RestoreThread(thread);
+    PyObject *result = is_complete ? Py_BuildValue("O&O&O&n", copy_buffer, &matrix.offsets, copy_buffer, &matrix.hashes,
+                                                   copy_buffer, &matrix.codes, matrix.total_length)
+                                   : PyErr_NoMemory();
+    free(matrix.offsets.data);
+    free(matrix.hashes.data);
+    free(matrix.codes.data);
+    return result;
+}
+
+PyObject *bind_compute_saturations(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    float average_length, saturations[IMPACT_CODE_COUNT];
+    if (!PyArg_ParseTuple(arguments, "f", &average_length)) return NULL;
+    compute_saturations(average_length, saturations);
+    return PyBytes_FromStringAndSize((char *)saturations, sizeof saturations);
 }

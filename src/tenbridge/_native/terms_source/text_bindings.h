@@ -1,4 +1,4 @@
-/* The Python functions on one text. See terms.pyi. */
+/* The Python functions on texts. See terms.pyi. */
 #pragma once
 
 #define PY_SSIZE_T_CLEAN
@@ -12,3 +12,6 @@ PyObject *bind_list_words(PyObject *module, PyObject *arguments);
 PyObject *bind_find_identifiers(PyObject *module, PyObject *arguments);
 PyObject *bind_hash_term(PyObject *module, PyObject *arguments);
 PyObject *bind_match_terms(PyObject *module, PyObject *arguments);
+PyObject *bind_choose_query_terms(PyObject *module, PyObject *arguments);
+PyObject *bind_extract_scored_terms(PyObject *module, PyObject *arguments);
+PyObject *bind_compute_saturations(PyObject *module, PyObject *arguments);

@@ -39,7 +39,8 @@ static size_t fold_ascii(Text *text, Span content, uint32_t source_index) {
     uint32_t *characters = (uint32_t *)(text->characters.data + text->characters.size);
     uint32_t *source_indexes = (uint32_t *)(text->source_indexes.data + text->source_indexes.size);
     for (size_t i = 0; i < count; i++) characters[i] = content.data[i] + 32 * ((uint32_t)content.data[i] - 'A' < 26);
-    for (size_t i = 0; i < count; i++) source_indexes[i] = source_index + i;
+    for (size_t i = 0; i < count; i++)
+        source_indexes[i] = (source_index + i) | (characters[i] != content.data[i] ? CHANGED_CHARACTER : 0);
     text->characters.size += size;
     text->source_indexes.size += size;
     return count;
@@ -52,6 +53,7 @@ static void fold_code_point(Text *text, const FoldingTable *table, uint32_t code
         if (start < stop && stop <= table->replacement_count)
             next = table->replacements + start, end = table->replacements + stop;
     }
+    if (*next != code_point) source_index |= CHANGED_CHARACTER;
     for (; next < end; next++)
         if (classify_character(table, *next) != IGNORED) append_character(text, *next, source_index);
 }
@@ -155,6 +157,7 @@ static bool split_words(Text *text, const FoldingTable *table) {
         Word *word = (Word *)(buffer->data + buffer->size);
         buffer->size += sizeof *word;
         *word = read_word(table, next, first_class);
+        word->is_capitalized = ((const uint32_t *)text->source_indexes.data)[next - characters] & CHANGED_CHARACTER;
         word->separator = next - gap == 1 ? *gap : 0;
         word->joint = classify_joint(gap, next - gap);
         gap = next += word->length;

@@ -3,7 +3,7 @@
 
 #include "buffer.h"
 
-/* `FoldingTable` of terms/folding.py, for the code points below `size`. */
+/* `FoldingTable` of encoder/folding.py, for the code points below `size`. */
 typedef struct {
     const uint8_t *classes;
     const uint32_t *offsets, *replacements;
@@ -31,6 +31,7 @@ typedef struct {
     uint8_t joint;         /* To the previous word */
     bool is_group;         /* It can be part of an identifier: ASCII, with a digit or at most four letters */
     bool continues_amount; /* It is a later word of an amount that is no part of an identifier */
+    bool is_capitalized;   /* Folding changed its first character, as it does an upper-case letter */
 } Word;
 
 /* Start zeroed, and end with free_text. Empty words precede `words` and follow `end`, and a zero precedes and
@@ -45,9 +46,13 @@ typedef struct {
 bool parse_text(Text *text, Span content, const FoldingTable *table, bool splits_at_zero_width_space);
 void free_text(Text *text);
 
+/* Set in an element of `source_indexes` if folding changed the character. */
+#define CHANGED_CHARACTER (UINT32_C(1) << 31)
+
 /* Returns the index of the code point of `content` that gave the folded `character`. */
 static inline size_t get_source_index(const Text *text, const uint32_t *character) {
-    return ((const uint32_t *)text->source_indexes.data)[character - (const uint32_t *)text->characters.data];
+    return ((const uint32_t *)text->source_indexes.data)[character - (const uint32_t *)text->characters.data] &
+           ~CHANGED_CHARACTER;
 }
 
 static inline bool is_ascii_digit(uint32_t character) { return character - '0' < 10; }

@@ -8,6 +8,7 @@ import msgspec
 
 from tenbridge.clock import read_clock
 from tenbridge.config import Consortium
+from tenbridge.encoder.folding import get_folding_table
 from tenbridge.errors import DeadlineExceededError, InvalidRequestError, VersionNotReadyError
 from tenbridge.gateway.search.admission import AdmissionController
 from tenbridge.gateway.search.batching import Batcher
@@ -31,7 +32,6 @@ from tenbridge.protocol.api import SearchRequest, SearchResponse
 from tenbridge.protocol.audit import QueryOrigin
 from tenbridge.protocol.search import CostClass, QueryBatch, SiteRequest
 from tenbridge.service import TaskSet
-from tenbridge.terms.folding import get_folding_table
 from tenbridge.transport.network import Network
 
 # The share of the default timeout that searches may spend in queues before some are refused.

@@ -1,0 +1,156 @@
+#include "scored_text.h"
+
+#include "english.h"
+#include "hash.h"
+#include "patterns.h"
+
+enum { MIN_NAME_LENGTH = 4, MAX_NAME_LENGTH = 24, SHORT_PART = 2, LONG_PART = 3, MIN_CONSONANT_COUNT = 3 };
+enum { MIN_SLOT_COUNT = 512 };
+/* Above every code point, so that the hashes of different kinds of term differ. */
+enum { FORM_SALT = 0x200000, CONSONANT_SALT, PART_SALT };
+/* The weight of a form or a fuzzy term, relative to a stem of the same IDF. */
+static const float VARIANT_WEIGHT = 0.15f;
+
+static inline uint32_t *find_slot(const TextTerms *terms, uint64_t hash) {
+    uint32_t *slots = (uint32_t *)terms->slots.data;
+    size_t mask = terms->slot_count - 1, index = hash & mask;
+    while (slots[index] && terms->terms[slots[index] - 1].hash != hash) index = (index + 1) & mask;
+    return &slots[index];
+}
+
+/* A slot holds a term's index plus 1. At most half of the slots are used. */
+static bool resize_slots(TextTerms *terms, size_t slot_count) {
+    if (!reserve_bytes(&terms->slots, slot_count * sizeof(uint32_t)) ||
+        !reserve_bytes(&terms->term_buffer, slot_count / 2 * sizeof(TextTerm)))
+        return false;
+    terms->terms = (TextTerm *)terms->term_buffer.data;
+    terms->slot_count = slot_count;
+    memset(terms->slots.data, 0, slot_count * sizeof(uint32_t));
+    for (size_t i = 0; i < terms->count; i++) *find_slot(terms, terms->terms[i].hash) = i + 1;
+    return true;
+}
+
+static inline void add_term(TextTerms *terms, uint64_t hash, TermKind kind, const Word *first, const Word *stop) {
+    if (2 * terms->count == terms->slot_count && !resize_slots(terms, 2 * terms->slot_count)) return;
+    uint32_t *slot = find_slot(terms, hash);
+    if (!*slot) {
+        terms->terms[terms->count] = (TextTerm){hash, first, stop, 0, kind};
+        *slot = ++terms->count;
+    }
+    terms->terms[*slot - 1].frequency++;
+}
+
+/* Adds the first two parts, the first with the last, and the last two. If the word is as long as three parts, one
+ * of these survives any insertion, deletion or substitution. */
+static void add_parts(TextTerms *terms, const Word *word, size_t part_length) {
+    for (size_t prefix_length = 0; prefix_length <= 2 * part_length; prefix_length += part_length) {
+        size_t suffix_length = 2 * part_length - prefix_length;
+        uint64_t hash = hash_characters(extend_hash(HASH_SEED, PART_SALT + prefix_length), word->characters, prefix_length);
+        hash = hash_characters(hash, word->characters + word->length - suffix_length, suffix_length);
+        add_term(terms, hash, FUZZY_TERM, word, word + 1);
+    }
+}
+
+/* The unordered consonants survive a transposition, a doubled letter and another transliteration of the vowels. */
+static void add_consonants(TextTerms *terms, const Word *word) {
+    uint64_t sum = 0;
+    size_t count = 0;
+    for (const uint32_t *next = word->characters; next < word->characters + word->length; next++) {
+        if (*next == next[-1] || is_any_of(*next, "aeiouy")) continue;
+        sum += extend_hash(extend_hash(HASH_SEED, *next), CONSONANT_SALT);
+        count++;
+    }
+    if (count >= MIN_CONSONANT_COUNT) add_term(terms, extend_hash(sum, CONSONANT_SALT), FUZZY_TERM, word, word + 1);
+}
+
+/* A document's word has the parts of every query word whose length differs by at most 1. */
+static void add_fuzzy_terms(TextTerms *terms, const Word *word, bool is_query) {
+    if (word->digit_count || word->length < MIN_NAME_LENGTH || word->length > MAX_NAME_LENGTH) return;
+    size_t tolerance = !is_query;
+    if (word->length - tolerance < 3 * LONG_PART) add_parts(terms, word, SHORT_PART);
+    if (word->length + tolerance >= 3 * LONG_PART) add_parts(terms, word, LONG_PART);
+    add_consonants(terms, word);
+}
+
+static uint8_t find_nearest_level(const float *levels, size_t level_count, size_t value) {
+    size_t index = 0;
+    while (index + 1 < level_count && 2.0f * value > levels[index] + levels[index + 1]) index++;
+    return index;
+}
+
+bool collect_text_terms(TextTerms *terms, const Text *text, bool is_query) {
+    terms->count = terms->length = 0;
+    if (!resize_slots(terms, MIN_SLOT_COUNT)) return false;
+    for (const Word *word = text->words; word < text->end; word++) {
+        if (is_stop_word(word)) continue;
+        terms->length++;
+        Amount amount;
+        if (word[1].continues_amount && read_amount(word, &amount)) {
+            add_term(terms, amount.hash, STEM_TERM, word, amount.stop);
+            word = amount.stop - 1;
+            continue;
+        }
+        uint64_t stem = hash_stem(word);
+        add_term(terms, stem, STEM_TERM, word, word + 1);
+        if (stem != word->hash) add_term(terms, extend_hash(word->hash, FORM_SALT), FORM_TERM, word, word + 1);
+        if (is_query || word->is_capitalized) add_fuzzy_terms(terms, word, is_query);
+    }
+    terms->length_level = find_nearest_level(LENGTH_LEVELS, LENGTH_LEVEL_COUNT, terms->length);
+    return !terms->slots.has_failed && !terms->term_buffer.has_failed;
+}
+
+void free_text_terms(TextTerms *terms) {
+    free(terms->term_buffer.data);
+    free(terms->slots.data);
+}
+
+uint8_t compute_impact_code(const TextTerms *terms, const TextTerm *term) {
+    return terms->length_level * FREQUENCY_LEVEL_COUNT +
+           find_nearest_level(FREQUENCY_LEVELS, FREQUENCY_LEVEL_COUNT, term->frequency);
+}
+
+/* Queries */
+
+static uint8_t find_idf_code(const IdfTable *table, uint64_t hash) {
+    uint8_t highest = 0;
+    for (size_t row = 0; row < IDF_ROW_COUNT; row++) {
+        uint8_t code = table->codes[row * table->column_count + (hash >> row * IDF_ROW_SHIFT) % table->column_count];
+        if (code > highest) highest = code;
+    }
+    return highest;
+}
+
+/* Among words of equal IDF, as all are without statistics, a longer one is probably rarer. */
+static bool is_preferred(ChosenTerm left, ChosenTerm right) {
+    if (left.term->kind != right.term->kind) return left.term->kind < right.term->kind;
+    if (left.priority != right.priority) return left.priority > right.priority;
+    const Word *left_word = left.term->first, *right_word = right.term->first;
+    if (left_word->is_capitalized != right_word->is_capitalized) return left_word->is_capitalized;
+    return left_word->length != right_word->length ? left_word->length > right_word->length
+                                                   : left.term->hash < right.term->hash;
+}
+
+static int compare_hashes(const void *left, const void *right) {
+    uint64_t left_hash = ((const ChosenTerm *)left)->term->hash, right_hash = ((const ChosenTerm *)right)->term->hash;
+    return (left_hash > right_hash) - (left_hash < right_hash);
+}
+
+size_t choose_query_terms(const TextTerms *terms, const IdfTable *table, ChosenTerm *chosen) {
+    size_t count = 0;
+    for (const TextTerm *term = terms->terms; term < terms->terms + terms->count; term++) {
+        /* A frequent word is not misspelt, and a frequent form identifies no document. */
+        if (term->kind == FUZZY_TERM && find_idf_code(table, hash_stem(term->first)) < table->rare_code) continue;
+        uint8_t code = find_idf_code(table, term->hash);
+        if (term->kind == FORM_TERM && code < table->rare_code) continue;
+        ChosenTerm next = {term, code * sqrtf(term->frequency), code * (term->kind == STEM_TERM ? 1 : VARIANT_WEIGHT)};
+        if (count == MAX_QUERY_TERMS && !is_preferred(next, chosen[count - 1])) continue;
+        size_t index = count < MAX_QUERY_TERMS ? count++ : count - 1;
+        for (; index && is_preferred(next, chosen[index - 1]); index--) chosen[index] = chosen[index - 1];
+        chosen[index] = next;
+    }
+    float stem_weight = 0;
+    for (size_t i = 0; i < count; i++) stem_weight += chosen[i].term->kind == STEM_TERM ? chosen[i].weight : 0;
+    for (size_t i = 0; i < count; i++) chosen[i].weight /= stem_weight;
+    qsort(chosen, count, sizeof *chosen, compare_hashes);
+    return count;
+}

@@ -1,0 +1,52 @@
+/* The terms by which hybrid ranking scores a text. No function here needs the GIL.
+ * The rules are part of the segment format, of the model file format and of the protocol between sites. */
+#pragma once
+
+#include "scored_terms.h"
+#include "words.h"
+
+typedef enum {
+    STEM_TERM,  /* Every word but a stop word has one. */
+    FORM_TERM,  /* The word itself, if it differs from its stem. */
+    FUZZY_TERM, /* A part of a name that a misspelling may leave intact. */
+} TermKind;
+
+/* A distinct term of a text, which first occurs in the words [first, stop). */
+typedef struct {
+    uint64_t hash;
+    const Word *first, *stop;
+    uint32_t frequency;
+    TermKind kind;
+} TextTerm;
+
+/* Start zeroed, and end with free_text_terms. `length` is the number of occurrences of stems. */
+typedef struct {
+    TextTerm *terms;
+    size_t count, length, slot_count;
+    uint8_t length_level;
+    Buffer term_buffer, slots;
+} TextTerms;
+
+/* The IDF of a hash is the highest of its `IDF_ROW_COUNT` codes, times IDF_STEP. See encoder/lexical.py. */
+enum { IDF_ROW_COUNT = 2, IDF_ROW_SHIFT = 24 };
+
+typedef struct {
+    const uint8_t *codes;
+    size_t column_count;
+    uint8_t rare_code; /* That of every unpublished term. */
+} IdfTable;
+
+typedef struct {
+    const TextTerm *term;
+    float priority, weight;
+} ChosenTerm;
+
+/* Reuses the buffers of `terms`, and returns false when out of memory. Any word of a query may be a name, but in a
+ * document only a capitalised one. */
+bool collect_text_terms(TextTerms *terms, const Text *text, bool is_query);
+void free_text_terms(TextTerms *terms);
+
+uint8_t compute_impact_code(const TextTerms *terms, const TextTerm *term);
+
+/* Sets at most MAX_QUERY_TERMS terms, ordered by hash, and returns their number. The stems' weights add up to 1. */
+size_t choose_query_terms(const TextTerms *terms, const IdfTable *table, ChosenTerm *chosen);
