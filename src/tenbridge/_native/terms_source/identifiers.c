@@ -5,6 +5,7 @@
 
 /* Among other numbers, a part with this many digits is an identifier by itself too. */
 enum { MIN_STANDALONE_DIGITS = 8 };
+enum { MAX_CALLING_CODE_DIGITS = 3 };
 enum { MAX_LETTER_GROUPS = 3, MIN_DOMESTIC_PHONE_DIGITS = 9, CARD_GROUPS = 4, CARD_GROUP_DIGITS = 4 };
 
 typedef struct {
@@ -159,7 +160,11 @@ static void emit_run(const Output *output, const Word *first, const Word *stop) 
     size_t initial_size = output->keys->size;
     emit_identifier(output, first, stop);
     if (find_iban_stop(first)) return;
-    emit_standalone_parts(output, first, stop, SPACE_JOINED);
+    /* A subscriber number without its area code is another number. A long first part is no calling code. */
+    PhoneNumber number;
+    const Word *part_stop = find_part_stop(first);
+    if (!read_phone_number(first, stop, &number) || join_words(first, part_stop).digit_count > MAX_CALLING_CODE_DIGITS)
+        emit_standalone_parts(output, first, stop, SPACE_JOINED);
     emit_listed_identifiers(output, first, stop);
     for (const Word *word = first; stop - word >= CARD_GROUPS && is_card_number(word); word += CARD_GROUPS)
         emit_identifier(output, word, word + CARD_GROUPS);

@@ -127,6 +127,12 @@ bool read_amount(const Word *first, Amount *amount) {
     return true;
 }
 
+bool has_attached_currency(const Word *word) {
+    size_t leading_count = count_leading_digits(word);
+    return (leading_count == word->digit_count || count_trailing_digits(word) == word->digit_count) &&
+           is_listed(CURRENCIES, word->characters + leading_count, word->length - word->digit_count);
+}
+
 bool precedes_currency(const Word *word) {
     const uint32_t *next = word->characters + word->length;
     next += *next == ' ';
@@ -239,7 +245,9 @@ bool read_phone_number(const Word *first, const Word *stop, PhoneNumber *number)
     uint64_t trunk_hash = digits[0] == '1' ? HASH_SEED : extend_hash(HASH_SEED, digits[0] == '7' ? '8' : '0');
     number->international_hash = hash_characters(hash_characters(HASH_SEED, digits, code_length), subscriber, length);
     number->domestic_hash = hash_characters(trunk_hash, subscriber, length);
-    number->subscriber_hash = hash_characters(extend_hash(HASH_SEED, '+'), subscriber, length);
+    /* Only the trunk prefix 0 is shared by several calling codes. */
+    number->subscriber_hash =
+        code_length == 1 ? number->domestic_hash : hash_characters(extend_hash(HASH_SEED, '+'), subscriber, length);
     return true;
 }
 

@@ -39,6 +39,8 @@ size_t count_trailing_digits(const Word *word);
 
 /* Reads a number with thousands separators, or a fraction of one or two digits. "2.0" is too short for an amount. */
 bool read_amount(const Word *first, Amount *amount);
+/* Returns whether `word` is digits with a currency before or after them, as "EUR950" is. */
+bool has_attached_currency(const Word *word);
 /* Returns whether a currency follows `word` and belongs to no later number. */
 bool precedes_currency(const Word *word);
 

@@ -15,12 +15,14 @@ static inline void emit_key(const Output *output, uint64_t hash, const Word *fir
     output->consume(output->context, (WordKey){hash, first - output->words, stop - output->words});
 }
 
-/* "ACC12345678" and "12345678EUR" also contain the number 12345678. */
+/* "ACC12345678" and "12345678EUR" also contain the number 12345678, and "EUR950" contains 950. */
 static void emit_embedded_numbers(const Output *output, const Word *word) {
-    if (word->digit_count < MIN_LENGTH || word->digit_count == word->length) return;
+    if (word->digit_count == word->length) return;
+    size_t min_length = has_attached_currency(word) ? 1 : MIN_LENGTH;
+    if (word->digit_count < min_length) return;
     for (size_t start = 0, index = 0; index <= word->length; index++) {
         if (index < word->length && is_ascii_digit(word->characters[index])) continue;
-        if (index - start >= MIN_LENGTH)
+        if (index - start >= min_length)
             emit_key(output, hash_characters(HASH_SEED, word->characters + start, index - start), word, word + 1);
         start = index + 1;
     }
