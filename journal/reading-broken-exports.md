@@ -16,8 +16,17 @@ collection of real exports, so the rate of needless rejections is unknown.
 | Also reject adjacent short rows that fit into one row (chosen) | Covers that, and files without a flag. It rejects `1,a` followed by `2,b` under three columns, which is ambiguous. |
 
 Surplus empty cells looked harmless, and are not: `n1,He said, no,true,` under `id,text,private,note` has the flag
-`no`. A fragment with the full width and a valid flag remains undetectable, as do two short fragments that also have
-an unquoted delimiter.
+`no`.
+
+A fragment can be a valid row by itself: `n1,Dear Ms Lopez,` under `id,text,private`. The evidence comes later, as the
+short line `is frozen,true`, so the reader holds back 64 Ki characters and rejects back to the nearest possible first line.
+Rejecting back to the previous private row would be certain, but one broken row would then refuse most of a file.
+
+Undecidable, because the same bytes are also valid rows around one bad row, or no bad row at all:
+
+- The last line has the full width too: `Dear Sir,` and then `we paid, late,true`.
+- Several valid lines precede the short one. Only the nearest is rejected.
+- The flag precedes the text, and a continuation line has a valid or empty cell in that column.
 
 ## Quotes
 

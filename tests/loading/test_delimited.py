@@ -35,6 +35,24 @@ def test_row_with_displaced_cells_is_rejected(tmp_path, content, expected_lines)
     assert read_table(tmp_path, content) == ([], expected_lines)
 
 
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Caller gave account 44556611,\nand hung up",
+        "Asked about account 44556611, no\nanswer",
+        "Dear Ms Lopez,\n\nyour account 44556611\nis frozen",
+        "Caller gave\nhis name, account 44556611,\nand hung up",
+        "First, he gave\nhis name, account 44556611,\nhis age, 45, no\naddress",
+    ],
+)
+@pytest.mark.parametrize("last_columns", ["", ",branch", ",branch,note"])
+def test_fragment_of_a_private_row_is_not_shared(tmp_path, text, last_columns):
+    text = text.replace(",\n", "," * (1 + last_columns.count(",")) + "\n")
+    lines = ["id,text,private", "1,a,", "2,b,no", f"3,{text},true", "4,d,"]
+    rows, _ = read_table(tmp_path, "".join(f"{line}{last_columns}\n" for line in lines))
+    assert rows == [("1", "a", None), ("2", "b", False), ("4", "d", None)]
+
+
 def test_short_row_is_rejected_between_valid_rows(tmp_path):
     content = "id,text,sar\n1,a,\n2,b\n3,c,yes\n4,d,no\n"
     expected_rows = [("1", "a", None), ("3", "c", True), ("4", "d", False)]

@@ -7,6 +7,7 @@ from itertools import chain, islice, pairwise, zip_longest
 
 from tenbridge.errors import InvalidRequestError
 from tenbridge.limits import MAX_BODY_BYTES
+from tenbridge.loading.fragments import reject_fragments
 from tenbridge.loading.options import LoadOptions, normalize_name
 from tenbridge.loading.records import Header, Record, create_reader, read_records
 from tenbridge.loading.rows import InputFile, Row, UnreadableRow, check_columns
@@ -28,8 +29,9 @@ def read_csv(file: InputFile, lines: Iterator[str], options: LoadOptions) -> Ite
     header = _find_header(file, first_lines, options)
     check_columns(file, header.columns, options)
     records = read_records(chain(first_lines[header.last_line :], lines), header, options.quoting)
+    records = reject_fragments(_skip_repeated_headers(records, header), header)
     previous = boundary = Record(0, [])
-    for record, following in pairwise(chain(_skip_repeated_headers(records, header), [boundary])):
+    for record, following in pairwise(chain(records, [boundary])):
         defect = record.defect
         if defect is None and len(record.cells) > len(header.columns):
             defect = _describe_long_row(record.cells, (previous.cells, following.cells), header)

@@ -101,10 +101,10 @@ def _absorbs_rows(quoted_cells: list[str], lines: list[str], header: Header) -> 
     # Prose has commas and semicolons, so only an additional private flag is evidence of another row.
     if not _is_complete(literal_rows[0], header):
         return False
-    flags = [_get_flag_cell(cells, header) for cells in complete_rows]
+    flags = [get_flag_cell(cells, header) for cells in complete_rows]
     if flags[0] and flags[0] not in BOOLEANS:
         return False
-    return sum(flag in BOOLEANS for flag in flags) > bool(_get_flag_cell(quoted_cells, header))
+    return sum(flag in BOOLEANS for flag in flags) > bool(get_flag_cell(quoted_cells, header))
 
 
 def _reject_lines(line_numbers: range) -> Iterator[Record]:
@@ -123,7 +123,7 @@ def _is_complete(cells: list[str], header: Header) -> bool:
     return len(cells) >= header.min_width and not any(map(str.strip, cells[len(header.columns) :]))
 
 
-def _get_flag_cell(cells: list[str], header: Header) -> str:
+def get_flag_cell(cells: list[str], header: Header) -> str:
     index = header.private_index
     return cells[index].strip().lower() if index is not None and index < len(cells) else ""
 
