@@ -3,6 +3,10 @@
 import os
 import secrets
 from pathlib import Path
+from typing import BinaryIO
+
+# The log's fsync waits for the writes that are queued before it, so a large file is flushed in steps.
+SYNC_INTERVAL_BYTES = 4 * 1024**2
 
 
 def sync_path(path: Path) -> None:
@@ -14,6 +18,18 @@ def sync_path(path: Path) -> None:
         os.close(descriptor)
 
 
+def write_incrementally(file: BinaryIO, content: bytes | bytearray | memoryview) -> None:
+    """Write `content`, and flush `file` to disk at every multiple of SYNC_INTERVAL_BYTES."""
+    remaining = memoryview(content).cast("B")
+    while remaining:
+        remaining = remaining[
+            file.write(remaining[: SYNC_INTERVAL_BYTES - file.tell() % SYNC_INTERVAL_BYTES]) :
+        ]
+        if file.tell() % SYNC_INTERVAL_BYTES == 0:
+            file.flush()
+            os.fdatasync(file.fileno())
+
+
 def write_atomically(
     path: Path, content: bytes | bytearray | list[bytes | memoryview], mode: int = 0o600
 ) -> None:
@@ -21,7 +37,8 @@ def write_atomically(
     temporary_path = path.with_name(f"{path.name}.{secrets.token_hex(4)}.tmp")
     try:
         with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
-            file.writelines(content if isinstance(content, list) else [content])
+            for part in content if isinstance(content, list) else [memoryview(content)]:
+                write_incrementally(file, part)
             file.flush()
             os.fsync(file.fileno())
         temporary_path.replace(path)

@@ -4,6 +4,7 @@ Two sparse files hold the vectors and one checksum per row. Neither is synced: a
 does not match at open is absent, and the node obtains it again from a peer or the encoder.
 """
 
+import mmap
 import os
 import threading
 from collections.abc import Iterator
@@ -24,15 +25,14 @@ from tenbridge.index.bitmaps import (
     get_bits,
     read_bits,
 )
-from tenbridge.index.mapping import HUGE_PAGE_BYTES, map_file
+from tenbridge.index.mapping import HUGE_PAGE_BYTES, map_file, prefetch_pages
 from tenbridge.storage.rows import RowSnapshot, set_bit_range
 
 MAX_ROW_COUNT = 1 << 31
 _MIN_CAPACITY = 1 << 10
 _VERIFICATION_ROWS = 1 << 16
 _CHECKSUM_BYTES = 4
-# Indexed by the high byte of a float16, which holds its exponent.
-_IS_NOT_FINITE = bytes(byte & 0x7C == 0x7C for byte in range(256))
+_FLOAT16_EXPONENT_MASK = 0x7C00
 
 
 def get_vector_path(directory: Path, shard: int) -> Path:
@@ -76,8 +76,9 @@ class VectorColumn:
         self._presence_history: list[Bitmap] = []
         self._complete_snapshot: RowSnapshot | None = None
         self._late_missing_row = 0
+        self._prefetched_pages: set[int] = set()
         self._cached_view: tuple[RowSnapshot, NDArray[np.float16], scan.ShardView] | None = None
-        self._reserve_rows(max(-(-self._path.stat().st_size // self._row_bytes), 1))
+        self.reserve_rows(max(-(-self._path.stat().st_size // self._row_bytes), 1))
         self._verify_rows(np.fromfile(checksum_path, np.uint32)[: len(self._vectors)])
 
     def write_vectors(self, rows: NDArray[np.int64], vectors: NDArray[np.float16]) -> None:
@@ -107,9 +108,9 @@ class VectorColumn:
             return False
         if lowest < 0 or highest >= MAX_ROW_COUNT:
             raise InvalidRequestError(f"rows={lowest}..{highest} is outside 0..{MAX_ROW_COUNT - 1}")
-        if 1 in vectors.tobytes()[1::2].translate(_IS_NOT_FINITE):
+        if (vectors.view(np.uint16) & _FLOAT16_EXPONENT_MASK).max() == _FLOAT16_EXPONENT_MASK:
             raise InvalidRequestError(f"vectors for shard={self._shard} has a component that is not finite")
-        self._reserve_rows(highest + 1)
+        self.reserve_rows(highest + 1)
         return True
 
     def _write_run(self, first_row: int, vectors: NDArray[np.float16]) -> None:
@@ -134,6 +135,8 @@ class VectorColumn:
 
     def find_corrupt_rows(self, start: int, stop: int) -> NDArray[np.int64]:
         """Return the present rows in [start, stop) that do not match their checksums; none once closed."""
+        if not self._presence[start >> 3 : (stop + 7) >> 3].any():
+            return np.zeros(0, np.int64)  # Reading absent rows would allocate their pages.
         vectors = self._vectors[start:stop]
         size = len(vectors) * _CHECKSUM_BYTES
         with self._close_lock:
@@ -196,7 +199,8 @@ class VectorColumn:
                     os.close(descriptor)
             self._vector_file = self._checksum_file = -1
 
-    def _reserve_rows(self, row_count: int) -> None:
+    def reserve_rows(self, row_count: int) -> None:
+        """Growth maps the file again, so its pages fault again."""
         if row_count <= 8 * len(self._presence):
             return
         capacity = max(_MIN_CAPACITY, 1 << (row_count - 1).bit_length())
@@ -213,6 +217,12 @@ class VectorColumn:
         for row in range(first_row, stop, HUGE_PAGE_BYTES // self._row_bytes):
             self._vectors.item(row, 0)
         self._vectors.item(stop - 1, -1)
+        # Allocating a huge page can take milliseconds, so the next one is allocated in the background.
+        next_page = (stop * self._row_bytes - 1) // HUGE_PAGE_BYTES + 1
+        if next_page not in self._prefetched_pages and next_page * HUGE_PAGE_BYTES < self._vectors.nbytes:
+            self._prefetched_pages.add(next_page)
+            content = self._vectors.reshape(-1).view(np.uint8)
+            prefetch_pages(content[next_page * HUGE_PAGE_BYTES :][: mmap.PAGESIZE])
 
     def _verify_rows(self, checksums: NDArray[np.uint32]) -> None:
         for start in range(0, len(checksums), _VERIFICATION_ROWS):

@@ -1,18 +1,30 @@
-"""Read-only file mappings for random access."""
+"""Read-only file mappings for random access, whose page faults and unmapping stay off the event loop."""
 
 import contextlib
 import mmap
+import os
+import threading
+import time
+import weakref
+from collections.abc import Callable
+from functools import cache, partial
 from pathlib import Path
+from queue import SimpleQueue
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 HUGE_PAGE_BYTES = 2 << 20
+# Releasing pages holds the GIL and the process's mmap lock, so it is done in slices, with pauses.
+_RELEASE_SLICE_BYTES = 4 * HUGE_PAGE_BYTES
+_RELEASE_PAUSE_S = 0.001
+# NumPy keeps the GIL during a reduction of up to 500 elements.
+_MIN_TOUCH_COUNT = 512
 
 
 def map_file(path: Path) -> NDArray[np.uint8]:
-    """Map a file that is not empty. The mapping stays valid for as long as the array is referenced."""
+    """Map a file that is not empty. After the array's last reference, a background thread unmaps it."""
     with path.open("rb") as file:
         mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
     # Huge pages spare the rerank a TLB miss per row. They are optional, and not every kernel has them.
@@ -20,10 +32,38 @@ def map_file(path: Path) -> NDArray[np.uint8]:
     with contextlib.suppress(AttributeError, OSError):
         mapping.madvise(mmap.MADV_HUGEPAGE)
         mapping.madvise(mmap.MADV_RANDOM)
-    return np.frombuffer(mapping, np.uint8)
+    content = np.frombuffer(mapping, np.uint8)
+    weakref.finalize(content, _get_call_queue(os.getpid()).put, partial(_release_pages, mapping))
+    return content
 
 
 def touch_pages(array: NDArray[Any]) -> None:
     """Take the page faults of a contiguous mapped array in this thread, without the GIL."""
     content = array.reshape(-1).view(np.uint8)
-    content[:: mmap.PAGESIZE].max(initial=0)
+    stride = max(min(mmap.PAGESIZE, len(content) // _MIN_TOUCH_COUNT), 1)
+    content[::stride].max(initial=0)
+
+
+def prefetch_pages(array: NDArray[Any]) -> None:
+    """Run `touch_pages` in the background thread."""
+    _get_call_queue(os.getpid()).put(partial(touch_pages, array))
+
+
+def _release_pages(mapping: mmap.mmap) -> None:
+    for offset in range(0, len(mapping), _RELEASE_SLICE_BYTES):
+        mapping.madvise(mmap.MADV_DONTNEED, offset, _RELEASE_SLICE_BYTES)
+        time.sleep(_RELEASE_PAUSE_S)
+
+
+@cache
+def _get_call_queue(pid: int) -> SimpleQueue[Callable[[], None]]:
+    """Start the thread once per `pid`, because a forked child has none. `put` is safe in a finalizer."""
+    calls: SimpleQueue[Callable[[], None]] = SimpleQueue()
+
+    def run_calls() -> None:
+        while True:
+            with contextlib.suppress(OSError):
+                calls.get()()
+
+    threading.Thread(target=run_calls, name="mappings", daemon=True).start()
+    return calls

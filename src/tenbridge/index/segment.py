@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from tenbridge._native import scan
 from tenbridge.errors import CorruptionError
+from tenbridge.files import write_incrementally
 from tenbridge.index.mapping import map_file
 
 _FORMAT_VERSION = 1
@@ -83,7 +84,7 @@ def write_segment(file: BinaryIO, header: SegmentHeader, arrays: SegmentArrays) 
         content += bytes(-len(content) % _ALIGNMENT)
         content += array.data
     _PREFIX.pack_into(content, 0, zlib.crc32(memoryview(content)[_CHECKSUM_BYTES:]), len(encoded_header))
-    file.write(content)
+    write_incrementally(file, content)
     file.flush()
     os.fsync(file.fileno())
 

@@ -3,7 +3,6 @@
 import logging
 import math
 import secrets
-import threading
 from collections.abc import Mapping, Sequence
 from itertools import takewhile
 from pathlib import Path
@@ -77,7 +76,7 @@ class PreparedScan(NamedTuple):
 
 
 class VersionIndex:
-    """`__init__` blocks and `search` is thread-safe; one thread calls all other methods, which are quick."""
+    """`__init__` blocks. Methods are quick and for one thread, unless they say otherwise."""
 
     def __init__(self, directory: Path, dimension: int, shards: Sequence[int], recall_target: float) -> None:
         directory.mkdir(parents=True, exist_ok=True)
@@ -92,7 +91,7 @@ class VersionIndex:
         self._chain = _SegmentChain(self._shards, ())
         self._installed_job_count = 0
         self._last_write_time = -math.inf
-        while self._load_segment(len(self._chain.segments), verify_checksum=True):
+        while self._load_segment(len(self._chain.segments)):
             pass
         self._remove_unused_segments()
 
@@ -111,6 +110,9 @@ class VersionIndex:
         """Store the vectors of ascending `rows`. A row that has a vector keeps it."""
         self._columns[shard].write_vectors(rows, vectors)
         self._last_write_time = read_clock()
+
+    def reserve_rows(self, shard: int, row_count: int) -> None:
+        self._columns[shard].reserve_rows(row_count)
 
     def append_vectors(self, shard: int, first_row: int, vectors: NDArray[np.float16]) -> None:
         """Like `write_vectors`, for consecutive rows."""
@@ -187,26 +189,28 @@ class VersionIndex:
             is_writing and self._installed_job_count >= _CATCH_UP_JOB_COUNT
         )
 
-    def install_job(self, job: IndexJob) -> None:
-        """Start searching the segment that `run_index_job` wrote."""
+    def load_job_output(self, job: IndexJob) -> Segment:
+        """Open the segment that `run_index_job` wrote, and take the page faults of it and of its vectors.
+
+        Blocks, and is thread-safe. Raises CorruptionError.
+        """
+        segment = open_segment(job.output_path, verify_checksum=False)
+        arrays: list[NDArray[Any]] = list(segment.arrays)
+        arrays += [self._columns[item.shard].get_mapped_rows(item.start, item.stop) for item in job.ranges]
+        for array in arrays:
+            touch_pages(array)
+        return segment
+
+    def install_job(self, job: IndexJob, segment: Segment | None = None) -> None:
+        """Start searching `segment`, the result of `load_job_output`. Without it, this call blocks."""
+        segment = segment or self.load_job_output(job)
+        # While the replaced files are mapped, unlinking them does not free their pages in this thread.
+        replaced_chain = self._chain
         job.output_path.replace(get_segment_path(self._directory, job.level))
-        replaced = list(self._chain.segments[job.level :])
-        arrays: list[NDArray[Any]] = []
-        if self._load_segment(job.level, verify_checksum=False):
+        if self._replace_segments(job.level, segment):
             self._installed_job_count += 1
-            arrays += self._chain.segments[-1].arrays
-            arrays += [
-                self._columns[item.shard].get_mapped_rows(item.start, item.stop) for item in job.ranges
-            ]
         self._remove_unused_segments()
-
-        def update_mappings() -> None:
-            """Spare searches the page faults of new rows, and the slow unmapping of a large deleted file."""
-            for array in arrays:
-                touch_pages(array)
-            replaced.clear()
-
-        threading.Thread(target=update_mappings, name="update mappings", daemon=True).start()
+        del replaced_chain
 
     def search(
         self,
@@ -215,7 +219,10 @@ class VersionIndex:
         limits: Sequence[int],
         exact: bool,
     ) -> bytes:
-        """Return one hit block with the best `limits[i]` live rows of `snapshots` for `queries[i]`."""
+        """Return one hit block with the best `limits[i]` live rows of `snapshots` for `queries[i]`.
+
+        Thread-safe.
+        """
         queries = np.ascontiguousarray(queries, np.float32)
         return self.prepare_scan(snapshots, exact).search(queries.data, tuple(limits))
 
@@ -256,15 +263,18 @@ class VersionIndex:
     def _get_starts(self, level: int) -> dict[int, int]:
         return _SegmentChain(self._shards, self._chain.segments[:level]).stops
 
-    def _load_segment(self, level: int, verify_checksum: bool) -> bool:
-        """Replace the segments from `level` on by that level's file, if it continues the lower levels."""
+    def _load_segment(self, level: int) -> bool:
         try:
-            segment = open_segment(get_segment_path(self._directory, level), verify_checksum)
+            segment = open_segment(get_segment_path(self._directory, level), verify_checksum=True)
         except FileNotFoundError:
             return False
         except CorruptionError as error:
             logger.warning("discarding a segment: %s", error)
             return False
+        return self._replace_segments(level, segment)
+
+    def _replace_segments(self, level: int, segment: Segment) -> bool:
+        """Replace the segments from `level` on by `segment`, if it continues the lower levels."""
         if segment.header.starts != self._get_starts(level) or segment.header.dimension != self._dimension:
             return False
         self._chain = _SegmentChain(self._shards, (*self._chain.segments[:level], segment))

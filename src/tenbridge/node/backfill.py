@@ -108,6 +108,8 @@ class Backfill:
                     partial(asyncio.Semaphore, BLOCKS_PER_OWNER)
                 )
                 for replica in replicas:
+                    row_count = replica.rows.row_count
+                    self._embedder.require_index(model.sha256).reserve_rows(replica.shard, row_count)
                     for first_block in range(len(replica.members)):
                         group.create_task(
                             self._fill_blocks(replica, model.sha256, first_block, owner_semaphores)

@@ -92,10 +92,12 @@ class IndexMaintenance:
         try:
             with self._sharing.announce_build(sha256):
                 if purge or not await self._sharing.copy_segment(sha256, job):
-                    await self._build_segment(sha256, planner, job)
-            if (index := self._get_open_index(sha256, planner)) is not None:
-                index.install_job(job)
-                self._shards.search_cache.clear()
+                    await self._build_segment(sha256, job)
+            await self._install_segment(sha256, planner, job)
+        except (UnavailableError, FileNotFoundError):
+            # Closing an index cancels its build, whose files may be removed at any time.
+            if self._get_open_index(sha256, planner) is not None:
+                raise
         finally:
             await asyncio.to_thread(job.output_path.unlink, missing_ok=True)
         return True
@@ -105,13 +107,16 @@ class IndexMaintenance:
         index = self._shards.get_index(sha256)
         return index if index is planner() else None
 
-    async def _build_segment(self, sha256: str, planner: weakref.ref[VersionIndex], job: IndexJob) -> None:
+    async def _build_segment(self, sha256: str, job: IndexJob) -> None:
         model_path = await self._models.fetch(sha256)
         sample_queries = await self._sampler.collect_calibration_queries()
         build_job = BuildJob(str(model_path), msgspec.msgpack.encode(job), sample_queries)
-        try:
-            await self._worker.run(build_job, NoneType)
-        except UnavailableError:
-            # Closing an index cancels its build, whose files may be removed at any time.
+        await self._worker.run(build_job, NoneType)
+
+    async def _install_segment(self, sha256: str, planner: weakref.ref[VersionIndex], job: IndexJob) -> None:
+        """The index counts as ready once the segment is installed, so its pages are loaded before."""
+        if (index := self._get_open_index(sha256, planner)) is not None:
+            segment = await asyncio.to_thread(index.load_job_output, job)
             if self._get_open_index(sha256, planner) is not None:
-                raise
+                index.install_job(job, segment)
+                self._shards.search_cache.clear()

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from tenbridge.background_budget import TaskPacer
 from tenbridge.clock import read_clock
 from tenbridge.errors import TenbridgeError, VersionNotReadyError
-from tenbridge.files import sync_path
+from tenbridge.files import sync_path, write_incrementally
 from tenbridge.index.jobs import IndexJob
 from tenbridge.index.segment import SegmentHeader, get_segment_path, open_segment
 from tenbridge.limits import TRANSFER_CHUNK_BYTES
@@ -111,7 +111,7 @@ class SegmentSharing:
                 chunk = await peer.call(READ_SEGMENT, replace(request, offset=file.tell()), PEER_TIMEOUT_S)
                 if not chunk.content:
                     break
-                await asyncio.to_thread(file.write, chunk.content)
+                await asyncio.to_thread(write_incrementally, file, chunk.content)
                 await self._pacer.pace_step(len(chunk.content), len(chunk.content) / chunk.total_bytes)
         await asyncio.to_thread(sync_path, path)
         return await asyncio.to_thread(lambda: open_segment(path, verify_checksum=True).header)

@@ -16,7 +16,7 @@ from tenbridge.errors import (
     TenbridgeError,
     UnavailableError,
 )
-from tenbridge.files import sync_path, write_atomically
+from tenbridge.files import sync_path, write_atomically, write_incrementally
 from tenbridge.limits import TRANSFER_CHUNK_BYTES
 from tenbridge.protocol.method import Identity, Method
 from tenbridge.protocol.versions import ModelChunk, ReadModelRequest
@@ -124,7 +124,7 @@ class ModelStore:
             with temporary_path.open("ab") as file:
                 content = b"".join(chunks)
                 digest.update(content)
-                file.write(content)
+                write_incrementally(file, content)
 
         def install_file() -> None:
             sync_path(temporary_path)
