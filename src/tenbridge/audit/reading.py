@@ -18,7 +18,8 @@ MAX_DECODED_BYTES = 1024 * 1024
 # A block is written up to this long after its oldest record, unless the disk stalls.
 MAX_WRITE_DELAY_S = 3_600.0
 
-_decode_payload = msgspec.msgpack.Decoder(list[Event | ServedBatch]).decode
+_decode_payload = msgspec.msgpack.Decoder(list[msgspec.Raw]).decode
+_decode_record = msgspec.msgpack.Decoder(Event | ServedBatch).decode
 _decode_origins = msgspec.msgpack.Decoder(list[QueryOrigin]).decode
 
 
@@ -104,7 +105,8 @@ def read_chunk(directory: Path, process: str, query: AuditQuery, first_sequence:
 
 def _decode_block(block: Block) -> list[Event | ServedBatch]:
     try:
-        return _decode_payload(block.payload)
+        # One call for the whole block would hold the GIL, and so the event loop, for milliseconds.
+        return [_decode_record(content) for content in _decode_payload(block.payload)]
     except (ValueError, RecursionError) as error:
         raise CorruptionError(f"block={block.sequence} holds a malformed record: {error}") from error
 

@@ -68,5 +68,12 @@ class AuditRoutes:
 
         processes = [self._gateway_name, *(self._peers if query.include_nodes else ())]
         await asyncio.gather(*map(read_log, query.cursor or processes))
-        records.sort(key=lambda record: record.time)
-        return create_json_response(AuditPage(records=records, cursor=cursor or None, problems=problems))
+        page = AuditPage(records=records, cursor=cursor or None, problems=problems)
+        return create_json_response(await asyncio.to_thread(_encode_records, page))
+
+
+def _encode_records(page: AuditPage) -> dict[str, object]:
+    """Return the fields of `page`, with its records sorted and encoded. No step holds the GIL for long."""
+    records = sorted(page.records, key=lambda record: record.time)
+    encoded_records = [msgspec.Raw(msgspec.json.encode(record)) for record in records]
+    return msgspec.structs.asdict(page) | {"records": encoded_records}

@@ -61,6 +61,8 @@ class StatusRoutes:
         self._gateway_name = gateway_name
         self._read_figures = read_figures
         self._render_metrics = render_metrics
+        # Scrapes need no token, and must not occupy the threads that write the audit log.
+        self._render_lock = asyncio.Lock()
 
     def list_routes(self) -> list[Route]:
         roles = ALL_ROLES
@@ -155,5 +157,6 @@ class StatusRoutes:
         scrape = SiteScrape(
             self._site.entry, status, counters_by_node, figures, self._versions.released_version
         )
-        body = await self._render_metrics() + await asyncio.to_thread(generate_latest, scrape)
+        async with self._render_lock:
+            body = await self._render_metrics() + await asyncio.to_thread(generate_latest, scrape)
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})

@@ -1,5 +1,6 @@
 """Builds an application from routes: authorization, `/livez`, `/metrics` and `/openapi.json`."""
 
+import asyncio
 from collections.abc import Sequence
 from dataclasses import replace
 from functools import cache
@@ -62,7 +63,7 @@ def create_application(
         return create_json_response({"live": True})
 
     async def get_openapi_document(request: web.Request) -> web.Response:
-        return create_json_response(describe_routes())
+        return create_json_response(await asyncio.to_thread(describe_routes))
 
     all_routes = [
         *routes,
