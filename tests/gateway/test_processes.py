@@ -15,6 +15,8 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from tenbridge.config import GatewayConfig, encode_config, load_config
 from tenbridge.encoder.hashed import create_hashed_encoder
+from tenbridge.gateway.bodies import LARGE_BUDGET_BYTES
+from tenbridge.limits import MAX_BODY_BYTES
 from tests.audit.test_write_failures import fail_audit_writes
 from tests.operations.support import SETTINGS, create_http_client, run_load, run_provision_command
 from tests.security.support import get_config_path
@@ -111,6 +113,27 @@ def send_search(http, **options):
     return http.post("/v1/search", json={"query": "invoice", "timeout_ms": 20_000}, **options)
 
 
+def start_request(cluster, stack, path, role, body_bytes):
+    """Send only the headers, on a new connection. Status 100 shows that the handler waits for the body."""
+    site = cluster.state.sites[0]
+    address, context = (
+        urlsplit(site.gateway_urls[0]),
+        ssl.create_default_context(cafile=cluster.state.ca_file),
+    )
+    plain_socket = socket.create_connection((address.hostname, address.port), 60)
+    tls_socket = stack.enter_context(context.wrap_socket(plain_socket, server_hostname=address.hostname))
+    stream = stack.enter_context(tls_socket.makefile("rwb", buffering=0))
+    stream.write(
+        f"POST {path} HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer {site.tokens[role]}\r\n"
+        f"Expect: 100-continue\r\nContent-Length: {body_bytes}\r\n\r\n".encode()
+    )
+    return stream
+
+
+def read_status(stream):
+    return int(stream.read(100).split()[1])
+
+
 def read_metric(http, name):
     families = text_string_to_metric_families(http.get("/metrics").text)
     (value,) = [
@@ -176,13 +199,17 @@ def test_activation_waits_for_every_process_and_no_version_goes_backward(cluster
     coordinator, child_pid = cluster.create_coordinator_client(), find_child_pid(cluster)
     parent_http = connections[cluster.get_process(GATEWAY).pid]
     load_count = cluster.read_log(GATEWAY).count("loaded the model")
+
+    def list_blockers():
+        return [build["blockers"] for build in parent_http.get("/v1/status").json()["builds"]]
+
     os.kill(child_pid, signal.SIGSTOP)
     try:
         version = coordinator.publish_model(create_hashed_encoder(4096, seed=1).serialize())
         wait_until(lambda: cluster.read_log(GATEWAY).count("loaded the model") > load_count)
-        wait_until(lambda: version in parent_http.get("/v1/status").json()["index_versions"])
-        # The scrape waits for the paused child for longer than an activation takes.
-        assert read_metric(parent_http, "serving_processes") == PROCESS_COUNT - 1
+        wait_until(lambda: [f"{GATEWAY} is loading the model"] in list_blockers())
+        wait_until(lambda: read_metric(parent_http, "serving_processes") == PROCESS_COUNT - 1)
+        assert [f"{GATEWAY} is loading the model"] in list_blockers()
         versions = [send_search(parent_http).json()["model_version"]]
         assert versions == [version - 1]
     finally:
@@ -229,26 +256,29 @@ def test_crashed_child_is_replaced_although_the_configuration_file_is_invalid(cl
         path.write_bytes(content)
 
 
+def test_large_bodies_share_one_budget_which_a_crashed_child_does_not_keep(cluster, connections):
+    def start_uploads(stack, count):
+        return [
+            read_status(start_request(cluster, stack, "/v1/documents", "loader", MAX_BODY_BYTES))
+            for _ in range(count)
+        ]
+
+    body_count = LARGE_BUDGET_BYTES // MAX_BODY_BYTES
+    with contextlib.ExitStack() as stack:
+        assert start_uploads(stack, body_count + 1) == [100] * body_count + [429]
+        os.kill(child_pid := find_child_pid(cluster), signal.SIGKILL)
+        wait_until(lambda: not Path(f"/proc/{child_pid}").exists())
+    with contextlib.ExitStack() as stack:
+        assert start_uploads(stack, body_count) == [100] * body_count
+
+
 @pytest.mark.parametrize("send_signal", [os.kill, os.killpg])
 def test_termination_finishes_and_audits_the_requests_of_every_process(cluster, connections, send_signal):
-    site, body, request_ids = cluster.state.sites[0], b'{"query": "invoice", "timeout_ms": 20000}', []
-    address, context = (
-        urlsplit(site.gateway_urls[0]),
-        ssl.create_default_context(cafile=cluster.state.ca_file),
-    )
+    body, request_ids = b'{"query": "invoice", "timeout_ms": 20000}', []
+    address = urlsplit(cluster.state.sites[0].gateway_urls[0])
     with contextlib.ExitStack() as stack:
-        streams = []
-        for _ in connections:
-            plain_socket = socket.create_connection((address.hostname, address.port), 30)
-            tls_socket = stack.enter_context(
-                context.wrap_socket(plain_socket, server_hostname=address.hostname)
-            )
-            streams.append(stream := stack.enter_context(tls_socket.makefile("rwb", buffering=0)))
-            stream.write(
-                f"POST /v1/search HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer {site.tokens['analyst']}"
-                f"\r\nExpect: 100-continue\r\nContent-Length: {len(body)}\r\n\r\n".encode()
-            )
-            assert stream.read(100).startswith(b"HTTP/1.1 100")
+        streams = [start_request(cluster, stack, "/v1/search", "analyst", len(body)) for _ in connections]
+        assert set(map(read_status, streams)) == {100}
         send_signal(cluster.get_process(GATEWAY).pid, signal.SIGTERM)
 
         def is_port_closed():

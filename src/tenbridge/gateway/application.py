@@ -17,6 +17,7 @@ from tenbridge.gateway.admin_routes import AdminRoutes
 from tenbridge.gateway.audit_routes import AuditRoutes
 from tenbridge.gateway.authentication import GatewayAuthenticator, NamedTokens
 from tenbridge.gateway.backup_routes import BackupRoutes
+from tenbridge.gateway.bodies import Budget
 from tenbridge.gateway.console_routes import ConsoleRoutes
 from tenbridge.gateway.document_routes import DocumentRoutes
 from tenbridge.gateway.erasure_route import ErasureRoute
@@ -46,6 +47,7 @@ class GatewayProcess(ABC):
         consortium: Consortium,
         pseudonym_key: str,
         audit: AuditRecorder,
+        large_budget: Budget,
     ) -> None:
         network = self.network = Network(config, consortium)
         tasks = self.tasks = TaskSet()
@@ -67,10 +69,10 @@ class GatewayProcess(ABC):
             *AdminRoutes(config, network, site, self.named_tokens, self.expire_tokens, audit).list_routes(),
             *ConsoleRoutes(network, consortium).list_routes(),
             *AuditRoutes(config.name, self.query_audit, site).list_routes(),
-            *DocumentRoutes(site, consortium.settings.lease_duration_s).list_routes(),
+            *DocumentRoutes(site, consortium.settings.lease_duration_s, large_budget).list_routes(),
             *AccessRequestRoutes(network, audit).list_routes(),
             *ErasureRoute(site, audit).list_routes(),
-            *BackupRoutes(site).list_routes(),
+            *BackupRoutes(site, large_budget).list_routes(),
             *StatusRoutes(
                 config.name, engine, versions, site, self.read_figures, self.render_metrics
             ).list_routes(),

@@ -11,7 +11,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from tenbridge.errors import CorruptionError, InvalidRequestError, TenbridgeError, UnavailableError
-from tenbridge.gateway.bodies import WriteAdmission
+from tenbridge.gateway.bodies import Budget, WriteAdmission
 from tenbridge.gateway.parsing import SLICE_BYTES, SLICE_LINES, check_query
 from tenbridge.gateway.pipeline import Chunk, ItemT, WritePipeline
 from tenbridge.gateway.writes import BULK_WRITE_TIMEOUT_S, MAX_CHUNKS_IN_FLIGHT
@@ -60,10 +60,10 @@ class _Cursor(msgspec.Struct, frozen=True, array_like=True):
 
 
 class BackupRoutes:
-    def __init__(self, site: SiteClient) -> None:
+    def __init__(self, site: SiteClient, large_budget: Budget) -> None:
         self._site = site
         self._peers = {peer.name: peer for peer in site.peers}
-        self._admission = WriteAdmission()
+        self._admission = WriteAdmission(large_budget)
 
     def list_routes(self) -> list[Route]:
         return [

@@ -6,6 +6,7 @@ import secrets
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
+from typing import Protocol
 
 import msgspec
 from aiohttp import web
@@ -22,6 +23,12 @@ REQUEST_OVERHEAD_BYTES = 8 * 1024
 MAX_WAITING_REQUESTS = 256
 MAX_WAIT_S = 10.0
 _KEY_BYTES = 16
+
+
+class Budget(Protocol):
+    async def acquire_bytes(self, size: int) -> None: ...
+
+    def release_bytes(self, size: int) -> None: ...
 
 
 class ByteBudget:
@@ -67,9 +74,9 @@ class WriteRequest:
 
 
 class WriteAdmission:
-    def __init__(self) -> None:
+    def __init__(self, large_budget: Budget | None = None) -> None:
         self._small_budget = ByteBudget(SMALL_BUDGET_BYTES)
-        self._large_budget = ByteBudget(LARGE_BUDGET_BYTES)
+        self._large_budget = large_budget or ByteBudget(LARGE_BUDGET_BYTES)
 
     @asynccontextmanager
     async def read_request(

@@ -7,7 +7,7 @@ import msgspec
 from aiohttp import web
 
 from tenbridge.errors import NotFoundError
-from tenbridge.gateway.bodies import WriteAdmission, WriteRequest
+from tenbridge.gateway.bodies import Budget, WriteAdmission, WriteRequest
 from tenbridge.gateway.id_lists import parse_deletion
 from tenbridge.gateway.lookup_routes import LookupRoutes
 from tenbridge.gateway.parsing import decode_path_id, parse_document_body
@@ -40,10 +40,10 @@ def _read_path_id(request: web.Request) -> str:
 
 
 class DocumentRoutes:
-    def __init__(self, site: SiteClient, lease_duration_s: float) -> None:
+    def __init__(self, site: SiteClient, lease_duration_s: float, large_budget: Budget | None = None) -> None:
         self._site = site
         self._writer = DocumentWriter(site, lease_duration_s)
-        self._admission = WriteAdmission()
+        self._admission = WriteAdmission(large_budget)
 
     def list_routes(self) -> list[Route]:
         create_route = self._create_write_route

@@ -65,6 +65,29 @@ class AuditForwarder(AuditRecorder):
             raise OSError(self.write_failure)
 
 
+class ParentBudget:
+    """The parent's budget for large request bodies."""
+
+    def __init__(self, channel: Channel) -> None:
+        self._channel = channel
+
+    async def acquire_bytes(self, size: int) -> None:
+        def release_unused_bytes(_: object) -> None:
+            if not call.cancelled() and call.exception() is None:
+                self.release_bytes(size)
+
+        call = asyncio.create_task(self._channel.call(messages.ACQUIRE_BYTES, size))
+        try:
+            await asyncio.shield(call)
+        except asyncio.CancelledError:
+            call.add_done_callback(release_unused_bytes)
+            raise
+
+    def release_bytes(self, size: int) -> None:
+        if size:
+            self._channel.notify(messages.RELEASE_BYTES, size)
+
+
 class ChildGateway(GatewayProcess):
     """For P4 and P5 it is a gateway of its own: it confirms and releases versions by the same quorums."""
 
@@ -73,7 +96,14 @@ class ChildGateway(GatewayProcess):
             setup.config_toml, type=GatewayConfig, dec_hook=lambda _, path: Path(path)
         )
         self.audit = AuditForwarder(config.name, channel)
-        super().__init__(Path(setup.config_path), config, setup.consortium, setup.pseudonym_key, self.audit)
+        super().__init__(
+            Path(setup.config_path),
+            config,
+            setup.consortium,
+            setup.pseudonym_key,
+            self.audit,
+            ParentBudget(channel),
+        )
         self._channel = channel
         self._parent_reload_count = setup.reload_count
         self._connect_deadline = read_clock() + CONNECT_WAIT_S

@@ -16,6 +16,7 @@ from tenbridge.config import Consortium, GatewayConfig, encode_config
 from tenbridge.errors import UnavailableError
 from tenbridge.gateway.application import GatewayProcess
 from tenbridge.gateway.authentication import MAX_REVOCATION_DELAY_S
+from tenbridge.gateway.bodies import LARGE_BUDGET_BYTES, ByteBudget
 from tenbridge.gateway.models import ModelSlots
 from tenbridge.gateway.processes import messages
 from tenbridge.gateway.processes.metrics import MetricSum, export_metrics, sum_metrics
@@ -37,7 +38,8 @@ class ParentGateway(GatewayProcess):
     def __init__(self, config_path: Path, config: GatewayConfig, consortium: Consortium) -> None:
         self.audit = AuditLog(config)
         self._pseudonym_key = config.pseudonym_key or secrets.token_hex()
-        super().__init__(config_path, config, consortium, self._pseudonym_key, self.audit)
+        self._large_budget = ByteBudget(LARGE_BUDGET_BYTES)
+        super().__init__(config_path, config, consortium, self._pseudonym_key, self.audit, self._large_budget)
         self._config_path = config_path
         self._monitor = ProcessMonitor(config.data_directory, self.network, self.reloader, self.audit)
         # The last known counters of the children that have ended. Without them, a sum would decrease.
@@ -78,7 +80,8 @@ class ParentGateway(GatewayProcess):
 
     async def render_metrics(self) -> bytes:
         async def collect_metrics(child: ChildProcess) -> None:
-            child.metrics = await child.channel.call(messages.COLLECT_METRICS, Empty())
+            if child.is_available:
+                child.metrics = await child.channel.call(messages.COLLECT_METRICS, Empty())
 
         await self._call_children(collect_metrics)
         families = await asyncio.to_thread(export_metrics, self.registry)
@@ -96,7 +99,17 @@ class ParentGateway(GatewayProcess):
         return all(sha256 in child.state.loaded_digests for child in self.pool.children if child.is_ready)
 
     def _serve_child(self, child: ChildProcess, tasks: TaskSet) -> None:
+        async def acquire_bytes(size: int) -> None:
+            await self._large_budget.acquire_bytes(size)
+            child.large_body_bytes += size
+
+        def release_bytes(size: int) -> None:
+            child.large_body_bytes -= size
+            self._large_budget.release_bytes(size)
+
         channel = child.channel
+        channel.register(messages.ACQUIRE_BYTES, acquire_bytes)
+        channel.register(messages.RELEASE_BYTES, release_bytes)
         channel.register(messages.GET_SETUP, lambda _: self._create_setup())
         channel.register(
             messages.APPEND_AUDIT,
@@ -111,6 +124,7 @@ class ParentGateway(GatewayProcess):
         tasks.repeat(partial(self._exchange_state, child), SAMPLE_INTERVAL_S, "exchange state with a child")
 
     def _record_exit(self, child: ChildProcess) -> None:
+        self._large_budget.release_bytes(child.large_body_bytes)
         self._ended_metrics = sum_metrics(self._ended_metrics + child.metrics)
         self._ended_cpu_s += child.state.process_cpu_s
         if child.is_ready and child.process.returncode != 0:

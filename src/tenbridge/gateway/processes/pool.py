@@ -37,6 +37,7 @@ class ChildProcess:
         self.channel = channel
         self.state = ChildState()
         self.metrics: list[MetricFamily] = []
+        self.large_body_bytes = 0
         self.is_ready = False
         self.silence_s = 0.0
         self.sampled_cpu_s = 0.0
