@@ -415,8 +415,57 @@ were checked again, and they pass. The separate mean recall came later still, wh
 site filter, and 0.964 for 2,588 searches after a put, whose queries have rare topics. By eighths of the run, the latter fell from 0.986 to between 0.947 and 0.960.
 The cause was not examined; the index calibrates on a sample of the site's queries and excerpts, in which these topics are rare. A longer run could fail this limit.
 
+## Cases, policies, erasure and identifier counts
+
+A separate review had found a hanging erasure and a policy change that was applied twice. The check sent neither kind of request.
+
+| Question | Choice | Alternative, and why not |
+|---|---|---|
+| Which documents does a case deletion delete? | An id keeps its case, so the deletion is a delete of known ids, with retries and late duplicates. | Moving ids between cases: a concurrent deletion would have no known effect. |
+| Which flag does a put without one produce? | One writer per id knows it, and picks a text whose checksum encodes it. The P1 and P9 checkers apply unchanged. | Concurrent writers: both flags would usually be allowed. |
+| Was a policy change applied twice? | Each change also releases a field name of its own. Two revisions with that name are a violation. | Only counting revisions: every unanswered change would excuse one. |
+| Is an erased text gone? | `grep` over the live nodes' directories after each receipt. The same scan before the delete is the control. | One scan at the end: later passes would hide an early receipt. |
+| Is an identifier count right? | Between the certain and the possible matches. P2's 30 s left one possible value for 6% of the counts in run 80, and 42% in run 81. | |
+| Recall | One mean per kind of query, and one for the last quarter of the rare topics | Two means: site filters at 0.999 raised rare topics from 0.964 to 0.972 in run 63. |
+
+The P8 checker is strict again about `missing_sites` with a site filter, since that refusal now has the code `version_unconfirmed`.
+The access checker follows the new rule that an approval survives a change outside its excerpt, and the workload makes such changes.
+
+The machine had 32 cores and a load average of 20 to 77, mostly from other work, so durations are indicative only. Each run was made once.
+
+| | Options of `run` | Commit | Faults | Cutovers | Searches answered | Lowest recall of a kind | Verdict |
+|---|---|---|---|---|---|---|---|
+| 76 | `--seed 21 --duration 90 --sites 3 --nodes-per-site 3 --shards 2 --documents 2000`, before the extension | 172c453 | 19 | 8 | 6,093 of 7,071 | | No violation |
+| 77 | Those of `pytest tests/faults` | 382a80e | | | | | **No verdict.** The harness retried an integer in `case_ids`, which gets 400. It now sends strings. |
+| 78 | The same | 382a80e | 9 | 5 | 2,693 of 3,464 | 0.9998 | No violation, once the checker read `unconfirmed_sites` as objects |
+| 79 | `--seed 22 --duration 150 --sites 3 --nodes-per-site 6 --documents 3000 --large-k` | 382a80e | 25 | 10 | 10,657 of 11,284 | 0.987 | **Failed** `erasure`, `recovery` and `deadlines` |
+| 80 | `--seed 23 --duration 480 --min-cutovers 5` | a99976b | 82 | 19 | 31,873 of 36,172 | 0.990 | **Failed** `policy` and `deadlines` |
+| 81 | `--seed 24 --duration 200 --sites 10 --nodes-per-site 3 --shards 2 --documents 1000 --writers 1 --searchers 1 --min-coverage 0.8` | fa396fa | 17 | 11 | 11,085 of 12,788 | 0.995 | **Failed** `policy`, P9, `deadlines` and `progress` |
+| 82 | `--seed 25 --duration 480 --min-cutovers 5 --sites 5 --nodes-per-site 3 --shards 2 --writers 2 --min-coverage 0.8` | c62d281 | 90 | 28 | 53,109 of 59,829 | 0.994 | **Failed** `policy`, P9 and `conditions` |
+| 83 | As run 78; 77 s in all | ac86d22 | 10 | 7 | 4,256 of 4,614 | 0.993 | No violation |
+
+With a majority of the sites up but fewer than `min_coverage`, all 358 searches that were filtered to reachable sites succeeded in runs 81 and 82.
+
+**An erasure that hangs.** In run 79 one node reported `waiting for a backup of shard 0` for 187 s without a fault, although the harness takes no
+backups. Run 80 had the same detail in erasures of 52 s and 128 s. The checker did not report those, because their site had a fault at least every 60 s.
+
+**An old block after a restart.** Just after their whole site had restarted, nodes refused a member that was not blocked: 17 searches in run 80 and one in run 81.
+That one's member had been blocked only in revision 10, and the site had acknowledged revision 59.
+
+**Bursts.** No gateway answered 429 in runs 79 to 81. Some bursts took up to 4 s, and single searches beside them got no answer within the client's timeout. The client
+itself stalled for up to 0.75 s, so the machine's load is part of the cause.
+
+**A policy read that went backward.** In run 81, during a partition, one gateway showed revision 38 and then the other revision 37, before change 38 was acknowledged.
+The checker takes a read as an upper bound for earlier searches, so it also reported 60 violations of P9 for hits that obeyed change 38. Nothing was disclosed.
+Run 82 had five such reads. For diagnosis only, its history was checked without the reads that missed a concurrent change. Of its 242 reports one
+remained, another refusal after a restart. The checker stays strict.
+
+The product was then changed for each of these four: 528117e for the erasure, b87af4c for the refusals and the read, and f731ae9 for bursts.
+
+**Run 81, progress.** One site acknowledged 97 puts of the required 101. It had one writer, and was down for 46 of 203 s.
+
 ## Not covered
 
 Drifting or frozen clocks on real processes (only steps were injected), network traffic for P9, and corpora beyond
-30,000 documents per site. Grouping, case deletions and policy changes under faults are not sent. Erasure, backups, quotas,
-the limits on access requests and the completeness of audit logs have only their own tests.
+30,000 documents per site. Backups, quotas, tokens, `trace`, the limits on responses, reads and access requests, erased vectors
+and the completeness of audit logs have only their own tests.
