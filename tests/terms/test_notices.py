@@ -49,6 +49,7 @@ def list_filter_notices(shard, conditions, sites=("north",)):
         ([{"inner": 1}], 1, ["unknown_field"]),
         (["fraud", "Fraud"], ["fraud", "Fraud"], []),
         (["aml"], "fraud", []),
+        (["fraud"], "fra*", ["wildcard_ignored"]),
         (["9000"], "90", []),
         ([100, None], {"gte": 9000}, []),
         ([None], "fraud", []),
@@ -64,7 +65,7 @@ def test_filter_notice_names_the_cause(shard, values, condition, expected_codes)
     assert [notice.code for notice in notices] == expected_codes
     for notice in notices:
         assert "'field'" in notice.detail
-        assert ("At north" in notice.detail) == (notice.code != "rounded_number")
+        assert ("At north" in notice.detail) == (notice.code not in ("rounded_number", "wildcard_ignored"))
 
 
 def test_deleted_rows_cause_no_notice(shard):

@@ -88,6 +88,7 @@ def _explain_filter(
     for index, (field_name, operands) in enumerate(list_conditions(request)):
         field = reprlib.repr(field_name)
         notices += _explain_rounding(field, operands.values() if isinstance(operands, dict) else operands)
+        notices += _explain_wildcard(field, operands)
         for mask in sorted({masks[index] for masks in field_kinds.values()}):
             for cause in _explain_clause(field, *split_field_kinds(mask)):
                 sites_by_cause[cause] |= {site for site, masks in field_kinds.items() if masks[index] == mask}
@@ -103,6 +104,14 @@ def _explain_rounding(field: str, values: Iterable[object]) -> Iterator[Notice]:
             "rounded_number",
             f"A number for the field {field} was read as the double {doubles[0]!r}. "
             "Write it without a fraction or an exponent to keep all its digits.",
+        )
+
+
+def _explain_wildcard(field: str, values: Iterable[object]) -> Iterator[Notice]:
+    if any(has_wildcard(value) for value in values if isinstance(value, str) and "*" in value):
+        yield Notice(
+            "wildcard_ignored",
+            f"'*' is not a wildcard: the field {field} matches only the whole value, with that character.",
         )
 
 
