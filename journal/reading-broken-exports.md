@@ -40,6 +40,9 @@ Undecidable, because the same bytes are also valid rows around one bad row, or n
 Equal width is no evidence with commas: `1,"a, b` and `c, d",false` both have three fields. There the literal reading
 must also find a private flag that the quoted reading lacks.
 
+Requiring the header's width was wrong for private rows: with an omitted last column or one unquoted comma, they were
+still merged into a shared row. A true flag inside the quoted value now suffices, unless a space precedes it, as in prose.
+
 ## Directories
 
 Partition columns come from the whole absolute path. Using only the part below the argument would share the rows of

@@ -107,6 +107,27 @@ def test_stray_quotes_merge_no_rows(tmp_path, delimiter):
     assert [row[0] for row in read_table(tmp_path, content, quoting="standard")[0]] == ["1", "4"]
 
 
+@pytest.mark.parametrize("delimiter", ",;\t|")
+@pytest.mark.parametrize(
+    "content",
+    [
+        'id,text,private,note\n1,"Urgent,no\n2,secret,yes\n3,TV 55",no\n',
+        'id,text,private\n1,"Urgent, he said,no\n2,secret,yes\n3,TV 55",no\n',
+        'id,text,private\n1,"Cut off\n2,secret, very,yes\n3,TV 55",no\n',
+        'id,private,text\n1,no,"Urgent\n2,yes,secret, very\n3,,TV 55"\n',
+        'id,text,private\n1,"Secret, he said,yes\n2,b\n3,TV 55",no\n',
+    ],
+)
+def test_stray_quotes_share_no_private_row_of_another_width(tmp_path, content, delimiter):
+    assert read_table(tmp_path, content.replace(",", delimiter)) == ([], [2, 3, 4])
+
+
+def test_quoted_prose_and_other_flags_are_no_private_row(tmp_path):
+    text = "Asked, yes\nThen, on Monday, 1,000 left"
+    content = f'id,urgent,text,private,open,new\n1,yes,"{text}",no,yes,yes\n2,yes,"a\nb",no,yes,yes\n'
+    assert read_table(tmp_path, content) == ([("1", text, False), ("2", "a\nb", False)], [])
+
+
 @pytest.mark.parametrize("text", ['"Urgent" said the caller', '"Urgent'])
 def test_dump_keeps_its_plain_quotes(tmp_path, text):
     content = f'id\ttext\n1\t{text}\n2\tb\n3\ta "c" d\n'

@@ -94,6 +94,8 @@ def read_records(lines: Iterator[str], header: Header, quoting: Quoting | None) 
 
 def _absorbs_rows(quoted_cells: list[str], lines: list[str], header: Header) -> bool:
     """Whether the `lines` of one quoted record are also valid as several rows with plain quotes."""
+    if _contains_private_line(quoted_cells, header):
+        return True
     literal_rows = _split_lines(lines, header)
     complete_rows = (cells for cells in literal_rows if _is_complete(cells, header))
     if header.delimiter in _DUMP_DELIMITERS:
@@ -105,6 +107,23 @@ def _absorbs_rows(quoted_cells: list[str], lines: list[str], header: Header) -> 
     if flags[0] and flags[0] not in BOOLEANS:
         return False
     return sum(flag in BOOLEANS for flag in flags) > bool(get_flag_cell(quoted_cells, header))
+
+
+def _contains_private_line(quoted_cells: list[str], header: Header) -> bool:
+    """Whether a line within a quoted value has a true flag, also if that line is too short or too long."""
+    if (private_index := header.private_index) is None:
+        return False
+    is_private = BOOLEANS.get(get_flag_cell(quoted_cells, header))
+    for index, value in enumerate(quoted_cells[: len(header.columns)]):
+        first_row, *rows = _split_lines(value.split("\n"), header)
+        if rows and not is_private:
+            rows.append(quoted_cells[:index] + first_row)
+        for cells in rows:
+            stop = private_index + 1 + max(len(cells) - len(header.columns), 0)
+            # The cells are not stripped, because prose has a space after its commas.
+            if any(BOOLEANS.get(cell.lower()) for cell in cells[private_index:stop]):
+                return True
+    return False
 
 
 def _reject_lines(line_numbers: range) -> Iterator[Record]:
