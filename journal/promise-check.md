@@ -443,8 +443,10 @@ The machine had 32 cores and a load average of 20 to 77, mostly from other work,
 | 81 | `--seed 24 --duration 200 --sites 10 --nodes-per-site 3 --shards 2 --documents 1000 --writers 1 --searchers 1 --min-coverage 0.8` | fa396fa | 17 | 11 | 11,085 of 12,788 | 0.995 | **Failed** `policy`, P9, `deadlines` and `progress` |
 | 82 | `--seed 25 --duration 480 --min-cutovers 5 --sites 5 --nodes-per-site 3 --shards 2 --writers 2 --min-coverage 0.8` | c62d281 | 90 | 28 | 53,109 of 59,829 | 0.994 | **Failed** `policy`, P9 and `conditions` |
 | 83 | As run 78; 77 s in all | ac86d22 | 10 | 7 | 4,256 of 4,614 | 0.993 | No violation |
+| 84 | As run 79 | 7122596 | 34 | 17 | 21,059 of 21,779 | 0.994 | No violation, after the fixes below |
+| 85 | As run 82, with `--duration 140` and one required cutover | 7122596 | 26 | 9 | 11,962 of 17,110 | 0.996 | No violation, after the fixes below |
 
-With a majority of the sites up but fewer than `min_coverage`, all 358 searches that were filtered to reachable sites succeeded in runs 81 and 82.
+With a majority of the sites up but fewer than `min_coverage`, all 609 searches that were filtered to reachable sites succeeded in runs 81, 82 and 85.
 
 **An erasure that hangs.** In run 79 one node reported `waiting for a backup of shard 0` for 187 s without a fault, although the harness takes no
 backups. Run 80 had the same detail in erasures of 52 s and 128 s. The checker did not report those, because their site had a fault at least every 60 s.
