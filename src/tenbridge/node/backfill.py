@@ -30,8 +30,8 @@ from tenbridge.protocol.versions import ModelReference
 from tenbridge.service import TaskSet
 from tenbridge.transport.network import Network
 
-# The vectors of one block are verified, sent and stored in single event-loop turns.
-BLOCK_ROWS = 1_024
+# One event-loop turn may verify, send or store all blocks in flight (journal/migration-stalls.md).
+BLOCK_ROWS = 256
 # The blocks awaited from one owner at a time. Each has one job in flight.
 BLOCKS_PER_OWNER = JOBS_IN_FLIGHT
 # The owner answers within this time, if only to say that it is still embedding.

@@ -1,0 +1,36 @@
+# One background budget
+
+## Problem
+
+Background work was paced by the host's CPU use, job slots, burst waits, a schedule of 105, 115 and 150 s, a cleanup
+delay and a share of the event loop. The constants fitted 164 processes on one 32-core host. The host never counted as
+busy on three cores, and no limit looked at the searches.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A fixed limit on the queueing delay | Not built: timer noise alone would hold a build at its floor |
+| Duty cycle: full speed, then a pause | Not built: a search during the full-speed phase gets the whole delay |
+| Bytes per second against a smoothed baseline, from 2 MiB/s, rising by 1.5 | In simulation, 34.6 MB/s where the delay began at 30 |
+| The same, rising by 1.25 | Under 33 MB/s. But one pause before the build raised the baseline for the whole build: 75 MB/s where the delay began at 20. A real backfill took 23 s. |
+| **The upper quartile of 32 intervals as the baseline, from 8 MiB/s** | Under 22 MB/s after that pause. The backfill took 13 s. |
+
+The simulations are `tests/node/test_background_budget.py`. The backfills are single runs: 300,000 documents on three
+nodes under about 70 searches/s, on a saturated 32-core machine, so they are indicative only. There the upper quartile of
+the delay moved between 0.6 and 6.4 ms without any background work. My first simulation assumed independent samples,
+and underestimated that noise.
+
+Bytes are the unit because the node's own part of every task is moving them. The floor belongs to each task, not to the
+budget: a step that is a given share of its task waits at most that share of an eighth of the task's timeout. So
+training samples keep their round's deadline beside a backfill that has hours.
+
+## Limits
+
+- The worker's CPU time is governed only by its scheduling class. A segment of 294,400 rows took 19 s of CPU time on the
+  saturated machine, in one thread. That is longer than its backfill.
+- The receiver of a copy paces it. A node without searches can read from a busy peer at full speed.
+- Nothing here was measured on separate machines.
+
+`encoder_max_documents_per_s` now caps a node's backfill through the limiter of `reembed_rate_limit`. The sleeping
+encoder wrapper is gone, and stored configuration files still open.
