@@ -3,6 +3,7 @@
 import string
 import subprocess
 import sys
+from typing import get_args
 
 import numpy as np
 import pytest
@@ -10,6 +11,7 @@ import pytest
 from tenbridge.encoder.base import InvalidModelError
 from tenbridge.encoder.loading import import_pretrained_model
 from tenbridge.encoder.model_file import ModelFile, map_model_file
+from tenbridge.encoder.transformer_file import Architecture
 
 sentence_transformers = pytest.importorskip("sentence_transformers", reason="needs the transformer extra")
 modules = pytest.importorskip("sentence_transformers.sentence_transformer.modules")
@@ -17,11 +19,20 @@ tokenizers = pytest.importorskip("tokenizers")
 torch = pytest.importorskip("torch")
 transformers = pytest.importorskip("transformers")
 
-TEXTS = ["wire transfer " * 40, "", "Stolen CARD", "銀行"]
+TEXTS = ["wire transfer " * 5, "", "Stolen CARD", "銀行"]
 
 
-def create_source_model(directory, pooling="mean", extra_modules=()):
-    tokens = ["[PAD]", "[UNK]", "[CLS]", "[SEP]", "[MASK]"]
+def create_source_model(
+    directory,
+    pooling="mean",
+    extra_modules=(),
+    architecture="bert",
+    max_tokens=64,
+    weight_scale=0.02,
+    **options,
+):
+    tokens = ["[UNK]", "[CLS]", "[SEP]", "[MASK]"]
+    tokens.insert(padding_id := int(architecture != "bert"), "[PAD]")
     tokens += [prefix + letter for prefix in ("", "##") for letter in string.ascii_lowercase]
     backend = tokenizers.BertWordPieceTokenizer({token: index for index, token in enumerate(tokens)})
     tokenizer = transformers.PreTrainedTokenizerFast(
@@ -29,20 +40,23 @@ def create_source_model(directory, pooling="mean", extra_modules=()):
     )
     tokenizer.save_pretrained(directory / "network")
     torch.manual_seed(0)
-    settings = transformers.BertConfig(
+    settings = transformers.AutoConfig.for_model(
+        architecture,
         vocab_size=len(tokens),
         hidden_size=32,
         num_hidden_layers=1,
         num_attention_heads=2,
         intermediate_size=32,
-        max_position_embeddings=64,
+        max_position_embeddings=max_tokens + 2 * padding_id,
+        pad_token_id=padding_id,
+        initializer_range=weight_scale,
     )
-    transformers.BertModel(settings).save_pretrained(directory / "network")
-    network = modules.Transformer(str(directory / "network"), max_seq_length=64)
+    transformers.AutoModel.from_config(settings).save_pretrained(directory / "network")
+    network = modules.Transformer(str(directory / "network"), max_seq_length=max_tokens)
     source = sentence_transformers.SentenceTransformer(
         modules=[network, modules.Pooling(32, pooling), *extra_modules],
-        prompts={"query": "q ", "document": "d "},
         device="cpu",
+        **{"prompts": {"query": "q ", "document": "d "}} | options,
     )
     source.save(str(directory), create_model_card=False)
     return source
@@ -63,6 +77,44 @@ def test_imported_model_matches_its_source(tmp_path, load_content, pooling):
     for prompt_name, encode in (("query", encoder.encode_queries), ("document", encoder.encode_documents)):
         expected = source.encode(TEXTS, prompt_name=prompt_name, normalize_embeddings=True)
         np.testing.assert_allclose(encode(TEXTS), expected, atol=1e-4)
+
+
+def test_model_of_release_0_1_truncates_like_its_source(tmp_path, load_content):
+    source, texts = create_source_model(tmp_path), ["wire transfer " * 40 + "x y z " * 100]
+    (tmp_path / "model").write_bytes(import_pretrained_model(str(tmp_path)))
+    model = map_model_file(tmp_path / "model")
+    expected = source.encode(texts, prompt_name="document", normalize_embeddings=True)
+    assert np.linalg.norm(load_content(model.serialize()).encode_documents(texts) - expected) > 0.05
+    del model.configuration["long_texts"]
+    np.testing.assert_allclose(load_content(model.serialize()).encode_documents(texts), expected, atol=1e-4)
+
+
+@pytest.mark.parametrize("architecture", get_args(Architecture))
+@pytest.mark.parametrize("pooling", ["mean", "cls"])
+def test_onnx_runtime_matches_pytorch(tmp_path, load_content, architecture, pooling):
+    # Large weights make attention depend on every input.
+    create_source_model(tmp_path, pooling, architecture=architecture, max_tokens=160, weight_scale=0.3)
+    texts = [*TEXTS, "a [PAD] in the text", "a long report " * 100]
+    expected = load_content(import_pretrained_model(str(tmp_path))).encode_documents(texts)
+    expected *= 127 / np.abs(expected).max(axis=1, keepdims=True)
+    frozen = load_content(import_pretrained_model(str(tmp_path), freeze_backbone=True))
+    np.testing.assert_allclose(frozen.compute_features(texts), expected, atol=1)
+
+
+def test_default_prompt_and_explicit_prefixes_are_honoured(tmp_path, load_content):
+    source = create_source_model(tmp_path, prompts={"retrieval": "r "}, default_prompt_name="retrieval")
+    encoder = load_content(import_pretrained_model(str(tmp_path), query_prefix="x "))
+    for prompt, encode in (("x ", encoder.encode_queries), (None, encoder.encode_documents)):
+        expected = source.encode(TEXTS, prompt=prompt, normalize_embeddings=True)
+        np.testing.assert_allclose(encode(TEXTS), expected, atol=1e-4)
+
+
+def test_dot_product_is_accepted_only_on_normalised_vectors(tmp_path, load_content):
+    create_source_model(tmp_path / "unit", extra_modules=[modules.Normalize()], similarity_fn_name="dot")
+    assert load_content(import_pretrained_model(str(tmp_path / "unit"))).dimension == 32
+    create_source_model(tmp_path / "raw", similarity_fn_name="dot")
+    with pytest.raises(InvalidModelError, match="similarity_fn_name='dot'"):
+        import_pretrained_model(str(tmp_path / "raw"))
 
 
 def test_model_with_a_projection_is_refused(tmp_path):

@@ -105,28 +105,52 @@ def publish_model(
     pretrained: Annotated[
         str | None, typer.Option(metavar="NAME", help="A sentence-transformers hub id or directory.")
     ] = None,
+    freeze_backbone: Annotated[
+        bool,
+        typer.Option("--freeze-backbone", help="Train only a head, so that later versions build quickly."),
+    ] = False,
+    query_prefix: Annotated[str | None, typer.Option(help="Replaces the model's prefix of queries.")] = None,
+    document_prefix: Annotated[
+        str | None, typer.Option(help="Replaces the model's prefix of documents.")
+    ] = None,
     wait: WaitFlag = False,
     timeout_s: WaitTimeout = _WAIT_TIMEOUT_S,
     as_json: JsonFlag = False,
 ) -> None:
-    """Publish a model as a new version. Later rounds fine-tune it."""
+    """Publish a model as a new version. Later rounds train it."""
+    from tenbridge.encoder.loading import freeze_model_file, import_pretrained_model
+
+    if file is not None and (pretrained, query_prefix, document_prefix) != (None, None, None):
+        raise InvalidRequestError(
+            f"pass either FILE or --pretrained with its prefixes, got file={file}, pretrained={pretrained}, "
+            f"query_prefix={query_prefix!r} and document_prefix={document_prefix!r}"
+        )
     with connection.open_coordinator() as coordinator:
-        new_version = coordinator.publish_model(_read_model(file, pretrained))
+        if file is not None:
+            content = freeze_model_file(file) if freeze_backbone else file.read_bytes()
+        elif pretrained is not None:
+            content = import_pretrained_model(
+                pretrained,
+                freeze_backbone=freeze_backbone,
+                query_prefix=query_prefix,
+                document_prefix=document_prefix,
+            )
+        else:
+            raise InvalidRequestError("pass either FILE or --pretrained, got neither")
+        new_version = coordinator.publish_model(content)
+        _print_prefixes(coordinator, new_version)
         _print_commit(new_version, as_json)
         if wait:
             _wait_for_activation(coordinator, new_version, timeout_s)
 
 
-def _read_model(file: Path | None, pretrained: str | None) -> bytes:
-    if file is not None and pretrained is None:
-        return file.read_bytes()
-    if file is None and pretrained is not None:
-        from tenbridge.encoder.loading import import_pretrained_model
-
-        return import_pretrained_model(pretrained)
-    raise InvalidRequestError(
-        f"pass either FILE or --pretrained, got file={file} and pretrained={pretrained}"
-    )
+def _print_prefixes(coordinator: "CoordinatorClient", version: int) -> None:
+    for model in coordinator.list_models().models:
+        if model.version == version and "query_prefix" in model.encoder:
+            print_diagnostic(
+                f"The model has query_prefix={model.encoder['query_prefix']!r} "
+                f"and document_prefix={model.encoder['document_prefix']!r}."
+            )
 
 
 def _print_commit(version: int, as_json: bool) -> None:

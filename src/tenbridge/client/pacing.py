@@ -8,12 +8,10 @@ TARGET_DURATION_S = 5.0
 # About 3 s for a small transformer on one core.
 INITIAL_COST_LIMIT = 32 * 1024
 _MIN_LINE_COST = 128
-# A transformer reads only the start of a long text.
-_MAX_LINE_COST = 2_048
 
 
 def estimate_cost(line: bytes) -> int:
-    return min(max(len(line), _MIN_LINE_COST), _MAX_LINE_COST)
+    return max(len(line), _MIN_LINE_COST)
 
 
 class BatchPacer:

@@ -6,6 +6,7 @@ from typing import Protocol
 import numpy as np
 from numpy.typing import NDArray
 
+from tenbridge.encoder.head import Features, Head
 from tenbridge.encoder.lexical import LexicalModel
 from tenbridge.errors import InvalidRequestError
 
@@ -31,12 +32,18 @@ class Encoder(Protocol):
     """None in a model that ranks by the inner product alone. `serialize` keeps it."""
     default_lexical_weight: float = PRETRAINED_LEXICAL_WEIGHT
     """The weight that suits this kind of encoder, unless the setting `lexical_weight` overrides it."""
+    head: Head | None = None
+    """With a frozen backbone, `encode_documents` is this head's projection of `compute_features`."""
 
     def encode_queries(self, texts: Sequence[str]) -> NDArray[np.float32]:
         """Return one finite unit row per text."""
 
     def encode_documents(self, texts: Sequence[str]) -> NDArray[np.float32]:
         """Return one finite unit row per text."""
+
+    def compute_features(self, texts: Sequence[str]) -> Features:
+        """Return what nodes store with each document. Without a `head`, there are no features."""
+        return np.zeros((len(texts), 0), np.int8)
 
     def score_documents(self, query: str, texts: Sequence[str]) -> NDArray[np.float32]:
         """Return the `score` of each text in a search for `query` with the default ranking."""

@@ -20,7 +20,7 @@ def load_encoder(path: str | os.PathLike[str], *, for_server: bool = False) -> E
     """
     try:
         model = map_model_file(Path(path))
-        is_isolated = for_server and model.configuration.get("type") == "transformer"
+        is_isolated = for_server and model.configuration.get("type") in ("frozen", "transformer")
         encoder = None if is_isolated else _open_encoder(model)
     except InvalidModelError as error:
         raise InvalidModelError(f"model file {Path(path).name}: {error}") from error
@@ -32,29 +32,54 @@ def create_initial_model(settings: Settings) -> bytes:
     return hashed.create_hashed_encoder(settings.encoder_buckets).serialize()
 
 
-def import_pretrained_model(name: str) -> bytes:
-    """Return the model file of a sentence-transformers model, given its hub id or directory."""
-    with _require_transformer_extra():
+def import_pretrained_model(
+    name: str,
+    *,
+    freeze_backbone: bool = False,
+    query_prefix: str | None = None,
+    document_prefix: str | None = None,
+) -> bytes:
+    """Return the model file of a sentence-transformers model, given its hub id or directory.
+
+    With `freeze_backbone`, rounds train only a head. A prefix of None stands for the model's own.
+    """
+    with _require_extra("transformer"):
         from tenbridge.encoder.pretrained import convert_pretrained_model
-    return convert_pretrained_model(name)
+    model = convert_pretrained_model(name, query_prefix, document_prefix)
+    return _freeze_model(model) if freeze_backbone else model.serialize()
+
+
+def freeze_model_file(path: Path) -> bytes:
+    """Return a model file whose frozen backbone is the transformer in the model file at `path`."""
+    return _freeze_model(map_model_file(path))
+
+
+def _freeze_model(model: ModelFile) -> bytes:
+    with _require_extra("backbone"):
+        from tenbridge.encoder.frozen import freeze_transformer
+    return freeze_transformer(model).serialize()
 
 
 def _open_encoder(model: ModelFile) -> Encoder:
     encoder_type = model.configuration.get("type")
     if encoder_type == hashed.ENCODER_TYPE:
         return hashed.open_hashed_encoder(model)
+    if encoder_type == "frozen":
+        with _require_extra("backbone"):
+            from tenbridge.encoder.frozen import FrozenEncoder
+        return FrozenEncoder(model)
     if encoder_type == "transformer":
-        with _require_transformer_extra():
+        with _require_extra("transformer"):
             from tenbridge.encoder.transformer import TransformerEncoder
         return TransformerEncoder(model)
-    raise InvalidModelError(f"encoder type={encoder_type!r}, expected 'hashed' or 'transformer'")
+    raise InvalidModelError(f"encoder type={encoder_type!r}, expected 'hashed', 'frozen' or 'transformer'")
 
 
 @contextmanager
-def _require_transformer_extra() -> Iterator[None]:
+def _require_extra(extra: str) -> Iterator[None]:
     try:
         yield
     except ModuleNotFoundError as error:
         raise InvalidModelError(
-            f"a transformer encoder needs module {error.name!r}: install the `transformer` extra"
+            f"the model needs module {error.name!r}: install the `{extra}` extra"
         ) from error

@@ -13,7 +13,10 @@ import safetensors.numpy
 from numpy.typing import DTypeLike, NDArray
 
 from tenbridge.encoder.base import InvalidModelError
+from tenbridge.encoder.head import Head
 from tenbridge.encoder.lexical import LexicalModel
+
+HEAD_TENSOR, INITIAL_HEAD_TENSOR = "head.weights", "head.initial_weights"
 
 _CONFIGURATION_KEY = "tenbridge"
 _HEADER_LENGTH_BYTES = 8
@@ -40,6 +43,16 @@ class ModelFile:
                 f"expected dtype={np.dtype(dtype)} and rank={rank}"
             )
         return tensor
+
+    def read_head(self) -> Head:
+        weights = self.get_tensor(HEAD_TENSOR, np.float32, 2)
+        initial_weights = self.get_tensor(INITIAL_HEAD_TENSOR, np.float32, 2)
+        if weights.shape != initial_weights.shape or not weights.size:
+            raise InvalidModelError(
+                f"tensor {HEAD_TENSOR!r} has shape={weights.shape}, "
+                f"expected the non-empty shape={initial_weights.shape} of {INITIAL_HEAD_TENSOR!r}"
+            )
+        return Head(self.configuration.get("backbone_id", ""), weights, initial_weights)
 
     def read_lexical_model(self) -> LexicalModel | None:
         if _LEXICAL_PARAMETERS not in self.tensors:
@@ -81,12 +94,12 @@ class ModelFile:
         return b"".join([len(header).to_bytes(_HEADER_LENGTH_BYTES, "little"), header, content[data_offset:]])
 
 
-def map_model_file(path: Path) -> ModelFile:
-    """Validate the file and map it read-only, so that all processes of a machine share its pages."""
+def read_configuration(path: Path) -> dict[str, str]:
+    """Validate the file's header, and read no tensor."""
     try:
         with safetensors.safe_open(path, framework="numpy") as validated_file:
             metadata = validated_file.metadata() or {}
-        msgspec.json.decode(metadata[_CONFIGURATION_KEY], type=dict[str, str])
+        return msgspec.json.decode(metadata[_CONFIGURATION_KEY], type=dict[str, str])
     except safetensors.SafetensorError as error:
         raise InvalidModelError(f"not a valid safetensors file: {error}") from error
     except (KeyError, msgspec.DecodeError) as error:
@@ -94,6 +107,10 @@ def map_model_file(path: Path) -> ModelFile:
             f"not a Tenbridge model: metadata entry {_CONFIGURATION_KEY!r} is missing or malformed"
         ) from error
 
+
+def map_model_file(path: Path) -> ModelFile:
+    """Validate the file and map it read-only, so that all processes of a machine share its pages."""
+    read_configuration(path)
     with path.open("rb") as file:
         return _parse_model_file(memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)))
 

@@ -24,6 +24,7 @@ from numpy.typing import NDArray
 
 from tenbridge.encoder import process_protocol as protocol
 from tenbridge.encoder.base import Encoder, InvalidModelError
+from tenbridge.encoder.head import Features
 from tenbridge.encoder.model_file import map_model_file
 from tenbridge.encoder.process_protocol import pack_array, pack_texts, receive_frame, send_message
 from tenbridge.errors import UnavailableError
@@ -38,7 +39,7 @@ _decode_reply = msgspec.msgpack.Decoder(protocol.Reply).decode
 
 @dataclass(frozen=True, slots=True, kw_only=True)
 class ProcessTimeouts:
-    """A call may take `call_s`, plus `per_text_s` for each text.
+    """A call may take `call_s`, plus `per_text_s` for each text and `per_character_s` for each character.
 
     A restart repeats the load, so these are far above the times of a large model on a busy core.
     """
@@ -46,9 +47,13 @@ class ProcessTimeouts:
     load_s: float = 600.0
     call_s: float = 30.0
     per_text_s: float = 5.0
+    per_character_s: float = 0.0
+
+    def compute_timeout(self, texts: Sequence[str]) -> float:
+        return self.call_s + len(texts) * self.per_text_s + sum(map(len, texts)) * self.per_character_s
 
 
-DEFAULT_TIMEOUTS = ProcessTimeouts()
+DEFAULT_TIMEOUTS = ProcessTimeouts(per_character_s=0.002)
 
 
 class _ChildProcess:
@@ -125,7 +130,9 @@ class ProcessEncoder(Encoder):
         attributes = self._child.attributes
         self.dimension = attributes.dimension
         self.configuration = attributes.configuration
-        self.lexical = map_model_file(path).read_lexical_model()
+        model = map_model_file(path)
+        self.lexical = model.read_lexical_model()
+        self.head = model.read_head() if "backbone_id" in self.configuration else None
         self.statistics_size = attributes.statistics_size
 
     @property
@@ -133,19 +140,25 @@ class ProcessEncoder(Encoder):
         return self._child.pid
 
     def encode_queries(self, texts: Sequence[str]) -> NDArray[np.float32]:
-        content = self._send_request(protocol.EncodeQueries(pack_texts(texts)), len(texts))
+        content = self._send_request(protocol.EncodeQueries(pack_texts(texts)), texts)
         return np.frombuffer(content, np.float32).reshape(len(texts), self.dimension)
 
     def encode_documents(self, texts: Sequence[str]) -> NDArray[np.float32]:
-        content = self._send_request(protocol.EncodeDocuments(pack_texts(texts)), len(texts))
+        content = self._send_request(protocol.EncodeDocuments(pack_texts(texts)), texts)
         return np.frombuffer(content, np.float32).reshape(len(texts), self.dimension)
+
+    def compute_features(self, texts: Sequence[str]) -> Features:
+        content = self._send_request(protocol.ComputeFeatures(pack_texts(texts)), texts)
+        return np.frombuffer(content, np.int8).reshape(len(texts), len(self.head.weights) if self.head else 0)
 
     def get_parameters(self) -> NDArray[np.float32]:
         return np.frombuffer(self._send_request(protocol.GetParameters()), np.float32)
 
     def train(self, pairs: Sequence[tuple[str, str]], seed: int) -> NDArray[np.float32]:
         queries, documents = pack_texts(query for query, _ in pairs), pack_texts(text for _, text in pairs)
-        content = self._send_request(protocol.Train(queries, documents, seed), 2 * len(pairs))
+        content = self._send_request(
+            protocol.Train(queries, documents, seed), [text for pair in pairs for text in pair]
+        )
         return np.frombuffer(content, np.float32)
 
     def compute_step(self, mean_update: NDArray[np.float32], contributor_count: int) -> NDArray[np.float32]:
@@ -153,7 +166,7 @@ class ProcessEncoder(Encoder):
         return np.frombuffer(self._send_request(request), np.float32)
 
     def count_statistics(self, texts: Sequence[str]) -> NDArray[np.uint32]:
-        content = self._send_request(protocol.CountStatistics(pack_texts(texts)), len(texts))
+        content = self._send_request(protocol.CountStatistics(pack_texts(texts)), texts)
         return np.frombuffer(content, np.uint32)
 
     def serialize(
@@ -165,10 +178,10 @@ class ProcessEncoder(Encoder):
         )
         return bytes(self._send_request(request))
 
-    def _send_request(self, request: protocol.Request, text_count: int = 0) -> bytearray:
+    def _send_request(self, request: protocol.Request, texts: Sequence[str] = ()) -> bytearray:
         child = self._child
         try:
-            return child.send_request(request, self._timeouts.call_s + text_count * self._timeouts.per_text_s)
+            return child.send_request(request, self._timeouts.compute_timeout(texts))
         except UnavailableError:
             if child.failure is not None and self._restart_lock.acquire(blocking=False):
                 threading.Thread(target=self._replace_child, args=(child,), daemon=True).start()

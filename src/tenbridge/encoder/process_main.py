@@ -29,6 +29,8 @@ def _execute_request(encoder: Encoder, request: protocol.Request) -> bytes:
             return pack_array(encoder.encode_queries(unpack_texts(texts)), np.float32)
         case protocol.EncodeDocuments(texts):
             return pack_array(encoder.encode_documents(unpack_texts(texts)), np.float32)
+        case protocol.ComputeFeatures(texts):
+            return pack_array(encoder.compute_features(unpack_texts(texts)), np.int8)
         case protocol.GetParameters():
             return pack_array(encoder.get_parameters(), np.float32)
         case protocol.Train(queries, documents, seed):

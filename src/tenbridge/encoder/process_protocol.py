@@ -27,6 +27,10 @@ class EncodeDocuments(Message, frozen=True):
     texts: list[bytes]
 
 
+class ComputeFeatures(Message, frozen=True):
+    texts: list[bytes]
+
+
 class GetParameters(Message, frozen=True):
     pass
 
@@ -67,7 +71,16 @@ class Failure(Message, frozen=True):
     description: str
 
 
-Request = EncodeQueries | EncodeDocuments | GetParameters | Train | ComputeStep | CountStatistics | Serialize
+Request = (
+    EncodeQueries
+    | EncodeDocuments
+    | ComputeFeatures
+    | GetParameters
+    | Train
+    | ComputeStep
+    | CountStatistics
+    | Serialize
+)
 Reply = Result | Failure
 
 

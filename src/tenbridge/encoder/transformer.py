@@ -2,45 +2,40 @@
 
 import copy
 from collections.abc import Sequence
-from typing import Annotated, Any, Literal
+from typing import Any
 
 import msgspec
 import numpy as np
 import torch
 from numpy.typing import NDArray
-from tokenizers import Tokenizer
 from transformers import AutoConfig, AutoModel, PreTrainedConfig
 
 from tenbridge.encoder.base import PRETRAINED_LEXICAL_WEIGHT, Encoder, InvalidModelError
 from tenbridge.encoder.contrastive import clip_update, iterate_batches
+from tenbridge.encoder.head import normalize_rows
 from tenbridge.encoder.lexical import LexicalModel
 from tenbridge.encoder.model_file import ModelFile, check_vector_size
-from tenbridge.validation import convert_value
+from tenbridge.encoder.transformer_file import (
+    SETTINGS_TENSOR,
+    TOKENIZER_TENSOR,
+    WEIGHT_PREFIX,
+    TransformerOptions,
+    read_network_settings,
+    read_options,
+    read_weights,
+)
+from tenbridge.encoder.windows import WindowGroup, WindowTokenizer
 
 TEMPERATURE = 0.05
 # At 1e-4 the release gate rejected the first round (journal/transformer-encoder.md).
 LEARNING_RATE = 2e-5
 MAX_UPDATE_NORM = 20.0
 
-_GROUP_SIZE_BY_DEVICE = {"cpu": 8, "cuda": 64}
-# Texts are cut before tokenising, which otherwise processes all of a long text only to truncate it.
-_MAX_CHARACTERS_PER_TOKEN = 32
-_WEIGHT_PREFIX = "weights."
-
-Pooling = Literal["mean", "cls"]
+_TOKEN_BUDGET_BY_DEVICE = {"cpu": 1_024, "cuda": 16_384}
 
 
-class TransformerOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
-    """The configuration of the model file, in which every value is a string."""
-
-    type: Literal["transformer"] = "transformer"
-    base_model: str
-    # Only architectures that are built into `transformers`, so that a model file cannot name code to run.
-    architecture: Literal["bert", "distilbert", "mpnet", "roberta", "xlm-roberta"]
-    pooling: Pooling
-    max_tokens: Annotated[str, msgspec.Meta(pattern=r"^[1-9][0-9]{0,4}$")]
-    query_prefix: str
-    document_prefix: str
+def choose_device() -> str:
+    return "cuda" if torch.cuda.is_available() else "cpu"
 
 
 class TransformerEncoder(Encoder):
@@ -50,28 +45,26 @@ class TransformerEncoder(Encoder):
     statistics_size = 0
 
     def __init__(self, model: ModelFile) -> None:
-        try:
-            self._options = convert_value(model.configuration, TransformerOptions)
-        except ValueError as error:
-            raise InvalidModelError(f"configuration: {error}") from error
+        self._options = read_options(model)
         self._model = model
         self.lexical = model.read_lexical_model()
-        self._device = torch.device("cuda" if torch.cuda.is_available() else "cpu")
+        self._device = torch.device(choose_device())
         try:
-            self._tokenizer = _build_tokenizer(model, int(self._options.max_tokens))
+            self._tokenizer = WindowTokenizer(model)
             self._network = _build_network(model, self._options.architecture).to(self._device)
             self.dimension: int = self._network.config.hidden_size
             # The longest input shows now, not during a backfill, whether the parts fit together.
-            self.encode_documents(["a " * int(self._options.max_tokens)])
+            with torch.inference_mode():
+                self._pool_windows(self._network, self._tokenizer.create_longest_window())
         except Exception as error:  # The tokenizers library raises the base class.
             raise InvalidModelError(f"the transformer cannot be built: {error}") from error
         self.configuration = model.configuration
 
     def encode_queries(self, texts: Sequence[str]) -> NDArray[np.float32]:
-        return self._encode_texts(texts, self._options.query_prefix)
+        return self.encode_texts(texts, self._options.query_prefix)
 
     def encode_documents(self, texts: Sequence[str]) -> NDArray[np.float32]:
-        return self._encode_texts(texts, self._options.document_prefix)
+        return self.encode_texts(texts, self._options.document_prefix)
 
     def get_parameters(self) -> NDArray[np.float32]:
         return _flatten_parameters(self._network)
@@ -108,69 +101,48 @@ class TransformerEncoder(Encoder):
             offsets = np.cumsum([np.prod(shape) for shape in shapes.values()])
             check_vector_size("parameters", parameters, int(offsets[-1]))
             for (name, shape), values in zip(shapes.items(), np.split(parameters, offsets[:-1]), strict=True):
-                tensors[_WEIGHT_PREFIX + name] = values.astype(np.float32).reshape(shape)
+                tensors[WEIGHT_PREFIX + name] = values.astype(np.float32).reshape(shape)
         return ModelFile(self.configuration, tensors).serialize()
 
-    def _encode_texts(self, texts: Sequence[str], prefix: str) -> NDArray[np.float32]:
+    def encode_texts(self, texts: Sequence[str], prefix: str) -> NDArray[np.float32]:
         with torch.inference_mode():
-            vectors: NDArray[np.float32] = self._compute_vectors(self._network, texts, prefix).cpu().numpy()
-        # Finite weights can still give a zero or overflowing output.
-        vectors[~(np.linalg.norm(vectors, axis=1) > 0.5)] = self.dimension**-0.5
-        return vectors
+            return normalize_rows(self._compute_vectors(self._network, texts, prefix).cpu().numpy())
 
     def _compute_vectors(self, network: Any, texts: Sequence[str], prefix: str) -> Any:
-        """Run texts of similar length together, so that little time goes into padding."""
-        vectors = torch.empty((len(texts), self.dimension), device=self._device)
-        order = sorted(range(len(texts)), key=lambda index: len(texts[index]))
-        group_size = _GROUP_SIZE_BY_DEVICE[self._device.type]
-        for start in range(0, len(order), group_size):
-            indices = order[start : start + group_size]
-            vectors[indices] = self._run_network(network, [texts[index] for index in indices], prefix)
-        return vectors
+        states = torch.zeros((len(texts), self.dimension), device=self._device)
+        token_budget = _TOKEN_BUDGET_BY_DEVICE[self._device.type]
+        # Training keeps the activations of all its windows, so it reads only each text's first.
+        max_windows = 1 if torch.is_grad_enabled() else None
+        for group in self._tokenizer.group_windows(texts, prefix, token_budget, max_windows):
+            text_indexes = torch.from_numpy(group.text_indexes).to(self._device)
+            states.index_add_(0, text_indexes, self._pool_windows(network, group))
+        return torch.nn.functional.normalize(states, dim=1)
 
-    def _run_network(self, network: Any, texts: Sequence[str], prefix: str) -> Any:
-        max_length = int(self._options.max_tokens) * _MAX_CHARACTERS_PER_TOKEN
-        # The tokenizer refuses lone surrogates.
-        encodings = self._tokenizer.encode_batch(
-            [prefix + text[:max_length].encode(errors="replace").decode() for text in texts]
-        )
-        token_ids = torch.tensor([encoding.ids for encoding in encodings], device=self._device)
-        mask = torch.tensor([encoding.attention_mask for encoding in encodings], device=self._device)
+    def _pool_windows(self, network: Any, group: WindowGroup) -> Any:
+        """Return each window's pooled state, multiplied by its token count."""
+        token_ids, mask = (torch.from_numpy(each).to(self._device) for each in (group.token_ids, group.mask))
         states = network(input_ids=token_ids, attention_mask=mask).last_hidden_state
-        pooled = states[:, 0] if self._options.pooling == "cls" else (states * mask.unsqueeze(2)).sum(dim=1)
-        return torch.nn.functional.normalize(pooled, dim=1)
+        return ((states[:, :1] if self._options.pooling == "cls" else states) * mask.unsqueeze(2)).sum(dim=1)
 
 
 def pack_transformer(options: TransformerOptions, network: Any, tokenizer: Any) -> ModelFile:
     """Return a model file that holds all that is needed to rebuild `network` and `tokenizer`."""
-    tensors = {_WEIGHT_PREFIX + name: tensor.float().numpy() for name, tensor in network.state_dict().items()}
+    tensors = {WEIGHT_PREFIX + name: tensor.float().numpy() for name, tensor in network.state_dict().items()}
     settings = msgspec.json.encode(
         _filter_settings(network.config.to_dict(), options.architecture), order="sorted"
     )
-    tensors["network_settings"] = np.frombuffer(settings, np.uint8)
+    tensors[SETTINGS_TENSOR] = np.frombuffer(settings, np.uint8)
     tokenizer.enable_padding(pad_id=network.config.pad_token_id)
-    tensors["tokenizer"] = np.frombuffer(tokenizer.to_str().encode(), np.uint8)
+    tensors[TOKENIZER_TENSOR] = np.frombuffer(tokenizer.to_str().encode(), np.uint8)
     return ModelFile(msgspec.structs.asdict(options), tensors).replace_lexical_model(
         LexicalModel(PRETRAINED_LEXICAL_WEIGHT)
     )
 
 
-def _build_tokenizer(model: ModelFile, max_tokens: int) -> Any:
-    tokenizer = Tokenizer.from_buffer(model.get_tensor("tokenizer", np.uint8, 1).tobytes())
-    tokenizer.enable_truncation(max_tokens)
-    return tokenizer
-
-
 def _build_network(model: ModelFile, architecture: str) -> Any:
-    settings = msgspec.json.decode(model.get_tensor("network_settings", np.uint8, 1).tobytes())
-    network = AutoModel.from_config(
-        AutoConfig.for_model(architecture, **_filter_settings(settings, architecture))
-    )
-    weights = {
-        name.removeprefix(_WEIGHT_PREFIX): torch.tensor(tensor)
-        for name, tensor in model.tensors.items()
-        if name.startswith(_WEIGHT_PREFIX)
-    }
+    settings = _filter_settings(read_network_settings(model), architecture)
+    network = AutoModel.from_config(AutoConfig.for_model(architecture, **settings))
+    weights = {name: torch.tensor(tensor) for name, tensor in read_weights(model).items()}
     network.load_state_dict(weights)
     return network.eval()
 

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from tenbridge.clock import read_clock
 from tenbridge.encoder.base import Encoder
+from tenbridge.encoder.head import Features
 from tenbridge.errors import OverloadedError, VersionNotReadyError
 from tenbridge.node.control import SiteControl
 from tenbridge.node.shards import LocalShards, ShardReplica
@@ -48,14 +49,25 @@ BACKPRESSURE_DELAY_S = 0.02
 MAX_INLINE_CHARACTERS = 4_096
 EMBEDDING_THREAD_COUNT = 3
 
+# The vectors by model digest, and the features by backbone id.
+_Embeddings = tuple[dict[str, bytes], dict[str, bytes]]
+
 _encode = msgspec.msgpack.Encoder().encode
 
 
-def _embed_texts(encoders: dict[str, Encoder], texts: list[str]) -> dict[str, bytes]:
-    return {
-        sha256: encoder.encode_documents(texts).astype(np.float16).tobytes()
-        for sha256, encoder in encoders.items()
-    }
+def _embed_texts(encoders: dict[str, Encoder], texts: list[str]) -> _Embeddings:
+    """A backbone runs once, also if both versions have it."""
+    vectors: dict[str, bytes] = {}
+    features: dict[str, Features] = {}
+    for sha256, encoder in encoders.items():
+        if (head := encoder.head) is None:
+            matrix = encoder.encode_documents(texts)
+        else:
+            if head.backbone_id not in features:
+                features[head.backbone_id] = encoder.compute_features(texts)
+            matrix = head.project_features(features[head.backbone_id])
+        vectors[sha256] = matrix.astype(np.float16).tobytes()
+    return vectors, {backbone_id: each.tobytes() for backbone_id, each in features.items()}
 
 
 class DocumentService:
@@ -96,14 +108,16 @@ class DocumentService:
         self, replica: ShardReplica, key: bytes, documents: list[Document]
     ) -> PutCommand:
         await self._control.update_shard_record(replica)
-        vectors = await self._embed_documents(replica, [document.text for document in documents])
+        vectors, features = await self._embed_documents(replica, [document.text for document in documents])
         ids = [document.id.encode() for document in documents]
         private_indexes = [index for index, document in enumerate(documents) if document.private]
         absent_flag_indexes = [index for index, document in enumerate(documents) if document.private is None]
         records = [_encode(replace(document, private=bool(document.private))) for document in documents]
-        return PutKeepingFlagsCommand(key, ids, records, vectors, private_indexes, absent_flag_indexes)
+        return PutKeepingFlagsCommand(
+            key, ids, records, vectors, private_indexes, absent_flag_indexes, features
+        )
 
-    async def _embed_documents(self, replica: ShardReplica, texts: list[str]) -> dict[str, bytes]:
+    async def _embed_documents(self, replica: ShardReplica, texts: list[str]) -> _Embeddings:
         """A write does not wait for the building model's weights: the backfill covers such rows."""
         if replica.record is None:
             raise VersionNotReadyError("the site has not yet received its first model")

@@ -11,10 +11,12 @@ from numpy.typing import NDArray
 from tenbridge.background_budget import BackgroundBudget
 from tenbridge.clock import read_clock
 from tenbridge.config import Settings
+from tenbridge.encoder.model_file import read_configuration
 from tenbridge.errors import UnavailableError, VersionNotReadyError
 from tenbridge.index.bitmaps import get_bits
 from tenbridge.index.version_index import VersionIndex
-from tenbridge.node.jobs import EMBED_JOB_THREAD_COUNT, EmbedJob
+from tenbridge.node.features import RowFeatures
+from tenbridge.node.jobs import EMBED_JOB_THREAD_COUNT, EmbedJob, ProjectionJob
 from tenbridge.node.models import NodeModels
 from tenbridge.node.shards import LocalShards, ShardReplica
 from tenbridge.node.worker_client import WorkerClient
@@ -42,6 +44,7 @@ class RowEmbedder:
         budget: BackgroundBudget,
     ) -> None:
         self.embedded_row_count = 0
+        self.features = RowFeatures(network, shards, worker)
         self._other_peers = [
             peer
             for peer in network.get_site(network.identity.site).peers
@@ -72,18 +75,26 @@ class RowEmbedder:
 
     async def embed_rows(self, replica: ShardReplica, sha256: str, rows: NDArray[np.int64]) -> None:
         """Embed and store those of `rows` that are still live when their turn comes."""
-        model_path = str(await self._models.fetch(sha256))
+        model_path = await self._models.fetch(sha256)
+        backbone_id = read_configuration(model_path).get("backbone_id")
         while len(rows):
             async with self._job_semaphore:
                 row_count = await self._wait_for_rate_limit(min(len(rows), MAX_JOB_ROWS))
                 job_rows, rows = rows[:row_count], rows[row_count:]
                 job_rows = job_rows[get_bits(replica.rows.liveness, job_rows)]
                 self.require_index(sha256)
-                if not len(job_rows):
+                job: EmbedJob | ProjectionJob
+                if backbone_id is None:
+                    # In a thread, because the documents of a large site are mostly not in memory.
+                    inputs = await asyncio.to_thread(replica.open_reader().read_records, job_rows.tolist())
+                    job = EmbedJob(str(model_path), inputs)
+                else:
+                    job_rows, inputs = await self.features.obtain_features(
+                        replica, backbone_id, str(model_path), job_rows.tolist()
+                    )
+                    job = ProjectionJob(str(model_path), b"".join(inputs))
+                if not inputs:
                     continue
-                # In a thread, because the documents of a large site are mostly not in memory.
-                records = await asyncio.to_thread(replica.open_reader().read_records, job_rows.tolist())
-                job = EmbedJob(model_path, records)
                 vectors = np.frombuffer(await self._worker.run(job, bytes), np.float16)
             # A row that was deleted during the job may already have been erased.
             is_live = get_bits(replica.rows.liveness, job_rows)
@@ -91,7 +102,7 @@ class RowEmbedder:
                 replica.shard, job_rows[is_live], vectors.reshape(len(job_rows), -1)[is_live]
             )
             self.embedded_row_count += len(job_rows)
-            await self.pace_rows(len(job_rows), sum(map(len, records)) + vectors.nbytes)
+            await self.pace_rows(len(job_rows), sum(map(len, inputs)) + vectors.nbytes)
 
     async def pace_rows(self, row_count: int, byte_count: int) -> None:
         """Charge the background budget for `row_count` rows that were embedded or copied."""

@@ -18,6 +18,20 @@ class EmbedJob(msgspec.Struct, frozen=True, tag=True):
     records: list[bytes]
 
 
+class FeatureJob(msgspec.Struct, frozen=True, tag=True):
+    """`records` are encoded `Document`s. The result is their int8 features under a frozen backbone."""
+
+    model_path: str
+    records: list[bytes]
+
+
+class ProjectionJob(msgspec.Struct, frozen=True, tag=True):
+    """The result is the float16 vectors that the model's head gives to the int8 `features`."""
+
+    model_path: str
+    features: bytes
+
+
 class BuildJob(msgspec.Struct, frozen=True, tag=True):
     """`index_job` is an encoded `IndexJob`; `sample_queries` calibrate it."""
 

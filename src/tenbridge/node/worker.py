@@ -11,7 +11,7 @@ from typing import BinaryIO
 import msgspec
 import numpy as np
 
-from tenbridge.encoder.base import Encoder
+from tenbridge.encoder.base import Encoder, InvalidModelError
 from tenbridge.encoder.loading import load_encoder
 from tenbridge.errors import TenbridgeError, UnavailableError
 from tenbridge.index.jobs import IndexJob, run_index_job
@@ -22,7 +22,9 @@ from tenbridge.node.jobs import (
     JOB_HEADER,
     BuildJob,
     EmbedJob,
+    FeatureJob,
     JobReply,
+    ProjectionJob,
 )
 from tenbridge.protocol.documents import Document
 from tenbridge.training.jobs import TrainingJob, run_training_job
@@ -30,7 +32,7 @@ from tenbridge.transport.frames import encode_error
 
 logger = logging.getLogger(__name__)
 
-Job = EmbedJob | BuildJob | TrainingJob
+Job = EmbedJob | FeatureJob | ProjectionJob | BuildJob | TrainingJob
 
 _decode_job = msgspec.msgpack.Decoder(Job).decode
 _decode_document = msgspec.msgpack.Decoder(Document).decode
@@ -45,10 +47,17 @@ def _get_encoder(model_path: str) -> Encoder:
 
 
 def _run_job(job: Job) -> object:
-    if isinstance(job, EmbedJob):
+    if isinstance(job, EmbedJob | FeatureJob):
         texts = [_decode_document(record).text for record in job.records]
         encoder = _get_encoder(job.model_path)
+        if isinstance(job, FeatureJob):
+            return encoder.compute_features(texts).tobytes()
         return encoder.encode_documents(texts).astype(np.float16).tobytes()
+    if isinstance(job, ProjectionJob):
+        if (head := _get_encoder(job.model_path).head) is None:
+            raise InvalidModelError(f"model_path={job.model_path} has no head")
+        features = np.frombuffer(job.features, np.int8).reshape(-1, len(head.weights))
+        return head.project_features(features).astype(np.float16).tobytes()
     if isinstance(job, BuildJob):
         sample_queries = _get_encoder(job.model_path).encode_queries(job.sample_queries)
         run_index_job(msgspec.msgpack.decode(job.index_job, type=IndexJob), sample_queries)
@@ -83,7 +92,7 @@ def main() -> None:
     os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
     output_lock = threading.Lock()
     executors: dict[type, ThreadPoolExecutor] = {
-        EmbedJob: ThreadPoolExecutor(EMBED_JOB_THREAD_COUNT),
+        **dict.fromkeys((EmbedJob, FeatureJob, ProjectionJob), ThreadPoolExecutor(EMBED_JOB_THREAD_COUNT)),
         BuildJob: ThreadPoolExecutor(BUILD_JOB_THREAD_COUNT),
     }
     training_executor = ThreadPoolExecutor(1)
