@@ -62,8 +62,10 @@ static PyObject *call_text_function(TextFunction function, PyObject *arguments) 
 
 static void copy_folded_text(const Text *text, Buffer *output) {
     size_t size = text->characters.size - 2 * sizeof(uint32_t);
-    append_bytes(output, text->source_indexes.data + sizeof(uint32_t), size + sizeof(uint32_t));
-    append_bytes(output, text->characters.data + sizeof(uint32_t), size);
+    const uint32_t *characters = (const uint32_t *)text->characters.data + 1;
+    for (size_t i = 0; i <= size / sizeof(uint32_t); i++)
+        append_bytes(output, &(uint32_t){get_source_index(text, characters + i)}, sizeof(uint32_t));
+    append_bytes(output, characters, size);
 }
 
 static size_t find_source_stop(const Text *text, const Word *word) {
