@@ -32,6 +32,8 @@ logger = logging.getLogger(__name__)
 
 # Each further thread also competes with the event loop for the GIL (journal/site-profile.md).
 MAX_SCAN_THREADS = 16
+# Reading a document holds the GIL, so more threads would starve the event loop (journal/reading-threads.md).
+MAX_READING_THREADS = 2
 # A part's native scan cannot be interrupted, so this bounds the work that outlives a cancellation.
 MAX_PART_QUERIES = 8
 
@@ -43,10 +45,18 @@ class LocalSearcher:
         # Every task belongs to a search, and is cancelled with it.
         self.tasks = TaskSet()
         core_count = min(len(os.sched_getaffinity(0)), MAX_SCAN_THREADS)
-        self.executors = [
+        self._executors = [
             ScanExecutor(core_count if cost_class is CostClass.SHORT else max(core_count // 2, 1))
             for cost_class in CostClass
         ]
+        self._reading_executors = [
+            ScanExecutor(min(each.thread_count, MAX_READING_THREADS)) for each in self._executors
+        ]
+
+    def select_executor(self, batch: QueryBatch) -> ScanExecutor:
+        selection = batch.options.selection
+        executors = self._reading_executors if selection and selection.needs_documents else self._executors
+        return executors[batch.classify_cost()]
 
     def start_search(
         self, request: ShardRequest, deadline: float, report: Callable[[ShardReply], None]
@@ -108,7 +118,7 @@ class _LocalSearch:
         counters.shard_scans += scan_count
         if request.is_hedge:
             counters.hedged_shard_scans += scan_count
-        executor = self._searcher.executors[batch.classify_cost()]
+        executor = self._searcher.select_executor(batch)
         self._operations = []
         for index, part in enumerate(_divide_batch(batch, scan, executor.thread_count)):
             steps = _scan_shards(part, scan, plan.released_fields)

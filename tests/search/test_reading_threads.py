@@ -1,0 +1,20 @@
+import asyncio
+import os
+
+import pytest
+
+from tenbridge.node.search.local import MAX_READING_THREADS, LocalSearcher
+from tenbridge.protocol.search import QueryBatch, SearchCounters, SearchOptions, Selection
+
+
+@pytest.mark.parametrize("exact", [False, True])
+@pytest.mark.parametrize("selection", [Selection(phrases=((2, 3),)), Selection(group_by_case=True)])
+def test_only_searches_that_read_documents_have_few_threads(monkeypatch, exact, selection):
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(32))
+
+    async def count_threads(selection):
+        batch = QueryBatch(1, "digest", b"", (10,), SearchOptions(exact, selection))
+        return LocalSearcher(None, SearchCounters()).select_executor(batch).thread_count
+
+    assert asyncio.run(count_threads(selection)) == MAX_READING_THREADS
+    assert asyncio.run(count_threads(Selection(phrases=((2,),)))) > MAX_READING_THREADS
