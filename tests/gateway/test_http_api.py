@@ -57,15 +57,15 @@ def test_search_merges_sites_and_shows_only_own_text(send_request, search):
         body = {"text": "structured cash deposits", "metadata": {"bank": site}}
         send_request("loader", "PUT", "/v1/documents/merged", site, json=body).raise_for_status()
     own_hit, foreign_hit = search("structured cash deposits", k=2).json()["hits"]
-    score = own_hit["score"]
+    scores = {"score": own_hit["score"], "dense_score": pytest.approx(1, abs=0.01), "matched_terms": []}
     assert own_hit == {
         "site": "site-00",
         "id": "merged",
-        "score": score,
+        **scores,
         "metadata": {"bank": "site-00"},
         "text": "structured cash deposits",
     }
-    assert foreign_hit == {"site": "site-01", "id": "merged", "score": score, "metadata": {}}
+    assert foreign_hit == {"site": "site-01", "id": "merged", **scores, "metadata": {}}
     send_request("loader", "POST", "/v1/deletions", json={"ids": ["merged", "unknown"]}).raise_for_status()
     hits = search("structured cash deposits", exact=True).json()["hits"]
     assert [hit["site"] for hit in hits if hit["id"] == "merged"] == ["site-01"]

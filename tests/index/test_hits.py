@@ -32,7 +32,7 @@ def encode_block(queries):
         content += struct.pack("<I", len(query_hits))
         for score, document_id, row in query_hits:
             encoded = document_id.encode(errors="surrogateescape")
-            content += struct.pack("<fIHH", score, row, 7, len(encoded)) + encoded
+            content += struct.pack("<ffIHHH", score, 0.5, row, 7, 3, len(encoded)) + encoded
     return content
 
 

@@ -252,7 +252,8 @@ def test_p9_text_and_vectors_stay_at_their_site(cluster, coordinator, tmp_path):
     sha256 = coordinator.wait_for_version(version, 120).sha256
     cluster.wait_until_healthy()
     hit = wait_until(lambda: Gateway(cluster).search("escrow zanzibar", min_coverage=1).get("hits"))[0]
-    assert hit == {"site": "site-01", "id": "confidential", "score": hit["score"], "metadata": {}}
+    scores = {"score": hit["score"], "dense_score": hit["dense_score"], "matched_terms": []}
+    assert hit == {"site": "site-01", "id": "confidential", **scores, "metadata": {}}
 
     (tmp_path / "model").write_bytes(coordinator.download_weights(version))
     vector = load_encoder(tmp_path / "model").encode_documents([text])[0]

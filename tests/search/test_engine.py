@@ -38,12 +38,17 @@ LONG_TIMEOUT_MS = 60_000
 
 class FakeEncoder:
     is_fast = True
+    lexical = None
 
     def __init__(self, version):
         self.version = version
 
     def encode_queries(self, texts):
         return np.concatenate([create_vectors(1, 16, seed=100 * self.version + len(text)) for text in texts])
+
+
+async def allow_terms(deadline):
+    return True
 
 
 class Gateway:
@@ -65,7 +70,9 @@ class Gateway:
         self.versions.adopt_record(sign_message(KEY, record))
         self.versions.set_encoders({f"digest-{version}": FakeEncoder(version) for version in (1, 2)})
         metrics = SearchMetrics(CollectorRegistry())
-        self.engine = SearchEngine(self.network, self.network.consortium, self.versions, metrics, TaskSet())
+        self.engine = SearchEngine(
+            self.network, self.network.consortium, self.versions, allow_terms, metrics, TaskSet()
+        )
 
     def answer(self, site, request):
         batch, version = request.batch, self.site_versions[site]

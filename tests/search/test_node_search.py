@@ -74,6 +74,7 @@ class Node:
         self.record, self.signed_record = create_record(1), Signed(b"record", b"")
         self.policy, self.audit_records = SitePolicy(), []
         self.search_cache, self.is_replaying = {}, False
+        self.pending_losses = {}
         self.shard_count = self.network.consortium.get_site("site-00").shard_count
         self.add_record = self.audit_records.append
         self.indexes = {"digest-1": shards.index}

@@ -18,8 +18,8 @@ def create_segment(hashes, metadata_key_count):
     keys[len(hashes) :, 0] = 1
     keys[len(hashes) :, 1] = np.arange(metadata_key_count)
     offsets = np.concatenate([[0], np.cumsum(1 + np.arange(len(keys)) % 5)]).astype(np.uint32)
-    header = struct.pack("=IIII", 0, 2_000_000, 0, len(keys))
-    return memoryview(header + keys.tobytes() + offsets.tobytes() + bytes(int(offsets[-1])))
+    header, body = struct.Struct("=IIIIQ"), keys.tobytes() + offsets.tobytes() + bytes(int(offsets[-1]))
+    return memoryview(header.pack(0, 2_000_000, 0, len(keys), header.size + len(body)) + body)
 
 
 @pytest.mark.parametrize("metadata_key_count", [0, 100_000])

@@ -2,8 +2,9 @@
  *
  *   block = query_count:u32 query*
  *   query = hit_count:u32 hit*          hits are ordered by score descending, then by id
- *   hit   = score:f32 row:u32 shard:u16 id_length:u16 id:UTF-8
+ *   hit   = score:f32 dense_score:f32 row:u32 shard:u16 matched_terms:u16 id_length:u16 id:UTF-8
  *
+ * Bit i of `matched_terms` is set if the document has the query's i-th scored term.
  * Fields are little-endian and unaligned.
  */
 #pragma once
@@ -13,11 +14,10 @@
 
 _Static_assert(__BYTE_ORDER__ == __ORDER_LITTLE_ENDIAN__, "hit blocks require a little-endian CPU");
 
-typedef struct {
-    float score;
+typedef struct __attribute__((packed)) {
+    float score, dense_score;
     uint32_t row;
-    uint16_t shard;
-    uint16_t id_length;
+    uint16_t shard, matched_terms, id_length;
 } HitHeader;
 
 static inline char *write_count(char *output, uint32_t count) {

@@ -25,7 +25,7 @@ static const float LENGTH_LEVELS[LENGTH_LEVEL_COUNT] = {
     2,  3,  4,  5,   6,   8,   10,  12,  15,  18,  22,  26,  31,  37,  44,   52,
     61, 72, 85, 100, 118, 140, 165, 195, 230, 280, 350, 450, 650, 1000, 2000, 5000};
 
-static const float BM25_K1 = 1.2f, BM25_B = 0.75f;
+static const float BM25_K1 = 1.5f, BM25_B = 0.75f;
 
 typedef struct {
     uint32_t start, stop, term_count, posting_count;

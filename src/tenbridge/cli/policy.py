@@ -87,6 +87,28 @@ def set_quota(
         _change_policy(connection, as_json, default_quota=value)
 
 
+@app.command("send-terms")
+@add_connection_options
+def set_term_sending(
+    connection: Connection,
+    is_enabled: Annotated[bool, typer.Argument(metavar="on|off")],
+    as_json: JsonFlag = False,
+) -> None:
+    """Let your searches send hashes of their words for hybrid ranking, or make them rank densely."""
+    _change_policy(connection, as_json, send_terms=is_enabled)
+
+
+@app.command("matched-terms")
+@add_connection_options
+def set_matched_term_release(
+    connection: Connection,
+    is_enabled: Annotated[bool, typer.Argument(metavar="on|off")],
+    as_json: JsonFlag = False,
+) -> None:
+    """Tell other members which words of their queries your hits contain, or withhold that."""
+    _change_policy(connection, as_json, release_matched_terms=is_enabled)
+
+
 @app.command("train")
 @add_connection_options
 def set_training(
@@ -148,6 +170,8 @@ def _print_policy(policy: "PolicyResponse", as_json: bool) -> None:
         ("serving other members", "yes" if policy.serve_foreign and not policy.closed_reason else "NO"),
         ("blocked members", ", ".join(policy.blocked_sites) or None),
         ("released fields", ", ".join(policy.released_fields) or None),
+        ("matched terms", "released" if policy.release_matched_terms else "withheld"),
+        ("own searches send terms", "yes" if policy.send_terms else "no"),
         ("queries per minute, default", policy.default_quota or "unlimited"),
         *((f"queries per minute, {site}", quota) for site, quota in policy.quotas.items()),
         ("training", "on" if policy.train else "off"),

@@ -1,5 +1,6 @@
 """Commands that search."""
 
+from enum import StrEnum
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -19,7 +20,17 @@ if TYPE_CHECKING:
 app = typer.Typer()
 
 _EXCERPT_LENGTH = 60
+_MATCHES_LENGTH = 32
 
+
+class RankingChoice(StrEnum):
+    HYBRID = "hybrid"
+    DENSE = "dense"
+
+
+RankingOption = Annotated[
+    RankingChoice, typer.Option(help="dense ranks by the inner product alone, without BM25.")
+]
 TermsOption = Annotated[
     list[str] | None, typer.Option("--term", help="A word or phrase that every hit contains.")
 ]
@@ -51,6 +62,7 @@ def search_documents(
     sites: SitesOption = None,
     group_by_case: GroupFlag = False,
     ignore_quotes: IgnoreQuotesFlag = False,
+    ranking: RankingOption = RankingChoice.DENSE,
     trace: Annotated[bool, typer.Option("--trace", help="Show the time of each stage and site.")] = False,
     as_json: JsonFlag = False,
 ) -> None:
@@ -66,6 +78,7 @@ def search_documents(
                 timeout_ms=timeout_ms,
                 exact=exact,
                 trace=trace,
+                ranking=ranking.value,
                 purpose=purpose,
                 terms=[*(terms or ()), *find_quoted_phrases(text)] or None,
                 filter=parse_filter(conditions or (), sites or ()) or None,
@@ -94,6 +107,7 @@ def search_batch(
     sites: SitesOption = None,
     group_by_case: GroupFlag = False,
     ignore_quotes: IgnoreQuotesFlag = False,
+    ranking: RankingOption = RankingChoice.DENSE,
     as_json: JsonFlag = False,
 ) -> None:
     """Run many searches. The exit status is 1 if any of them failed."""
@@ -104,6 +118,7 @@ def search_batch(
         results = client.search_batch(
             [{"query": query, "terms": [*(terms or ()), *find_quoted_phrases(query)]} for query in queries],
             k=k,
+            ranking=ranking.value,
             purpose=purpose,
             filter=parse_filter(conditions or (), sites or ()),
             group_by="case_id" if group_by_case else None,
@@ -178,12 +193,24 @@ def _print_identifier_hits(response: "SearchResponse", hits: "list[Hit]") -> Non
 
 def _print_hits(hits: "list[Hit]") -> None:
     rows = [
-        (rank, f"{hit.score:.4f}", hit.site, hit.id, _describe_hit(hit))
+        (rank, f"{hit.score:.4f}", hit.site, hit.id, _describe_matches(hit), _describe_hit(hit))
         for rank, hit in enumerate(hits, start=1)
     ]
-    print_table(("rank", "score", "site", "id", "text or released fields"), rows)
+    print_table(("rank", "score", "site", "id", "matched", "text or released fields"), rows)
+
+
+def _describe_matches(hit: "Hit") -> str | None:
+    return (
+        "(withheld)"
+        if hit.matched_terms is None
+        else _shorten_text(" ".join(hit.matched_terms), _MATCHES_LENGTH)
+    )
 
 
 def _describe_hit(hit: "Hit") -> str | None:
     text = " ".join((hit.text or " ".join(f"{key}={value}" for key, value in hit.metadata.items())).split())
-    return (text if len(text) <= _EXCERPT_LENGTH else f"{text[: _EXCERPT_LENGTH - 3]}...") or None
+    return _shorten_text(text, _EXCERPT_LENGTH)
+
+
+def _shorten_text(text: str, max_length: int) -> str | None:
+    return (text if len(text) <= max_length else f"{text[: max_length - 3]}...") or None

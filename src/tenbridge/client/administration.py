@@ -40,13 +40,16 @@ def change_policy(
     quotas: Mapping[str, int | None] | None = None,
     train: bool | UnsetType = UNSET,
     excluded_terms: Sequence[str] | UnsetType = UNSET,
+    send_terms: bool | UnsetType = UNSET,
+    release_matched_terms: bool | UnsetType = UNSET,
     reopen: bool = False,
     if_revision: int | None = None,
 ) -> Operation[PolicyResponse]:
     """Change the given settings. Every search that is sent after the return obeys them.
 
     Quotas are in queries per minute, and None removes one. `train` and `excluded_terms` apply from the next
-    round on. `reopen` ends the closure that follows a restore or a loss of data.
+    round on. `reopen` ends the closure that follows a restore or a loss of data. Without `send_terms`, the
+    site's own searches rank densely. Without `release_matched_terms`, other members get no `matched_terms`.
     """
     change = PolicyChange(
         released_fields=UNSET
@@ -59,6 +62,8 @@ def change_policy(
         quotas=dict(quotas or {}),
         train=train,
         excluded_terms=UNSET if excluded_terms is UNSET else _list_names("excluded_terms", excluded_terms),
+        send_terms=send_terms,
+        release_matched_terms=release_matched_terms,
         reopen=reopen,
         if_revision=if_revision,
     )

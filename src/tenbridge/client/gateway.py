@@ -16,6 +16,7 @@ from tenbridge.client.session import Call, Operation, Session, create_write
 from tenbridge.errors import InvalidRequestError, TenbridgeError
 from tenbridge.limits import MAX_BATCH_K, MAX_BATCH_SEARCHES, MAX_CASE_IDS, MAX_LOOKUP_IDS
 from tenbridge.protocol.api import (
+    DEFAULT_RANKING,
     BatchSearchRequest,
     BatchSearchResponse,
     BatchSearchResult,
@@ -30,6 +31,7 @@ from tenbridge.protocol.api import (
     LineError,
     PutDocumentRequest,
     PutDocumentResponse,
+    Ranking,
     SearchRequest,
     SearchResponse,
     StatusResponse,
@@ -62,6 +64,7 @@ def search(
     filter: Mapping[str, Any] | None = None,
     group_by: Literal["case_id"] | None = None,
     trace: bool = False,
+    ranking: Ranking = DEFAULT_RANKING,
 ) -> Operation[SearchResponse]:
     """Return the top `k` of all sites, under a version no older than any that this client has seen.
 
@@ -81,6 +84,7 @@ def search(
         filter=None if filter is None else dict(filter),
         group_by=group_by,
         trace=trace,
+        ranking=ranking,
     )
     timeout_s = _compute_timeout(session, request)
     call = Call("POST", "/v1/search", encode_json(request), timeout_s=timeout_s, is_hedged=not exact)

@@ -1,5 +1,6 @@
 """The routes that read and change the site's policy and its named tokens."""
 
+import asyncio
 import logging
 import time
 from collections.abc import Awaitable, Callable
@@ -14,6 +15,7 @@ from tenbridge.config import GatewayConfig
 from tenbridge.errors import ConflictError, restore_error
 from tenbridge.gateway.authentication import READ_TIMEOUT_S, NamedTokens
 from tenbridge.gateway.bodies import WriteAdmission, WriteRequest
+from tenbridge.gateway.search.term_policy import PROPAGATION_DELAY_S
 from tenbridge.protocol.admin_api import (
     PolicyChange,
     PolicyResponse,
@@ -133,6 +135,8 @@ class AdminRoutes:
             recorded["excluded_term_count"] = len(recorded.pop("excluded_terms"))
         await self._record_change("policy_change", request, change=recorded)
         outcome = await self._commit_action(write, PolicyUpdate(change, self._network.list_foreign_sites()))
+        if change.send_terms is not msgspec.UNSET:
+            await asyncio.sleep(PROPAGATION_DELAY_S)
         return create_json_response(outcome.policy)
 
     async def _list_tokens(self, request: web.Request) -> web.Response:

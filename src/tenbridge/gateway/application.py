@@ -23,6 +23,7 @@ from tenbridge.gateway.document_routes import DocumentRoutes
 from tenbridge.gateway.erasure_route import ErasureRoute
 from tenbridge.gateway.search.engine import SearchEngine
 from tenbridge.gateway.search.metrics import SearchMetrics
+from tenbridge.gateway.search.term_policy import TermPolicy
 from tenbridge.gateway.search.versions import VersionTracker
 from tenbridge.gateway.search_route import SearchRoute
 from tenbridge.gateway.status_routes import StatusRoutes
@@ -56,7 +57,10 @@ class GatewayProcess(ABC):
         versions = self.versions = VersionTracker(Verifier(consortium.signing_public_key))
         self.registry = CollectorRegistry()
         metrics = SearchMetrics(self.registry)
-        engine = self.engine = SearchEngine(network, consortium, versions, metrics, tasks)
+        term_policy = TermPolicy(config.data_directory, site, tasks)
+        engine = self.engine = SearchEngine(
+            network, consortium, versions, term_policy.allows_terms, metrics, tasks
+        )
         self.named_tokens = NamedTokens(site, tasks)
 
         def count_search_error(error: TenbridgeError) -> None:

@@ -15,6 +15,8 @@ from tenbridge.errors import CorruptionError
 
 Arguments = TypeVarTuple("Arguments")
 Result = TypeVar("Result")
+# (block index, id, score, dense score, mask of the matched terms)
+DetailedHit = tuple[int, str, float, float, int]
 
 _COUNT = struct.Struct("<I")
 NO_HITS = _COUNT.pack(1) + _COUNT.pack(0)
@@ -28,6 +30,10 @@ def merge_hit_blocks(blocks: Sequence[bytes], limits: Sequence[int]) -> bytes:
 def select_hits(blocks: Sequence[bytes], limits: Sequence[int]) -> list[list[tuple[int, str, float]]]:
     """Return each query's best (block index, id, score). Ties are ordered by block index, then by id."""
     return _call_parser(hits.select_hits, blocks, limits)
+
+
+def select_detailed_hits(blocks: Sequence[bytes], limits: Sequence[int]) -> list[list[DetailedHit]]:
+    return _call_parser(hits.select_detailed_hits, blocks, limits)
 
 
 def list_hit_rows(block: bytes) -> list[tuple[int, int]]:
@@ -47,9 +53,9 @@ def join_hit_blocks(blocks: Sequence[bytes]) -> bytes:
     return b"".join([_COUNT.pack(query_count), *[block[_COUNT.size :] for block in blocks]])
 
 
-def clear_hit_rows(block: bytes) -> bytes:
+def clear_hit_rows(block: bytes, clears_matched_terms: bool = False) -> bytes:
     """Set every shard and row to zero. Row numbers would tell another site the volume of writes."""
-    return _call_parser(hits.clear_rows, block)
+    return _call_parser(hits.clear_rows, block, clears_matched_terms)
 
 
 def check_hit_block(block: bytes, query_count: int) -> None:

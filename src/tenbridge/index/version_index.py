@@ -17,6 +17,7 @@ from tenbridge.errors import CorruptionError, InvalidRequestError
 from tenbridge.index.bitmaps import count_set_bits
 from tenbridge.index.calibration import CALIBRATED_RANK, SECONDS_PER_EXACT_COMPONENT
 from tenbridge.index.column import VectorColumn
+from tenbridge.index.hybrid import LexicalSearch
 from tenbridge.index.jobs import IndexJob, ShardRange
 from tenbridge.index.mapping import touch_pages
 from tenbridge.index.planning import SegmentUsage, choose_rebuild_level, compute_tail_limit
@@ -59,10 +60,18 @@ class PreparedScan(NamedTuple):
     exact_seconds_per_query: float
     dimension: int
 
-    def search(self, queries: bytes | memoryview, limits: tuple[int, ...], floors: bytes = b"") -> bytes:
+    def search(
+        self,
+        queries: bytes | memoryview,
+        limits: tuple[int, ...],
+        floors: bytes = b"",
+        lexical: LexicalSearch | None = None,
+    ) -> bytes:
         """Like `VersionIndex.search` for float32 `queries`, whose lowest scores `floors` may hold."""
         try:
-            return scan.search(self.shards, self.segments, queries, self.dimension, limits, floors)[0]
+            return scan.search(self.shards, self.segments, queries, self.dimension, limits, floors, lexical)[
+                0
+            ]
         except ValueError as error:
             raise InvalidRequestError(str(error)) from error
 
@@ -99,6 +108,10 @@ class VersionIndex:
     def indexed_row_count(self) -> int:
         """The number of rows in segments, including those that have died since."""
         return sum(self._chain.stored_counts.values())
+
+    @property
+    def has_full_recall(self) -> bool:
+        return self._recall_target == 1
 
     def discard_newer_segments(self, snapshots: Mapping[int, RowSnapshot]) -> None:
         """Remove the first segment that reflects a write unknown to `snapshots`, and all later ones."""
@@ -245,7 +258,7 @@ class VersionIndex:
             stored_count += chain.stored_counts[shard]
             tail_count += snapshot.row_count - chain.stops[shard]
         exact_seconds = live_count * self._seconds_per_row
-        if exact or self._recall_target == 1 or not stored_count or not live_count:
+        if exact or self.has_full_recall or not stored_count or not live_count:
             return (), exact_seconds, exact_seconds
         live_share = live_count / (stored_count + max(tail_count, 0))
         seconds: float = chain.search_seconds * live_share**_LIVE_SHARE_EXPONENT

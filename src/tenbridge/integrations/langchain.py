@@ -58,6 +58,7 @@ def _convert_response(response: SearchResponse) -> list[Document]:
     """List the documents that contain an identifier of the query first."""
     summary = {
         "model_version": response.model_version,
+        "ranking": response.ranking,
         "coverage": msgspec.to_builtins(response.coverage),
         "missing_sites": msgspec.to_builtins(response.missing_sites),
         "withheld_sites": response.withheld_sites,
@@ -87,7 +88,14 @@ def _check_empty_result(response: SearchResponse, summary: dict[str, Any]) -> No
 def _convert_hit(hit: Hit, summary: dict[str, Any]) -> Document:
     """The owner's fields are nested, so that none of them can replace the site or the coverage."""
     notice = f"[{hit.site} holds the related document {hit.id}. Reading it needs an access request.]"
-    metadata = {"site": hit.site, "id": hit.id, "score": hit.score, "has_text": hit.text is not None}
+    metadata = {
+        "site": hit.site,
+        "id": hit.id,
+        "score": hit.score,
+        "dense_score": hit.dense_score,
+        "matched_terms": hit.matched_terms,
+        "has_text": hit.text is not None,
+    }
     return Document(
         notice if hit.text is None else hit.text,
         id=f"{hit.site}/{hit.id}",

@@ -32,6 +32,8 @@ class PolicyChange(RequestBody, frozen=True, kw_only=True):
     quotas: dict[str, Quota | None] = field(default_factory=dict)
     train: bool | UnsetType = UNSET
     excluded_terms: list[str] | UnsetType = UNSET
+    send_terms: bool | UnsetType = UNSET
+    release_matched_terms: bool | UnsetType = UNSET
     reopen: bool = False
     if_revision: Annotated[int, Meta(ge=-(1 << 62), le=1 << 62)] | None = None
 
@@ -40,6 +42,7 @@ class PolicyResponse(Struct, frozen=True, kw_only=True):
     """Quotas are in queries per minute. `default_quota` applies to each member that is not in `quotas`.
 
     While `closed_reason` is not null, the site refuses all other members and does not train.
+    Without `send_terms`, the site's own searches rank densely and send no hashes of scored words.
     """
 
     revision: int
@@ -50,6 +53,8 @@ class PolicyResponse(Struct, frozen=True, kw_only=True):
     quotas: dict[str, int]
     train: bool
     excluded_terms: list[str]
+    send_terms: bool
+    release_matched_terms: bool
     closed_reason: str | None
 
 

@@ -11,6 +11,8 @@ from tenbridge.limits import MAX_BATCH_SEARCHES, MAX_CASE_IDS, MAX_K, MAX_LOOKUP
 from tenbridge.protocol.status import BuildProgress, ReplicaStatus
 
 MissingReason = Literal["unreachable", "timeout", "incomplete", "version_not_ready", "overloaded", "refused"]
+Ranking = Literal["hybrid", "dense"]
+DEFAULT_RANKING: Ranking = "dense"
 
 
 class RequestBody(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -22,7 +24,7 @@ class SearchRequest(RequestBody, frozen=True):
 
     Every hit contains all `terms`, which are words or phrases, and matches `filter`, which maps `site` or a
     metadata field to a value, a list of values, or bounds such as `{"gte": 5, "lt": 9}`. With `group_by`, a
-    case has only its best hit.
+    case has only its best hit. Hybrid `ranking` adds BM25 to the inner product.
     """
 
     query: str
@@ -36,16 +38,23 @@ class SearchRequest(RequestBody, frozen=True):
     filter: dict[str, Any] | None = None
     group_by: Literal["case_id"] | None = None
     trace: bool = False
+    ranking: Ranking = DEFAULT_RANKING
 
 
 class Hit(Struct, frozen=True, omit_defaults=True, gc=False):
-    """Only hits of the caller's own site carry `text`."""
+    """Only hits of the caller's own site carry `text`. `dense_score` is the inner product.
+
+    `matched_terms` lists the query's scored words that the document contains, in any inflection. It is
+    absent if the owner withholds it.
+    """
 
     site: str
     id: str
     score: float
     metadata: dict[str, Any]
     text: str | None = None
+    dense_score: float | None = None
+    matched_terms: list[str] | None = None
 
 
 class Coverage(Struct, frozen=True, gc=False):
@@ -108,6 +117,7 @@ class SearchResponse(Struct, frozen=True, omit_defaults=True):
     `identifier_hits` is present if the query holds `identifiers`, and lists documents that contain one.
     `identifier_sites` lists every searched site that has such a document, whatever k is.
     `withheld_sites` have no hits because they do not release a field that the filter needs.
+    `ranking` is dense if the request, the model version or the site's policy says so.
     """
 
     model_version: int
@@ -122,6 +132,7 @@ class SearchResponse(Struct, frozen=True, omit_defaults=True):
     identifier_sites: list[IdentifierSite] = field(default_factory=_create_list)
     notices: list[Notice] = []
     trace: SearchTrace | None = None
+    ranking: Ranking | None = None
 
 
 class BatchSearchRequest(RequestBody, frozen=True):
@@ -267,6 +278,7 @@ class NodeSummary(Struct, frozen=True, kw_only=True):
     reachable: bool
     replicas: list[ReplicaStatus]
     embedded_row_count: int = 0
+    backbone_row_count: int = 0
 
 
 class StatusResponse(Struct, frozen=True, kw_only=True):

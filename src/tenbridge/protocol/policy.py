@@ -27,6 +27,8 @@ class SitePolicy(Struct, frozen=True, kw_only=True):
     quotas: dict[str, Quota] = {}
     closed_reason: str | None = None
     loss_ids: frozenset[str] = frozenset()
+    send_terms: bool = True
+    release_matched_terms: bool = True
 
     def is_serving(self, site: str) -> bool:
         return self.closed_reason is None and self.serve_foreign and site not in self.blocked_sites
@@ -79,7 +81,7 @@ REPORT_QUOTA_USAGE = Method("report_quota_usage", dict[str, int], Empty, Caller.
 READ_CONFIGURED_TRAINING = Method("read_configured_training", Empty, TrainingSettings, Caller.OWN_NODE)
 
 # Served by the replicas of shard 0. `READ_TOKENS` takes the caller's token revision.
-READ_POLICY = Method("read_policy", Empty, SitePolicy, Caller.OWN_NODE)
+READ_POLICY = Method("read_policy", Empty, SitePolicy, Caller.OWN_NODE | Caller.OWN_GATEWAY)
 READ_TOKENS = Method("read_tokens", int, TokensReply, Caller.OWN_GATEWAY)
 # Takes the settings in configuration files, by node name.
 IMPORT_TRAINING_SETTINGS = Method(

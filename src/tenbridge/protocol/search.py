@@ -67,7 +67,8 @@ class SearchOptions(Struct, frozen=True, array_like=True, gc=False):
 class QueryBatch(Struct, frozen=True, array_like=True, gc=False):
     """`vectors` holds one float32 row per element of `limits`, which are the queries' k.
 
-    `identifiers` is empty, or holds the identifier hashes of each query.
+    `identifiers` is empty, or holds the identifier hashes of each query. `scored_terms` is empty for dense
+    ranking, or holds those of each query (`_native/scored_terms.h`).
 
     A batch without queries is a version probe. It succeeds at a site that has not retired `version`.
     """
@@ -78,6 +79,7 @@ class QueryBatch(Struct, frozen=True, array_like=True, gc=False):
     limits: Annotated[tuple[Annotated[int, Meta(ge=1, le=MAX_K)], ...], _MAX_BATCH_LENGTH]
     options: SearchOptions
     identifiers: Annotated[tuple[_Hashes, ...], _MAX_BATCH_LENGTH] = ()
+    scored_terms: Annotated[tuple[bytes, ...], _MAX_BATCH_LENGTH] = ()
 
     def classify_cost(self) -> CostClass:
         identifier_count = max(map(len, self.identifiers)) if self.identifiers else 0
@@ -90,6 +92,7 @@ class QueryBatch(Struct, frozen=True, array_like=True, gc=False):
             vectors=self.vectors[start * row_size : stop * row_size],
             limits=self.limits[start:stop],
             identifiers=self.identifiers[start:stop],
+            scored_terms=self.scored_terms[start:stop],
         )
 
     def compute_merge_limits(self, shard_count: int) -> tuple[int, ...]:
@@ -111,7 +114,8 @@ class BatchHits(Struct, frozen=True, array_like=True, gc=False):
 
     `field_kinds` says for each clause what the documents hold in its field (`terms/conditions.py`).
     The site's policy may forbid the filter, so that it `is_withheld`, or the grouping, so that it
-    `is_ungrouped`. A site `has_lost_data` from such a loss until it is reopened.
+    `is_ungrouped`, and may say that it `withholds_matched_terms`. A site `has_lost_data` from such a loss
+    until it is reopened.
     """
 
     block: bytes = b""
@@ -122,6 +126,7 @@ class BatchHits(Struct, frozen=True, array_like=True, gc=False):
     is_withheld: bool = False
     is_ungrouped: bool = False
     has_lost_data: bool = False
+    withholds_matched_terms: bool = False
 
 
 class Tie(Struct, frozen=True, array_like=True, gc=False):

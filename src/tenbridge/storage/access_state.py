@@ -139,6 +139,10 @@ class AccessState(msgspec.Struct):
             blocked_sites=policy.blocked_sites.difference(change.unblock_sites).union(change.block_sites),
             default_quota=policy.default_quota if change.default_quota is UNSET else change.default_quota,
             quotas={site: quota for site, quota in {**policy.quotas, **change.quotas}.items() if quota},
+            send_terms=policy.send_terms if change.send_terms is UNSET else change.send_terms,
+            release_matched_terms=policy.release_matched_terms
+            if change.release_matched_terms is UNSET
+            else change.release_matched_terms,
             closed_reason=None if change.reopen else policy.closed_reason,
         )
         self.training = TrainingSettings(

@@ -19,6 +19,7 @@ from tenbridge.protocol.search import BatchHits, QueryBatch, Selection
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.rows import RowSnapshot
 from tenbridge.terms.conditions import encode_word_ranges, find_field_kinds, get_case_id, select_rows
+from tenbridge.terms.hybrid import plan_lexical_search
 from tenbridge.terms.release import NO_ROWS
 from tenbridge.terms.shard_terms import TermView
 from tenbridge.terms.text import contains_phrases, list_required_keys
@@ -112,36 +113,44 @@ class ShardScan:
         if not snapshots:
             return join_hit_blocks([NO_HITS] * len(batch.limits))
         if self.selection is None or not self.selection.needs_documents:
-            return (yield from self._search_index(snapshots, batch.vectors, batch.limits))
+            return (yield from self._search_index(snapshots, batch, batch.limits))
         blocks = []
-        for index, limit in enumerate(batch.limits):
-            vector = batch.slice_queries(index, index + 1).vectors
-            blocks.append((yield from self._rank_verified_rows(self.selection, snapshots, vector, limit)))
+        for index in range(len(batch.limits)):
+            query = batch.slice_queries(index, index + 1)
+            blocks.append((yield from self._rank_verified_rows(self.selection, snapshots, query)))
         return join_hit_blocks(blocks)
 
-    def _search_index(self, snapshots: Snapshots, vectors: bytes, limits: tuple[int, ...]) -> Steps[bytes]:
-        if snapshots is self.snapshots:
-            scan = self.unfiltered_scan
-        else:
-            is_small = sum([rows.live_count for rows in snapshots.values()]) <= MAX_EXACT_ROWS
-            scan = self.index.prepare_scan(snapshots, self.exact or is_small)
+    def _search_index(self, snapshots: Snapshots, batch: QueryBatch, limits: tuple[int, ...]) -> Steps[bytes]:
+        scan, is_exact, lexical = self.unfiltered_scan, self.exact, None
+        if snapshots is not self.snapshots:
+            is_exact |= sum([rows.live_count for rows in snapshots.values()]) <= MAX_EXACT_ROWS
+            scan = self.index.prepare_scan(snapshots, is_exact)
+        if batch.scored_terms:
+            views = [self.views[shard] for shard in snapshots]
+            for part in [part for view in views for part in view.list_unbuilt_parts()]:
+                part.get_segment()
+                yield
+            postings = tuple([view.get_scored_postings() for view in views])
+            is_exact |= self.index.has_full_recall
+            lexical = plan_lexical_search(snapshots.values(), postings, batch.scored_terms, limits, is_exact)
         if not self.exact:
-            return scan.search(vectors, limits)
+            return scan.search(batch.vectors, limits, lexical=lexical)
         blocks = []
-        for shard in scan.shards:
-            blocks.append(scan._replace(shards=(shard,)).search(vectors, limits))
+        for index, shard in enumerate(scan.shards):
+            shard_lexical = lexical and lexical._replace(postings=(lexical.postings[index],))
+            blocks.append(scan._replace(shards=(shard,)).search(batch.vectors, limits, lexical=shard_lexical))
             yield
         return merge_hit_blocks(blocks, limits)
 
     def _rank_verified_rows(
-        self, selection: Selection, snapshots: Snapshots, vector: bytes, limit: int
+        self, selection: Selection, snapshots: Snapshots, query: QueryBatch
     ) -> Steps[bytes]:
         """Keep the best rows that contain the phrases and, when grouping, are the first of their case."""
-        phrases = self._list_phrases()
+        phrases, (limit,) = self._list_phrases(), query.limits
         accepted: dict[object, ShardRow] = {}
         unread, depth, read_count = dict(snapshots), max(2 * limit, _MIN_DEPTH), 0
         while len(accepted) < limit and (
-            ranking := list_hit_rows((yield from self._search_index(unread, vector, (depth,))))
+            ranking := list_hit_rows((yield from self._search_index(unread, query, (depth,))))
         ):
             for shard_row, document in self._read_documents(ranking, read_count):
                 if not phrases or contains_phrases(document.text, phrases):
@@ -157,7 +166,7 @@ class ShardScan:
             shard: replace(rows, live_count=0, liveness=np.zeros_like(rows.liveness))
             for shard, rows in snapshots.items()
         }
-        return (yield from self._search_index(_toggle_rows(empty, accepted.values(), +1), vector, (limit,)))
+        return (yield from self._search_index(_toggle_rows(empty, accepted.values(), +1), query, (limit,)))
 
     def _list_phrases(self) -> list[tuple[int, ...]]:
         """Return the phrases that the term index cannot decide."""

@@ -18,15 +18,17 @@ from tenbridge.storage.rows import RowSnapshot
 FILE_SUFFIX = ".terms2"
 # Larger builds cost more per row (journal/term-index.md).
 MAX_BUILD_BYTES = 2 * 1024 * 1024
+# Half the limit of `_native/scored_terms.h`. Only a segment of mostly dead rows reaches it.
+MAX_SEGMENT_ROWS = 1 << 23
 
-_HEADER = struct.Struct("=III")
+_HEADER = struct.Struct("=III4xQ")
 _CHECKSUM_BYTES = 4
 
 
 class Segment:
     """The postings of the rows [start, stop), of which `stored_count` were live at the build."""
 
-    __slots__ = ("content", "path", "start", "stop", "stored_count")
+    __slots__ = ("content", "path", "scored_postings", "start", "stop", "stored_count")
 
     start: int
     stop: int
@@ -35,10 +37,11 @@ class Segment:
     def __init__(self, content: memoryview, path: Path | None = None) -> None:
         self.content = content
         self.path = path
-        self.start, self.stop, self.stored_count = _HEADER.unpack_from(content)
+        self.start, self.stop, self.stored_count, scored_offset = _HEADER.unpack_from(content)
+        self.scored_postings = content[scored_offset:]
 
-    def get_content(self) -> memoryview:
-        return self.content
+    def get_segment(self) -> "Segment":
+        return self
 
 
 class PendingRows:
@@ -47,7 +50,7 @@ class PendingRows:
     `byte_count` is their size, or an estimate of it.
     """
 
-    __slots__ = ("_content", "_lock", "byte_count", "read_records", "start", "stop")
+    __slots__ = ("_lock", "_segment", "byte_count", "read_records", "start", "stop")
 
     def __init__(
         self,
@@ -58,19 +61,19 @@ class PendingRows:
     ) -> None:
         self.start, self.stop, self.read_records = start, stop, read_records
         self.byte_count = byte_count
-        self._content: memoryview | None = None
+        self._segment: Segment | None = None
         self._lock = threading.Lock()
 
     @property
     def is_built(self) -> bool:
-        return self._content is not None
+        return self._segment is not None
 
-    def get_content(self) -> memoryview:
+    def get_segment(self) -> Segment:
         """Build a temporary segment for the first search that needs these rows. Thread-safe."""
         with self._lock:
-            if self._content is None:
-                self._content = build_segment([self], in_background=False).content
-            return self._content
+            if self._segment is None:
+                self._segment = build_segment([self], in_background=False)
+            return self._segment
 
 
 def build_segment(parts: Sequence[PendingRows], *, in_background: bool) -> Segment:
@@ -83,7 +86,7 @@ def build_segment(parts: Sequence[PendingRows], *, in_background: bool) -> Segme
         rows += part_rows
         records += part_records
         byte_count += sum(map(len, part_records))
-        if byte_count >= MAX_BUILD_BYTES:
+        if byte_count >= MAX_BUILD_BYTES or part.stop - parts[0].start >= MAX_SEGMENT_ROWS:
             break
     content = native.build_segment(
         parts[0].start, part.stop, tuple(rows), tuple(records), get_folding_table(), in_background
@@ -101,7 +104,7 @@ def merge_segments(segments: Sequence[Segment], rows: RowSnapshot) -> Segment:
 def save_segment(directory: Path, segment: Segment) -> Segment:
     """Return the same segment, mapped from its new file."""
     path = directory / f"{segment.start}-{segment.stop}{FILE_SUFFIX}"
-    # Joining the two parts would copy up to 128 MiB while holding the GIL.
+    # Joining the two parts would copy up to 256 MiB while holding the GIL.
     write_atomically(path, [segment.content, zlib.crc32(segment.content).to_bytes(_CHECKSUM_BYTES)])
     return Segment(_map_file(path)[:-_CHECKSUM_BYTES], path)
 

@@ -16,6 +16,7 @@ from tenbridge.index.bitmaps import count_set_bits
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.rows import RowSnapshot
 from tenbridge.terms.segment import (
+    MAX_SEGMENT_ROWS,
     PendingRows,
     Segment,
     build_segment,
@@ -42,7 +43,7 @@ MAX_BACKLOG_BYTES = 8 * 1024 * 1024
 MAX_HELD_BYTES = 64 * 1024 * 1024
 # A smaller segment stays in memory, and is built again after a restart.
 MIN_FILE_ROWS = 1_024
-MAX_MERGE_BYTES = 128 * 1024 * 1024
+MAX_MERGE_BYTES = 256 * 1024 * 1024
 MAX_DEAD_SHARE = 0.3
 ROWS_PER_STORED_PART = 1_024
 ASSUMED_STORED_PART_BYTES = 512 * 1024
@@ -62,6 +63,7 @@ class TermView:
     def __init__(self, parts: tuple[Part, ...]) -> None:
         self.parts = parts
         self._segments: tuple[memoryview, ...] | None = None
+        self._scored_postings: tuple[memoryview, ...] | None = None
 
     @cached_property
     def pending_parts(self) -> list[PendingRows]:
@@ -75,16 +77,21 @@ class TermView:
     def is_searchable(self) -> bool:
         return self.pending_row_count <= MAX_PENDING_ROWS
 
-    def count_unbuilt_bytes(self) -> int:
-        """Return the size of the rows that `get_segments` would have to index first."""
-        if self._segments is not None:
-            return 0
-        return sum(part.byte_count for part in self.pending_parts if not part.is_built)
-
     def get_segments(self) -> tuple[memoryview, ...]:
         if self._segments is None:
-            self._segments = tuple([part.get_content() for part in self.parts])
+            self._segments = tuple([part.get_segment().content for part in self.parts])
         return self._segments
+
+    def list_unbuilt_parts(self) -> Sequence[PendingRows]:
+        """Return the rows that `get_scored_postings` would have to index first."""
+        if self._scored_postings is not None:
+            return ()
+        return [part for part in self.pending_parts if not part.is_built]
+
+    def get_scored_postings(self) -> tuple[memoryview, ...]:
+        if self._scored_postings is None:
+            self._scored_postings = tuple([part.get_segment().scored_postings for part in self.parts])
+        return self._scored_postings
 
 
 class ShardTerms:
@@ -202,7 +209,11 @@ class ShardTerms:
         self._index_bytes_per_row = size / (segments[0].stop - segments[0].start)
         for segment in reversed(earlier):
             size += len(segment.content)
-            if segment.stop - segment.start > segments[-1].stop - segment.stop or size > MAX_MERGE_BYTES:
+            if (
+                segment.stop - segment.start > segments[-1].stop - segment.stop
+                or size > MAX_MERGE_BYTES
+                or segments[-1].stop - segment.start > MAX_SEGMENT_ROWS
+            ):
                 break
             segments.insert(0, segment)
         return self._merge_segments(segments, rows)

@@ -9,7 +9,7 @@ from tests.faults.corpus import find_identifier, get_owner, is_private, is_restr
 from tests.faults.history import count_required_sites
 
 MISSING_REASONS = {"unreachable", "timeout", "incomplete", "version_not_ready", "overloaded", "refused"}
-FOREIGN_HIT_FIELDS = {"site", "id", "score", "metadata"}
+FOREIGN_HIT_FIELDS = {"site", "id", "score", "dense_score", "matched_terms", "metadata"}
 
 
 def check_coverage(analysis):

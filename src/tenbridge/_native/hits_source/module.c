@@ -75,7 +75,7 @@ static inline const char *find_defect(const char *position, const char *end, Py_
             if ((size_t)(end - position) < sizeof header + header.id_length) return "an id is truncated";
             Hit hit = read_hit(&position);
             if (!checks_hits) continue;
-            if (!isfinite(header.score)) return "a score is not finite";
+            if (!isfinite(header.score) || !isfinite(header.dense_score)) return "a score is not finite";
             if (is_ranked_before(&hit, &previous)) return "hits are out of order";
             if (!has_valid_id(&hit)) return "an id is not UTF-8";
             previous = hit;
@@ -171,13 +171,14 @@ static PyObject *write_merged_block(Merge *merge) {
     return block;
 }
 
-static PyObject *select_query_hits(Merge *merge, Py_ssize_t query) {
+static PyObject *select_query_hits(Merge *merge, Py_ssize_t query, const char *format) {
     Py_ssize_t hit_count = start_query(merge, query);
     PyObject *hits = hit_count < 0 ? NULL : PyList_New(hit_count);
     for (Py_ssize_t i = 0; hits && i < hit_count; i++) {
         Cursor *best = find_best_cursor(merge, false);
-        PyObject *hit = Py_BuildValue("ns#f", best - merge->cursors, best->hit.id,
-                                      (Py_ssize_t)best->hit.header.id_length, best->hit.header.score);
+        HitHeader header = best->hit.header;
+        PyObject *hit = Py_BuildValue(format, best - merge->cursors, best->hit.id, (Py_ssize_t)header.id_length,
+                                      header.score, header.dense_score, header.matched_terms);
         if (hit) PyList_SET_ITEM(hits, i, hit);
         else Py_CLEAR(hits);
         advance_cursor(best);
@@ -192,16 +193,25 @@ static PyObject *merge_blocks(PyObject *Py_UNUSED(module), PyObject *arguments) 
     return block;
 }
 
-static PyObject *select_hits(PyObject *Py_UNUSED(module), PyObject *arguments) {
+/* `format` builds a hit from the first values of: block index, id, score, dense score, matched terms. */
+static PyObject *select_formatted_hits(PyObject *arguments, const char *format) {
     Merge merge = {0};
     PyObject *results = open_merge(&merge, arguments) ? PyList_New(merge.query_count) : NULL;
     for (Py_ssize_t query = 0; results && query < merge.query_count; query++) {
-        PyObject *hits = select_query_hits(&merge, query);
+        PyObject *hits = select_query_hits(&merge, query, format);
         if (hits) PyList_SET_ITEM(results, query, hits);
         else Py_CLEAR(results);
     }
     close_merge(&merge);
     return results;
+}
+
+static PyObject *select_hits(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    return select_formatted_hits(arguments, "ns#f");
+}
+
+static PyObject *select_detailed_hits(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    return select_formatted_hits(arguments, "ns#ffH");
 }
 
 static PyObject *list_rows(PyObject *Py_UNUSED(module), PyObject *block) {
@@ -234,8 +244,10 @@ static PyObject *list_offsets(PyObject *Py_UNUSED(module), PyObject *block) {
     return offsets;
 }
 
-static PyObject *clear_rows(PyObject *Py_UNUSED(module), PyObject *block) {
-    if (!validate_block(block, -1, false)) return NULL;
+static PyObject *clear_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    PyObject *block;
+    int clears_terms;
+    if (!PyArg_ParseTuple(arguments, "Op", &block, &clears_terms) || !validate_block(block, -1, false)) return NULL;
     PyObject *result = PyBytes_FromStringAndSize(NULL, PyBytes_GET_SIZE(block));
     if (!result) return NULL;
     const char *position = PyBytes_AS_STRING(block);
@@ -245,6 +257,7 @@ static PyObject *clear_rows(PyObject *Py_UNUSED(module), PyObject *block) {
         for (output = write_count(output, hit_count); hit_count; hit_count--) {
             Hit hit = read_hit(&position);
             hit.header.row = hit.header.shard = 0;
+            if (clears_terms) hit.header.matched_terms = 0;
             output = write_hit(output, hit.header, hit.id);
         }
     }
@@ -262,9 +275,10 @@ static PyObject *check_block(PyObject *Py_UNUSED(module), PyObject *arguments) {
 static PyMethodDef methods[] = {
     {"merge_blocks", merge_blocks, METH_VARARGS, NULL},
     {"select_hits", select_hits, METH_VARARGS, NULL},
+    {"select_detailed_hits", select_detailed_hits, METH_VARARGS, NULL},
     {"list_rows", list_rows, METH_O, NULL},
     {"list_offsets", list_offsets, METH_O, NULL},
-    {"clear_rows", clear_rows, METH_O, NULL},
+    {"clear_rows", clear_rows, METH_VARARGS, NULL},
     {"check_block", check_block, METH_VARARGS, NULL},
     {0},
 };

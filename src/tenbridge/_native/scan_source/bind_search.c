@@ -92,19 +92,22 @@ static size_t find_tail_start(PyObject *segments, const Shard *shard) {
 }
 
 PyObject *bind_search(PyObject *Py_UNUSED(module), PyObject *arguments) {
-    PyObject *views, *segments, *limits, *result = NULL;
+    PyObject *views, *segments, *limits, *lexical = Py_None, *result = NULL;
     Py_buffer queries, floors = {0};
     Py_ssize_t dimension;
-    if (!PyArg_ParseTuple(arguments, "O!O!y*nO!|y*", &PyTuple_Type, &views, &PyTuple_Type, &segments, &queries,
-                          &dimension, &PyTuple_Type, &limits, &floors))
+    if (!PyArg_ParseTuple(arguments, "O!O!y*nO!|y*O", &PyTuple_Type, &views, &PyTuple_Type, &segments, &queries,
+                          &dimension, &PyTuple_Type, &limits, &floors, &lexical))
         return NULL;
     size_t shard_count = PyTuple_GET_SIZE(views), query_count = PyTuple_GET_SIZE(limits);
     const Shard *shards[MAX_SHARD_COUNT];
-    Ranking *rankings = NULL;
+    Ranking *rankings = NULL, *hybrid_rankings = NULL;
+    LexicalBatch batch = {.dense_limits = limits};
     Workspace *workspace;
     if (check_dimension(dimension) && parse_shards(views, dimension, shards) &&
         check_segments(segments, dimension) && check_components("queries", &queries, query_count * dimension) &&
-        (rankings = create_rankings(queries.buf, dimension, limits)) &&
+        (lexical == Py_None || (parse_lexical_batch(lexical, shards, shard_count, query_count, &batch) &&
+                                (hybrid_rankings = create_rankings(queries.buf, dimension, limits)))) &&
+        (rankings = create_rankings(queries.buf, dimension, batch.dense_limits)) &&
         apply_floors(&floors, rankings, query_count) && (workspace = acquire_workspace())) {
         Counters counters = {0};
         PyThreadState *thread = PyEval_SaveThread();
@@ -113,14 +116,22 @@ PyObject *bind_search(PyObject *Py_UNUSED(module), PyObject *arguments) {
                            &counters);
         for (size_t i = 0; i < shard_count; i++)
             rank_rows(shards[i], find_tail_start(segments, shards[i]), rankings, query_count);
-        size_t size = finish_rankings(rankings, query_count);
+        bool is_complete = true;
+        for (size_t i = 0; hybrid_rankings && i < query_count; i++)
+            is_complete &= rank_hybrid(&batch.queries[i], batch.parts, batch.part_count, &rankings[i], batch.is_exact,
+                                       &hybrid_rankings[i], &counters);
+        Ranking *results = hybrid_rankings ? hybrid_rankings : rankings;
+        size_t size = finish_rankings(results, query_count);
         PyEval_RestoreThread(thread);
         release_workspace(workspace);
-        PyObject *block = PyBytes_FromStringAndSize(NULL, size);
-        if (block) write_hit_block(rankings, query_count, PyBytes_AS_STRING(block));
+        PyObject *block = is_complete ? PyBytes_FromStringAndSize(NULL, size) : PyErr_NoMemory();
+        if (block) write_hit_block(results, query_count, PyBytes_AS_STRING(block));
         result = Py_BuildValue("NKK", block, counters.scanned_count, counters.reranked_count);
     }
     PyMem_Free(rankings);
+    PyMem_Free(hybrid_rankings);
+    PyMem_Free(batch.parts);
+    PyMem_Free(batch.queries);
     PyBuffer_Release(&queries);
     PyBuffer_Release(&floors);
     return result;

@@ -5,7 +5,7 @@
 #include <Python.h>
 #include <math.h>
 
-#include "segment.h"
+#include "hybrid.h"
 
 /* Evaluates to `condition`, and raises ValueError if it is false. */
 #define REQUIRE(condition, ...) ((condition) || (PyErr_Format(PyExc_ValueError, __VA_ARGS__), false))
@@ -22,6 +22,18 @@ typedef struct {
     Segment segment;
     Py_buffer buffers[5];
 } SegmentView;
+
+/* A `LexicalSearch` of index/hybrid.py. Start zeroed, and free both arrays with PyMem_Free. */
+typedef struct {
+    TermPart *parts;
+    LexicalQuery *queries;
+    size_t part_count;
+    PyObject *dense_limits;
+    int is_exact;
+} LexicalBatch;
+
+bool parse_lexical_batch(PyObject *arguments, const Shard *const *shards, size_t shard_count, size_t query_count,
+                         LexicalBatch *batch);
 
 extern PyTypeObject shard_view_type, segment_view_type;
 

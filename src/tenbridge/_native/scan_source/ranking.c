@@ -46,7 +46,7 @@ static bool register_row(Ranking *ranking, const Hit *hit) {
     return true;
 }
 
-static void offer_hit(Ranking *ranking, Hit hit) {
+void offer_hit(Ranking *ranking, Hit hit) {
     Hit *heap = ranking->hits;
     bool is_full = ranking->count == ranking->limit;
     if ((is_full && !is_ranked_before(&hit, &heap[0])) || !register_row(ranking, &hit)) return;
@@ -77,10 +77,10 @@ void rank_batch(RowBatch *batch, Ranking *rankings, size_t ranking_count) {
         }
         for (const uint8_t *index = indexes; index < indexes + count; index++) {
             size_t i = indexes[present_count] = *index;
-            present_count += batch->shards[i]->presence[batch->rows[i] >> 3] >> (batch->rows[i] & 7) & 1;
+            present_count += has_vector(batch->shards[i], batch->rows[i]);
         }
         for (const uint8_t *index = indexes; index < indexes + present_count; index++)
-            offer_hit(ranking, (Hit){scores[*index], batch->rows[*index], batch->shards[*index]});
+            offer_hit(ranking, (Hit){scores[*index], batch->rows[*index], batch->shards[*index], scores[*index], 0});
     }
     batch->count = 0;
 }
@@ -133,8 +133,8 @@ void write_hit_block(const Ranking *rankings, size_t ranking_count, char *output
         output = write_count(output, ranking->count);
         for (const Hit *hit = ranking->hits; hit < ranking->hits + ranking->count; hit++) {
             Id id = get_id(hit);
-            output =
-                write_hit(output, (HitHeader){hit->score, hit->row, hit->shard->number, id.length}, id.bytes);
+            HitHeader header = {hit->score, hit->dense_score, hit->row, hit->shard->number, hit->matched_terms, id.length};
+            output = write_hit(output, header, id.bytes);
         }
     }
 }

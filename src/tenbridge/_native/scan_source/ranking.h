@@ -18,6 +18,8 @@ typedef struct {
     float score;
     uint32_t row;
     const Shard *shard;
+    float dense_score;
+    uint16_t matched_terms;
 } Hit;
 
 /* The best `limit` hits of one query so far, in a heap whose root is the worst. */
@@ -43,6 +45,8 @@ static inline bool is_live(const Shard *shard, size_t row) {
     return row < shard->row_count && shard->liveness[row >> 3] >> (row & 7) & 1;
 }
 
+static inline bool has_vector(const Shard *shard, size_t row) { return shard->presence[row >> 3] >> (row & 7) & 1; }
+
 /* Appends a row and prefetches its vector. Returns whether the batch is now full. */
 static inline bool append_row(RowBatch *batch, const Shard *shard, uint32_t row) {
     const Float16 *vector = shard->vectors + row * shard->dimension;
@@ -52,6 +56,9 @@ static inline bool append_row(RowBatch *batch, const Shard *shard, uint32_t row)
     batch->vectors[batch->count] = vector;
     return ++batch->count == ROW_BATCH_SIZE;
 }
+
+/* A row may be offered again with the same score. */
+void offer_hit(Ranking *ranking, Hit hit);
 
 /* Offers every row of `batch` to every ranking, and empties the batch. */
 void rank_batch(RowBatch *batch, Ranking *rankings, size_t ranking_count);

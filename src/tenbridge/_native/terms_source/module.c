@@ -64,6 +64,10 @@ static PyObject *release_segment(Writer *writer, bool is_written) {
     return content;
 }
 
+static bool check_row_range(uint32_t start, uint32_t stop) {
+    return REQUIRE(stop - start <= MAX_SEGMENT_ROWS, "rows [%u, %u) exceed the limit of %d", start, stop, MAX_SEGMENT_ROWS);
+}
+
 static bool parse_sources(Source *sources, const Header *header, PyObject *rows, PyObject *records) {
     long minimum_row = header->start;
     for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(records); i++) {
@@ -91,7 +95,8 @@ static PyObject *bind_build_segment(PyObject *Py_UNUSED(module), PyObject *argum
     int in_background;
     if (!PyArg_ParseTuple(arguments, "IIO!O!O&p", &header->start, &header->stop, &PyTuple_Type, &rows, &PyTuple_Type,
                           &records, convert_folding_table, &table, &in_background) ||
-        !REQUIRE(PyTuple_GET_SIZE(rows) == PyTuple_GET_SIZE(records), "rows and records differ in length"))
+        !REQUIRE(PyTuple_GET_SIZE(rows) == PyTuple_GET_SIZE(records), "rows and records differ in length") ||
+        !check_row_range(header->start, header->stop))
         return NULL;
     header->stored_count = PyTuple_GET_SIZE(records);
     Source *sources = PyMem_New(Source, header->stored_count);
@@ -113,7 +118,8 @@ static bool check_merge(const Segment *segments, Py_ssize_t count, const Py_buff
         if (!REQUIRE(segments[i].header.start == segments[i - 1].header.stop, "segments[%zd] is not consecutive", i))
             return false;
     uint32_t stop = segments[count - 1].header.stop;
-    return REQUIRE(8 * liveness->len >= stop, "liveness has %zd bytes for stop=%u", liveness->len, stop);
+    return check_row_range(segments->header.start, stop) &&
+           REQUIRE(8 * liveness->len >= stop, "liveness has %zd bytes for stop=%u", liveness->len, stop);
 }
 
 static PyObject *bind_merge_segments(PyObject *Py_UNUSED(module), PyObject *arguments) {

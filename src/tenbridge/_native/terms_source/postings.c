@@ -11,10 +11,11 @@ bool open_segment(Segment *segment, const void *content, size_t size) {
     if (size < sizeof(Header) || (uintptr_t)content % _Alignof(Key)) return false;
     Header header = *(const Header *)content;
     size_t posting_start = sizeof header + (size_t)header.key_count * (sizeof(Key) + sizeof(uint32_t)) + sizeof(uint32_t);
-    if (size < posting_start || header.start > header.stop) return false;
+    if (header.scored_offset < posting_start || header.scored_offset > size || header.start > header.stop) return false;
     const Key *keys = (const Key *)((const Header *)content + 1);
     *segment = (Segment){header, keys, (const uint32_t *)(keys + header.key_count),
-                         (const uint8_t *)content + posting_start, size - posting_start};
+                         (const uint8_t *)content + posting_start, header.scored_offset - posting_start,
+                         {(const uint8_t *)content + header.scored_offset, size - header.scored_offset}};
     return true;
 }
 
@@ -94,12 +95,19 @@ static void finish_key(Writer *writer, Key key, uint32_t offset) {
 static bool finish_segment(Writer *writer) {
     uint32_t offset = writer->postings.size;
     append_bytes(&writer->offsets, &offset, sizeof offset);
-    return offset == writer->postings.size &&
+    bool fits_offsets = offset == writer->postings.size;
+    append_bytes(&writer->postings, &(uint32_t){0}, sizeof(uint32_t) - offset % sizeof(uint32_t));
+    writer->header.scored_offset = sizeof(Header) + writer->keys.size + writer->offsets.size + writer->postings.size;
+    return fits_offsets &&
            !(writer->keys.has_failed || writer->offsets.has_failed || writer->postings.has_failed);
 }
 
+static ScoredHeader get_scored_header(const Writer *writer) {
+    return create_scored_header(&writer->scored, writer->header.start, writer->header.stop);
+}
+
 size_t measure_segment(const Writer *writer) {
-    return sizeof(Header) + writer->keys.size + writer->offsets.size + writer->postings.size;
+    return writer->header.scored_offset + measure_scored_postings(get_scored_header(writer));
 }
 
 void copy_segment(const Writer *writer, char *output) {
@@ -108,12 +116,14 @@ void copy_segment(const Writer *writer, char *output) {
     const Buffer *buffers[] = {&writer->keys, &writer->offsets, &writer->postings};
     for (size_t i = 0; i < 3; output += buffers[i++]->size)
         if (buffers[i]->size) memcpy(output, buffers[i]->data, buffers[i]->size);
+    copy_scored_postings(&writer->scored, get_scored_header(writer), output);
 }
 
 void free_writer(Writer *writer) {
     free(writer->keys.data);
     free(writer->offsets.data);
     free(writer->postings.data);
+    free_scored_writer(&writer->scored);
 }
 
 /* Building */
@@ -225,6 +235,7 @@ bool build_segment(Writer *writer, const Source *sources, size_t source_count, c
     for (size_t i = source_count; i--;) {
         builder.row = sources[i].row;
         add_text(&builder, &text, sources[i].text, table, false);
+        if (!builder.occurrences.has_failed) add_scored_text(&writer->scored, &text, builder.row - writer->header.start);
         /* As in list_variants of encoder/folding.py. */
         if (text.has_zero_width_space) add_text(&builder, &text, sources[i].text, table, true);
         emit_metadata_keys((const char *)sources[i].metadata.data, sources[i].metadata.size, add_key, &builder);
@@ -235,10 +246,21 @@ bool build_segment(Writer *writer, const Source *sources, size_t source_count, c
     if (is_complete) write_slots(writer, &builder);
     free(builder.slots);
     free(builder.occurrences.data);
-    return is_complete && finish_segment(writer);
+    return is_complete && finish_scored_build(&writer->scored) && finish_segment(writer);
 }
 
 /* Merging */
+
+static bool merge_scored_sections(Writer *writer, const Segment *segments, size_t count, const uint8_t *liveness) {
+    ScoredPostings *parts = malloc(count * sizeof *parts);
+    bool is_complete = parts;
+    for (size_t i = 0; is_complete && i < count; i++)
+        is_complete = open_scored_postings(&parts[i], segments[i].scored_postings.data, segments[i].scored_postings.size) &&
+                      parts[i].header.start == segments[i].header.start && parts[i].header.stop == segments[i].header.stop;
+    is_complete = is_complete && merge_scored_postings(&writer->scored, parts, count, liveness);
+    free(parts);
+    return is_complete;
+}
 
 bool merge_segments(Writer *writer, const Segment *segments, size_t segment_count, const uint8_t *liveness) {
     size_t *cursors = calloc(segment_count, sizeof *cursors);
@@ -262,5 +284,5 @@ bool merge_segments(Writer *writer, const Segment *segments, size_t segment_coun
         finish_key(writer, *lowest, offset);
     }
     free(cursors);
-    return finish_segment(writer);
+    return merge_scored_sections(writer, segments, segment_count, liveness) && finish_segment(writer);
 }

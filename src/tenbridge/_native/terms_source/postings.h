@@ -1,16 +1,19 @@
 /* Immutable posting segments. No function here needs the GIL.
  *
- *   segment = Header Key[key_count] offset:u32[key_count + 1] postings
+ *   segment = Header Key[key_count] offset:u32[key_count + 1] postings padding scored_postings
  *
  * Keys ascend. A key's postings are its ascending rows, as varint differences that begin at `start`.
+ * `scored_terms.h` describes the scored postings, which begin at `scored_offset`.
  */
 #pragma once
 
 #include "keys.h"
+#include "scored_postings.h"
 
 /* The segment covers the rows [start, stop), of which `stored_count` were live when it was written. */
 typedef struct {
     uint32_t start, stop, stored_count, key_count;
+    uint64_t scored_offset;
 } Header;
 
 typedef struct {
@@ -19,6 +22,7 @@ typedef struct {
     const uint32_t *offsets;
     const uint8_t *postings;
     size_t posting_bytes;
+    Span scored_postings;
 } Segment;
 
 typedef struct {
@@ -30,6 +34,7 @@ typedef struct {
 typedef struct {
     Header header;
     Buffer keys, offsets, postings;
+    ScoredWriter scored;
 } Writer;
 
 typedef struct {

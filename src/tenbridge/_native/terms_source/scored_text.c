@@ -8,8 +8,11 @@ enum { MIN_NAME_LENGTH = 4, MAX_NAME_LENGTH = 24, SHORT_PART = 2, LONG_PART = 3,
 enum { MIN_SLOT_COUNT = 512 };
 /* Above every code point, so that the hashes of different kinds of term differ. */
 enum { FORM_SALT = 0x200000, CONSONANT_SALT, PART_SALT };
-/* The weight of a form or a fuzzy term, relative to a stem of the same IDF. */
-static const float VARIANT_WEIGHT = 0.15f;
+/* A term's weight is its IDF times `factor`, and falls if the query has more than `stem_count` stems: variants
+ * decide a short query, but add noise to a sentence. */
+static const struct {
+    float factor, stem_count;
+} KIND_WEIGHTS[] = {[STEM_TERM] = {1, MAX_QUERY_TERMS}, [FORM_TERM] = {1, 1}, [FUZZY_TERM] = {0.2f, 4}};
 
 static inline uint32_t *find_slot(const TextTerms *terms, uint64_t hash) {
     uint32_t *slots = (uint32_t *)terms->slots.data;
@@ -142,15 +145,17 @@ size_t choose_query_terms(const TextTerms *terms, const IdfTable *table, ChosenT
         if (term->kind == FUZZY_TERM && find_idf_code(table, hash_stem(term->first)) < table->rare_code) continue;
         uint8_t code = find_idf_code(table, term->hash);
         if (term->kind == FORM_TERM && code < table->rare_code) continue;
-        ChosenTerm next = {term, code * sqrtf(term->frequency), code * (term->kind == STEM_TERM ? 1 : VARIANT_WEIGHT)};
+        ChosenTerm next = {term, code * sqrtf(term->frequency), code * KIND_WEIGHTS[term->kind].factor};
         if (count == MAX_QUERY_TERMS && !is_preferred(next, chosen[count - 1])) continue;
         size_t index = count < MAX_QUERY_TERMS ? count++ : count - 1;
         for (; index && is_preferred(next, chosen[index - 1]); index--) chosen[index] = chosen[index - 1];
         chosen[index] = next;
     }
     float stem_weight = 0;
-    for (size_t i = 0; i < count; i++) stem_weight += chosen[i].term->kind == STEM_TERM ? chosen[i].weight : 0;
-    for (size_t i = 0; i < count; i++) chosen[i].weight /= stem_weight;
+    size_t stem_count = 0;
+    while (stem_count < count && chosen[stem_count].term->kind == STEM_TERM) stem_weight += chosen[stem_count++].weight;
+    for (size_t i = 0; i < count; i++)
+        chosen[i].weight *= fminf(KIND_WEIGHTS[chosen[i].term->kind].stem_count / stem_count, 1) / stem_weight;
     qsort(chosen, count, sizeof *chosen, compare_hashes);
     return count;
 }

@@ -15,13 +15,13 @@ import {
 
 const PREVIEW_LENGTH = 420;
 
-export const createHitList = (hits, identity) =>
+export const createHitList = (hits, identity, ranking) =>
   createText(
     "ol.card.list",
-    hits.map((hit) => createHit(hit, identity)),
+    hits.map((hit) => createHit(hit, identity, ranking)),
   );
 
-function createHit(hit, identity) {
+function createHit(hit, identity, ranking) {
   const isOwn = hit.site === identity.site;
   const action = createElement("span.action");
   const onRequested = () =>
@@ -40,9 +40,15 @@ function createHit(hit, identity) {
       createText("span.score", `score ${hit.score.toFixed(2)}`),
       action,
     ),
+    ranking === "hybrid" && createText("p.muted.matches", describeMatches(hit.matched_terms)),
     isOwn && createPreview(hit.text ?? ""),
     createMetadata(hit.metadata),
   );
+}
+
+function describeMatches(terms) {
+  if (!terms) return "This bank does not say which words match.";
+  return terms.length ? `Contains: ${terms.join(", ")}` : "Contains none of the scored words as typed.";
 }
 
 function createPreview(text) {

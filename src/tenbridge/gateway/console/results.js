@@ -71,7 +71,7 @@ const createSection = (title, ...children) =>
   createElement("section", { "aria-label": title }, createText("h2", title), createText("div.stack", children));
 
 const createHitsOrAbsence = (hits, response, request, identity) =>
-  hits.length ? createHitList(hits, identity) : createText("p.card.empty", describeAbsence(response, request));
+  hits.length ? createHitList(hits, identity, response.ranking) : createText("p.card.empty", describeAbsence(response, request));
 
 function describeAbsence(response, request) {
   const missingNames = listUnsearchedSites(response).map(({ site }) => site);

@@ -2,13 +2,17 @@
 
 import asyncio
 import time
+from collections.abc import Awaitable, Callable
+from itertools import zip_longest
 from typing import Any
 
 import msgspec
 
 from tenbridge.clock import read_clock
 from tenbridge.config import Consortium
+from tenbridge.encoder.base import Encoder
 from tenbridge.encoder.folding import get_folding_table
+from tenbridge.encoder.lexical import LexicalQuery
 from tenbridge.errors import DeadlineExceededError, InvalidRequestError, VersionNotReadyError
 from tenbridge.gateway.search.admission import AdmissionController
 from tenbridge.gateway.search.batching import Batcher
@@ -49,11 +53,13 @@ class SearchEngine:
         network: Network,
         consortium: Consortium,
         versions: VersionTracker,
+        allows_terms: Callable[[float], Awaitable[bool]],
         metrics: SearchMetrics,
         tasks: TaskSet,
     ) -> None:
         get_folding_table()  # Fills the cache, so that no search has to.
         self._versions = versions
+        self._allows_terms = allows_terms
         self._metrics = metrics
         self._tasks = tasks
         self._min_coverage = consortium.settings.min_coverage
@@ -147,6 +153,7 @@ class SearchEngine:
         dispatch_time, scope, deadline = read_clock(), queries[0].scope, queries[0].deadline
         if deadline <= dispatch_time:
             raise DeadlineExceededError("timeout_ms elapsed before the fan-out")
+        is_hybrid = scope.ranking == "hybrid" and await self._allows_terms(deadline)
         # The version is picked once, here, for the encoder and for every request (P4).
         record, encoder = self._versions.record, self._versions.get_active_encoder()
         if record is None or encoder is None:
@@ -155,17 +162,20 @@ class SearchEngine:
             raise InvalidRequestError(f"filter.site={min(unknown_sites)!r} is not a member site")
         texts = [query.request.query for query in queries]
         if encoder.is_fast and sum(map(len, texts)) <= MAX_INLINE_ENCODE_CHARACTERS:
-            vectors = encoder.encode_queries(texts)
+            vectors, lexical_queries = _encode_queries(encoder, texts, is_hybrid)
         else:
-            vectors = await asyncio.to_thread(encoder.encode_queries, texts)
+            vectors, lexical_queries = await asyncio.to_thread(_encode_queries, encoder, texts, is_hybrid)
+        for query, lexical in zip_longest(queries, lexical_queries):
+            query.lexical = lexical
         identifiers = tuple([query.identifiers.hashes for query in queries])
         batch = QueryBatch(
             record.active.version,
             record.active.sha256,
-            vectors.tobytes(),
+            vectors,
             tuple([query.request.k for query in queries]),
             scope.options,
             identifiers if any(identifiers) else (),
+            tuple([lexical.content for lexical in lexical_queries]),
         )
         request = SiteRequest(batch, None, _encode([query.origin for query in queries]))
         cost_class, required_count = (
@@ -199,6 +209,14 @@ class SearchEngine:
             self._admissions[cost_class].record_batch(len(queries), queue_delay_s, latency_s, now)
             if cost_class is CostClass.SHORT:
                 self._batcher.record_batch(send_cpu_s, queue_delay_s)
+
+
+def _encode_queries(encoder: Encoder, texts: list[str], is_hybrid: bool) -> tuple[bytes, list[LexicalQuery]]:
+    """Return the vectors and, unless the search or the version ranks densely, each query's scored terms."""
+    vectors = encoder.encode_queries(texts).tobytes()
+    if not is_hybrid or encoder.lexical is None or not encoder.lexical.weight:
+        return vectors, []
+    return vectors, list(map(encoder.lexical.parse_query, texts))
 
 
 def _create_admission(cost_class: CostClass) -> AdmissionController:

@@ -7,15 +7,12 @@ from collections.abc import Mapping, Sequence
 from tenbridge.clock import read_clock
 from tenbridge.errors import CorruptionError
 from tenbridge.fanout.state import Subrequest
-from tenbridge.index.hits import check_hit_block, select_hits
+from tenbridge.index.hits import DetailedHit, check_hit_block, select_detailed_hits
 from tenbridge.protocol.api import Coverage
 from tenbridge.protocol.search import Failure, QueryBatch, SiteReply
 from tenbridge.protocol.versions import RolloutRecord
 
 logger = logging.getLogger(__name__)
-
-# (index into `Outcome.covered_sites`, id, score)
-RankedId = tuple[int, str, float]
 
 
 class Outcome:
@@ -68,12 +65,16 @@ class Outcome:
         self.covered_sites = [each.unit for each in searched if each.failure is None]
         self.site_hits = [self.replies[site].hits for site in self.covered_sites]
         limits = batch.compute_merge_limits(shard_count)
-        self.rankings = select_hits([hits.block for hits in self.site_hits], limits) if limits else []
-        self.identifier_rankings: list[list[RankedId]] = []
+        self.rankings = (
+            select_detailed_hits([hits.block for hits in self.site_hits], limits) if limits else []
+        )
+        self.identifier_rankings: list[list[DetailedHit]] = []
         if batch.identifiers:
             for site in self.covered_sites:
                 self._check_identifier_counts(site, batch)
-            self.identifier_rankings = select_hits([hits.identifier_block for hits in self.site_hits], limits)
+            self.identifier_rankings = select_detailed_hits(
+                [hits.identifier_block for hits in self.site_hits], limits
+            )
 
     def _check_identifier_counts(self, site: str, batch: QueryBatch) -> None:
         if (length := len(self.replies[site].hits.identifier_counts)) != len(batch.identifiers):

@@ -5,8 +5,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from tenbridge.encoder.lexical import LexicalQuery
 from tenbridge.gateway.search.outcome import Outcome
-from tenbridge.protocol.api import SearchRequest
+from tenbridge.protocol.api import DEFAULT_RANKING, Ranking, SearchRequest
 from tenbridge.protocol.audit import QueryOrigin
 from tenbridge.protocol.search import MAX_SHORT_IDENTIFIERS, MAX_SHORT_K, CostClass, SearchOptions
 from tenbridge.terms.filters import create_selection, read_site_filter
@@ -17,6 +18,8 @@ DEFAULT_EXACT_TIMEOUT_MS = 60_000
 # A partial answer must reach the client before its deadline, so the fan-out ends this much earlier.
 DEADLINE_MARGIN_FRACTION = 0.05
 MAX_DEADLINE_MARGIN_S = 0.05
+# A transformer reads all of a query, so a longer one would delay the others of its batch.
+MAX_BATCHED_QUERY_CHARACTERS = 2_048
 
 
 class Scope(NamedTuple):
@@ -25,6 +28,7 @@ class Scope(NamedTuple):
     options: SearchOptions
     sites: frozenset[str] | None = None
     min_coverage: float | None = None
+    ranking: Ranking = DEFAULT_RANKING
 
 
 class Query:
@@ -35,6 +39,7 @@ class Query:
         "deadline",
         "future",
         "identifiers",
+        "lexical",
         "origin",
         "request",
         "rerun_count",
@@ -55,9 +60,11 @@ class Query:
             arrival_time + timeout_s - min(DEADLINE_MARGIN_FRACTION * timeout_s, MAX_DEADLINE_MARGIN_S)
         )
         options = SearchOptions(request.exact, create_selection(request))
-        self.scope = Scope(options, read_site_filter(request), request.min_coverage)
+        self.scope = Scope(options, read_site_filter(request), request.min_coverage, request.ranking)
         self.identifiers = find_identifiers(request.query)
         self.rerun_count = 0
+        # The scored terms under the version of the latest attempt, or None if that ranks densely.
+        self.lexical: LexicalQuery | None = None
 
     @property
     def can_share_batch(self) -> bool:
@@ -66,6 +73,7 @@ class Query:
         return not (
             self.request.k > MAX_SHORT_K
             or len(self.identifiers.hashes) > MAX_SHORT_IDENTIFIERS
+            or len(self.request.query) > MAX_BATCHED_QUERY_CHARACTERS
             or options.is_bulk
             or (options.selection is not None and options.selection.needs_documents)
         )

@@ -5,11 +5,12 @@ import msgspec
 from tenbridge.clock import read_clock
 from tenbridge.errors import LimitExceededError
 from tenbridge.gateway.search.coverage import describe_read_limit, list_limited_sites, list_missing_sites
-from tenbridge.gateway.search.outcome import Outcome, RankedId
+from tenbridge.gateway.search.outcome import Outcome
 from tenbridge.gateway.search.queries import Query
 from tenbridge.gateway.search.tracing import create_trace
+from tenbridge.index.hits import DetailedHit
 from tenbridge.limits import MAX_RESPONSE_DOCUMENT_BYTES
-from tenbridge.protocol.api import Hit, IdentifierSite, Notice, SearchRequest, SearchResponse
+from tenbridge.protocol.api import Hit, IdentifierSite, Notice, SearchResponse
 from tenbridge.protocol.documents import decode_document
 from tenbridge.terms.conditions import get_case_id
 from tenbridge.terms.notices import explain_search
@@ -45,11 +46,11 @@ class ResponseBuilder:
     ) -> SearchResponse:
         """Raises DocumentOmittedError or LimitExceededError, and then leaves `budget` unchanged."""
         request, remaining_bytes = query.request, budget.remaining_bytes
-        hits, remaining_bytes = self._create_hits(request, outcome, outcome.rankings[index], remaining_bytes)
+        hits, remaining_bytes = self._create_hits(query, outcome, outcome.rankings[index], remaining_bytes)
         identifier_hits, identifier_sites = None, []
         if query.identifiers.hashes:
             ranking = outcome.identifier_rankings[index]
-            identifier_hits, remaining_bytes = self._create_hits(request, outcome, ranking, remaining_bytes)
+            identifier_hits, remaining_bytes = self._create_hits(query, outcome, ranking, remaining_bytes)
             identifier_sites = [
                 IdentifierSite(site, count)
                 for site, site_hits in zip(outcome.covered_sites, outcome.site_hits, strict=True)
@@ -95,20 +96,27 @@ class ResponseBuilder:
             identifier_sites,
             notices,
             create_trace(query, outcome, now) if request.trace else None,
+            "dense" if query.lexical is None else "hybrid",
         )
 
     def _create_hits(
-        self, request: SearchRequest, outcome: Outcome, ranking: list[RankedId], remaining_bytes: int
+        self, query: Query, outcome: Outcome, ranking: list[DetailedHit], remaining_bytes: int
     ) -> tuple[list[Hit], int]:
         """With `group_by`, keep each case's best hit. A hit without a visible `case_id` stands alone."""
+        request, words = query.request, query.lexical.words if query.lexical else ()
         hits: list[Hit] = []
         listed_cases = set()
-        for site_index, document_id, score in ranking:
+        for site_index, document_id, score, dense_score, term_mask in ranking:
             if len(hits) == request.k:
                 break
-            site, documents = outcome.covered_sites[site_index], outcome.site_hits[site_index].documents
-            if documents is None:
-                hits.append(Hit(site, document_id, score, {}))
+            site, site_hits = outcome.covered_sites[site_index], outcome.site_hits[site_index]
+            terms = (
+                None
+                if site_hits.withholds_matched_terms
+                else [word for bit, word in words if bit & term_mask]
+            )
+            if (documents := site_hits.documents) is None:
+                hits.append(Hit(site, document_id, score, {}, None, dense_score, terms))
                 continue
             if (record := documents.get(document_id)) is None:
                 raise DocumentOmittedError
@@ -120,5 +128,7 @@ class ResponseBuilder:
             if (remaining_bytes := remaining_bytes - len(record)) < 0:
                 raise create_size_error()
             text = document.text if site == self._own_site else None
-            hits.append(Hit(site, document_id, score, _decode_metadata(document.metadata), text))
+            hits.append(
+                Hit(site, document_id, score, _decode_metadata(document.metadata), text, dense_score, terms)
+            )
         return hits, remaining_bytes

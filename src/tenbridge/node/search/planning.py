@@ -44,7 +44,7 @@ def plan_search(local: LocalShards, request: ShardRequest, confirmed_shards: tup
         batch.sha256,
         batch.options.exact,
         not batch.limits,
-        not batch.identifiers,
+        _needs_terms(batch),
         request.policy_revision,
         request.shards,
     )
@@ -100,7 +100,7 @@ def _check_replica(local: LocalShards, replica: ShardReplica, batch: QueryBatch)
 
 
 def _needs_terms(batch: QueryBatch) -> bool:
-    return batch.options.selection is not None or bool(batch.identifiers)
+    return batch.options.selection is not None or bool(batch.identifiers or batch.scored_terms)
 
 
 def _create_scan(local: LocalShards, batch: QueryBatch, plan: SearchPlan) -> ShardScan:

@@ -81,8 +81,12 @@ class SearchService:
     def _receive_site_request(self, call: IncomingCall, request: SiteRequest) -> None:
         batch = request.batch
         query_count = len(batch.limits)
-        if len(batch.identifiers) not in (0, query_count) or len(batch.vectors) % (query_count or 1):
-            raise InvalidRequestError(f"vectors or identifiers does not fit query_count={query_count}")
+        if {len(batch.identifiers), len(batch.scored_terms)} - {0, query_count} or len(batch.vectors) % (
+            query_count or 1
+        ):
+            raise InvalidRequestError(
+                f"vectors, identifiers or scored_terms does not fit query_count={query_count}"
+            )
         if request.record is not None:
             self._control.offer_record(request.record)
         routes = self._routes[batch.classify_cost()]
@@ -126,8 +130,14 @@ class SearchService:
         hits, record = result.hits, self._shards.record
         is_foreign = call.caller.site != self._site_name
         if hits.block and is_foreign:
-            identifier_block = hits.identifier_block and clear_hit_rows(hits.identifier_block)
-            hits = replace(hits, block=clear_hit_rows(hits.block), identifier_block=identifier_block)
+            withholds_terms = not self._shards.policy.release_matched_terms
+            hits = replace(
+                hits,
+                block=clear_hit_rows(hits.block, withholds_terms),
+                identifier_block=hits.identifier_block
+                and clear_hit_rows(hits.identifier_block, withholds_terms),
+                withholds_matched_terms=withholds_terms,
+            )
         queue_delay_s = result.queue_delay_s + self._lag_meter.read_lag(read_clock())
         self._budget.record_queue_delay(queue_delay_s)
         reply = SiteReply(

@@ -1,0 +1,371 @@
+/* One query's hybrid search.
+ *
+ * The postings of the most selective terms are summed per row. The rows with the highest sums and the dense hits are
+ * the candidates. Each gets its inner product, and then its other terms are looked up, for as long as it can still
+ * reach the k-th score. Sums are integers, so a row's score does not depend on which terms were read.
+ */
+#include "hybrid.h"
+
+#include <stdatomic.h>
+
+#include "buffer.h"
+
+enum {
+    WINDOW_ROWS = 1 << 15,
+    /* A value holds a lexical score above a mask of the matched terms. */
+    SCORE_SHIFT = MAX_QUERY_TERMS,
+    MAX_SCORE = (1 << (32 - SCORE_SHIFT)) - 1 - MAX_QUERY_TERMS,
+    LEVEL_BITS = 9,
+    LEVEL_SHIFT = 32 - LEVEL_BITS,
+    LEVEL_COUNT = 1 << LEVEL_BITS,
+    GROUP_SIZE = 32,
+    INTERPOLATION_STEPS = 2,
+    PREFETCHED_POSTINGS = 64,
+    POSTINGS_PER_CACHE_LINE = 16,
+};
+_Static_assert((int)GROUP_SIZE <= (int)ROW_BATCH_SIZE, "a group must fit a RowBatch");
+
+typedef struct {
+    uint32_t start, stop;
+} Range;
+
+typedef struct {
+    uint32_t value, part, row_offset;
+    uint32_t next; /* In a level's chain: the next candidate's index plus 1, or 0. */
+    float dense_score;
+} Candidate;
+
+typedef struct {
+    const TermPart *parts;
+    size_t part_count, term_count;
+    Range *lists; /* The postings of each part and term. */
+    size_t posting_counts[MAX_QUERY_TERMS];
+    uint32_t values[MAX_QUERY_TERMS][IMPACT_CODE_COUNT];
+    float score_step, bounds[MAX_QUERY_TERMS];
+    float dense_bound; /* No row but the dense hits has a higher inner product. */
+    /* The terms that occur, by descending bound per posting. The first `read_count` are read. */
+    uint8_t order[MAX_QUERY_TERMS];
+    size_t present_count, read_count;
+    Ranking *ranking;
+    Counters *counters;
+    /* A bucket queue by level, the top bits of a value. `open_count` candidates have `min_level` or more. */
+    Buffer candidates;
+    uint32_t heads[LEVEL_COUNT], counts[LEVEL_COUNT];
+    size_t min_level, open_count, candidate_limit;
+} Search;
+
+/* Zero between windows. */
+static _Thread_local uint32_t window_values[WINDOW_ROWS];
+
+static inline Range *get_lists(const Search *search, size_t part) { return search->lists + part * search->term_count; }
+
+static inline float get_score(const Search *search, uint32_t value) { return (value >> SCORE_SHIFT) * search->score_step; }
+
+static float sum_bounds(const Search *search, size_t first_rank) {
+    float sum = 0;
+    for (size_t rank = first_rank; rank < search->present_count; rank++) sum += search->bounds[search->order[rank]];
+    return sum;
+}
+
+/* Preparation */
+
+static void compute_values(Search *search, const LexicalQuery *query) {
+    float saturations[IMPACT_CODE_COUNT], total_weight = 0;
+    compute_saturations(query->average_length, saturations);
+    for (size_t term = 0; term < query->term_count; term++) total_weight += query->terms[term].weight;
+    search->score_step = total_weight / MAX_SCORE;
+    for (size_t term = 0; term < query->term_count; term++) {
+        float scale = query->terms[term].weight / total_weight * MAX_SCORE;
+        for (size_t code = 0; code < IMPACT_CODE_COUNT; code++)
+            search->values[term][code] = (uint32_t)(int32_t)(scale * saturations[code] + 0.5f) << SCORE_SHIFT | 1 << term;
+        search->bounds[term] = query->terms[term].weight + search->score_step;
+    }
+}
+
+static inline Range check_range(uint32_t start, uint32_t stop, uint32_t size) {
+    return start <= stop && stop <= size ? (Range){start, stop} : (Range){0, 0};
+}
+
+/* Each stage runs for all parts and terms before the next, so that their cache misses overlap. */
+static void find_lists(Search *search, const QueryTerm *terms) {
+    const TermPart *end = search->parts + search->part_count;
+    Range *list = search->lists;
+    for (const TermPart *part = search->parts; part < end; part++)
+        for (size_t term = 0; term < search->term_count; term++, list++) {
+            list->start = find_term_bucket(terms[term].hash, part->scored.bucket_count);
+            __builtin_prefetch(part->scored.directory + list->start);
+        }
+    list = search->lists;
+    for (const TermPart *part = search->parts; part < end; part++)
+        for (size_t term = 0; term < search->term_count; term++, list++) {
+            const uint32_t *bucket = part->scored.directory + list->start;
+            *list = check_range(bucket[0], bucket[1], part->scored.header.term_count);
+            __builtin_prefetch(part->scored.entries + list->start);
+            __builtin_prefetch(&part->scored.entries[list->stop].offset);
+        }
+    list = search->lists;
+    for (const TermPart *part = search->parts; part < end; part++)
+        for (size_t term = 0; term < search->term_count; term++, list++) {
+            const TermEntry *entry = part->scored.entries + list->start, *stop = part->scored.entries + list->stop;
+            while (entry < stop && entry->hash != terms[term].hash) entry++;
+            *list = entry < stop ? check_range(entry->offset, entry[1].offset, part->scored.header.posting_count)
+                                 : (Range){0, 0};
+            search->posting_counts[term] += list->stop - list->start;
+        }
+}
+
+static void order_terms(Search *search) {
+    float gains[MAX_QUERY_TERMS];
+    for (size_t term = 0; term < search->term_count; term++) {
+        if (!search->posting_counts[term]) continue;
+        gains[term] = search->bounds[term] / search->posting_counts[term];
+        size_t rank = search->present_count++;
+        for (; rank && gains[search->order[rank - 1]] < gains[term]; rank--) search->order[rank] = search->order[rank - 1];
+        search->order[rank] = term;
+    }
+}
+
+/* Scoring of candidates */
+
+/* Returns the posting of `row_offset` in a non-empty list, or NULL. The search widens from `index`. */
+static const uint32_t *find_posting(const uint32_t *postings, size_t count, size_t index, uint32_t row_offset) {
+    size_t low = index, high = index;
+    for (size_t step = 4; low && postings[low] >> IMPACT_BITS > row_offset; step *= 4) low -= step < low ? step : low;
+    for (size_t step = 4; high < count - 1 && postings[high] >> IMPACT_BITS < row_offset; step *= 4)
+        high = high + step < count ? high + step : count - 1;
+    for (size_t size = high - low + 1; size > 1; size -= size / 2)
+        low += postings[low + size / 2] >> IMPACT_BITS <= row_offset ? size / 2 : 0;
+    return postings[low] >> IMPACT_BITS == row_offset ? postings + low : NULL;
+}
+
+/* A term's rows are about uniform, so interpolation comes close. The searches advance in step. */
+static void add_term_values(const Search *search, size_t term, Candidate *group, size_t count) {
+    struct {
+        Candidate *candidate;
+        const uint32_t *postings;
+        int64_t count, index;
+        float density;
+    } probes[GROUP_SIZE], *end = probes, *probe;
+    for (Candidate *candidate = group; candidate < group + count; candidate++) {
+        const ScoredPostings *scored = &search->parts[candidate->part].scored;
+        Range list = get_lists(search, candidate->part)[term];
+        end->candidate = candidate, end->postings = scored->postings + list.start, end->count = list.stop - list.start;
+        end->density = (float)end->count / (scored->header.stop - scored->header.start + 1.0f), end->index = 0;
+        end += end->count > 0;
+    }
+    for (int step = 0; step <= INTERPOLATION_STEPS; step++)
+        for (probe = probes; probe < end; probe++) {
+            int32_t distance = probe->candidate->row_offset - (step ? probe->postings[probe->index] >> IMPACT_BITS : 0);
+            int64_t index = probe->index + (int64_t)(distance * probe->density);
+            probe->index = index < 0 ? 0 : index < probe->count ? index : probe->count - 1;
+            __builtin_prefetch(probe->postings + probe->index);
+        }
+    for (probe = probes; probe < end; probe++) {
+        const uint32_t *posting = find_posting(probe->postings, probe->count, probe->index, probe->candidate->row_offset);
+        if (posting) probe->candidate->value += search->values[term][*posting % IMPACT_CODE_COUNT];
+    }
+}
+
+/* Adds the terms from `first_rank` on to candidates that have their inner products, and offers them. */
+static void complete_group(Search *search, Candidate *group, size_t count, size_t first_rank) {
+    Ranking *ranking = search->ranking;
+    for (size_t rank = first_rank; count; rank++) {
+        float min_score = ranking->threshold - sum_bounds(search, rank);
+        size_t kept_count = 0;
+        for (size_t i = 0; i < count; i++) {
+            group[kept_count] = group[i];
+            kept_count += group[i].dense_score + get_score(search, group[i].value) >= min_score;
+        }
+        count = kept_count;
+        if (rank == search->present_count) break;
+        add_term_values(search, search->order[rank], group, count);
+    }
+    for (const Candidate *each = group; each < group + count; each++) {
+        const TermPart *part = &search->parts[each->part];
+        offer_hit(ranking, (Hit){each->dense_score + get_score(search, each->value),
+                                 part->scored.header.start + each->row_offset, part->shard, each->dense_score, each->value});
+    }
+}
+
+static void score_group(Search *search, Candidate *group, size_t count) {
+    if (!count) return;
+    RowBatch batch;
+    batch.count = 0;
+    for (size_t i = 0; i < count; i++) {
+        const TermPart *part = &search->parts[group[i].part];
+        append_row(&batch, part->shard, part->scored.header.start + group[i].row_offset);
+    }
+    float scores[ROW_BATCH_SIZE];
+    kernels->score_vectors(search->ranking->query, batch.vectors, count, batch.shards[0]->dimension, scores);
+    /* As in rank_batch, presence is read after the vector. */
+    atomic_thread_fence(memory_order_acquire);
+    size_t present_count = 0;
+    for (size_t i = 0; i < count; i++) {
+        group[i].dense_score = scores[i];
+        group[present_count] = group[i];
+        present_count += has_vector(batch.shards[i], batch.rows[i]);
+    }
+    complete_group(search, group, present_count, search->read_count);
+}
+
+static void score_dense_hits(Search *search, const Ranking *dense) {
+    Candidate group[GROUP_SIZE];
+    size_t count = 0;
+    for (const Hit *hit = dense->hits; hit < dense->hits + dense->count; hit++) {
+        const TermPart *part = search->parts;
+        while (part->shard != hit->shard || part->scored.header.stop <= hit->row) part++;
+        group[count++] = (Candidate){0, part - search->parts, hit->row - part->scored.header.start, 0, hit->score};
+        if (count == GROUP_SIZE) complete_group(search, group, count, 0), count = 0;
+    }
+    complete_group(search, group, count, 0);
+}
+
+/* The lowest level from which a row other than the dense hits can reach the k-th score. */
+static size_t find_useful_level(const Search *search) {
+    float min_score = search->ranking->threshold - search->dense_bound - sum_bounds(search, search->read_count);
+    return clamp_value(min_score / get_score(search, 1 << LEVEL_SHIFT) - 1, 0, LEVEL_COUNT);
+}
+
+/* Empties the queue, highest level first. */
+static void score_candidates(Search *search) {
+    const Candidate *candidates = (const Candidate *)search->candidates.data;
+    Candidate group[GROUP_SIZE];
+    size_t count = 0, remaining_count = search->candidate_limit, useful_level = find_useful_level(search);
+    for (size_t level = LEVEL_COUNT; level-- > useful_level;)
+        for (uint32_t link = search->heads[level]; link && remaining_count; link = candidates[link - 1].next) {
+            group[count++] = candidates[link - 1];
+            remaining_count--;
+            if (count < GROUP_SIZE) continue;
+            score_group(search, group, count);
+            count = 0, useful_level = find_useful_level(search);
+        }
+    score_group(search, group, count);
+    memset(search->heads, 0, sizeof search->heads);
+    memset(search->counts, 0, sizeof search->counts);
+    search->candidates.size = search->open_count = 0;
+    search->min_level = find_useful_level(search);
+}
+
+/* Reading of postings */
+
+static inline uint32_t get_rejected_value(const Search *search) {
+    return search->min_level ? (search->min_level << LEVEL_SHIFT) - 1 : 0;
+}
+
+static void enqueue_row(Search *search, size_t part_index, uint32_t row_offset, uint32_t value) {
+    const TermPart *part = &search->parts[part_index];
+    if (!is_live(part->shard, (size_t)part->scored.header.start + row_offset)) return;
+    size_t level = value >> LEVEL_SHIFT;
+    append_bytes(&search->candidates, &(Candidate){value, part_index, row_offset, search->heads[level], 0},
+                 sizeof(Candidate));
+    if (search->candidates.has_failed) return;
+    search->heads[level] = search->candidates.size / sizeof(Candidate);
+    search->counts[level]++;
+    for (search->open_count++; search->open_count >= search->candidate_limit; search->min_level++)
+        search->open_count -= search->counts[search->min_level];
+}
+
+/* Sums the first `read_count` terms, one window of rows at a time. Stops after the window in which it has read
+ * `posting_budget` postings, and returns their number. */
+static size_t read_part(Search *search, size_t part, size_t posting_budget) {
+    uint32_t *restrict window = window_values;
+    const uint32_t *postings = search->parts[part].scored.postings;
+    const uint32_t *starts[MAX_QUERY_TERMS], *stops[MAX_QUERY_TERMS], *ends[MAX_QUERY_TERMS], *values[MAX_QUERY_TERMS];
+    size_t list_count = 0, posting_count = 0;
+    for (size_t rank = 0; rank < search->read_count; rank++) {
+        Range list = get_lists(search, part)[search->order[rank]];
+        starts[list_count] = postings + list.start, ends[list_count] = postings + list.stop;
+        values[list_count] = search->values[search->order[rank]];
+        list_count += list.start < list.stop;
+    }
+    while (list_count && posting_count < posting_budget) {
+        uint32_t first = UINT32_MAX;
+        for (size_t i = 0; i < list_count; i++) first = *starts[i] < first ? *starts[i] : first;
+        uint64_t limit = (uint64_t)((first >> IMPACT_BITS) + WINDOW_ROWS) << IMPACT_BITS;
+        for (size_t i = 0; i < list_count; i++) {
+            const uint32_t *next = starts[i], *end = ends[i], *term_values = values[i];
+            for (; next < end && *next < limit; next++) {
+                __builtin_prefetch(next + PREFETCHED_POSTINGS);
+                window[(*next >> IMPACT_BITS) % WINDOW_ROWS] += term_values[*next % IMPACT_CODE_COUNT];
+            }
+            stops[i] = next;
+        }
+        uint32_t rejected_value = get_rejected_value(search);
+        size_t open_count = 0;
+        for (size_t i = 0; i < list_count; i++) {
+            for (const uint32_t *next = starts[i], *stop = stops[i]; next < stop; next++) {
+                uint32_t row_offset = *next >> IMPACT_BITS, value = window[row_offset % WINDOW_ROWS];
+                window[row_offset % WINDOW_ROWS] = 0;
+                if (__builtin_expect(value <= rejected_value, true)) continue;
+                enqueue_row(search, part, row_offset, value);
+                rejected_value = get_rejected_value(search);
+            }
+            posting_count += stops[i] - starts[i];
+            starts[open_count] = stops[i], ends[open_count] = ends[i], values[open_count] = values[i];
+            open_count += stops[i] < ends[i];
+        }
+        list_count = open_count;
+    }
+    search->counters->scanned_count += posting_count;
+    return posting_count;
+}
+
+static void prefetch_part(const Search *search, size_t part) {
+    for (size_t rank = 0; part < search->part_count && rank < search->read_count; rank++) {
+        Range list = get_lists(search, part)[search->order[rank]];
+        for (size_t i = list.start; i < list.stop && i - list.start < PREFETCHED_POSTINGS; i += POSTINGS_PER_CACHE_LINE)
+            __builtin_prefetch(search->parts[part].scored.postings + i);
+    }
+}
+
+/* Reads whole terms while they fit the budget. If not even the first one does, it reads a part of that. */
+static void search_within_budget(Search *search, size_t posting_budget) {
+    size_t planned_count = search->posting_counts[search->order[0]];
+    for (search->read_count = 1; search->read_count < search->present_count; search->read_count++)
+        if ((planned_count += search->posting_counts[search->order[search->read_count]]) > posting_budget) break;
+    for (size_t part = 0, count = 0; part < search->part_count && count < posting_budget; part++) {
+        prefetch_part(search, part + 1);
+        count += read_part(search, part, posting_budget - count);
+    }
+    score_candidates(search);
+}
+
+/* MaxScore: a row that has only unread terms cannot reach the k-th score. */
+static void search_exhaustively(Search *search) {
+    search->candidate_limit = SIZE_MAX;
+    for (size_t part = 0; part < search->part_count; part++) {
+        search->read_count = 0;
+        while (search->read_count < search->present_count &&
+               search->dense_bound + sum_bounds(search, search->read_count) >= search->ranking->threshold)
+            search->read_count++;
+        search->min_level = find_useful_level(search);
+        read_part(search, part, SIZE_MAX);
+        score_candidates(search);
+    }
+}
+
+bool rank_hybrid(const LexicalQuery *query, const TermPart *parts, size_t part_count, const Ranking *dense,
+                 bool is_exact, Ranking *ranking, Counters *counters) {
+    Search search = {
+        .parts = parts,
+        .part_count = part_count,
+        .term_count = query->term_count,
+        .lists = malloc((part_count * query->term_count + 1) * sizeof(Range)),
+        .dense_bound = dense->threshold,
+        .ranking = ranking,
+        .counters = counters,
+        .candidate_limit = query->candidate_limit,
+    };
+    if (!search.lists) return false;
+    compute_values(&search, query);
+    find_lists(&search, query->terms);
+    order_terms(&search);
+    /* A dense ranking that is not full holds every live row. */
+    bool has_other_rows = search.present_count && dense->count == dense->limit;
+    if (has_other_rows) search_within_budget(&search, query->posting_budget);
+    score_dense_hits(&search, dense);
+    if (has_other_rows && is_exact) search_exhaustively(&search);
+    free(search.lists);
+    free(search.candidates.data);
+    return !search.candidates.has_failed;
+}

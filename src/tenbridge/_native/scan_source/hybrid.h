@@ -1,0 +1,24 @@
+/* Hybrid ranking: the inner product plus weighted BM25 (docs/ranking.md). Nothing here needs the GIL. */
+#pragma once
+
+#include "scored_terms.h"
+#include "segment.h"
+
+/* The scored postings of one term segment. */
+typedef struct {
+    ScoredPostings scored;
+    const Shard *shard;
+} TermPart;
+
+/* The weights are positive. Unless the search is exact, it reads at most `posting_budget` postings, and scores
+ * about `candidate_limit` of their rows. */
+typedef struct {
+    QueryTerm terms[MAX_QUERY_TERMS];
+    size_t term_count, posting_budget, candidate_limit;
+    float average_length;
+} LexicalQuery;
+
+/* Fills the empty `ranking` from the query's postings and the hits of `dense`, which has at least the same limit
+ * or holds every live row. `parts` cover all live rows. Returns false when out of memory. */
+bool rank_hybrid(const LexicalQuery *query, const TermPart *parts, size_t part_count, const Ranking *dense,
+                 bool is_exact, Ranking *ranking, Counters *counters);

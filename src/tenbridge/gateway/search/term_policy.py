@@ -1,0 +1,55 @@
+"""The gateway's copy of the site's `send_terms` policy, which says whether queries may carry term hashes."""
+
+import asyncio
+from pathlib import Path
+
+from tenbridge.clock import read_clock
+from tenbridge.errors import UnavailableError
+from tenbridge.files import write_atomically
+from tenbridge.protocol.method import Empty
+from tenbridge.protocol.policy import READ_POLICY
+from tenbridge.service import TaskSet
+from tenbridge.transport.network import SiteClient
+
+READ_INTERVAL_S = 1.0
+RETRY_INTERVAL_S = 0.25
+READ_TIMEOUT_S = 1.0
+# By then, a change has reached every gateway that can reach shard 0.
+PROPAGATION_DELAY_S = 3.0
+
+_FILE_CONTENTS = {True: b"true", False: b"false"}
+
+
+class TermPolicy:
+    """The last value stays on disk, so a restarted gateway obeys it while its own site is down."""
+
+    def __init__(self, directory: Path, site: SiteClient, tasks: TaskSet) -> None:
+        self._site = site
+        self._path = directory / "send-terms"
+        self._is_known = asyncio.Event()
+        self._sends_terms = False
+        if self._path.exists():
+            self._sends_terms = self._path.read_bytes() == _FILE_CONTENTS[True]
+            self._is_known.set()
+        self._saved_value: bool | None = None
+        tasks.repeat(self._read_policy, READ_INTERVAL_S, "read the policy", retry_s=RETRY_INTERVAL_S)
+
+    async def allows_terms(self, deadline: float) -> bool:
+        if not self._is_known.is_set():
+            try:
+                await asyncio.wait_for(self._is_known.wait(), deadline - read_clock())
+            except TimeoutError:
+                raise UnavailableError(
+                    "this gateway has not yet read its site's send_terms policy; ranking='dense' needs none"
+                ) from None
+        return self._sends_terms
+
+    async def _read_policy(self) -> None:
+        policy = await self._site.call_any(READ_POLICY, Empty(), READ_TIMEOUT_S, 0)
+        # A site that lost data may also have lost a restriction, which therefore stays until it is reopened.
+        is_restricted = policy.closed_reason is not None and self._is_known.is_set() and not self._sends_terms
+        self._sends_terms = policy.send_terms and not is_restricted
+        self._is_known.set()
+        if self._saved_value != self._sends_terms:
+            await asyncio.to_thread(write_atomically, self._path, _FILE_CONTENTS[self._sends_terms])
+            self._saved_value = self._sends_terms

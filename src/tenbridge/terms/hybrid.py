@@ -1,0 +1,32 @@
+"""The budget of a hybrid search. `_native/scan_source/hybrid.c` runs it."""
+
+from collections.abc import Collection, Sequence
+
+from tenbridge.index.hybrid import LexicalSearch
+from tenbridge.storage.rows import RowSnapshot
+
+# A query reads at most this many postings, plus one for so many rows (journal/hybrid-search.md).
+BASE_POSTING_BUDGET = 16_384
+ROWS_PER_POSTING = 64
+# It scores at most this many of their rows, plus so many for each hit.
+BASE_CANDIDATE_LIMIT = 128
+CANDIDATES_PER_HIT = 4
+# Up to this many live rows, scoring each of them costs less than reading postings.
+MAX_RESCORED_ROWS = 512
+
+
+def plan_lexical_search(
+    snapshots: Collection[RowSnapshot],
+    postings: tuple[tuple[memoryview, ...], ...],
+    terms: Sequence[bytes],
+    limits: tuple[int, ...],
+    is_exact: bool,
+) -> LexicalSearch:
+    live_count = sum([rows.live_count for rows in snapshots])
+    posting_budget = BASE_POSTING_BUDGET + sum([rows.row_count for rows in snapshots]) // ROWS_PER_POSTING
+    queries = [
+        (content, posting_budget, BASE_CANDIDATE_LIMIT + CANDIDATES_PER_HIT * limit)
+        for content, limit in zip(terms, limits, strict=True)
+    ]
+    dense_limits = (live_count + 1,) * len(limits) if live_count <= MAX_RESCORED_ROWS else limits
+    return LexicalSearch(postings, tuple(queries), dense_limits, is_exact)
