@@ -53,9 +53,11 @@ def is_running(pid: int | None) -> bool:
 
 
 class LocalCluster:
-    """`up_arguments` apply when the cluster is first provisioned."""
+    """`up_arguments` apply at the first provisioning. `round_trips_ms` configures stalls/site_delays.py."""
 
-    def __init__(self, executable: str, directory: Path, up_arguments: Sequence[str] = ()) -> None:
+    def __init__(
+        self, executable: str, directory: Path, up_arguments: Sequence[str], round_trips_ms: Sequence[float]
+    ) -> None:
         self._executable = executable
         self._directory = directory / "cluster"
         self._launch_file = directory / "launch.json"
@@ -65,6 +67,7 @@ class LocalCluster:
         self._environment = dict(os.environ)
         module_paths = [str(Path(__file__).with_name("stalls")), os.environ.get("PYTHONPATH")]
         self._environment["PYTHONPATH"] = os.pathsep.join(filter(None, module_paths))
+        self._environment["TENBRIDGE_ROUND_TRIPS_MS"] = " ".join(map(str, round_trips_ms))
 
     def read_settings(self) -> dict[str, str]:
         """The settings that `start` was ever given. The cluster keeps them across restarts."""
@@ -98,7 +101,8 @@ class LocalCluster:
 
     def _describe_launch(self) -> bytes:
         pids = [process.pid for process in self._read_cluster().processes]
-        return msgspec.json.encode([self._environment["TENBRIDGE_STALL_FRACTION"], pids])
+        variables = ("TENBRIDGE_STALL_FRACTION", "TENBRIDGE_ROUND_TRIPS_MS")
+        return msgspec.json.encode([*(self._environment[name] for name in variables), pids])
 
     def _is_launch_current(self) -> bool:
         return (

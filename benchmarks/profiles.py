@@ -10,6 +10,9 @@ StallModel = Literal["none", "requests", "pauses", "both"]
 
 STALL_FRACTION = 0.01
 P99_LIMIT_S = 0.1
+# With delays between sites: the allowed latency beyond the longest round trip.
+P50_EXCESS_LIMIT_MS = 10
+P99_EXCESS_LIMIT_MS = 30
 
 
 class Dataset(Struct, frozen=True, kw_only=True):
@@ -30,9 +33,12 @@ class Dataset(Struct, frozen=True, kw_only=True):
 
 
 class Profile(Struct, frozen=True):
+    """`round_trips_ms[n]` applies between sites that are n + 1 zones apart."""
+
     dataset: Dataset
     rate: float
     gateways_per_site: str = "1"
+    round_trips_ms: tuple[float, ...] = ()
 
 
 PROFILES = {
@@ -44,6 +50,11 @@ PROFILES = {
         rate=3_000,
         # No gateway then gets more than 8% of the queries.
         gateways_per_site="3,2,1",
+    ),
+    "distant": Profile(
+        Dataset(site_count=10, document_count=10_000_000, training_pairs_per_site=20_000, round_count=8),
+        rate=1_000,
+        round_trips_ms=(5, 18, 30),
     ),
     "site": Profile(
         Dataset(site_count=1, document_count=30_000_000, training_pairs_per_site=100_000, round_count=8),
@@ -62,6 +73,7 @@ class RunOptions(Struct, frozen=True, kw_only=True):
 
     rate: float
     stalls: StallModel = "both"
+    round_trips_ms: tuple[float, ...] = ()
     migration: bool = True
     min_duration_s: float = 20
     migration_timeout_s: float = 19_800

@@ -26,7 +26,8 @@ class Driver:
 
     def __init__(self, arguments: argparse.Namespace, cleanup: contextlib.ExitStack) -> None:
         self._arguments = arguments
-        self._options = create_run_options(arguments)
+        round_trips_ms = PROFILES[arguments.profile].round_trips_ms if arguments.cluster_file is None else ()
+        self._options = replace(create_run_options(arguments), round_trips_ms=round_trips_ms)
         directory = arguments.directory or cleanup.enter_context(tempfile.TemporaryDirectory())
         self._directory = Path(directory).absolute()
         self._directory.mkdir(parents=True, exist_ok=True)
@@ -34,7 +35,9 @@ class Driver:
         self._deviations: set[str] = set()
         self._local: LocalCluster | None = None
         if arguments.cluster_file is None:
-            self._local = LocalCluster(arguments.tenbridge, self._directory, self._list_up_arguments())
+            self._local = LocalCluster(
+                arguments.tenbridge, self._directory, self._list_up_arguments(), self._options.round_trips_ms
+            )
             if arguments.stop or arguments.directory is None:
                 cleanup.callback(self._local.stop)
 

@@ -5,6 +5,7 @@ from collections.abc import Mapping, Sequence
 
 from benchmarks.latency import Percentiles
 from benchmarks.migration import Migration
+from benchmarks.profiles import P50_EXCESS_LIMIT_MS, P99_EXCESS_LIMIT_MS
 from benchmarks.report import Report
 
 
@@ -27,6 +28,7 @@ def format_report(report: Report) -> str:
         "rate": f"{window.options.rate:g} queries/s for {window.duration_s:.0f} s",
         "stalls": window.options.stalls,
         "latency": _format_latency(report.latency),
+        "beyond round trip": format_excess_latency(report.latency, window.options.round_trips_ms),
         "worst 10 s": _format_latency(worst_window),
         "around cutover": _format_latency(report.cutover_latency),
         "misses": _format_values(report.miss_reasons),
@@ -55,6 +57,16 @@ def format_report(report: Report) -> str:
         "valid": f"NO: {'; '.join(objections)}" if objections else "yes",
     }
     return "\n".join(f"{name:<21}{value}" for name, value in rows.items() if value)
+
+
+def format_excess_latency(latency: Percentiles, round_trips_ms: Sequence[float]) -> str | None:
+    """Compare the latency beyond the longest round trip with its limits."""
+    if not round_trips_ms:
+        return None
+    p50_ms, p99_ms = ((ms or math.inf) - max(round_trips_ms) for ms in (latency.p50_ms, latency.p99_ms))
+    verdict = "met" if p50_ms <= P50_EXCESS_LIMIT_MS and p99_ms <= P99_EXCESS_LIMIT_MS else "MISSED"
+    limits = f"limits of {P50_EXCESS_LIMIT_MS} and {P99_EXCESS_LIMIT_MS} ms"
+    return f"p50 {p50_ms:.1f} ms, p99 {p99_ms:.1f} ms ({limits}: {verdict})"
 
 
 def _format_latency(latency: Percentiles | None) -> str:

@@ -2,12 +2,18 @@
 
 The router learns of a delay only because no reply arrives. A node scans its shards in one call, so the whole
 scan is delayed if any of its shards is: 7.7% of the scans of eight shards, at a share of 1%.
+
+With `TENBRIDGE_ROUND_TRIPS_MS`, every server of a local cluster also gets the delays of site_delays.py.
 """
 
+import importlib.util
 import os
 import sys
 
 STALL_S = 0.2
+SERVER_MODULES = {
+    f"tenbridge.{name}" for name in ("node", "gateway", "gateway.processes.child", "coordinator")
+}
 
 
 def delay_shard_requests(fraction: float) -> None:
@@ -32,7 +38,13 @@ def delay_shard_requests(fraction: float) -> None:
     LocalSearcher.start_search = start_or_delay_search
 
 
-if {"tenbridge.node", "node"} & set(sys.orig_argv):
+if SERVER_MODULES & set(sys.orig_argv) and (round_trips := os.environ.get("TENBRIDGE_ROUND_TRIPS_MS")):
+    import site_delays
+
+    site_delays.delay_site_connections([float(value) for value in round_trips.split()])
+
+# An older installation without this package reads TENBRIDGE_STALL_FRACTION itself.
+if {"tenbridge.node", "node"} & set(sys.orig_argv) and importlib.util.find_spec("tenbridge.node.search"):
     delay_shard_requests(float(os.environ.get("TENBRIDGE_STALL_FRACTION", "0")))
 
 for variant in os.environ.get("TENBRIDGE_VARIANTS", "").split():
