@@ -1,19 +1,21 @@
 """Scores and recall of sampled answers against exact search, and nDCG against the corpus labels."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
 import numpy as np
 from msgspec import Struct
 
 from benchmarks.corpus import Corpus, Query, QueryKind, parse_document_id
-from benchmarks.ground_truth import Scores, get_encoder, select_top_scores
+from benchmarks.ground_truth import QueryScorer, Scores, get_encoder, select_top_scores
 from benchmarks.history import WriteHistory
 from benchmarks.promises import SCORE_TOLERANCE
 from benchmarks.records import Answer, Hit
+from tenbridge.protocol.api import DEFAULT_RANKING, Ranking
 
 # Scores closer than this are tied: it is the rounding error of a float32 dot product.
 _TIE_TOLERANCE = 1e-6
+_QUERIES_PER_BATCH = 128
 _SOURCE_GAIN, _TOPIC_GAIN = 3, 1
 _DISCOUNTS = 1 / np.log2(np.arange(2, 12))
 
@@ -30,11 +32,17 @@ class AccuracyChecker:
     """`weights_directory` holds the weights of every version that the answers name."""
 
     def __init__(
-        self, corpus: Corpus, site_numbers: Mapping[str, int], history: WriteHistory, weights_directory: Path
+        self,
+        corpus: Corpus,
+        site_numbers: Mapping[str, int],
+        history: WriteHistory,
+        weights_directory: Path,
+        ranking: Ranking = DEFAULT_RANKING,
     ) -> None:
         self._corpus = corpus
         self._site_numbers = site_numbers
         self._history = history
+        self._ranking = ranking
         self._weights_directory = weights_directory
         # (site, id, content) of every text that a written id has ever held.
         self._revisions = [
@@ -48,25 +56,21 @@ class AccuracyChecker:
         """`loaded_scores` holds each answer's top scores over the documents that no run wrote to."""
         recalls: dict[int, list[float]] = {10: [], 100: []}
         max_error, violations = 0.0, []
-        written_vectors = {
-            version: self._encode_documents(
-                version, [(site, content) for site, _, content in self._revisions]
-            )
-            for version in {answer.response.model_version for answer in answers}
-        }
-        for answer, top_loaded in zip(answers, loaded_scores, strict=True):
+        for index, written_scores in self._score_revisions(answers):
+            answer, top_loaded = answers[index], loaded_scores[index]
             version = answer.response.model_version
-            encoder = get_encoder(self._weights_directory, version)
-            query = encoder.encode_queries([answer.record.query.text])[0]
-            top_written = self._select_visible_scores(
-                answer, written_vectors[version] @ query, top_loaded[-1]
-            )
+            top_written = self._select_visible_scores(answer, written_scores, top_loaded[-1])
             top_scores = select_top_scores([top_loaded[None], top_written[None]])[0]
-            exact_scores = self._rescore_hits(answer, query)
-            for hit, exact_score in zip(answer.response.hits, exact_scores.tolist(), strict=True):
-                max_error = max(max_error, abs(hit.score - exact_score))
-                if abs(hit.score - exact_score) > SCORE_TOLERANCE:
-                    violations.append(f"P4: {hit} scores {exact_score:.4f} under version={version}")
+            exact_scores, products = self._rescore_hits(answer)
+            for hit, score, product in zip(
+                answer.response.hits, exact_scores.tolist(), products.tolist(), strict=True
+            ):
+                error = max(abs(hit.score - score), abs(hit.inner_product - product))
+                max_error = max(max_error, error)
+                if error > SCORE_TOLERANCE:
+                    violations.append(
+                        f"P4: {hit} scores {score:.4f}, densely {product:.4f}, under version={version}"
+                    )
             for depth, values in recalls.items():
                 if answer.record.query.k >= depth:
                     threshold = top_scores[depth - 1] - _TIE_TOLERANCE
@@ -79,6 +83,20 @@ class AccuracyChecker:
             violations=violations,
         )
 
+    def _score_revisions(self, answers: Sequence[Answer]) -> Iterator[tuple[int, Scores]]:
+        """Yield each answer's index, and its query's score of every revision."""
+        texts = self._generate_texts([(site, content) for site, _, content in self._revisions])
+        versions = np.array([answer.response.model_version for answer in answers])
+        for version in set(versions.tolist()):
+            encoder = get_encoder(self._weights_directory, version)
+            indexes = np.flatnonzero(versions == version)
+            for start in range(0, len(indexes), _QUERIES_PER_BATCH):
+                batch = indexes[start : start + _QUERIES_PER_BATCH]
+                scorer = QueryScorer(
+                    encoder, [answers[index].record.query.text for index in batch], self._ranking
+                )
+                yield from zip(batch, scorer.score_texts(texts), strict=True)
+
     def _select_visible_scores(self, answer: Answer, scores: Scores, min_score: float) -> Scores:
         """Of the revisions that score above `min_score`, keep those that `answer` was obliged to see."""
         times = answer.record.send_time, answer.record.receive_time
@@ -89,8 +107,8 @@ class AccuracyChecker:
                 visible.append(row)
         return scores[visible]
 
-    def _rescore_hits(self, answer: Answer, query: Scores) -> Scores:
-        """The exact score of each hit; among concurrent revisions, that closest to the reported score."""
+    def _rescore_hits(self, answer: Answer) -> tuple[Scores, Scores]:
+        """Each hit's exact score and inner product, of the possible revision that is closest to its score."""
         hits, times = answer.response.hits, (answer.record.send_time, answer.record.receive_time)
         candidates = [
             (rank, (site, content))
@@ -98,19 +116,23 @@ class AccuracyChecker:
             if (site := self._site_numbers.get(hit.site)) is not None
             for content in self._history.find_possible_contents(site, hit.id, *times) - {None}
         ]
-        vectors = self._encode_documents(answer.response.model_version, [key for _, key in candidates])
+        texts = self._generate_texts([key for _, key in candidates])
+        encoder = get_encoder(self._weights_directory, answer.response.model_version)
+        references = [
+            QueryScorer(encoder, [answer.record.query.text], ranking).score_texts(texts)[0]
+            for ranking in (self._ranking, "dense")
+        ]
         # A hit that names no possible document keeps the lowest score.
-        scores = np.full(len(hits), -np.inf, np.float32)
-        for (rank, _), score in zip(candidates, vectors @ query, strict=True):
+        scores, products = np.full((2, len(hits)), -np.inf, np.float32)
+        for (rank, _), score, product in zip(candidates, *references, strict=True):
             if abs(score - hits[rank].score) < abs(scores[rank] - hits[rank].score):
-                scores[rank] = score
-        return np.maximum(scores, -1)
+                scores[rank], products[rank] = score, product
+        return np.maximum(scores, -1), np.maximum(products, -1)
 
-    def _encode_documents(self, version: int, documents: Sequence[tuple[int, int]]) -> Scores:
-        """Vectors of (site, corpus index) pairs."""
+    def _generate_texts(self, documents: Sequence[tuple[int, int]]) -> list[str]:
+        """Texts of (site, corpus index) pairs."""
         sites, indices = np.array(documents, np.int64).reshape(-1, 2).T
-        texts = self._corpus.generate_texts(sites, indices)
-        return get_encoder(self._weights_directory, version).encode_documents(texts)
+        return self._corpus.generate_texts(sites, indices)
 
 
 def compute_mean(values: Sequence[float]) -> float | None:

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from benchmarks.parallel import Part, count_cores
 from benchmarks.profiles import PROFILES, Dataset, RunOptions, StallModel
+from tenbridge.protocol.api import Ranking
 
 
 def parse_positive(text: str) -> float:
@@ -94,6 +95,7 @@ def create_parser() -> argparse.ArgumentParser:
     group.add_argument("--search", action="store_true", help="search for the main number")
     group.add_argument("--precision", type=parse_positive, default=0.05, help="of --search, as a share")
     group.add_argument("--stalls", choices=get_args(StallModel))
+    group.add_argument("--ranking", choices=get_args(Ranking))
     group.add_argument("--no-migration", dest="migration", action="store_false", help="not a valid run")
     group.add_argument("--min-duration", dest="min_duration_s", type=parse_positive)
     group.add_argument("--migration-timeout", dest="migration_timeout_s", type=parse_positive)

@@ -53,7 +53,9 @@ class Evaluation:
         missing_sites = [site for site in sites if not find_truth_paths(directory, digest, site)]
         write_ground_truth(self._request, directory, missing_sites, self._process_count)
         site_numbers = {name: number for number, name in enumerate(window.site_names)}
-        checker = AccuracyChecker(get_corpus(window.dataset.seed), site_numbers, self._history, directory)
+        checker = AccuracyChecker(
+            get_corpus(window.dataset.seed), site_numbers, self._history, directory, window.options.ranking
+        )
         loaded_scores = select_top_scores(
             [np.load(path) for site in sites for path in find_truth_paths(directory, digest, site)]
         )
@@ -82,6 +84,7 @@ class Evaluation:
                 excluded_indices[site].append(index)
         return TruthRequest(
             dataset=dataset,
+            ranking=self._window.options.ranking,
             texts=[sample.record.query.text for sample in samples],
             versions=[sample.response.model_version for sample in samples],
             excluded_indices=[sorted(indices) for indices in excluded_indices],

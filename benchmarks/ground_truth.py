@@ -16,6 +16,8 @@ from benchmarks.corpus import get_corpus
 from benchmarks.parallel import WHOLE_SITE, Part, create_process_pool
 from benchmarks.profiles import Dataset
 from tenbridge import load_encoder
+from tenbridge.encoder.base import Encoder
+from tenbridge.protocol.api import DEFAULT_RANKING, Ranking
 
 TOP_COUNT = 100
 REQUEST_FILE_NAME = "truth-request.json"
@@ -37,6 +39,24 @@ class TruthRequest(Struct, frozen=True, kw_only=True):
     texts: list[str]
     versions: list[int]
     excluded_indices: list[list[int]]
+    ranking: Ranking = DEFAULT_RANKING
+
+
+class QueryScorer:
+    """The exact scores of some queries under one model version and ranking."""
+
+    def __init__(self, encoder: Encoder, queries: Sequence[str], ranking: Ranking) -> None:
+        self._encoder = encoder
+        self._queries = queries
+        self._vectors = encoder.encode_queries(queries)
+        self._lexical = encoder.lexical if ranking == "hybrid" else None
+
+    def score_texts(self, texts: Sequence[str]) -> Scores:
+        """Return one row per query."""
+        scores = self._vectors @ self._encoder.encode_documents(texts).T
+        if self._lexical is not None:
+            scores += self._lexical.score_texts(self._queries, texts)
+        return scores
 
 
 @functools.cache
@@ -108,11 +128,10 @@ def _score_documents(request: TruthRequest, directory: Path, site: int, document
     searches = []
     for version in set(request.versions):
         encoder, rows = get_encoder(directory, version), np.flatnonzero(np.equal(request.versions, version))
-        searches.append((encoder, rows, encoder.encode_queries([request.texts[row] for row in rows])))
+        searches.append((rows, QueryScorer(encoder, [request.texts[row] for row in rows], request.ranking)))
     top_scores = np.full((len(request.texts), TOP_COUNT), -np.inf, np.float32)
     for start in range(0, len(indices), _BLOCK_DOCUMENTS):
         texts = corpus.generate_texts(site, indices[start : start + _BLOCK_DOCUMENTS])
-        for encoder, rows, queries in searches:
-            scores = queries @ encoder.encode_documents(texts).T
-            top_scores[rows] = select_top_scores([top_scores[rows], scores])
+        for rows, scorer in searches:
+            top_scores[rows] = select_top_scores([top_scores[rows], scorer.score_texts(texts)])
     return top_scores

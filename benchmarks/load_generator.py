@@ -28,6 +28,7 @@ from benchmarks.parallel import PROCESS_CONTEXT
 from benchmarks.profiles import P99_LIMIT_S, Dataset, RunOptions
 from benchmarks.records import NEVER, SearchRecord, WriteRecord, decode_search_response, write_records
 from benchmarks.workload import PUTS_PER_QUERY, SLOT_S, Arrival, Workload, Write
+from tenbridge.protocol.api import DEFAULT_RANKING
 
 WARM_UP_S = 2
 
@@ -177,8 +178,10 @@ class LoadGenerator:
             callback(record)
 
         gateway = next(self._rotations[site])
-        trace = b',"trace":true' if random.random() < self._plan.options.trace_share else b""
-        body = b'{"query":"%b","k":%d%b}' % (query.text.encode(), query.k, trace)
+        options = b',"trace":true' if random.random() < self._plan.options.trace_share else b""
+        if self._plan.options.ranking != DEFAULT_RANKING:
+            options += b',"ranking":"%b"' % self._plan.options.ranking.encode()
+        body = b'{"query":"%b","k":%d%b}' % (query.text.encode(), query.k, options)
         message = format_request("POST", "/v1/search", gateway.headers["analyst"], body)
         self._outstanding_count += 1
         send_time = self._read_clock()

@@ -5,6 +5,7 @@ from typing import Literal
 from msgspec import Struct
 
 from benchmarks.corpus import compute_site_sizes
+from tenbridge.protocol.api import DEFAULT_RANKING, Ranking
 
 StallModel = Literal["none", "requests", "pauses", "both"]
 
@@ -80,6 +81,7 @@ class RunOptions(Struct, frozen=True, kw_only=True):
     load_process_count: int | None = None
     sample_count: int = 600
     trace_share: float = 0
+    ranking: Ranking = DEFAULT_RANKING
     scenario_start_s: float = 10
     killed_site_count: int = 0
     overload_duration_s: float = 0

@@ -52,7 +52,7 @@ class ResponseChecker:
             yield "hits: a document is listed twice"
         for hit in hits:
             site = self.site_numbers.get(hit.site)
-            if site is None or abs(hit.score) > 1 + SCORE_TOLERANCE:
+            if site is None or abs(hit.inner_product) > 1 + SCORE_TOLERANCE or hit.score < hit.inner_product:
                 yield f"hits: {hit} has an unknown site or an impossible score"
                 continue
             if hit.text is not None and site != record.origin:

@@ -46,6 +46,11 @@ class Hit(Struct, gc=False):
     id: str
     score: float
     text: str | None = None
+    dense_score: float | None = None
+
+    @property
+    def inner_product(self) -> float:
+        return self.score if self.dense_score is None else self.dense_score
 
 
 class Coverage(Struct, gc=False):

@@ -40,11 +40,15 @@ def ranking(directory):
     """The best hits under version 1."""
     encoder = get_encoder(directory, 1)
     vectors = encoder.encode_documents(CORPUS.generate_texts(0, range(DOCUMENT_COUNT)))
-    scores = vectors @ encoder.encode_queries([QUERY.text])[0]
-    return [Hit("a", format_document_id(index), float(scores[index])) for index in np.argsort(-scores)[:20]]
+    products = vectors @ encoder.encode_queries([QUERY.text])[0]
+    scores = encoder.score_documents(QUERY.text, CORPUS.generate_texts(0, range(DOCUMENT_COUNT)))
+    return [
+        Hit("a", format_document_id(index), float(scores[index]), dense_score=float(products[index]))
+        for index in np.argsort(-scores)[:20]
+    ]
 
 
-def check_hits(directory, hits, writes=(), version=1):
+def check_hits(directory, hits, writes=(), version=1, ranking_name="hybrid"):
     history = WriteHistory([DOCUMENT_COUNT], writes)
     written_indices = [history.get_loaded_content(0, write.id) for write in writes]
     request = TruthRequest(
@@ -53,12 +57,13 @@ def check_hits(directory, hits, writes=(), version=1):
         ),
         texts=[QUERY.text],
         versions=[version],
+        ranking=ranking_name,
         excluded_indices=[[index for index in written_indices if index is not None]],
     )
     write_ground_truth(request, directory, [0], process_count=1)
     record = SearchRecord(QUERY, 0, 100, 100, 101, 200, b"")
     answer = Answer(record, SearchResponse(version, hits, Coverage(1, 1, 1), []))
-    checker = AccuracyChecker(CORPUS, {"a": 0}, history, directory)
+    checker = AccuracyChecker(CORPUS, {"a": 0}, history, directory, ranking_name)
     (truth_path,) = find_truth_paths(directory, compute_request_digest(request, directory), 0)
     return checker.check_answers([answer], np.load(truth_path))
 
@@ -72,8 +77,16 @@ def test_omitted_hits_lower_recall(directory, ranking):
     assert check_hits(directory, ranking[3:13]).recall_at_10 == 0.7
 
 
-def test_wrong_score_is_a_violation(directory, ranking):
-    hits = [replace(ranking[0], score=ranking[0].score + 0.02), *ranking[1:10]]
+def test_scores_of_the_other_ranking_are_violations(directory, ranking):
+    dense_hits = [replace(hit, score=hit.dense_score) for hit in ranking[:10]]
+    assert len(check_hits(directory, dense_hits).violations) == 10
+    assert check_hits(directory, dense_hits, ranking_name="dense").violations == []
+    assert len(check_hits(directory, ranking[:10], ranking_name="dense").violations) == 10
+
+
+@pytest.mark.parametrize("field", ["score", "dense_score"])
+def test_wrong_score_is_a_violation(directory, ranking, field):
+    hits = [replace(ranking[0], **{field: getattr(ranking[0], field) + 0.02}), *ranking[1:10]]
     assert len(check_hits(directory, hits).violations) == 1
 
 

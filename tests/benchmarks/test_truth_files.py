@@ -28,7 +28,9 @@ from tenbridge.encoder.loading import create_initial_model
 
 DATASET = Dataset(site_count=1, document_count=1_000, training_pairs_per_site=1, round_count=0)
 QUERY = QueryGenerator(get_corpus(DATASET.seed), DATASET.site_sizes, seed=1).generate_queries(1)[0]
-REQUEST = TruthRequest(dataset=DATASET, texts=[QUERY.text], versions=[1], excluded_indices=[[]])
+REQUEST = TruthRequest(
+    dataset=DATASET, texts=[QUERY.text], versions=[1], excluded_indices=[[]], ranking="dense"
+)
 
 
 @pytest.fixture
@@ -36,7 +38,7 @@ def run_directory(tmp_path):
     """A recorded run of one search, whose truth request is `REQUEST`."""
     window = Window(
         dataset=DATASET,
-        options=RunOptions(rate=1),
+        options=RunOptions(rate=1, ranking="dense"),
         site_names=["a"],
         initial_version=1,
         start_time=0,
