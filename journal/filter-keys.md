@@ -19,3 +19,7 @@ significant digits has one key, as before; 19 or 20 digits have three instead of
 bound is at most one key range per key, and equality is the last key alone, which removed the separate hashed key.
 
 `tests/terms/test_filter_values.py` compares 3,840 random combinations of bounds with `decimal.Decimal`.
+
+**A list of values becomes its key ranges in C.** With a Python tuple per key, 32 fields of 1,000 values took the gateway's event loop
+40 to 48 ms, and 107 ms for integers of 29 digits. The same bytes now take 10 to 15 ms, and 29 ms (indicative: CPU time, the best of
+five, on a busy machine). Decoding the JSON adds 2 to 11 ms. A thread was not tried, because the Python code would still hold the GIL.

@@ -2,6 +2,7 @@
 
 import operator
 import random
+import tracemalloc
 from decimal import Decimal
 
 import pytest
@@ -103,3 +104,12 @@ def test_integer_above_the_digit_limit_is_refused():
     assert compile_condition({"gt": 10**100 - 1}).clauses
     with pytest.raises(LimitExceededError, match="100 digits"):
         compile_condition({"gt": 10**100})
+
+
+def test_list_of_values_is_encoded_without_an_object_per_key(request):
+    values = [10**99 + index for index in range(500)]
+    tracemalloc.start()
+    request.addfinalizer(tracemalloc.stop)
+    (clause,) = compile_condition(2 * values).clauses
+    assert tracemalloc.get_traced_memory()[1] < 3 * len(str(2 * values))
+    assert (clause,) == compile_condition(values[::-1]).clauses

@@ -134,7 +134,7 @@ def test_damaged_input_never_selects_a_row_outside_the_mask(shard):
         damaged = bytearray(content[: generator.choice([len(content), generator.randrange(len(content))])])
         for _ in range(20 if damaged else 0):
             damaged[generator.randrange(len(damaged))] = generator.randrange(256)
-        native.list_metadata_keys(bytes(generator.choices(b'{}[]":,\\-1e2024T', k=generator.randrange(30))))
+        native.encode_value_ranges(bytes(generator.choices(b'{}[]":,\\-1e2024T', k=generator.randrange(30))))
         try:
             bitmap, count = native.select_rows((memoryview(bytes(damaged)),), every_word, mask, 150)
         except ValueError:
@@ -155,6 +155,6 @@ def test_records_of_every_length_class_are_read(shard, length):
 
 def test_truncated_record_is_refused():
     record = msgspec.msgpack.encode(Document("case-1", "alpha " * 50, b'{"year":2024}'))
-    for size in range(len(record) - 1):
+    for size in range(record.index(b"}") + 1):
         with pytest.raises(ValueError, match="not an encoded document"):
             native.build_segment(0, 1, (0,), (record[:size],), get_folding_table(), False)

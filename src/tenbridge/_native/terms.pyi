@@ -50,8 +50,11 @@ def find_identifiers(query: str, table: tuple[bytes, bytes, bytes], /) -> bytes:
 
 def hash_term(term: str, table: tuple[bytes, bytes, bytes], /) -> bytes: ...
 def match_terms(text: str, table: tuple[bytes, bytes, bytes], terms: bytes, /) -> bytes: ...
-def list_metadata_keys(metadata: bytes, /) -> list[tuple[int, int]]:
-    """Return the (field, value) keys under which `build_segment` indexes `metadata`."""
+def encode_key_ranges(metadata: bytes, /) -> bytes:
+    """Return (field, low, high) for each key under which `build_segment` indexes `metadata`, in order."""
+
+def encode_value_ranges(metadata: bytes, /) -> bytes:
+    """Return sorted, distinct key ranges that match the scalars of `metadata`."""
 
 def choose_query_terms(
     query: str,

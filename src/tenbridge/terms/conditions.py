@@ -25,8 +25,6 @@ _STRING_KIND, _NUMBER_KIND, _DATE_KIND, _BOOLEAN_KIND, _NULL_KIND, _DIGITS_KIND 
 _KIND_MASK, _DIGITS_MASK, _SPELLING_MASK = 0x7, 0x7FF, 0xFFFFFF
 _MAX_VALUE = 2**64 - 1
 
-_DATE_LENGTH = len("2024-01-31")
-_MICROSECONDS_PER_DAY = 86_400_000_000
 _RANGE = struct.Struct("=QQQ")
 _pack_range = _RANGE.pack
 _decode_metadata = msgspec.json.Decoder(dict).decode
@@ -56,14 +54,7 @@ def encode_word_ranges(hashes: Iterable[int]) -> bytes:
 
 def encode_value_ranges(field_name: str, values: Sequence[Scalar]) -> bytes:
     """Match rows whose field equals any of `values`."""
-    keys = _list_keys(field_name, values)
-    # Each value's last key identifies it.
-    last_keys = [key for key, (field, _) in pairwise([*keys, (0, 0)]) if field & _KIND_MASK != _DIGITS_KIND]
-    ranges = {
-        (field, low, low + _count_key_values(field, value) - 1)
-        for value, (field, low) in zip(values, last_keys, strict=True)
-    }
-    return _pack_ranges(sorted(ranges))
+    return native.encode_value_ranges(msgspec.json.encode({field_name: values}))
 
 
 def encode_bound_range(field_name: str, bounds: Sequence[tuple[str, Scalar]]) -> bytes:
@@ -80,8 +71,8 @@ def encode_bound_range(field_name: str, bounds: Sequence[tuple[str, Scalar]]) ->
                 f"filter.{field_name}.{operator}={reprlib.repr(bound)}: a field's bounds must all be numbers "
                 "such as 9000 and 12.5, or all be dates such as 2024-01-31 and 2024-01-31T09:30:00Z"
             )
-        *prefix, start = (value for _, value in keys)
-        stop = start + _count_key_values(field, bound)
+        *prefix, start = (low for _, low, _ in keys)
+        stop = keys[-1][2] + 1
         if operator in ("gt", "gte"):
             lowest = max(lowest, [*prefix, stop if operator == "gt" else start])
         else:
@@ -95,7 +86,7 @@ def is_clause_within(clause: bytes, field_names: Iterable[str]) -> bool:
     """Return whether `clause` tests the metadata fields `field_names` only."""
     fields = {_list_keys(name, None)[0][0] | _KIND_MASK for name in field_names}
     return len(clause) % _RANGE.size == 0 and all(
-        field | _KIND_MASK in fields for field, _, _ in _RANGE.iter_unpack(clause)
+        field | _KIND_MASK in fields for field in set(memoryview(clause).cast("Q")[::3])
     )
 
 
@@ -144,15 +135,9 @@ def _pack_ranges(ranges: Iterable[_KeyRange]) -> bytes:
     return b"".join([_pack_range(*key_range) for key_range in ranges])
 
 
-def _list_keys(field_name: str, value: Scalar | Sequence[Scalar]) -> list[tuple[int, int]]:
-    """Return (field, value) pairs in order: one per scalar, or several for a number with many digits."""
-    return native.list_metadata_keys(msgspec.json.encode({field_name: value}))
-
-
-def _count_key_values(field: int, value: Scalar) -> int:
-    """Return how many consecutive key values equal `value`. A date without a time is a whole day."""
-    is_day = field & _KIND_MASK == _DATE_KIND and len(str(value)) == _DATE_LENGTH
-    return _MICROSECONDS_PER_DAY if is_day else 1
+def _list_keys(field_name: str, value: Scalar) -> list[_KeyRange]:
+    """Return one range, or several in order for a number with many digits."""
+    return list(_RANGE.iter_unpack(native.encode_key_ranges(msgspec.json.encode({field_name: value}))))
 
 
 def _split_range(field: int, lowest: list[int], highest: list[int]) -> Iterator[_KeyRange]:

@@ -1,7 +1,8 @@
 """Turns a request's `terms`, `filter` and `group_by` into the selection that the sites receive."""
 
 import reprlib
-from typing import Any
+from collections.abc import Iterable
+from typing import Any, get_args
 
 from tenbridge.errors import InvalidRequestError, LimitExceededError
 from tenbridge.limits import MAX_FILTER_FIELDS, MAX_FILTER_VALUES, MAX_QUERY_BYTES, MAX_TERM_WORDS
@@ -17,6 +18,8 @@ METADATA_PREFIX = "metadata."
 _BOUND_OPERATORS = ("gt", "gte", "lt", "lte")
 # A bound sends every site one key range per three digits.
 _MAX_INTEGER_DIGITS = 100
+_INTEGER_LIMIT = 10**_MAX_INTEGER_DIGITS
+_SCALAR_TYPES = frozenset(get_args(Scalar))
 
 # Alternative values, or bounds by operator.
 _Operands = list[Any] | dict[str, Any]
@@ -88,8 +91,8 @@ def _split_condition(field_name: str, condition: Any) -> list[_Operands]:
 def _encode_condition(field_name: str, operands: _Operands) -> bytes:
     if isinstance(operands, list):
         return _encode_values(field_name, operands)
-    bounds = [(name, _check_scalar(field_name, bound)) for name, bound in operands.items()]
-    if not (clause := encode_bound_range(field_name, bounds)):
+    _check_scalars(field_name, operands.values())
+    if not (clause := encode_bound_range(field_name, list(operands.items()))):
         raise InvalidRequestError(
             f"filter.{field_name}={reprlib.repr(operands)} is an empty range, so nothing can match: "
             "the lower bound must be below the upper bound"
@@ -104,16 +107,17 @@ def _encode_values(field_name: str, values: list[Any]) -> bytes:
         raise LimitExceededError(
             f"filter.{field_name} has {len(values)} values, above the limit of {MAX_FILTER_VALUES}"
         )
-    return encode_value_ranges(field_name, [_check_scalar(field_name, value) for value in values])
+    _check_scalars(field_name, values)
+    return encode_value_ranges(field_name, values)
 
 
-def _check_scalar(field_name: str, value: Any) -> Scalar:
-    if isinstance(value, int) and abs(value) >= 10**_MAX_INTEGER_DIGITS:
-        raise LimitExceededError(
-            f"filter.{field_name} has an integer above the limit of {_MAX_INTEGER_DIGITS} digits"
-        )
-    if isinstance(value, Scalar):
-        return value
-    raise InvalidRequestError(
-        f"filter.{field_name}={reprlib.repr(value)}: expected a string, a number, true, false or null"
-    )
+def _check_scalars(field_name: str, values: Iterable[Any]) -> None:
+    for value in values:
+        if type(value) not in _SCALAR_TYPES:
+            raise InvalidRequestError(
+                f"filter.{field_name}={reprlib.repr(value)}: expected a string, a number, true, false or null"
+            )
+        if type(value) is int and abs(value) >= _INTEGER_LIMIT:
+            raise LimitExceededError(
+                f"filter.{field_name} has an integer above the limit of {_MAX_INTEGER_DIGITS} digits"
+            )

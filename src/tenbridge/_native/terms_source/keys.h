@@ -9,6 +9,10 @@ typedef struct {
     uint64_t field, value;
 } Key;
 
+typedef struct {
+    uint64_t field, low, high;
+} KeyRange;
+
 /* The low KIND_BITS of `field`. Words have field 0; the others add the hash of a metadata field's name.
  * `terms/conditions.py` repeats the kinds, and `metadata_keys.c` describes their values. */
 enum { WORD_KIND, STRING_KIND, NUMBER_KIND, DATE_KIND, BOOLEAN_KIND, NULL_KIND, DIGITS_KIND };
@@ -21,7 +25,7 @@ typedef struct {
 } WordKey;
 
 typedef void (*WordKeyConsumer)(void *context, WordKey key);
-typedef void (*KeyConsumer)(void *context, Key key);
+typedef void (*KeyConsumer)(void *context, KeyRange range);
 
 static inline int compare_keys(Key left, Key right) {
     if (left.field != right.field) return left.field < right.field ? -1 : 1;
@@ -31,5 +35,6 @@ static inline int compare_keys(Key left, Key right) {
 /* Emits every word, amount and address, and every run of words that could be one identifier, ordered by start. */
 void emit_text_keys(const Text *text, WordKeyConsumer consume, void *context);
 
-/* Emits the scalars of a compact JSON object that are values of its fields or elements of such arrays. */
+/* Emits the scalars of a compact JSON object that are values of its fields or elements of such arrays.
+ * Each is indexed under `low`, and equals the values up to `high`: a date without a time is its whole day. */
 void emit_metadata_keys(const char *json, size_t length, KeyConsumer consume, void *context);

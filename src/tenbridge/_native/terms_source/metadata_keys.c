@@ -7,7 +7,9 @@
 #define DIGITS_MASK UINT64_C(0x7ff)
 #define SPELLING_MASK UINT64_C(0xffffff)
 
-enum { LEADING_DIGIT_COUNT = 14, GROUP_DIGIT_COUNT = 3, MAX_EXPONENT = 20000 };
+#define MICROSECONDS_PER_DAY INT64_C(86400000000)
+
+enum { LEADING_DIGIT_COUNT = 14, GROUP_DIGIT_COUNT = 3, MAX_EXPONENT = 20000, DATE_LENGTH = 10 };
 
 typedef struct {
     const char *next, *end;
@@ -83,7 +85,7 @@ static bool parse_date(Cursor cursor, uint64_t *instant) {
     /* Years begin in March here, so that a leap day is the last day of its year. */
     year -= month < 3;
     int64_t days = 365 * year + year / 4 - year / 100 + year / 400 + (153 * ((month + 9) % 12) + 2) / 5 + day;
-    *instant = days * INT64_C(86400000000) + microseconds;
+    *instant = days * MICROSECONDS_PER_DAY + microseconds;
     return true;
 }
 
@@ -117,10 +119,12 @@ static uint64_t hash_string(Cursor content) {
     return (hash & ~SPELLING_MASK) | (hash_bytes(content) & SPELLING_MASK);
 }
 
+static KeyRange create_point(uint64_t field, uint64_t value) { return (KeyRange){field, value, value}; }
+
 static void emit_string(uint64_t field, Cursor content, KeyConsumer consume, void *context) {
-    uint64_t instant;
-    if (parse_date(content, &instant)) consume(context, (Key){field | DATE_KIND, instant});
-    else consume(context, (Key){field | STRING_KIND, hash_string(content)});
+    uint64_t instant, duration = content.end - content.next == DATE_LENGTH ? MICROSECONDS_PER_DAY : 1;
+    if (parse_date(content, &instant)) consume(context, (KeyRange){field | DATE_KIND, instant, instant + duration - 1});
+    else consume(context, create_point(field | STRING_KIND, hash_string(content)));
 }
 
 /* Reduces an unsigned JSON number to its significant digits, and returns the exponent of 0.DIGITS. */
@@ -156,19 +160,19 @@ static void emit_number(uint64_t field, Cursor number, KeyConsumer consume, void
     uint64_t biased_exponent = MAX_EXPONENT + normalize_number(&number), zero = UINT64_C(1) << 63;
     uint64_t magnitude = number.next < number.end ? append_digits(biased_exponent, &number, LEADING_DIGIT_COUNT) : 0;
     uint64_t value = is_negative ? zero - magnitude : zero + magnitude;
-    consume(context, (Key){field | NUMBER_KIND, value});
+    consume(context, create_point(field | NUMBER_KIND, value));
     for (uint64_t hash = HASH_SEED; number.next < number.end;) {
         hash = extend_hash(hash, value);
         magnitude = append_digits(0, &number, GROUP_DIGIT_COUNT);
         value = is_negative ? DIGITS_MASK - magnitude : magnitude;
-        consume(context, (Key){field | DIGITS_KIND, (hash & ~DIGITS_MASK) | value});
+        consume(context, create_point(field | DIGITS_KIND, (hash & ~DIGITS_MASK) | value));
     }
 }
 
 static void emit_literal(uint64_t field, Cursor literal, KeyConsumer consume, void *context) {
     char first = *literal.next;
-    if (first == 'n') consume(context, (Key){field | NULL_KIND, 0});
-    else if (first == 't' || first == 'f') consume(context, (Key){field | BOOLEAN_KIND, first == 't'});
+    if (first == 'n') consume(context, create_point(field | NULL_KIND, 0));
+    else if (first == 't' || first == 'f') consume(context, create_point(field | BOOLEAN_KIND, first == 't'));
     else emit_number(field, literal, consume, context);
 }
 

@@ -13,10 +13,6 @@
 enum { MAX_COUNTED_BYTES = 100000, MAX_RANGE_BYTES_WITH_GIL = 2048, MAX_ROWS_WITH_GIL = 1000000 };
 
 typedef struct {
-    uint64_t field, low, high;
-} KeyRange;
-
-typedef struct {
     Writer *writer;
     const Source *sources;
     const FoldingTable *table;
@@ -264,23 +260,49 @@ static PyObject *probe_ranges(PyObject *Py_UNUSED(module), PyObject *arguments) 
     return result;
 }
 
-static void append_item(PyObject **list, PyObject *item) {
-    if (*list && (!item || PyList_Append(*list, item) < 0)) Py_CLEAR(*list);
-    Py_XDECREF(item);
+static void append_range(void *context, KeyRange range) { append_bytes(context, &range, sizeof range); }
+
+/* A number's last key identifies it, and so replaces the previous one. */
+static void append_last_range(void *context, KeyRange range) {
+    Buffer *ranges = context;
+    if (range.field % (1 << KIND_BITS) == DIGITS_KIND && !ranges->has_failed) ranges->size -= sizeof range;
+    append_range(ranges, range);
 }
 
-static void append_key(void *context, Key key) {
-    if (*(PyObject **)context)
-        append_item(context, Py_BuildValue("KK", (unsigned long long)key.field, (unsigned long long)key.value));
+static int compare_ranges(const void *left_range, const void *right_range) {
+    const KeyRange *left = left_range, *right = right_range;
+    int order = compare_keys((Key){left->field, left->low}, (Key){right->field, right->low});
+    return order ? order : (left->high > right->high) - (left->high < right->high);
 }
 
-static PyObject *list_metadata_keys(PyObject *Py_UNUSED(module), PyObject *arguments) {
+static void sort_distinct_ranges(Buffer *buffer) {
+    KeyRange *ranges = (KeyRange *)buffer->data;
+    size_t count = buffer->size / sizeof *ranges, distinct_count = 0;
+    if (count) qsort(ranges, count, sizeof *ranges, compare_ranges);
+    for (size_t i = 0; i < count; i++)
+        if (!i || compare_ranges(&ranges[distinct_count - 1], &ranges[i])) ranges[distinct_count++] = ranges[i];
+    buffer->size = distinct_count * sizeof *ranges;
+}
+
+static PyObject *encode_ranges(PyObject *arguments, bool is_value_set) {
     const char *json;
     Py_ssize_t length;
     if (!PyArg_ParseTuple(arguments, "y#", &json, &length)) return NULL;
-    PyObject *keys = PyList_New(0);
-    emit_metadata_keys(json, length, append_key, &keys);
-    return keys;
+    Buffer ranges = {0};
+    emit_metadata_keys(json, length, is_value_set ? append_last_range : append_range, &ranges);
+    if (is_value_set) sort_distinct_ranges(&ranges);
+    PyObject *result =
+        ranges.has_failed ? PyErr_NoMemory() : PyBytes_FromStringAndSize((char *)ranges.data, ranges.size);
+    free(ranges.data);
+    return result;
+}
+
+static PyObject *encode_key_ranges(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    return encode_ranges(arguments, false);
+}
+
+static PyObject *encode_value_ranges(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    return encode_ranges(arguments, true);
 }
 
 static PyMethodDef methods[] = {
@@ -297,7 +319,8 @@ static PyMethodDef methods[] = {
     {"choose_query_terms", bind_choose_query_terms, METH_VARARGS, NULL},
     {"extract_scored_terms", bind_extract_scored_terms, METH_VARARGS, NULL},
     {"compute_saturations", bind_compute_saturations, METH_VARARGS, NULL},
-    {"list_metadata_keys", list_metadata_keys, METH_VARARGS, NULL},
+    {"encode_key_ranges", encode_key_ranges, METH_VARARGS, NULL},
+    {"encode_value_ranges", encode_value_ranges, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };
 

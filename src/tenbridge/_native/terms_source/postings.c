@@ -221,6 +221,8 @@ static void write_slots(Writer *writer, const Builder *builder) {
     }
 }
 
+static void add_metadata_key(void *context, KeyRange range) { add_key(context, (Key){range.field, range.low}); }
+
 static void add_word_key(void *context, WordKey key) { add_key(context, (Key){WORD_KIND, key.hash}); }
 
 static void add_text(Builder *builder, Text *text, Span content, const FoldingTable *table,
@@ -238,7 +240,7 @@ bool build_segment(Writer *writer, const Source *sources, size_t source_count, c
         if (!builder.occurrences.has_failed) add_scored_text(&writer->scored, &text, builder.row - writer->header.start);
         /* As in list_variants of encoder/folding.py. */
         if (text.has_zero_width_space) add_text(&builder, &text, sources[i].text, table, true);
-        emit_metadata_keys((const char *)sources[i].metadata.data, sources[i].metadata.size, add_key, &builder);
+        emit_metadata_keys((const char *)sources[i].metadata.data, sources[i].metadata.size, add_metadata_key, &builder);
     }
     free_text(&text);
     bool is_complete = !builder.occurrences.has_failed &&
