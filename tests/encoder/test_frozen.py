@@ -121,7 +121,7 @@ def test_gradient_matches_the_loss():
     def compute_loss(weights):
         vectors = features @ weights / np.linalg.norm(features @ weights, axis=1, keepdims=True)
         scores = np.where(mask, -np.inf, vectors[:3] @ vectors[3:].T)
-        logits = np.c_[scores, [head.CONSTANT_NEGATIVE_SCORE] * 3] / head.TEMPERATURE
+        logits = scores / head.TEMPERATURE
         return (logsumexp(logits, axis=1) - logits.diagonal()).mean()
 
     expected = (compute_loss(weights + 1e-6 * direction) - compute_loss(weights - 1e-6 * direction)) / 2e-6
@@ -142,6 +142,21 @@ def test_rounds_train_only_the_head_and_decay_to_the_initial_one(model, frozen, 
     assert trained.serialize(frozen.get_parameters()) == model.serialize()
     distance = frozen.get_parameters() - trained.get_parameters()
     np.testing.assert_allclose(trained.compute_step(trained.train([], 0), 3), 0.05 * distance, atol=1e-6)
+
+
+def test_training_reads_a_bounded_amount_of_the_given_text(frozen, monkeypatch):
+    read_texts, group_windows = [], WindowTokenizer.group_windows
+
+    def record_texts(tokenizer, texts, *arguments):
+        read_texts.extend(texts)
+        return group_windows(tokenizer, texts, *arguments)
+
+    monkeypatch.setattr(WindowTokenizer, "group_windows", record_texts)
+    monkeypatch.setattr("tenbridge.encoder.frozen.MAX_TRAINING_CHARACTERS", 105)
+    pairs = [(f"q{index:04}", f"d{index:04}") for index in range(100)]
+    assert frozen.train(pairs, 0).any()
+    assert len(read_texts) == 20
+    assert sum(set(pair) <= set(read_texts) for pair in pairs) == 10
 
 
 def test_zero_head_gives_unit_vectors(frozen, load_content):

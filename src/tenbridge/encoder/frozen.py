@@ -12,6 +12,9 @@ from tenbridge.encoder.lexical import LexicalModel
 from tenbridge.encoder.model_file import HEAD_TENSOR, INITIAL_HEAD_TENSOR, ModelFile, check_vector_size
 from tenbridge.encoder.transformer_file import SETTINGS_TENSOR, TOKENIZER_TENSOR, WEIGHT_PREFIX
 
+# About four minutes of one core for MiniLM, which leaves most of a round's default timeout to spare.
+MAX_TRAINING_CHARACTERS = 3_000_000
+
 # The initial head is fitted to random tokens, so it holds no site's data.
 _SAMPLE_TEXT_COUNT, _SAMPLE_TOKEN_COUNT = 3_000, 4
 
@@ -23,7 +26,7 @@ class FrozenEncoder(Encoder):
 
     def __init__(self, model: ModelFile) -> None:
         self._model = model
-        self._backbone = backbone = open_backbone(_select_transformer(model))
+        self._backbone = backbone = open_backbone(select_transformer(model))
         self.configuration = model.configuration
         self.lexical = model.read_lexical_model()
         self.head = head = model.read_head()
@@ -49,6 +52,7 @@ class FrozenEncoder(Encoder):
 
     def train(self, pairs: Sequence[tuple[str, str]], seed: int) -> NDArray[np.float32]:
         """`pairs` are redacted and stored features are not, so the backbone runs again."""
+        pairs = _limit_pairs(pairs, seed)
         queries = list(dict.fromkeys(query for query, _ in pairs))
         documents = list(dict.fromkeys(text for _, text in pairs))
         return self.head.compute_update(
@@ -82,7 +86,7 @@ def freeze_transformer(model: ModelFile) -> ModelFile:
         raise InvalidModelError(f"encoder type={encoder_type!r} cannot be frozen, expected 'transformer'")
     tensors = {
         name: tensor.astype(np.float16) if name.startswith(WEIGHT_PREFIX) else tensor
-        for name, tensor in _select_transformer(model).tensors.items()
+        for name, tensor in select_transformer(model).tensors.items()
     }
     configuration = model.configuration | {"long_texts": "windows"}
     backbone = open_backbone(ModelFile(configuration, tensors))
@@ -94,7 +98,20 @@ def freeze_transformer(model: ModelFile) -> ModelFile:
     ).replace_lexical_model(model.read_lexical_model() or LexicalModel(PRETRAINED_LEXICAL_WEIGHT))
 
 
-def _select_transformer(model: ModelFile) -> ModelFile:
+def _limit_pairs(pairs: Sequence[tuple[str, str]], seed: int) -> list[tuple[str, str]]:
+    """Return a random subset whose distinct texts have at most MAX_TRAINING_CHARACTERS."""
+    texts: set[str] = set()
+    character_count, selected_pairs = 0, []
+    for index in np.random.default_rng(seed).permutation(len(pairs)):
+        added_count = sum(map(len, set(pairs[index]) - texts))
+        if character_count + added_count <= MAX_TRAINING_CHARACTERS:
+            character_count += added_count
+            texts.update(pairs[index])
+            selected_pairs.append(pairs[index])
+    return selected_pairs
+
+
+def select_transformer(model: ModelFile) -> ModelFile:
     """Return exactly the parts of `model` on which features depend."""
     configuration = {key: value for key, value in model.configuration.items() if key != "backbone_id"}
     tensors = {

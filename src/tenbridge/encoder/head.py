@@ -11,9 +11,7 @@ from tenbridge.encoder.contrastive import clip_update, iterate_batches
 
 MAX_DIMENSION = 256
 LEARNING_RATE = 0.3
-TEMPERATURE = 0.07
-# A constant negative, which keeps a site's positives above the documents of sites that it cannot see.
-CONSTANT_NEGATIVE_SCORE = 0.55
+TEMPERATURE = 0.1
 RANDOM_NEGATIVE_COUNT = 64
 MAX_UPDATE_NORM = 10.0
 # Each step undoes this share of all earlier ones. Otherwise, many rounds overfit the sites' pairs.
@@ -69,8 +67,8 @@ def compute_gradient(weights: Matrix, features: Matrix, mask: NDArray[np.bool_])
     norms = np.maximum(np.linalg.norm(outputs, axis=1, keepdims=True), 1e-6)
     vectors = outputs / norms
     queries, documents = vectors[:query_count], vectors[query_count:]
-    odds = np.where(mask, 0, np.exp((queries @ documents.T - CONSTANT_NEGATIVE_SCORE) / TEMPERATURE))
-    errors = odds / (1 + odds.sum(axis=1, keepdims=True)) - np.eye(*mask.shape, dtype=np.float32)
+    odds = np.where(mask, 0, np.exp(queries @ documents.T / TEMPERATURE))
+    errors = odds / odds.sum(axis=1, keepdims=True) - np.eye(*mask.shape, dtype=np.float32)
     gradients = np.vstack([errors @ documents, errors.T @ queries]) / (TEMPERATURE * query_count)
     gradients -= vectors * (gradients * vectors).sum(axis=1, keepdims=True)
     return np.asarray(features.T @ (gradients / norms), np.float32)
@@ -79,8 +77,10 @@ def compute_gradient(weights: Matrix, features: Matrix, mask: NDArray[np.bool_])
 def create_initial_weights(sample: Features) -> Matrix:
     """Return the projection on the principal directions of the uncentred `sample`."""
     vectors = normalize_rows(sample).astype(np.float64)
-    directions = np.linalg.eigh(vectors.T @ vectors).eigenvectors[:, ::-1]
-    return np.ascontiguousarray(directions[:, :MAX_DIMENSION], np.float32)
+    _, magnitudes, directions = np.linalg.svd(vectors, full_matrices=False)
+    # All texts share the first direction. Where it dominates, as in E5, cosines vary too little beside BM25.
+    directions[0] *= magnitudes[1] / magnitudes[0]
+    return np.ascontiguousarray(directions[:MAX_DIMENSION].T, np.float32)
 
 
 def quantize_features(states: Matrix) -> Features:
