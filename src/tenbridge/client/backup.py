@@ -3,14 +3,20 @@
 import io
 import os
 import tempfile
+import time
+from collections.abc import Iterator
 from pathlib import Path
+from typing import BinaryIO
 from urllib.parse import urlencode
 
+from msgspec.structs import replace
+
+from tenbridge.client.pacing import BatchPacer, estimate_cost
 from tenbridge.client.session import Call, Operation, Session, create_write
 from tenbridge.errors import ConflictError
 from tenbridge.files import sync_path
 from tenbridge.protocol import backup
-from tenbridge.protocol.backup import BackupSummary, ModelPart, RestoreResponse, ShardEntries
+from tenbridge.protocol.backup import BackupSummary, RestoreResponse, ShardEntries, SiteHeader
 
 
 def _require_new_path(path: Path) -> None:
@@ -52,14 +58,29 @@ def restore_backup(session: Session, /, path: str | os.PathLike[str]) -> Operati
     with Path(path).open("rb") as file:
         backup.verify_backup(file)
         file.seek(0)
-        for page, frame in backup.read_frames(file):
-            content = page.content
-            if isinstance(content, ModelPart) or (
-                isinstance(content, ShardEntries) and content.section == "state"
-            ):
-                continue
+        pacer = BatchPacer()
+        for frame, cost in _split_frames(file, pacer):
             call = create_write("POST", "/v1/restore", frame, "application/octet-stream")
+            start_time = time.monotonic()
             response = yield from session.fetch_json(call, RestoreResponse)
+            if cost:
+                pacer.record_success(cost, time.monotonic() - start_time)
             restored_count += response.restored_count
             skipped_count += response.skipped_count
     return RestoreResponse(restored_count, skipped_count)
+
+
+def _split_frames(file: BinaryIO, pacer: BatchPacer) -> Iterator[tuple[bytes, int]]:
+    """Yield each frame to restore, and the cost of its documents, which `pacer` limits."""
+    for page, frame in backup.read_frames(file):
+        match page.content:
+            case ShardEntries(section="documents", entries=entries) as content:
+                start = cost = 0
+                for stop, (_, record) in enumerate(entries, 1):
+                    cost += estimate_cost(record)
+                    if cost >= pacer.cost_limit or stop == len(entries):
+                        part = replace(content, entries=entries[start:stop])
+                        yield backup.encode_frame(replace(page, content=part)), cost
+                        start, cost = stop, 0
+            case SiteHeader() | ShardEntries(section="pairs" | "tombstones"):
+                yield frame, 0

@@ -54,14 +54,10 @@ class WindowTokenizer:
         self, texts: Sequence[str], prefix: str, token_budget: int, max_windows: int | None = None
     ) -> Iterator[WindowGroup]:
         """A group has one window, or at most `token_budget` padded tokens. `max_windows` is per text."""
-        # The tokenizer refuses lone surrogates.
-        encodings = self._tokenizer.encode_batch(
-            [prefix + text[: self._max_characters].encode(errors="replace").decode() for text in texts]
-        )
         windows = [
             (text_index, window)
-            for text_index, encoding in enumerate(encodings)
-            for window in self._split_tokens(encoding.ids, self._leading_counts[prefix])[:max_windows]
+            for text_index, text in enumerate(texts)
+            for window in self._split_text(text, prefix)[:max_windows]
         ]
         windows.sort(key=lambda item: -len(item[1]))
         start = 0
@@ -87,11 +83,15 @@ class WindowTokenizer:
         )
         return list(self._tokenizer.decode_batch(ids.tolist()))
 
-    def _split_tokens(self, ids: list[int], leading_count: int) -> list[list[int]]:
+    def _split_text(self, text: str, prefix: str) -> list[NDArray[np.int64]]:
         """Windows have equal lengths, because a short last one would give its tokens little context."""
+        # The tokenizer refuses lone surrogates. Unlike `encode`, `encode_batch` releases the GIL.
+        text = prefix + text[: self._max_characters].encode(errors="replace").decode()
+        ids = np.array(self._tokenizer.encode_batch([text])[0].ids, np.int64)
         if len(ids) <= self._max_tokens:
             return [ids]
-        stop = len(ids) - self._trailing_count
-        leading, body, trailing = ids[:leading_count], ids[leading_count:stop], ids[stop:]
+        leading, body, trailing = np.split(
+            ids, [self._leading_counts[prefix], len(ids) - self._trailing_count]
+        )
         window_count = math.ceil(len(body) / (self._max_tokens - len(leading) - len(trailing)))
-        return [leading + part.tolist() + trailing for part in np.array_split(body, window_count)]
+        return [np.concatenate([leading, part, trailing]) for part in np.array_split(body, window_count)]

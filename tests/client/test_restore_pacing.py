@@ -1,0 +1,30 @@
+"""A restore into a running site embeds its documents, so its requests must suit a slow encoder."""
+
+import io
+from types import SimpleNamespace
+
+from tenbridge.client import backup
+from tenbridge.client.pacing import TARGET_DURATION_S
+from tenbridge.protocol.backup import Page, RestoreResponse, ShardEntries, encode_frame, read_frame
+
+SECONDS_PER_DOCUMENT = 0.1
+
+
+def test_page_is_split_by_the_measured_speed(tmp_path, monkeypatch):
+    entries = [(index.to_bytes(8), bytes(1_000)) for index in range(1_000)]
+    (tmp_path / "backup").write_bytes(
+        encode_frame(Page("id", 0, None, ShardEntries(0, 0, "documents", entries)))
+    )
+    parts = []
+
+    def fetch_json(frame, response_type):
+        parts.append(read_frame(io.BytesIO(frame))[0].content.entries)
+        yield
+        return RestoreResponse(len(parts[-1]), 0)
+
+    clock = SimpleNamespace(monotonic=lambda: SECONDS_PER_DOCUMENT * sum(map(len, parts)))
+    monkeypatch.setattr(backup, "time", clock)
+    monkeypatch.setattr(backup, "create_write", lambda method, path, frame, media_type: frame)
+    list(backup.restore_backup(SimpleNamespace(fetch_json=fetch_json), tmp_path / "backup"))
+    assert [entry for part in parts for entry in part] == entries
+    assert 0 <= max(map(len, parts)) - TARGET_DURATION_S / SECONDS_PER_DOCUMENT <= 1
