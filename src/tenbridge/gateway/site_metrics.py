@@ -76,6 +76,7 @@ class SiteScrape:
         lapse_counts = {node.name: node.lease_lapse_count for node in nodes}
         yield _create_node_counter("lease_lapses", lapse_counts)
         yield _create_node_counter("embedded_rows", {node.name: node.embedded_row_count for node in nodes})
+        yield _create_node_counter("backbone_rows", {node.name: node.backbone_row_count for node in nodes})
         for field in msgspec.structs.fields(SearchCounters):
             totals = {node: getattr(counters, field.name) for node, counters in self.counters_by_node.items()}
             yield _create_node_counter(field.name, totals)

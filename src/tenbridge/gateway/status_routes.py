@@ -41,7 +41,11 @@ def _summarize_node(name: str, status: NodeStatus | None) -> NodeSummary:
     if status is None:
         return NodeSummary(name=name, reachable=False, replicas=[])
     return NodeSummary(
-        name=name, reachable=True, replicas=status.replicas, embedded_row_count=status.embedded_row_count
+        name=name,
+        reachable=True,
+        replicas=status.replicas,
+        embedded_row_count=status.embedded_row_count,
+        backbone_row_count=status.backbone_row_count,
     )
 
 

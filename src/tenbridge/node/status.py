@@ -107,6 +107,7 @@ class StatusService:
             },
             problems=self._list_problems(),
             embedded_row_count=self._embedder.embedded_row_count,
+            backbone_row_count=self._embedder.features.computed_row_count,
             lease_lapse_count=sum(replica.log.lease_lapse_count for replica in shards.replicas.values()),
             erasure_overdue_s=self._erasure.overdue_s,
             figures=self._monitor.read_figures(),

@@ -271,7 +271,8 @@ class DeletionResponse(Struct, frozen=True, omit_defaults=True):
 class NodeSummary(Struct, frozen=True, kw_only=True):
     """`replicas` is empty for a node that is not `reachable`.
 
-    `embedded_row_count` counts the rows that the node has embedded for backfills since its start.
+    `embedded_row_count` counts the rows that the node has embedded for backfills since its start, and
+    `backbone_row_count` those of them on which it ran a frozen backbone, for lack of stored features.
     """
 
     name: str

@@ -65,6 +65,7 @@ class NodeStatus(Struct, frozen=True, kw_only=True):
     gateway_models: dict[str, list[str]]
     problems: list[str]
     embedded_row_count: int = 0
+    backbone_row_count: int = 0
     lease_lapse_count: int = 0
     erasure_overdue_s: float = 0.0
     figures: ProcessFigures | None = None
