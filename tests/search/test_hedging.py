@@ -154,8 +154,9 @@ def test_backup_is_not_awaited_because_its_target_may_have_discarded_it():
     harness = Harness()
     fanout = harness.start_fanout(backup_round_trip_s=-1)
     assert harness.targets["b"].measure_overdue_time(START + 1) == 0
-    fanout.record_failure(harness.sent[0], "unreachable", START)
-    assert harness.describe_attempts() == ["a:FIRST", "b:BACKUP", "b:FAILOVER"]
+    for index in (0, 2):
+        fanout.record_failure(harness.sent[index], "unreachable", START)
+    assert harness.describe_attempts() == ["a:FIRST", "b:BACKUP", "c:FAILOVER", "b:FAILOVER"]
 
 
 def test_hedge_delay_follows_the_service_time_but_not_one_stall():

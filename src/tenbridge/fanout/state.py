@@ -230,7 +230,11 @@ class Fanout(Generic[UnitT]):
             targets, subrequest.deferred_targets = subrequest.deferred_targets, ()
             for deferred_target in targets:
                 self._add_attempt(subrequest, deferred_target, AttemptKind.RETRY, now)
-        elif target := subrequest.route.select_target(now, subrequest.tried_targets):
+            return
+        route, tried_targets, backup = subrequest.route, subrequest.tried_targets, subrequest.backup
+        # The backup's target has not answered either, so it is asked last.
+        target = backup and route.select_target(now, [*tried_targets, backup.target])
+        if target := target or route.select_target(now, tried_targets):
             self._add_attempt(subrequest, target, kind, now)
 
     def _add_attempt(
