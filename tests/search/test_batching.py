@@ -27,7 +27,7 @@ def test_query_waits_only_after_another_batch_and_not_beyond_its_share_of_the_ti
         assert recorder.batches == [["a"]]
         recorder.add_query("urgent", timeout_ms=45)
         await asyncio.sleep(0.005)
-        assert recorder.batches[1:] == [["urgent"], ["b", "c"]]
+        assert sorted(recorder.batches[1:]) == [["b", "c"], ["urgent"]]
 
     asyncio.run(add_queries())
 

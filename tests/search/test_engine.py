@@ -1,6 +1,7 @@
 import asyncio
 import itertools
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -24,6 +25,7 @@ from tenbridge.gateway.search.responses import ResponseBudget
 from tenbridge.gateway.search.versions import VersionTracker
 from tenbridge.protocol.api import MissingSite, SearchRequest
 from tenbridge.protocol.audit import QueryOrigin
+from tenbridge.protocol.documents import Document
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.search import BatchHits, SearchOptions, SiteReply
 from tenbridge.protocol.versions import Signed
@@ -62,7 +64,11 @@ class Gateway:
         self.network = FakeNetwork(
             Identity("site-00", "gateway", "gateway"),
             site_count,
-            lambda site: lambda request: self.answer(site, request),
+            lambda site: (
+                lambda request: (
+                    self.read_rows(request) if isinstance(request, list) else self.answer(site, request)
+                )
+            ),
         )
         for site, peers in self.network.sites.items():
             peers[0].has_retired = lambda site=site: self.site_versions[site] > 1
@@ -73,6 +79,12 @@ class Gateway:
         self.engine = SearchEngine(
             self.network, self.network.consortium, self.versions, allow_terms, metrics, TaskSet()
         )
+
+    def read_rows(self, shard_rows):
+        return [
+            msgspec.msgpack.encode(Document("", f"text of {self.shards.ids[shard][row]}"))
+            for shard, row in shard_rows
+        ]
 
     def answer(self, site, request):
         batch, version = request.batch, self.site_versions[site]
@@ -97,7 +109,12 @@ class Gateway:
         return (await self.engine.prober.confirm_active_version(timeout_s))[0]
 
     def list_requests(self, site):
-        return [request for peer in self.network.sites[site] for request in peer.requests]
+        return [
+            request
+            for peer in self.network.sites[site]
+            for request in peer.requests
+            if not isinstance(request, list)
+        ]
 
 
 @pytest.fixture
@@ -265,11 +282,11 @@ def test_a_site_filter_cannot_keep_a_gateway_on_a_retired_version(run_scenario):
 def test_slow_site_is_asked_once_for_the_whole_k(indexed_shards):
     async def search_slow_site():
         gateway = Gateway(indexed_shards, site_count=16)
-        for peer in gateway.network.sites["site-00"]:
+        for peer in gateway.network.sites["site-01"]:
             peer.latency_s = 0.5
         result = await gateway.search(k=100, timeout_ms=None)
-        assert (result.missing_sites, result.hits[0].site) == ([], "site-00")
-        assert {request.batch.limits for request in gateway.list_requests("site-00")} == {(100,)}
+        assert (result.missing_sites, result.hits[1].site) == ([], "site-01")
+        assert {request.batch.limits for request in gateway.list_requests("site-01")} == {(100,)}
 
     asyncio.run(search_slow_site())
 
@@ -369,5 +386,39 @@ def test_batch_is_cancelled_at_the_sites_with_its_last_search(run_scenario):
             search.cancel()
         await asyncio.sleep(0.05)
         assert not any(peer.open_calls for peer in peers)
+
+    run_scenario(scenario)
+
+
+def test_batch_fetches_only_the_own_documents_that_survive_the_merge(run_scenario):
+    async def scenario(gateway):
+        read_rows, requests = gateway.read_rows, []
+        gateway.read_rows = lambda shard_rows: requests.append(shard_rows) or read_rows(shard_rows)
+        results = await asyncio.gather(gateway.search("a", k=8), gateway.search("bb", k=4))
+        own_hits = [hit for result in results for hit in result.hits if hit.site == "site-00"]
+        assert [hit.text for hit in own_hits] == [f"text of {hit.id}" for hit in own_hits]
+        assert {len(shard_rows) for shard_rows in requests} == {len({hit.id for hit in own_hits})}
+
+    run_scenario(scenario)
+
+
+def test_removed_row_repeats_only_its_query_with_the_documents_in_the_scan(run_scenario):
+    async def scenario(gateway):
+        read_rows = gateway.read_rows
+        gateway.read_rows = lambda shard_rows: [*read_rows(shard_rows)[:-1], None]
+        results = await asyncio.gather(*(gateway.search(k=k, trace=True) for k in (4, 8)))
+        assert [result.trace.rerun_count for result in results] == [0, 1]
+        batches = {request.batch for request in gateway.list_requests("site-00")}
+        assert {each.limits: each.options.defers_documents for each in batches} == {(4, 8): True, (8,): False}
+
+    run_scenario(scenario)
+
+
+def test_another_replica_supplies_the_documents_of_a_silent_one(run_scenario):
+    async def scenario(gateway):
+        read_rows, replies = gateway.read_rows, [None, UnreachableError("down")]
+        gateway.read_rows = lambda shard_rows: replies.pop() if replies else read_rows(shard_rows)
+        result = await gateway.search(k=1, trace=True)
+        assert result.hits[0].text and not result.trace.rerun_count
 
     run_scenario(scenario)

@@ -82,7 +82,7 @@ NODE_METHODS = {
     """,
     "own_gateway": """
         put_documents delete_documents delete_cases add_pairs get_document search_site ping_search
-        find_chunk_ids read_documents search_site_bulk await_retirement
+        find_chunk_ids read_documents search_site_bulk read_rows await_retirement
         get_search_counters get_site_status gateway_heartbeat adopt_record read_model
         read_policy describe_policy commit_admin_action read_tokens verify_site_id read_audit
         review_access_request decide_access_request list_access_requests

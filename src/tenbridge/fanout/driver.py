@@ -9,8 +9,9 @@ from typing import Generic
 import msgspec
 
 from tenbridge.clock import read_clock
+from tenbridge.config import SiteEntry
 from tenbridge.errors import TenbridgeError
-from tenbridge.fanout.routing import Target
+from tenbridge.fanout.routing import HedgePolicy, Route, Target
 from tenbridge.fanout.state import Attempt, AttemptKind, Fanout, Subrequest, UnitT, classify_error
 from tenbridge.loop_lag import TIMER_RESOLUTION_S
 from tenbridge.protocol.method import Empty, Method, ReplyT, RequestT
@@ -122,3 +123,17 @@ def create_peer_target(peer: Peer) -> Target:
 
     target = Target(peer.name, peer, send_ping)
     return target
+
+
+def create_shard_routes(
+    network: Network, site: SiteEntry, policy: HedgePolicy, local_target: Target | None = None
+) -> list[tuple[tuple[int, ...], Route]]:
+    """Return a route for each group of shards that have the same replica nodes, that of shard 0 first."""
+    targets = {peer.name: create_peer_target(peer) for peer in network.get_site(site.name).peers}
+    if local_target is not None:
+        targets[local_target.name] = local_target
+    groups: dict[tuple[Target, ...], tuple[int, ...]] = {}
+    for shard in range(site.shard_count):
+        group = tuple(targets[node.name] for node in site.get_replica_nodes(shard))
+        groups[group] = (*groups.get(group, ()), shard)
+    return [(shards, Route(group, policy, local_target)) for group, shards in groups.items()]

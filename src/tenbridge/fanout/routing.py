@@ -8,6 +8,8 @@ from typing import Protocol
 from tenbridge.protocol.search import CostClass
 
 READINESS_POLL_INTERVAL_S = 0.25
+# A few ticks of the event loop's timer.
+MIN_SHARD_HEDGE_DELAY_S = 0.003
 # A hedge is due, and a target counts as slow, at this multiple of the route's typical service time.
 SLOW_FACTOR = 2.0
 # Differences below the resolution of the event loop's timers are noise.

@@ -7,7 +7,7 @@ the first result to every repetition. A request holds at most `MAX_ENTRY_DOCUMEN
 
 import zlib
 
-from msgspec import Raw, Struct, msgpack
+from msgspec import Struct, msgpack
 
 from tenbridge.protocol.method import Caller, Empty, Method
 
@@ -31,20 +31,7 @@ class Document(Struct, frozen=True, array_like=True, gc=False):
     is_chunk: bool | None = None
 
 
-# A `Document` as it is stored. Nodes pass it on in place of one, which spares them its decoding and encoding.
-EncodedDocument = Raw
-
-
-class _DocumentId(Struct, array_like=True, gc=False):
-    id: str
-
-
 decode_document = msgpack.Decoder(Document).decode
-_decode_id = msgpack.Decoder(_DocumentId).decode
-
-
-def read_document_id(document: EncodedDocument) -> str:
-    return _decode_id(document).id
 
 
 class TrainingPair(Struct, frozen=True, array_like=True, gc=False):

@@ -20,6 +20,7 @@ MAX_SHORT_IDENTIFIERS = 64
 
 Failure = Literal[MissingReason, "limit_exceeded"]
 
+_Row = Annotated[int, Meta(ge=0, lt=2**32)]
 _Hashes = Annotated[tuple[Annotated[int, Meta(ge=0)], ...], Meta(max_length=MAX_QUERY_BYTES)]
 _MAX_BATCH_LENGTH = Meta(max_length=MAX_BATCH_QUERIES)
 
@@ -51,11 +52,13 @@ class SearchOptions(Struct, frozen=True, array_like=True, gc=False):
     """What all queries of a batch have in common. Queries with different options never share a batch.
 
     `is_bulk` raises the size limit of the hits' documents, and moves the batch to the bulk connections.
+    With `defers_documents`, the own site sends none, and the gateway uses `READ_ROWS` after its merge.
     """
 
     exact: bool = False
     selection: Selection | None = None
     is_bulk: bool = False
+    defers_documents: bool = False
 
     def classify_cost(self, k: int, identifier_count: int) -> CostClass:
         if self.exact:
@@ -214,6 +217,8 @@ SEARCH_SITE = Method("search_site", SiteRequest, SiteReply, _GATEWAYS)
 SEARCH_SITE_BULK = Method("search_site_bulk", SiteRequest, SiteReply, _GATEWAYS, bulk=True)
 SEARCH_SHARDS = Method("search_shards", ShardRequest, ShardReply, Caller.OWN_NODE)
 SEARCH_SHARDS_BULK = Method("search_shards_bulk", ShardRequest, ShardReply, Caller.OWN_NODE, bulk=True)
+# Takes (shard, row) pairs. The reply has their documents up to its size limit, and None for a dead row.
+READ_ROWS = Method("read_rows", list[tuple[int, _Row]], list[bytes | None], Caller.OWN_GATEWAY)
 # Takes the gateway's name and the id of a `Tie` whose request has been answered.
 CANCEL_BACKUP = Method("cancel_backup", tuple[str, int], Empty, Caller.OWN_NODE)
 # Returns a silent or recovered node to the rotation without risking a query on it.

@@ -235,11 +235,10 @@ class DocumentStore:
     def open_reader(self) -> DocumentReader:
         return DocumentReader(self._database, self._directory, self.snapshots.open_snapshot())
 
-    def read_live_records(self, rows: Sequence[int]) -> list[bytes]:
-        """Return the records of those `rows` that are live now. Thread-safe."""
+    def read_live_records(self, rows: Sequence[int]) -> list[bytes | None]:
+        """Return each row's record, or None unless it is live now. Thread-safe."""
         with translate_errors(self._directory):
-            records = _get_values(self._database, [_RECORD + _pack_number(row) for row in rows])
-        return [record for record in records if record is not None]
+            return _get_values(self._database, [_RECORD + _pack_number(row) for row in rows])
 
     def read_features(self, backbone_id: str, rows: Sequence[int]) -> list[bytes | None]:
         """Return each row's features, or None if it is dead or has none of this backbone. Thread-safe."""

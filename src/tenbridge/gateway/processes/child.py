@@ -133,6 +133,7 @@ class ChildGateway(GatewayProcess):
                 self.server.serve_connection(socket.socket(fileno=descriptors[0]))
 
     def _exchange_state(self, parent: messages.ParentState) -> messages.ChildState:
+        self.engine.batcher.process_count = parent.process_count
         self.audit.adopt_state(parent.audit)
         self.audit.forward_records()
         if parent.reload_count != self._parent_reload_count:

@@ -30,6 +30,7 @@ class ParentState(Struct, frozen=True):
     site_versions: dict[str, int]
     audit: AuditState
     reload_count: int
+    process_count: int
 
 
 class ChildState(Struct, frozen=True):

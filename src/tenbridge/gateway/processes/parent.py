@@ -150,8 +150,13 @@ class ParentGateway(GatewayProcess):
     async def _exchange_state(self, child: ChildProcess) -> None:
         versions = self.versions
         audit_state = messages.AuditState(self.audit.write_failure, self.audit.pending_bytes)
+        self.engine.batcher.process_count = process_count = 1 + len(self.pool.active_children)
         own_state = messages.ParentState(
-            versions.signed_record, versions.site_versions, audit_state, self.reloader.reload_count
+            versions.signed_record,
+            versions.site_versions,
+            audit_state,
+            self.reloader.reload_count,
+            process_count,
         )
         try:
             state = child.state = await child.channel.call(messages.EXCHANGE_STATE, own_state)

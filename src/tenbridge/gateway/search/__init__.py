@@ -1,1 +1,1 @@
-"""A search at the gateway: admit, batch, encode, scatter, merge."""
+"""A search at the gateway: admit, batch, encode, scatter, merge, fetch."""

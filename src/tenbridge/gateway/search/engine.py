@@ -1,8 +1,8 @@
-"""A query's path through the gateway: admit, batch, encode, scatter, merge."""
+"""A query's path through the gateway: admit, batch, encode, scatter, merge, fetch."""
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Container
 from itertools import zip_longest
 from typing import Any
 
@@ -17,10 +17,16 @@ from tenbridge.errors import DeadlineExceededError, InvalidRequestError, Version
 from tenbridge.gateway.search.admission import AdmissionController
 from tenbridge.gateway.search.batching import Batcher
 from tenbridge.gateway.search.coverage import check_coverage, count_required_sites, list_missing_sites
+from tenbridge.gateway.search.document_fetch import DocumentFetcher
 from tenbridge.gateway.search.metrics import SearchMetrics
 from tenbridge.gateway.search.outcome import Outcome
 from tenbridge.gateway.search.probing import VersionProber
-from tenbridge.gateway.search.queries import DEFAULT_EXACT_TIMEOUT_MS, DEFAULT_TIMEOUT_MS, Query
+from tenbridge.gateway.search.queries import (
+    DEFAULT_EXACT_TIMEOUT_MS,
+    DEFAULT_TIMEOUT_MS,
+    FETCH_MARGIN_S,
+    Query,
+)
 from tenbridge.gateway.search.responses import (
     DocumentOmittedError,
     ResponseBudget,
@@ -64,7 +70,8 @@ class SearchEngine:
         self._tasks = tasks
         self._min_coverage = consortium.settings.min_coverage
         self._responses = ResponseBuilder(network.identity.site, self._min_coverage)
-        self._batcher = Batcher(self._start_batch)
+        self.batcher = Batcher(self._start_batch)
+        self._fetcher = DocumentFetcher(network, consortium)
         self._lag_meter = LoopLagMeter()
         self._slow_log = SlowSearchLog()
         self._admissions = [_create_admission(cost_class) for cost_class in CostClass]
@@ -97,10 +104,10 @@ class SearchEngine:
             admission.release_query(admission_time)
 
     async def _try_query(self, query: Query, budget: ResponseBudget) -> SearchResponse | None:
-        """Return None if the query must be repeated: under a newer version, or for its large documents."""
+        """Return None if the query must be repeated: under a newer version, or for its documents."""
         await self.prober.wait_for_model(query.request.min_version or 0, query.deadline)
         query.future = asyncio.get_running_loop().create_future()
-        self._batcher.add_query(query, read_clock())
+        self.batcher.add_query(query, read_clock())
         if (answer := await query.future) is None:
             return None
         outcome, index = answer
@@ -144,10 +151,13 @@ class SearchEngine:
             for query in queries:
                 if not query.future.done():
                     query.future.set_exception(error)
-        else:
-            for index, query in enumerate(queries):
-                if not query.future.done():
-                    query.future.set_result(None if outcome is None else (outcome, index))
+            return
+        if outcome is not None and queries[0].scope.options.defers_documents:
+            fetching_indexes, fetch = self._fetcher.start_fetch(outcome, queries[0].deadline + FETCH_MARGIN_S)
+            if fetch is not None:
+                _resolve_queries(queries, outcome, fetching_indexes)
+                await fetch.finished.wait()
+        _resolve_queries(queries, outcome)
 
     async def _search_batch(self, queries: list[Query]) -> Outcome | None:
         dispatch_time, scope, deadline = read_clock(), queries[0].scope, queries[0].deadline
@@ -208,7 +218,7 @@ class SearchEngine:
         if site_delay_s is not None and first.scope.sites is None:
             self._admissions[cost_class].record_batch(len(queries), queue_delay_s, latency_s, now)
             if cost_class is CostClass.SHORT:
-                self._batcher.record_batch(send_cpu_s, queue_delay_s)
+                self.batcher.record_batch(send_cpu_s, queue_delay_s)
 
 
 def _encode_queries(encoder: Encoder, texts: list[str], is_hybrid: bool) -> tuple[bytes, list[LexicalQuery]]:
@@ -217,6 +227,14 @@ def _encode_queries(encoder: Encoder, texts: list[str], is_hybrid: bool) -> tupl
     if not is_hybrid or encoder.lexical is None or not encoder.lexical.weight:
         return vectors, []
     return vectors, list(map(encoder.lexical.parse_query, texts))
+
+
+def _resolve_queries(
+    queries: list[Query], outcome: Outcome | None, skipped_indexes: Container[int] = ()
+) -> None:
+    for index, query in enumerate(queries):
+        if index not in skipped_indexes and not query.future.done():
+            query.future.set_result(None if outcome is None else (outcome, index))
 
 
 def _create_admission(cost_class: CostClass) -> AdmissionController:

@@ -18,6 +18,8 @@ DEFAULT_EXACT_TIMEOUT_MS = 60_000
 # A partial answer must reach the client before its deadline, so the fan-out ends this much earlier.
 DEADLINE_MARGIN_FRACTION = 0.05
 MAX_DEADLINE_MARGIN_S = 0.05
+# The part of that margin in which documents may be fetched. With a smaller margin, they come with the scan.
+FETCH_MARGIN_S = 0.035
 # A transformer reads all of a query, so a longer one would delay the others of its batch.
 MAX_BATCHED_QUERY_CHARACTERS = 2_048
 
@@ -56,10 +58,11 @@ class Query:
         timeout_s = (
             request.timeout_ms or (DEFAULT_EXACT_TIMEOUT_MS if request.exact else DEFAULT_TIMEOUT_MS)
         ) / 1000
-        self.deadline = (
-            arrival_time + timeout_s - min(DEADLINE_MARGIN_FRACTION * timeout_s, MAX_DEADLINE_MARGIN_S)
-        )
+        margin_s = min(DEADLINE_MARGIN_FRACTION * timeout_s, MAX_DEADLINE_MARGIN_S)
+        self.deadline = arrival_time + timeout_s - margin_s
         options = SearchOptions(request.exact, create_selection(request))
+        if options.selection is None and margin_s == MAX_DEADLINE_MARGIN_S:
+            options = replace(options, defers_documents=True)
         self.scope = Scope(options, read_site_filter(request), request.min_coverage, request.ranking)
         self.identifiers = find_identifiers(request.query)
         self.rerun_count = 0
@@ -82,4 +85,6 @@ class Query:
         return self.scope.options.classify_cost(self.request.k, len(self.identifiers.hashes))
 
     def mark_as_bulk(self) -> None:
-        self.scope = self.scope._replace(options=replace(self.scope.options, is_bulk=True))
+        self.scope = self.scope._replace(
+            options=replace(self.scope.options, is_bulk=True, defers_documents=False)
+        )

@@ -7,12 +7,20 @@ from collections import defaultdict
 from tenbridge.clock import read_clock
 from tenbridge.config import Consortium
 from tenbridge.fanout.driver import create_peer_target
-from tenbridge.fanout.routing import BatchCostMeter, Route, Target, create_hedge_policy
+from tenbridge.fanout.routing import (
+    MIN_SHARD_HEDGE_DELAY_S,
+    BatchCostMeter,
+    Route,
+    Target,
+    create_hedge_policy,
+)
 from tenbridge.protocol.search import CostClass
 from tenbridge.transport.network import Network
 
 # Leaves a site the time for a hedge of its own.
-MIN_SITE_HEDGE_DELAY_S = 0.01
+MIN_SITE_HEDGE_DELAY_S = 2 * MIN_SHARD_HEDGE_DELAY_S
+# A backup costs two more messages per batch, so it must save a stalled search at least this much.
+MIN_BACKUP_GAIN_S = 0.01
 DISTANCE_INTERVAL_S = 1.0
 PING_CYCLE_S = 15.0
 PING_STEP_COUNT = 15
@@ -50,7 +58,7 @@ class SiteRoutes:
         if now - self._distance_time >= DISTANCE_INTERVAL_S:
             self._distance_time = now
             self.round_trips_s |= {site: measure_round_trip(route) for site, route in self._routes.items()}
-        return (max(self.round_trips_s.values()) + self.policy.min_delay_s) / 2
+        return (max(self.round_trips_s.values()) + max(self.policy.min_delay_s, MIN_BACKUP_GAIN_S)) / 2
 
     def is_unresponsive(self, site: str) -> bool:
         return self.overdue_times.get(site, 0.0) > self.get_route(site).last_success_time

@@ -45,17 +45,17 @@ class LocalSearcher:
         # Every task belongs to a search, and is cancelled with it.
         self.tasks = TaskSet()
         core_count = min(len(os.sched_getaffinity(0)), MAX_SCAN_THREADS)
-        self._executors = [
+        self.executors = [
             ScanExecutor(core_count if cost_class is CostClass.SHORT else max(core_count // 2, 1))
             for cost_class in CostClass
         ]
         self._reading_executors = [
-            ScanExecutor(min(each.thread_count, MAX_READING_THREADS)) for each in self._executors
+            ScanExecutor(min(each.thread_count, MAX_READING_THREADS)) for each in self.executors
         ]
 
     def select_executor(self, batch: QueryBatch) -> ScanExecutor:
         selection = batch.options.selection
-        executors = self._reading_executors if selection and selection.needs_documents else self._executors
+        executors = self._reading_executors if selection and selection.needs_documents else self.executors
         return executors[batch.classify_cost()]
 
     def start_search(
@@ -173,7 +173,7 @@ def _scan_shards(
     batch: QueryBatch, scan: ShardScan, released_fields: frozenset[str] | None
 ) -> Steps[BatchHits]:
     hits = yield from scan.find_hits(batch)
-    if released_fields is not None and not released_fields:
+    if batch.options.defers_documents if released_fields is None else not released_fields:
         return hits
     read_documents = partial(read_hit_documents, scan, released_fields)
     return replace(hits, documents=select_documents(batch, hits, read_documents))

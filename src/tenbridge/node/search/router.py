@@ -7,7 +7,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from tenbridge.config import SiteEntry
-from tenbridge.fanout.driver import FanoutDriver, create_peer_target
+from tenbridge.fanout.driver import FanoutDriver, create_shard_routes
 from tenbridge.fanout.routing import BatchCostMeter, HedgePolicy, Route, Target
 from tenbridge.fanout.state import Attempt, AttemptKind, Subrequest, combine_failures
 from tenbridge.node.search.local import LocalSearcher
@@ -16,8 +16,6 @@ from tenbridge.protocol.search import SEARCH_SHARDS, SEARCH_SHARDS_BULK, Failure
 from tenbridge.protocol.versions import Signed
 from tenbridge.transport.network import Network
 
-# A few ticks of the event loop's timer.
-MIN_SHARD_HEDGE_DELAY_S = 0.003
 # The router gives up before the gateway does, so that the site is listed as incomplete, not as timed out.
 DEADLINE_FRACTION = 0.9
 
@@ -40,13 +38,7 @@ class ShardRoutes:
         self.searcher = searcher
         self.cost_meter = BatchCostMeter()
         self.local_target = Target(network.identity.name, _LocalLink(), lambda: None)
-        targets = {peer.name: create_peer_target(peer) for peer in network.get_site(site.name).peers}
-        targets[network.identity.name] = self.local_target
-        groups: dict[tuple[Target, ...], Shards] = {}
-        for shard in range(site.shard_count):
-            group = tuple(targets[node.name] for node in site.get_replica_nodes(shard))
-            groups[group] = (*groups.get(group, ()), shard)
-        self.routes = [(shards, Route(group, policy, self.local_target)) for group, shards in groups.items()]
+        self.routes = create_shard_routes(network, site, policy, self.local_target)
         # Shard 0 alone decides whether the site has retired a version, so a version probe asks only it.
         self.probe_routes = [((0,), Route(self.routes[0][1].targets, policy, self.local_target))]
 

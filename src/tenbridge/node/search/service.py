@@ -10,21 +10,24 @@ from tenbridge.background_budget import BackgroundBudget
 from tenbridge.clock import read_clock
 from tenbridge.config import Consortium
 from tenbridge.errors import InvalidRequestError
-from tenbridge.fanout.routing import create_hedge_policy
+from tenbridge.fanout.routing import MIN_SHARD_HEDGE_DELAY_S, create_hedge_policy
 from tenbridge.index.hits import clear_hit_rows
 from tenbridge.loop_lag import LoopLagMeter
 from tenbridge.node.control import SiteControl
 from tenbridge.node.policy import PolicyService
 from tenbridge.node.search.backups import BackupRequests
+from tenbridge.node.search.documents import read_live_rows
+from tenbridge.node.search.executor import Job
 from tenbridge.node.search.local import LocalSearcher
 from tenbridge.node.search.readiness import ReadinessMonitor
-from tenbridge.node.search.router import DEADLINE_FRACTION, MIN_SHARD_HEDGE_DELAY_S, ShardRoutes, SiteSearch
+from tenbridge.node.search.router import DEADLINE_FRACTION, ShardRoutes, SiteSearch
 from tenbridge.node.shards import LocalShards
 from tenbridge.protocol.audit import ServedBatch
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.search import (
     GET_SEARCH_COUNTERS,
     PING_SEARCH,
+    READ_ROWS,
     SEARCH_SHARDS,
     SEARCH_SHARDS_BULK,
     SEARCH_SITE,
@@ -38,6 +41,7 @@ from tenbridge.protocol.search import (
     SiteRequest,
 )
 from tenbridge.transport.network import IncomingCall, Network
+from tenbridge.transport.server import translate_error
 
 
 class SearchService:
@@ -76,6 +80,7 @@ class SearchService:
         network.register_callback(
             PING_SEARCH, lambda call, _: call.reply(PingReply(self._readiness.is_catching_up()))
         )
+        network.register_callback(READ_ROWS, self._read_rows)
         network.register_callback(GET_SEARCH_COUNTERS, lambda call, _: call.reply(searcher.counters))
 
     def _receive_site_request(self, call: IncomingCall, request: SiteRequest) -> None:
@@ -125,6 +130,17 @@ class SearchService:
         if not request.shards or not self._shards.replicas.keys() >= set(request.shards):
             raise InvalidRequestError(f"this node does not host shards={request.shards}")
         call.on_cancel = self._searcher.start_search(request, call.deadline, call.reply)
+
+    def _read_rows(self, call: IncomingCall, shard_rows: list[tuple[int, int]]) -> None:
+        def send_records(result: list[bytes | None] | Exception, queue_delay_s: float) -> None:
+            if isinstance(result, Exception):
+                call.fail(translate_error(READ_ROWS.name, result))
+            else:
+                call.reply(result)
+
+        job = Job(read_live_rows(self._shards, shard_rows), self._site_name, call.deadline, send_records)
+        call.on_cancel = job.cancel
+        self._searcher.executors[CostClass.SHORT].submit_job(job)
 
     def _send_reply(self, call: IncomingCall, request: SiteRequest, result: ShardReply) -> None:
         hits, record = result.hits, self._shards.record

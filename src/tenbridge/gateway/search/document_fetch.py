@@ -1,0 +1,92 @@
+"""Reads the own site's documents after the merge, which few of that site's hits survive."""
+
+import asyncio
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from tenbridge.clock import read_clock
+from tenbridge.config import Consortium
+from tenbridge.fanout.driver import FanoutDriver, create_shard_routes
+from tenbridge.fanout.routing import MIN_SHARD_HEDGE_DELAY_S, BatchCostMeter, create_hedge_policy
+from tenbridge.fanout.state import Attempt, Subrequest
+from tenbridge.gateway.search.outcome import Outcome
+from tenbridge.index.hits import list_hit_rows, split_hit_block
+from tenbridge.protocol.search import READ_ROWS, CostClass
+from tenbridge.transport.network import Network
+
+# (shard, row) by document id
+_Rows = dict[str, tuple[int, int]]
+
+
+class DocumentFetcher:
+    def __init__(self, network: Network, consortium: Consortium) -> None:
+        self._network = network
+        self._site = site = consortium.get_site(network.identity.site)
+        policy = create_hedge_policy(CostClass.SHORT, consortium.settings.max_hedges, MIN_SHARD_HEDGE_DELAY_S)
+        self._routes = create_shard_routes(network, site, policy)
+        self._cost_meter = BatchCostMeter()
+
+    def start_fetch(self, outcome: Outcome, deadline: float) -> "tuple[set[int], DocumentFetch | None]":
+        """Return the indexes of the queries with own hits, and the fetch that adds their documents."""
+        if self._site.name not in outcome.covered_sites:
+            return set(), None
+        site_index = outcome.covered_sites.index(self._site.name)
+        if not (rows_by_query := _find_surviving_rows(outcome, site_index)):
+            return set(), None
+        # A reply that reaches its size limit then omits the documents of the largest queries.
+        rows = {key: row for each in sorted(rows_by_query.values(), key=len) for key, row in each.items()}
+        subrequests = [
+            Subrequest(route_rows, route)
+            for shards, route in self._routes
+            if (route_rows := {key: row for key, row in rows.items() if row[0] in shards})
+        ]
+        fetch = DocumentFetch(
+            self._network, subrequests, self._cost_meter.compute_relative_cost(len(rows)), deadline
+        )
+        outcome.site_hits[site_index] = replace(outcome.site_hits[site_index], documents=fetch.documents)
+        with self._network.flusher:
+            fetch.start_fanout(read_clock())
+        return set(rows_by_query), fetch
+
+
+def _find_surviving_rows(outcome: Outcome, site_index: int) -> dict[int, _Rows]:
+    """The survivors of a site's list are its first hits."""
+    hits = outcome.site_hits[site_index]
+    rows_by_query: dict[int, _Rows] = {}
+    for block, rankings in (
+        (hits.block, outcome.rankings),
+        (hits.identifier_block, outcome.identifier_rankings),
+    ):
+        for index, query_block in enumerate(split_hit_block(block) if rankings else ()):
+            if ids := [hit[1] for hit in rankings[index] if hit[0] == site_index]:
+                rows_by_query.setdefault(index, {}).update(zip(ids, list_hit_rows(query_block), strict=False))
+    return rows_by_query
+
+
+class DocumentFetch(FanoutDriver[_Rows, list[bytes | None]]):
+    """Rows are immutable and equal on all replicas, so a score is never shown beside another revision's text.
+
+    `documents` lacks a row that was overwritten or deleted since the scan, or did not fit in the reply.
+    """
+
+    def __init__(
+        self, network: Network, subrequests: list[Subrequest[_Rows]], relative_cost: float, deadline: float
+    ) -> None:
+        super().__init__(network, subrequests, relative_cost, deadline)
+        self.documents: dict[str, bytes] = {}
+        self.finished = asyncio.Event()
+
+    def send_attempt(self, attempt: Attempt[_Rows]) -> Callable[[], object]:
+        return self.call_target(attempt, READ_ROWS, list(attempt.subrequest.unit.values()))
+
+    def record_reply(self, attempt: Attempt[_Rows], reply: list[bytes | None], now: float) -> None:
+        records = zip(attempt.subrequest.unit, reply, strict=False)
+        self.documents.update((document_id, record) for document_id, record in records if record is not None)
+        self.record_success(attempt, now)
+
+    def is_complete(self, now: float) -> bool:
+        return False
+
+    def report_result(self) -> None:
+        self.finished.set()
