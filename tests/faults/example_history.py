@@ -5,6 +5,7 @@ import zlib
 import numpy as np
 import safetensors.numpy
 
+from tenbridge.encoder.lexical import LexicalModel
 from tests.faults.analysis import Analysis
 from tests.faults.client import format_content
 from tests.faults.corpus import get_owner
@@ -17,6 +18,8 @@ DOCUMENT_COUNTS = {1: 10, 2: 14}
 
 
 class TableEncoder:
+    lexical = LexicalModel(weight=2)
+
     def __init__(self, path):
         self._table = safetensors.numpy.load_file(path)["table"]
 
@@ -91,13 +94,22 @@ class ExampleHistory:
         hits = []
         for document_id, text in texts:
             encoder = TableEncoder(self._get_weights_path((scoring_versions or {}).get(document_id, version)))
-            score = float(np.dot(*encoder.encode_documents([query, text])))
+            dense_score = float(np.dot(*encoder.encode_documents([query, text])))
+            score = dense_score + float(encoder.lexical.score_texts([query], [text])[0, 0])
             if get_owner(document_id) not in missing_sites:
                 content = format_content(text)
                 if get_owner(document_id) != "a":
                     names = self.parameters.released_fields.get(get_owner(document_id), ())
                     content = {"metadata": {name: content["metadata"][name] for name in names}}
-                hits.append({"site": get_owner(document_id), "id": document_id, "score": score} | content)
+                hits.append(
+                    {
+                        "site": get_owner(document_id),
+                        "id": document_id,
+                        "score": score,
+                        "dense_score": dense_score,
+                    }
+                    | content
+                )
         covered_count = len(SITE_NAMES) - len(missing_sites)
         response = {
             "model_version": version,

@@ -3,6 +3,7 @@
 import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import numpy as np
 
@@ -25,6 +26,13 @@ IDENTICAL_SCORE = 0.999
 QUERY_BATCH_SIZE = 256
 
 
+class Scores(NamedTuple):
+    """The expected `score` and `dense_score` of some texts."""
+
+    hybrid: np.ndarray
+    dense: np.ndarray
+
+
 @dataclass(slots=True)
 class ScoredSearch:
     """One list of a response: `hits`, or with `identifier` set, `identifier_hits`.
@@ -35,6 +43,7 @@ class ScoredSearch:
     `omissions` maps a document id to its lowest possible score, for documents of covered sites that were
     certainly searchable and score above the last hit. `has_verified_probe` says that the query was the text
     of such a document and found it. With `group_by`, a case has at most one omission.
+    `missed_probes` lists the omissions whose text was the query.
 
     The match counts of `identifier_hits` bound each covered site's number of documents with the identifier.
     """
@@ -45,6 +54,7 @@ class ScoredSearch:
     verdicts: list = field(default_factory=list)
     omissions: dict = field(default_factory=dict)
     has_verified_probe: bool = False
+    missed_probes: list = field(default_factory=list)
     min_match_counts: Counter | None = None
     max_match_counts: Counter | None = None
 
@@ -75,11 +85,13 @@ class VersionScorer:
         self._folded_texts = [write.text.casefold() for write in self._puts]
 
     def score_searches(self):
-        document_vectors = self._encoder.encode_documents([write.text for write in self._puts])
+        texts = [write.text for write in self._puts]
+        document_vectors = self._encoder.encode_documents(texts)
         for offset in range(0, len(self._searches), QUERY_BATCH_SIZE):
             batch = self._searches[offset : offset + QUERY_BATCH_SIZE]
-            queries = self._encoder.encode_queries([record.request["query"] for record in batch])
-            for record, query, scores in zip(batch, queries, queries @ document_vectors.T, strict=True):
+            for record, scores in zip(
+                batch, self._compute_scores(batch, texts, document_vectors), strict=True
+            ):
                 sites = frozenset(list_searched_sites(self._parameters, record.request))
                 sites = sites.difference(
                     list_withholding_sites(self._parameters, self._policy_timelines, record, all),
@@ -87,26 +99,34 @@ class VersionScorer:
                 )
                 for identifier in dict.fromkeys([None, find_identifier(record.request["query"])]):
                     result = ScoredSearch(record, sites, identifier)
-                    result.verdicts = [self._judge_hit(result, hit, query, scores) for hit in result.hits]
+                    result.verdicts = [self._judge_hit(result, hit, scores) for hit in result.hits]
                     self._find_omissions(result, scores)
                     if identifier:
                         self._count_matches(result)
                     yield result
 
+    def _compute_scores(self, records, texts, document_vectors):
+        """No workload asks for dense ranking, so a response's `ranking` is not trusted."""
+        queries, lexical = [record.request["query"] for record in records], self._encoder.lexical
+        dense = self._encoder.encode_queries(queries) @ document_vectors.T
+        hybrid = dense if lexical is None else dense + lexical.score_texts(queries, texts)
+        return list(map(Scores, hybrid, dense))
+
     def _list_visible(self, record, document_id):
         writes = self._candidates[document_id]
         return [write for write in writes if write.is_visible(record.start, record.end, self._staleness_s)]
 
-    def _judge_hit(self, result, hit, query, scores):
+    def _judge_hit(self, result, hit, scores):
         record = result.record
 
-        def is_match(write, score):
-            return abs(score - hit["score"]) <= SCORE_TOLERANCE and hit.get("text", write.text) == write.text
+        def is_match(write, expected, index):
+            errors = expected.hybrid[index] - hit["score"], expected.dense[index] - hit["dense_score"]
+            return max(map(abs, errors)) <= SCORE_TOLERANCE and hit.get("text", write.text) == write.text
 
         if hit["id"] not in self._registers or hit["site"] != get_owner(hit["id"]):
             return "unknown"
         visible_puts = [write for write in self._list_visible(record, hit["id"]) if write.text]
-        if matches := [write for write in visible_puts if is_match(write, scores[self._row_indexes[write]])]:
+        if matches := [write for write in visible_puts if is_match(write, scores, self._row_indexes[write])]:
             permitted = [
                 write for write in matches if hit["site"] == record.site or write.is_shared(record.start)
             ]
@@ -114,8 +134,9 @@ class VersionScorer:
         old_puts = [write for write in self._registers[hit["id"]] if write.text and write.start <= record.end]
         if not old_puts:
             return "unknown"
-        old_scores = self._encoder.encode_documents([write.text for write in old_puts]) @ query
-        matches = [write for write, score in zip(old_puts, old_scores, strict=True) if is_match(write, score)]
+        old_texts = [write.text for write in old_puts]
+        (old_scores,) = self._compute_scores([record], old_texts, self._encoder.encode_documents(old_texts))
+        matches = [write for index, write in enumerate(old_puts) if is_match(write, old_scores, index)]
         if not visible_puts or any(write.deleted_at < record.start for write in matches):
             return "deleted"
         return "stale" if matches else "wrong_score"
@@ -162,29 +183,33 @@ class VersionScorer:
         missing_sites = {entry["site"] for entry in record.response["missing_sites"]}
         hit_ids = {hit["id"] for hit in hits}
         threshold = hits[-1]["score"] + SCORE_TOLERANCE if len(hits) >= record.request["k"] else -math.inf
-        is_candidate = scores > min(threshold, IDENTICAL_SCORE)
+        is_candidate = (scores.hybrid > threshold) | (scores.dense > IDENTICAL_SCORE)
         if result.identifier:
             is_candidate &= self._identifiers == result.identifier
         if selects_rows(record.request):
             is_candidate &= self._preselect_rows(record.request)
         case_scores = {get_hit_case(hit): hit["score"] for hit in hits}
-        for index in sorted(np.flatnonzero(is_candidate), key=lambda index: -scores[index]):
+        for index in sorted(np.flatnonzero(is_candidate), key=lambda index: -scores.hybrid[index]):
             document_id = self._puts[index].document_id
             owner = get_owner(document_id)
             if owner in missing_sites or owner not in result.sites:
                 continue
-            lowest_score = min(
-                float(scores[self._row_indexes[write]]) if is_eligible(result, write) else -math.inf
-                for write in self._list_visible(record, document_id)
-            )
+            writes = self._list_visible(record, document_id)
+            if not all(is_eligible(result, write) for write in writes):
+                continue
+            rows = [self._row_indexes[write] for write in writes]
+            lowest_score = float(scores.hybrid[rows].min())
+            is_probe = bool(scores.dense[rows].min() > IDENTICAL_SCORE)
             if document_id in hit_ids:
-                result.has_verified_probe |= lowest_score > IDENTICAL_SCORE
+                result.has_verified_probe |= is_probe
             elif lowest_score > threshold:
                 if case := self._find_grouped_case(result, self._puts[index]):
                     if lowest_score <= case_scores.get(case, -math.inf) + SCORE_TOLERANCE:
                         continue
                     case_scores[case] = math.inf
                 result.omissions[document_id] = lowest_score
+                if is_probe:
+                    result.missed_probes.append(document_id)
 
     def _find_grouped_case(self, result, write):
         """Return (site, case id) if the search may have grouped `write` with its case."""

@@ -184,6 +184,12 @@ VIOLATIONS = [
     ("P4", "matches no write", lambda history: get_own_hit(history).update(format_content("second"))),
     ("P4", "matches no write", lambda history: search_identifier(history, ["a/2"])[0].update(score=0.5)),
     ("P4", "no downloadable", lambda history: history.add_search(50, "x").response.update(model_version=3)),
+    ("P4", "matches no write", lambda history: search_identifier(history, ["a/2"])[0].update(dense_score=2)),
+    (
+        "P4",
+        "matches no write",
+        lambda history: history.add_search(50, "first").response["hits"][0].update(score=1),
+    ),
     ("P4", "would show in the scores", make_versions_indistinguishable),
     ("P5", "version=1 was reported after", lambda history: history.add_search(50, "first", version=1)),
     ("P5", "version=1 was reported after", lambda history: history.add_site_status(50, active_version=1)),

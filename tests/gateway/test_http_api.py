@@ -57,7 +57,11 @@ def test_search_merges_sites_and_shows_only_own_text(send_request, search):
         body = {"text": "structured cash deposits", "metadata": {"bank": site}}
         send_request("loader", "PUT", "/v1/documents/merged", site, json=body).raise_for_status()
     own_hit, foreign_hit = search("structured cash deposits", k=2).json()["hits"]
-    scores = {"score": own_hit["score"], "dense_score": pytest.approx(1, abs=0.01), "matched_terms": []}
+    scores = {
+        "score": own_hit["score"],
+        "dense_score": pytest.approx(1, abs=0.01),
+        "matched_terms": ["structured", "cash", "deposits"],
+    }
     assert own_hit == {
         "site": "site-00",
         "id": "merged",

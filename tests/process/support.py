@@ -197,7 +197,7 @@ class ScoreChecker:
         """Return the hits whose score is wrong. `get_text` maps an id to its text."""
         encoder = self.get_encoder(body["model_version"])
         texts = [get_text(hit["id"]) for hit in body["hits"]]
-        scores = encoder.encode_documents(texts) @ encoder.encode_queries([query])[0] if texts else []
+        scores = encoder.score_documents(query, texts)
         pairs = zip(body["hits"], scores, strict=True)
         return [hit for hit, score in pairs if abs(hit["score"] - score) > SCORE_TOLERANCE]
 

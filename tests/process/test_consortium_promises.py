@@ -115,7 +115,10 @@ def test_p4_every_list_is_scored_under_the_version_that_it_names(cluster, coordi
     mixed_scores = (
         old.encode_documents([create_text(hit["id"]) for hit in hits]) @ new.encode_queries([query])[0]
     )
-    mixed_hits = [hit | {"score": score} for hit, score in zip(hits, mixed_scores, strict=True)]
+    mixed_hits = [
+        hit | {"score": hit["score"] - hit["dense_score"] + score}
+        for hit, score in zip(hits, mixed_scores, strict=True)
+    ]
     assert checker.find_wrong_scores(query, {"model_version": versions[1], "hits": mixed_hits})
 
 
@@ -252,7 +255,11 @@ def test_p9_text_and_vectors_stay_at_their_site(cluster, coordinator, tmp_path):
     sha256 = coordinator.wait_for_version(version, 120).sha256
     cluster.wait_until_healthy()
     hit = wait_until(lambda: Gateway(cluster).search("escrow zanzibar", min_coverage=1).get("hits"))[0]
-    scores = {"score": hit["score"], "dense_score": hit["dense_score"], "matched_terms": []}
+    scores = {
+        "score": hit["score"],
+        "dense_score": hit["dense_score"],
+        "matched_terms": ["escrow", "zanzibar"],
+    }
     assert hit == {"site": "site-01", "id": "confidential", **scores, "metadata": {}}
 
     (tmp_path / "model").write_bytes(coordinator.download_weights(version))

@@ -29,9 +29,7 @@ def cluster(tmp_path_factory):
 
 
 def run_search(cluster, query, site=OWN, **options):
-    return cluster.create_client(site).search(
-        query, **{"timeout_ms": SEARCH_TIMEOUT_MS, "ranking": "hybrid", **options}
-    )
+    return cluster.create_client(site).search(query, timeout_ms=SEARCH_TIMEOUT_MS, **options)
 
 
 @pytest.mark.parametrize(

@@ -14,11 +14,12 @@ def build_segment(
     records: tuple[bytes, ...],
     table: tuple[bytes, bytes, bytes],
     in_background: bool,
+    omits_keys: bool = False,
     /,
 ) -> bytes:
     """`records` are the encoded `Document`s of ascending `rows`.
 
-    `in_background` does the work at a low CPU priority.
+    `in_background` does the work at a low CPU priority. `omits_keys` builds only the scored postings.
     """
 
 def merge_segments(

@@ -108,7 +108,7 @@ class Demo:
         )
         sites_with_text = {hit.site for hit in response.hits if hit.text is not None}
         _check_condition(sites_with_text <= {"site-00"}, f"hits of sites={sites_with_text} carry text")
-        print_text("Other banks return only ids and scores. Their text and vectors stay with them.")
+        print_text("Other banks return only ids, scores and matched words. Their text stays with them.")
 
     def _train_under_load(self) -> None:
         precision_before = self._measure_precision()
@@ -198,8 +198,8 @@ class Demo:
             hits = [
                 hit for response in responses if response.model_version == version for hit in response.hits
             ]
-            vectors = encoder.encode_documents([self._documents[hit.site, hit.id].text for hit in hits])
-            for hit, score in zip(hits, vectors @ encoder.encode_queries([_QUERY])[0], strict=True):
+            texts = [self._documents[hit.site, hit.id].text for hit in hits]
+            for hit, score in zip(hits, encoder.score_documents(_QUERY, texts), strict=True):
                 is_close = abs(hit.score - score) <= _SCORE_TOLERANCE
                 _check_condition(
                     is_close, f"id={hit.id} has score={hit.score}, expected {score} under version={version}"

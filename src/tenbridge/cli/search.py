@@ -62,7 +62,7 @@ def search_documents(
     sites: SitesOption = None,
     group_by_case: GroupFlag = False,
     ignore_quotes: IgnoreQuotesFlag = False,
-    ranking: RankingOption = RankingChoice.DENSE,
+    ranking: RankingOption = RankingChoice.HYBRID,
     trace: Annotated[bool, typer.Option("--trace", help="Show the time of each stage and site.")] = False,
     as_json: JsonFlag = False,
 ) -> None:
@@ -107,7 +107,7 @@ def search_batch(
     sites: SitesOption = None,
     group_by_case: GroupFlag = False,
     ignore_quotes: IgnoreQuotesFlag = False,
-    ranking: RankingOption = RankingChoice.DENSE,
+    ranking: RankingOption = RankingChoice.HYBRID,
     as_json: JsonFlag = False,
 ) -> None:
     """Run many searches. The exit status is 1 if any of them failed."""

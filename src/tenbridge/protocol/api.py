@@ -12,7 +12,7 @@ from tenbridge.protocol.status import BuildProgress, ReplicaStatus
 
 MissingReason = Literal["unreachable", "timeout", "incomplete", "version_not_ready", "overloaded", "refused"]
 Ranking = Literal["hybrid", "dense"]
-DEFAULT_RANKING: Ranking = "dense"
+DEFAULT_RANKING: Ranking = "hybrid"
 
 
 class RequestBody(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

@@ -8,9 +8,10 @@ from tenbridge.storage.rows import RowSnapshot
 # A query reads at most this many postings, plus one for so many rows (journal/hybrid-search.md).
 BASE_POSTING_BUDGET = 16_384
 ROWS_PER_POSTING = 64
-# It scores at most this many of their rows, plus so many for each hit.
-BASE_CANDIDATE_LIMIT = 128
-CANDIDATES_PER_HIT = 4
+# It scores at most this many of their rows, plus so many for each hit, plus one for so many postings.
+BASE_CANDIDATE_LIMIT = 64
+CANDIDATES_PER_HIT = 2
+POSTINGS_PER_CANDIDATE = 128
 # Up to this many live rows, scoring each of them costs less than reading postings.
 MAX_RESCORED_ROWS = 512
 
@@ -24,8 +25,9 @@ def plan_lexical_search(
 ) -> LexicalSearch:
     live_count = sum([rows.live_count for rows in snapshots])
     posting_budget = BASE_POSTING_BUDGET + sum([rows.row_count for rows in snapshots]) // ROWS_PER_POSTING
+    candidate_limit = BASE_CANDIDATE_LIMIT + posting_budget // POSTINGS_PER_CANDIDATE
     queries = [
-        (content, posting_budget, BASE_CANDIDATE_LIMIT + CANDIDATES_PER_HIT * limit)
+        (content, posting_budget, candidate_limit + CANDIDATES_PER_HIT * limit)
         for content, limit in zip(terms, limits, strict=True)
     ]
     dense_limits = (live_count + 1,) * len(limits) if live_count <= MAX_RESCORED_ROWS else limits

@@ -128,7 +128,7 @@ class ShardScan:
         if batch.scored_terms:
             views = [self.views[shard] for shard in snapshots]
             for part in [part for view in views for part in view.list_unbuilt_parts()]:
-                part.get_segment()
+                part.get_scored_postings()
                 yield
             postings = tuple([view.get_scored_postings() for view in views])
             is_exact |= self.index.has_full_recall

@@ -43,6 +43,9 @@ class Segment:
     def get_segment(self) -> "Segment":
         return self
 
+    def get_scored_postings(self) -> memoryview:
+        return self.scored_postings
+
 
 class PendingRows:
     """`read_records` returns the rows that were live when this was created, and their encoded documents.
@@ -50,7 +53,16 @@ class PendingRows:
     `byte_count` is their size, or an estimate of it.
     """
 
-    __slots__ = ("_lock", "_segment", "byte_count", "read_records", "start", "stop")
+    __slots__ = (
+        "_lock",
+        "_scored_lock",
+        "_scored_postings",
+        "_segment",
+        "byte_count",
+        "read_records",
+        "start",
+        "stop",
+    )
 
     def __init__(
         self,
@@ -63,10 +75,21 @@ class PendingRows:
         self.byte_count = byte_count
         self._segment: Segment | None = None
         self._lock = threading.Lock()
+        self._scored_postings: memoryview | None = None
+        self._scored_lock = threading.Lock()
 
     @property
-    def is_built(self) -> bool:
-        return self._segment is not None
+    def has_scored_postings(self) -> bool:
+        return self._scored_postings is not None
+
+    def get_scored_postings(self) -> memoryview:
+        """Like `get_segment`, without the keys: for a table of numbers, those take far longer to build."""
+        with self._scored_lock:
+            if self._scored_postings is None:
+                self._scored_postings = build_segment(
+                    [self], in_background=False, omits_keys=True
+                ).scored_postings
+            return self._scored_postings
 
     def get_segment(self) -> Segment:
         """Build a temporary segment for the first search that needs these rows. Thread-safe."""
@@ -76,7 +99,7 @@ class PendingRows:
             return self._segment
 
 
-def build_segment(parts: Sequence[PendingRows], *, in_background: bool) -> Segment:
+def build_segment(parts: Sequence[PendingRows], *, in_background: bool, omits_keys: bool = False) -> Segment:
     """Index the first of consecutive `parts`, and as many more as MAX_BUILD_BYTES allows."""
     rows: list[int] = []
     records: list[bytes] = []
@@ -89,7 +112,7 @@ def build_segment(parts: Sequence[PendingRows], *, in_background: bool) -> Segme
         if byte_count >= MAX_BUILD_BYTES or part.stop - parts[0].start >= MAX_SEGMENT_ROWS:
             break
     content = native.build_segment(
-        parts[0].start, part.stop, tuple(rows), tuple(records), get_folding_table(), in_background
+        parts[0].start, part.stop, tuple(rows), tuple(records), get_folding_table(), in_background, omits_keys
     )
     return Segment(memoryview(content))
 

@@ -86,11 +86,11 @@ class TermView:
         """Return the rows that `get_scored_postings` would have to index first."""
         if self._scored_postings is not None:
             return ()
-        return [part for part in self.pending_parts if not part.is_built]
+        return [part for part in self.pending_parts if not part.has_scored_postings]
 
     def get_scored_postings(self) -> tuple[memoryview, ...]:
         if self._scored_postings is None:
-            self._scored_postings = tuple([part.get_segment().scored_postings for part in self.parts])
+            self._scored_postings = tuple([part.get_scored_postings() for part in self.parts])
         return self._scored_postings
 
 

@@ -6,7 +6,6 @@ from tests.faults.client import format_content
 from tests.faults.corpus import ACCESS_GROUP, get_owner, is_private
 from tests.faults.history import SEARCH_AFTER_PUT
 from tests.faults.registers import get_write_intervals, pair_with_highest_predecessor
-from tests.faults.scoring import IDENTICAL_SCORE
 
 
 def list_own_site_gets(analysis):
@@ -89,9 +88,8 @@ def check_searchability(analysis):
     analysis.figures["probes_found"] = sum(search.has_verified_probe for search in analysis.scored_searches)
     analysis.figures["searches_after_put"] = count_searches_after_put(analysis)
     for search in analysis.scored_searches:
-        for document_id, score in search.omissions.items():
-            if score > IDENTICAL_SCORE:
-                yield f"id={document_id} is not found by its own text", [search.record]
+        for document_id in search.missed_probes:
+            yield f"id={document_id} is not found by its own text", [search.record]
     for record, hit in analysis.list_hits("stale"):
         yield f"id={hit['id']} was overwritten more than {analysis.staleness_s} s earlier", [record]
 

@@ -46,6 +46,7 @@ typedef struct {
     /* The terms that occur, by descending bound per posting. The first `read_count` are read. */
     uint8_t order[MAX_QUERY_TERMS];
     size_t present_count, read_count;
+    uint32_t *window; /* `window_values`, whose address costs a call. */
     Ranking *ranking;
     Counters *counters;
     /* A bucket queue by level, the top bits of a value. `open_count` candidates have `min_level` or more. */
@@ -268,7 +269,7 @@ static void enqueue_row(Search *search, size_t part_index, uint32_t row_offset, 
 /* Sums the first `read_count` terms, one window of rows at a time. Stops after the window in which it has read
  * `posting_budget` postings, and returns their number. */
 static size_t read_part(Search *search, size_t part, size_t posting_budget) {
-    uint32_t *restrict window = window_values;
+    uint32_t *restrict window = search->window;
     const uint32_t *postings = search->parts[part].scored.postings;
     const uint32_t *starts[MAX_QUERY_TERMS], *stops[MAX_QUERY_TERMS], *ends[MAX_QUERY_TERMS], *values[MAX_QUERY_TERMS];
     size_t list_count = 0, posting_count = 0;
@@ -352,6 +353,7 @@ bool rank_hybrid(const LexicalQuery *query, const TermPart *parts, size_t part_c
         .term_count = query->term_count,
         .lists = malloc((part_count * query->term_count + 1) * sizeof(Range)),
         .dense_bound = dense->threshold,
+        .window = window_values,
         .ranking = ranking,
         .counters = counters,
         .candidate_limit = query->candidate_limit,

@@ -89,8 +89,8 @@ static PyObject *bind_build_segment(PyObject *Py_UNUSED(module), PyObject *argum
     PyObject *rows, *records, *result = NULL;
     FoldingTable table;
     int in_background;
-    if (!PyArg_ParseTuple(arguments, "IIO!O!O&p", &header->start, &header->stop, &PyTuple_Type, &rows, &PyTuple_Type,
-                          &records, convert_folding_table, &table, &in_background) ||
+    if (!PyArg_ParseTuple(arguments, "IIO!O!O&p|p", &header->start, &header->stop, &PyTuple_Type, &rows, &PyTuple_Type,
+                          &records, convert_folding_table, &table, &in_background, &writer.omits_keys) ||
         !REQUIRE(PyTuple_GET_SIZE(rows) == PyTuple_GET_SIZE(records), "rows and records differ in length") ||
         !check_row_range(header->start, header->stop))
         return NULL;

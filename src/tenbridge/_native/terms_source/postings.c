@@ -225,9 +225,8 @@ static void add_metadata_key(void *context, KeyRange range) { add_key(context, (
 
 static void add_word_key(void *context, WordKey key) { add_key(context, (Key){WORD_KIND, key.hash}); }
 
-static void add_text(Builder *builder, Text *text, Span content, const FoldingTable *table,
-                     bool splits_at_zero_width_space) {
-    if (parse_text(text, content, table, splits_at_zero_width_space)) emit_text_keys(text, add_word_key, builder);
+static void add_split_text(Builder *builder, Text *text, Span content, const FoldingTable *table) {
+    if (parse_text(text, content, table, true)) emit_text_keys(text, add_word_key, builder);
     else builder->occurrences.has_failed = true;
 }
 
@@ -236,10 +235,12 @@ bool build_segment(Writer *writer, const Source *sources, size_t source_count, c
     Text text = {0};
     for (size_t i = source_count; i--;) {
         builder.row = sources[i].row;
-        add_text(&builder, &text, sources[i].text, table, false);
-        if (!builder.occurrences.has_failed) add_scored_text(&writer->scored, &text, builder.row - writer->header.start);
+        if (builder.occurrences.has_failed |= !parse_text(&text, sources[i].text, table, false)) break;
+        add_scored_text(&writer->scored, &text, builder.row - writer->header.start);
+        if (writer->omits_keys) continue;
+        emit_text_keys(&text, add_word_key, &builder);
         /* As in list_variants of encoder/folding.py. */
-        if (text.has_zero_width_space) add_text(&builder, &text, sources[i].text, table, true);
+        if (text.has_zero_width_space) add_split_text(&builder, &text, sources[i].text, table);
         emit_metadata_keys((const char *)sources[i].metadata.data, sources[i].metadata.size, add_metadata_key, &builder);
     }
     free_text(&text);

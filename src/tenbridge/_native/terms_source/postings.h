@@ -35,6 +35,7 @@ typedef struct {
     Header header;
     Buffer keys, offsets, postings;
     ScoredWriter scored;
+    int omits_keys; /* A build writes only the scored postings. */
 } Writer;
 
 typedef struct {
