@@ -5,6 +5,7 @@ import sys
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from pathlib import Path
 
 from benchmarks.quality.dataset import Dataset
@@ -12,6 +13,7 @@ from benchmarks.quality.partition import SiteData
 from benchmarks.quality.scoring import CUTOFF, compute_ndcg
 from tenbridge import Client, CoordinatorClient
 from tenbridge.cluster.state import ClusterState, load_cluster_state
+from tenbridge.protocol.api import Ranking
 
 SEARCH_CONCURRENCY = 4
 SEARCH_TIMEOUT_MS = 30_000
@@ -52,15 +54,23 @@ class QualityCluster:
         self._wait_for_version(outcome.model_version)
         return None
 
-    def evaluate_search(self, dataset: Dataset) -> float:
-        """Return the nDCG@10 of ordinary searches, sent to all gateways in turn."""
-        queries = dataset.list_test_queries()
-        with ThreadPoolExecutor(SEARCH_CONCURRENCY) as executor:
-            return compute_ndcg(dataset, executor.map(self._search_ids, range(len(queries)), queries))
+    def evaluate_search(self, dataset: Dataset, ranking: Ranking = "dense") -> float:
+        """Return the nDCG@10 of the test queries; by default, that of the encoder alone."""
+        return compute_ndcg(dataset, self.rank_documents(dataset.list_test_queries(), ranking))
 
-    def _search_ids(self, query_index: int, query: str) -> list[str]:
+    def rank_documents(self, queries: Sequence[str], ranking: Ranking) -> list[list[str]]:
+        """Return the ids of each query's hits. The searches go to all gateways in turn."""
+        with ThreadPoolExecutor(SEARCH_CONCURRENCY) as executor:
+            return list(executor.map(partial(self._search_ids, ranking), range(len(queries)), queries))
+
+    def _search_ids(self, ranking: Ranking, query_index: int, query: str) -> list[str]:
         response = self._analysts[query_index % len(self._analysts)].search(
-            query, CUTOFF, min_coverage=1, min_version=self._active_version, timeout_ms=SEARCH_TIMEOUT_MS
+            query,
+            CUTOFF,
+            ranking=ranking,
+            min_coverage=1,
+            min_version=self._active_version,
+            timeout_ms=SEARCH_TIMEOUT_MS,
         )
         return [hit.id for hit in response.hits]
 
