@@ -16,9 +16,7 @@ from benchmarks.quality.simulation import aggregate_updates, open_model
 from tenbridge.config import Settings
 from tenbridge.encoder.base import Encoder
 from tenbridge.encoder.loading import create_initial_model
-from tenbridge.training.evaluation import evaluate_candidate
 from tenbridge.training.payload import PayloadLayout
-from tenbridge.training.release_gate import decide_release
 from tenbridge.training.samples import SiteSample, split_pairs
 
 # Each variant adds one step to the one before it.
@@ -62,14 +60,11 @@ def main() -> None:
             samples = [sample.remove_identifiers([]) for sample in samples]
         generator = np.random.default_rng(arguments.seed)
         encoder = open_model(create_initial_model(settings))
-        for round_number in range(1, arguments.rounds + 1):
+        for _ in range(arguments.rounds):
             indexes = generator.permutation(arguments.sites)[arguments.dropouts :]
             present = [samples[index] for index in indexes if samples[index].pairs]
             seeds = generator.integers(1 << 32, size=len(present)).tolist()
-            base, encoder = encoder, train_round(encoder, present, arguments.sites, variant, seeds)
-            if variant == "held-out":
-                reports = [evaluate_candidate(base, encoder, sample) for sample in present]
-                print(f"round {round_number}: {decide_release(reports, settings.release_gate_tolerance)}")
+            encoder = train_round(encoder, present, arguments.sites, variant, seeds)
         print(f"{variant}: nDCG@10 {evaluate_encoder(dataset, encoder):.4f}", flush=True)
 
 

@@ -9,6 +9,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from tenbridge.errors import ConfigurationError
+from tenbridge.limits import MAX_LEXICAL_WEIGHT
 from tenbridge.validation import convert_value
 
 logger = logging.getLogger(__name__)
@@ -38,8 +39,11 @@ class Settings(Section, kw_only=True, frozen=True):
     min_coverage: Annotated[float, Meta(gt=0, le=1)] = 0.9
     round_interval_s: Seconds = 21_600
     round_timeout_s: Seconds = 1_800
+    first_round_document_count: Annotated[int, Meta(ge=0)] = 5_000
     min_round_participants: Annotated[int, Meta(ge=1)] = 1
     release_gate_tolerance: Annotated[float, Meta(ge=0, le=1)] = 0.1
+    # Unless it is set, each round chooses the weight on held-out pairs.
+    lexical_weight: Annotated[float, Meta(ge=0, le=MAX_LEXICAL_WEIGHT)] | None = None
     rollout_timeout_s: Seconds = 19_800
     # Documents per second per site; 0 is no limit. It caps a backfill's load, and is off because builds pace
     # themselves. Set it where they share hardware with other services (journal/background-work.md).

@@ -109,12 +109,15 @@ def test_environment_selects_the_gateway(cluster, directory):
 
 
 def test_round_rollback_and_publication(cluster, directory, tmp_path):
+    for site in cluster.site_names:
+        cluster.create_client(site, role="admin").change_policy(train=False)
     assert "round=1 failed" in run_command("round", *directory, "--wait", expected_exit_code=1).stderr
     documents = "\n".join(
         json.dumps({"id": word, "text": f"{word} case"}) for word in ("mule", "loan", "card")
     )
     pairs = "\n".join(json.dumps({"query": word, "document_id": word}) for word in ("mule", "loan", "card"))
     for site in cluster.site_names:
+        cluster.create_client(site, role="admin").change_policy(train=True)
         run_command("load", *directory, "--site", site, "-", stdin=documents)
         run_command("load", *directory, "--site", site, "--training-pairs", "-", stdin=pairs)
     assert run_json_command("round", *directory, "--wait")["model_version"] == 2

@@ -21,6 +21,7 @@ from tenbridge.config import OPERATOR
 from tenbridge.errors import InvalidRequestError
 from tenbridge.protocol.training import READ_MASKED_UPDATE
 from tenbridge.training.payload import PayloadLayout
+from tenbridge.training.statistics import create_layouts
 from tenbridge.transport.frames import REPLY, FrameParser
 from tests.security.support import open_http_client
 from tests.support import LocalCluster
@@ -186,7 +187,7 @@ def test_everything_large_that_a_site_sends_to_the_coordinator_is_masked(run):
             if (sender, receiver) == (site, OPERATOR):
                 FrameParser(classify_frame).feed_bytes(content)
         payload = b"".join(chunks)
-        assert len(payload) >= layout.byte_count
+        assert len(payload) >= sum(each.byte_count for each in create_layouts(encoder, 3).values())
         assert all(
             measure_compression_ratio(payload[start : start + 4096]) > 0.99
             for start in range(0, len(payload), 4096)

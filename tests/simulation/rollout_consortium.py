@@ -189,10 +189,10 @@ class SimulatedConsortium:
                 site.adopt_record(request, read_time())
         return Empty()
 
-    async def execute_round(self, *, round_number, base, members, models, record_phase, **_):
+    async def execute_round(self, *, round_number, plan, members, models, record_phase, **_):
         if round_number in self.base_versions:
             self.checker.violations.append(f"P7: round={round_number} ran twice")
-        self.base_versions[round_number] = base.model.version
+        self.base_versions[round_number] = plan.base.model.version
         await record_phase("train", self.round_duration_s)
         await asyncio.sleep(self.round_duration_s)
         return RoundOutcome(

@@ -20,6 +20,7 @@ class SimulatedSite:
         self.build_duration_s = build_duration_s
         self.is_reachable = True
         self.witness = WitnessState()
+        self.document_count = 0
         self.record = None
         self.signed_record = None
         self.build_end_times = {}
@@ -58,6 +59,7 @@ class SimulatedSite:
             site=self.name,
             record=self.signed_record,
             builds=builds,
+            rounded_document_count=self.document_count,
             stored_version_count=len(self.witness.manifests),
         )
 

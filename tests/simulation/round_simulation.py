@@ -11,75 +11,91 @@ from collections import Counter, defaultdict
 from functools import partial
 
 from tenbridge.errors import NotFoundError, TenbridgeError
-from tenbridge.protocol.training import RevealedShares, TrainStep
+from tenbridge.protocol.training import RevealedShares, SumKind, TrainStep
 from tenbridge.training.coordinator_round import Phase
 from tenbridge.training.errors import RoundFailedError
-from tests.training.support import ModelRound
+from tests.training.support import SITES, ModelRound
 
 TICK_S = 0.25
 
 
 class RoundSimulation:
-    """Without faults, the network still delays, reorders and duplicates, and the round must succeed."""
+    """Both sums share the clock, the network and the faults of a site.
+
+    Without faults, the network still delays, reorders and duplicates, and both sums must succeed.
+    """
 
     def __init__(self, seed, *, has_faults):
         self._random = generator = random.Random(seed)
         self.timeout_s = generator.choice([0.01, 3, 20, 60, 600]) if has_faults else 600
-        self.model = ModelRound(generator.randint(1, 7), timeout_s=self.timeout_s, seed=seed)
+        sites = SITES[: generator.randint(1, 7)]
+        self.models = {
+            kind: ModelRound(len(sites), timeout_s=self.timeout_s, seed=2 * seed + index, kind=kind)
+            for index, kind in enumerate(SumKind)
+        }
         self.now = 0.0
-        self._coordinator = self.model.coordinator
+        self.failed_phases = dict.fromkeys(SumKind)
         self._loss_rate = generator.choice([0, 0.1, 0.4]) if has_faults else 0
         self._max_delay_s = generator.choice([0.01, 0.3, 3])
         self._events = []
         self._sequence = itertools.count()
         # A site's entry is None while its node has no state for the round.
-        self._nodes = dict.fromkeys(self.model.sites)
+        self._nodes = dict.fromkeys(sites)
         self._pause_end_times = defaultdict(float)
-        self._training_end_times = {site: generator.choice([0, 1, 30]) for site in self._nodes}
-        self._abstaining_sites = {site for site in self._nodes if has_faults and generator.random() < 0.1}
+        self._training_end_times = {site: generator.choice([0, 1, 30]) for site in sites}
+        opted_out = {site for site in sites if has_faults and generator.random() < 0.1}
         self._fault_rate = generator.choice([0, 0.01, 0.05]) if has_faults else 0
+        pairless_share = generator.choice([0, 0, 0.4, 1]) if has_faults else 0
+        without_pairs = {site for site in sites if generator.random() < pairless_share}
+        self._abstaining_sites = {SumKind.WEIGHTS: opted_out | without_pairs, SumKind.STATISTICS: opted_out}
         self._revealed_shares = defaultdict(set)
 
     def run_round(self):
-        """Return the phase in which the round failed, or None."""
-        try:
-            for phase in Phase:
-                if phase is Phase.EVALUATE:
-                    break
-                self._run_phase(phase)
-        except RoundFailedError:
-            return self._coordinator.phase
-        self.model.check_aggregate()
-        self._check_contributors()
-        self._run_evaluation()
-        return None
+        """Record in `failed_phases` where each sum failed."""
+        kinds = list(SumKind)
+        for phase in list(Phase)[:-1]:
+            failed_kinds = self._run_phase(phase, kinds)
+            self.failed_phases |= dict.fromkeys(failed_kinds, phase)
+            kinds = [kind for kind in kinds if kind not in failed_kinds]
+        for kind in kinds:
+            self.models[kind].check_aggregate()
+        for kind in self._run_phase(Phase.EVALUATE, kinds[:1]):
+            coordinator = self.models[kind].coordinator
+            assert len(coordinator.get_reports()) < coordinator.threshold
 
     def check_round_ended_in_time(self):
         assert self.now <= self.timeout_s + TICK_S
 
-    def check_one_kind_of_share(self):
-        """Delivers the remaining delayed messages first."""
+    def check_revealed_shares(self):
+        """Delivers the remaining delayed messages first. Covers the sums that failed, too."""
         self._advance_time(float("inf"))
-        assert all(len(shares) == 1 for shares in self._revealed_shares.values())
+        for (kind, _, _), shares in self._revealed_shares.items():
+            assert len(shares) == 1
+            contributors, members = set(self.models[kind].coordinator.contributors), set(self._nodes)
+            assert not contributors & self._abstaining_sites[kind]
+            assert 3 * len(contributors) > 2 * len(members - self._abstaining_sites[kind])
+            assert len(contributors) >= 3 or len(members) < 3, f"unmasked the {kind} of {contributors}"
 
-    def _run_evaluation(self):
-        try:
-            self._run_phase(Phase.EVALUATE)
-        except RoundFailedError:
-            assert len(self._coordinator.get_reports()) < self._coordinator.threshold
-
-    def _check_contributors(self):
-        contributors, members = set(self._coordinator.contributors), set(self._nodes)
-        assert not contributors & self._abstaining_sites
-        assert 3 * len(contributors) > 2 * len(members - self._abstaining_sites)
-        assert len(contributors) >= 3 or len(members) < 3
-
-    def _run_phase(self, phase):
-        self._coordinator.start_phase(phase, self.now)
-        while not self._coordinator.check_phase(self.now):
-            assert self.now < self._coordinator.get_deadline(phase)
-            for site in self._coordinator.awaited_sites:
-                self._send(partial(self._receive_step, phase, site, self._coordinator.create_step(site)))
+    def _run_phase(self, phase, kinds):
+        """Return the sums that failed."""
+        running = {kind: self.models[kind].coordinator for kind in kinds}
+        failed_kinds = []
+        for coordinator in running.values():
+            coordinator.start_phase(phase, self.now)
+        while True:
+            for kind, coordinator in list(running.items()):
+                try:
+                    if coordinator.check_phase(self.now):
+                        del running[kind]
+                except RoundFailedError:
+                    failed_kinds.append(kind)
+                    del running[kind]
+            if not running:
+                return failed_kinds
+            for kind, coordinator in running.items():
+                assert self.now < coordinator.get_deadline(phase)
+                for site in coordinator.awaited_sites:
+                    self._send(partial(self._receive_step, kind, phase, site, coordinator.create_step(site)))
             self._advance_time(self.now + TICK_S)
 
     def _advance_time(self, end_time):
@@ -94,17 +110,14 @@ class RoundSimulation:
                 delay_s = self._random.uniform(0, self._max_delay_s)
                 heapq.heappush(self._events, (self.now + delay_s, next(self._sequence), deliver))
 
-    def _receive_step(self, phase, site, step):
+    def _receive_step(self, kind, phase, site, step):
         if self._random.random() < self._fault_rate:
             self._inject_fault(site)
         if self.now < self._pause_end_times[site]:
             return
         if self._nodes[site] is None and isinstance(step, TrainStep):
-            self._nodes[site] = self.model.create_site(site)
-            self._nodes[site].abstention_reason = (
-                "no training pairs" if site in self._abstaining_sites else None
-            )
-        node = self._nodes[site]
+            self._nodes[site] = {each: self._create_node(each, site) for each in SumKind}
+        node = self._nodes[site] and self._nodes[site][kind]
         try:
             if node is None:
                 raise NotFoundError("restarted")
@@ -113,8 +126,13 @@ class RoundSimulation:
             result = error
         if isinstance(result, RevealedShares):
             for owner, share in result.by_owner.items():
-                self._revealed_shares[site, owner].add(share)
-        self._send(partial(self._receive_reply, phase, site, node, result))
+                self._revealed_shares[kind, site, owner].add(share)
+        self._send(partial(self._receive_reply, kind, phase, site, node, result))
+
+    def _create_node(self, kind, site):
+        node = self.models[kind].create_site(site)
+        node.abstention_reason = "opted out of training" if site in self._abstaining_sites[kind] else None
+        return node
 
     def _inject_fault(self, site):
         if self._random.random() < 0.3:
@@ -122,8 +140,8 @@ class RoundSimulation:
         else:
             self._pause_end_times[site] = self.now + self._random.choice([1, 5, 1000])
 
-    def _receive_reply(self, phase, site, node, result):
-        coordinator = self._coordinator
+    def _receive_reply(self, kind, phase, site, node, result):
+        coordinator = self.models[kind].coordinator
         if isinstance(result, TenbridgeError):
             if phase is coordinator.phase:
                 coordinator.record_failure(site, result)
@@ -137,29 +155,32 @@ class RoundSimulation:
             except TenbridgeError:
                 assert coordinator.phase is not Phase.MASK
                 return
-            self.model.sites[site] = node
+            self.models[kind].sites[site] = node
         coordinator.record_result(phase, site, result)
 
 
 def simulate_seed(seed):
-    """Every fifth seed has no faults. Returns the phase in which the round failed, or None."""
+    """Every fifth seed has no faults. Returns the phase in which each sum failed, or None."""
     has_faults = seed % 5 != 0
     simulation = RoundSimulation(seed, has_faults=has_faults)
     try:
-        failed_phase = simulation.run_round()
-        assert has_faults or simulation.model.coordinator.contributors == simulation.model.policy.members
-        assert has_faults or failed_phase is None
+        simulation.run_round()
+        for kind, model in simulation.models.items():
+            assert has_faults or model.coordinator.contributors == model.policy.members
+            assert has_faults or simulation.failed_phases[kind] is None
         simulation.check_round_ended_in_time()
-        simulation.check_one_kind_of_share()
+        simulation.check_revealed_shares()
     except Exception as error:
         error.add_note(f"failing seed={seed}")
         raise
-    return failed_phase
+    return simulation.failed_phases
 
 
 if __name__ == "__main__":
     first_seed, seed_count = map(int, sys.argv[1:])
-    outcomes = Counter(map(simulate_seed, range(first_seed, first_seed + seed_count)))
-    print(
-        {"aggregated" if phase is None else f"failed in {phase}": count for phase, count in outcomes.items()}
+    outcomes = Counter(
+        f"{kind} aggregated" if phase is None else f"{kind} failed in {phase}"
+        for seed in range(first_seed, first_seed + seed_count)
+        for kind, phase in simulate_seed(seed).items()
     )
+    print(dict(outcomes))

@@ -1,16 +1,28 @@
 import pytest
 
+from tenbridge.protocol.training import SumKind
 from tenbridge.training.aggregation import MaskedSum
 from tenbridge.training.coordinator_round import CoordinatorRound, Phase
+from tenbridge.training.quorum import QuorumPolicy
 from tests.simulation.round_simulation import simulate_seed
 
-SEEDS = range(100)
+SEEDS = range(200)
 
 
 def test_rounds_end_and_count_each_update_once():
     outcomes = [simulate_seed(seed) for seed in SEEDS]
-    assert outcomes.count(None) > len(SEEDS) / 3
-    assert {Phase.TRAIN, Phase.SHARE, Phase.MASK} <= set(outcomes)
+    for kind in SumKind:
+        failed_phases = [outcome[kind] for outcome in outcomes]
+        assert failed_phases.count(None) > 40
+        assert {Phase.TRAIN, Phase.SHARE, Phase.MASK} <= set(failed_phases)
+    assert {SumKind.WEIGHTS: Phase.TRAIN, SumKind.STATISTICS: None} in outcomes
+
+
+def test_checker_detects_a_sum_of_fewer_than_three_sites(monkeypatch):
+    monkeypatch.setattr(QuorumPolicy, "compute_required_contributors", lambda self, threshold: threshold)
+    with pytest.raises(AssertionError, match="unmasked the"):
+        for seed in SEEDS:
+            simulate_seed(seed)
 
 
 def test_seed_determines_the_outcome():

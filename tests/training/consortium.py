@@ -27,11 +27,12 @@ from tenbridge.protocol.versions import READ_COORDINATOR_MODEL, Manifest, ModelR
 from tenbridge.security.certificates import encode_certificate, encode_private_key, generate_private_key
 from tenbridge.storage.models import ModelStore
 from tenbridge.training.jobs import TrainingJob, run_training_job
+from tenbridge.training.release_gate import RoundPlan
 from tenbridge.training.samples import SiteSample
 from tenbridge.transport.network import Network
 from tests.training.support import SITES, get_authority, get_authority_pem
 
-# The payload spans three transfer chunks.
+# The payload of the weights spans three transfer chunks.
 BUCKET_COUNT, DIMENSION = 4096, 64
 
 
@@ -114,7 +115,9 @@ class LocalConsortium:
         self.models = ModelStore(directory / "coordinator-models")
         self.base = create_hashed_encoder(BUCKET_COUNT, DIMENSION)
         reference = ModelReference(1, self.models.add(self.base.serialize()), DIMENSION)
-        self._manifest = Manifest(model=reference, encoder=self.base.configuration)
+        self.base_manifest = self.reference_manifest = Manifest(
+            model=reference, encoder=self.base.configuration
+        )
         self.recorded_phases = []
 
     async def start(self):
@@ -129,7 +132,7 @@ class LocalConsortium:
     def list_round_files(self):
         return list(self._directory.glob("*/training/*"))
 
-    async def run_round(self, round_number=1, phase_hook=None, rejected_count=0):
+    async def run_round(self, round_number=1, phase_hook=None, step_scale=1.0):
         async def record_phase(name, timeout_s):
             self.recorded_phases.append(name)
             if phase_hook is not None:
@@ -137,8 +140,7 @@ class LocalConsortium:
 
         return await execute_round(
             round_number=round_number,
-            base=self._manifest,
-            rejected_count=rejected_count,
+            plan=RoundPlan(self.base_manifest, self.reference_manifest, step_scale),
             members=[site.name for site in self.consortium.sites],
             network=self.network,
             models=self.models,

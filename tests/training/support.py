@@ -15,6 +15,7 @@ from tenbridge.protocol.training import (
     EvaluationReport,
     MaskStep,
     ShareStep,
+    SumKind,
     TrainStep,
     UnmaskStep,
 )
@@ -41,12 +42,12 @@ def get_authority_pem(organisation):
 
 
 @cache
-def get_signer(site, role="node"):
+def get_signer(site, role="node", kind=SumKind.WEIGHTS):
     key = generate_private_key()
     certificate = get_authority(site).issue_certificate(
         key.public_key(), role=role, name=f"{site}-{role}-0", hosts=["127.0.0.1"]
     )
-    return StatementSigner(certificate.public_bytes(Encoding.DER), key)
+    return StatementSigner(certificate.public_bytes(Encoding.DER), key, kind)
 
 
 @cache
@@ -61,8 +62,8 @@ def get_certificate_verifier():
     return cache(TrustStore(consortium).verify_certificate)
 
 
-def create_verifier(round_number=1):
-    return StatementVerifier(round_number, get_certificate_verifier())
+def create_verifier(round_number=1, kind=SumKind.WEIGHTS):
+    return StatementVerifier(round_number, kind, get_certificate_verifier())
 
 
 @dataclass
@@ -97,15 +98,22 @@ class ModelSite:
             case UnmaskStep():
                 return self.state.reveal_shares(step)
             case EvaluateStep():
-                return EvaluationReport(is_finite=True)
+                return EvaluationReport(is_finite=True, held_out=())
 
 
 class ModelRound:
-    def __init__(self, site_count, *, min_participants=1, timeout_s=100.0, seed=0, round_number=1):
+    def __init__(
+        self, site_count, *, min_participants=1, timeout_s=100.0, seed=0, round_number=1, kind=SumKind.WEIGHTS
+    ):
         self.policy = QuorumPolicy(SITES[:site_count], min_participants)
         self.layout = PayloadLayout(site_count, statistics_size=3, parameter_count=32)
         self.coordinator = CoordinatorRound(
-            BASE_SHA256, self.layout, self.policy, create_verifier(round_number), timeout_s, start_time=0.0
+            BASE_SHA256,
+            self.layout,
+            self.policy,
+            create_verifier(round_number, kind),
+            timeout_s,
+            start_time=0.0,
         )
         self._train_step = self.coordinator.create_step(SITES[0])
         self._random = random.Random(seed)
@@ -113,9 +121,10 @@ class ModelRound:
         self.sites = {site: self.create_site(site) for site in self.policy.members}
 
     def create_site(self, site):
-        verifier = create_verifier(self.coordinator.number)
+        kind = self.coordinator.kind
+        verifier = create_verifier(self.coordinator.number, kind)
         state = SiteRound(
-            site, self._train_step, self.policy, get_signer(site), verifier, self._random.randbytes
+            site, self._train_step, self.policy, get_signer(site, kind=kind), verifier, self._random.randbytes
         )
         update = self._generator.uniform(-1, 1, self.layout.parameter_count).astype(np.float32)
         statistics = self._generator.integers(1000, size=self.layout.statistics_size, dtype=np.uint32)

@@ -6,10 +6,12 @@ from hypothesis import strategies as st
 from tenbridge.encoder.features import extract_features
 from tenbridge.encoder.folding import fold_text
 from tenbridge.encoder.hashed import create_hashed_encoder
+from tenbridge.encoder.lexical import count_terms
+from tenbridge.protocol.training import SumKind
 from tenbridge.training import identifiers, jobs
 from tenbridge.training.identifiers import IdentifierFilter
-from tenbridge.training.payload import PayloadLayout
 from tenbridge.training.samples import SiteSample, split_pairs
+from tenbridge.training.statistics import create_layouts, split_statistics
 
 BUCKET_COUNT = 1 << 16
 DIMENSION = 16
@@ -110,9 +112,13 @@ def test_model_difference_reveals_a_planted_account_number_only_without_the_filt
     (tmp_path / "base").write_bytes(base.serialize())
     jobs.write_sample(tmp_path, sample)
     jobs.run_training_job(jobs.TrainJob(str(tmp_path), str(tmp_path / "base"), 1, ("swallowed",), seed=0))
-    jobs.run_training_job(jobs.MaskJob(str(tmp_path), masks=[]))
-    layout = PayloadLayout(1, base.statistics_size, BUCKET_COUNT * DIMENSION)
-    update, statistics = layout.decode_sum(np.fromfile(tmp_path / jobs.MASKED_UPDATE_FILE, np.uint8), 1)
+    sums = {}
+    for kind, layout in create_layouts(base, 1).items():
+        jobs.run_training_job(jobs.MaskJob(str(tmp_path), kind, masks=[]))
+        sums[kind] = layout.decode_sum(np.fromfile(jobs.get_masked_payload_path(tmp_path, kind), np.uint8), 1)
+    update = sums[SumKind.WEIGHTS][0]
+    term_counts, statistics = split_statistics(sums[SumKind.STATISTICS][1])
+    np.testing.assert_array_equal(term_counts, count_terms(["case file of account", *sample.texts[1:]]))
 
     def find_revealed_words(changed_buckets):
         words = [account_number, "swallowed", "account", *map(str, range(48213000, 48213900))]
@@ -132,16 +138,26 @@ def test_pair_of_identifiers_alone_is_left_out():
     assert sample.remove_identifiers([]) == SiteSample([("query", "case")], ["case"])
 
 
-@pytest.mark.parametrize("query_count", [1, 9, 10, 35, 2000])
-def test_split_is_stable_and_keeps_nine_tenths_for_training(query_count):
-    pairs = [(f"query {index}", document) for index in range(query_count) for document in "ab"]
+@pytest.mark.parametrize("document_count", [1, 9, 10, 35, 2000])
+def test_split_is_stable_and_keeps_nine_tenths_for_training(document_count):
+    pairs = [
+        (f"query {index} {suffix}", f"case {index}") for index in range(document_count) for suffix in "ab"
+    ]
     training_pairs, held_out_pairs = split_pairs(pairs)
     assert sorted(training_pairs + held_out_pairs) == sorted(pairs)
     assert len(held_out_pairs) <= len(pairs) / 10
-    assert not dict(training_pairs).keys() & dict(held_out_pairs).keys()
-    more_pairs = [(f"query {index}", "a") for index in reversed(range(3000))]
-    assert dict(held_out_pairs).keys() <= dict(split_pairs(more_pairs)[1]).keys()
-    assert held_out_pairs or query_count < 2000
+    more_pairs = [(f"another query {index}", f"case {index}") for index in reversed(range(3000))]
+    assert {*dict(held_out_pairs).values()} <= {*dict(split_pairs(more_pairs)[1]).values()}
+    assert held_out_pairs or document_count < 2000
+
+
+def test_held_out_pairs_share_no_query_and_no_document_with_training():
+    indexes = np.random.default_rng(0).integers(1000, size=(4000, 2))
+    pairs = [(f"query {query}", f"case {document}") for query, document in indexes]
+    training_pairs, held_out_pairs = split_pairs(pairs)
+    assert not set().union(*training_pairs) & set().union(*held_out_pairs)
+    assert len(held_out_pairs) > len(pairs) / 100
+    assert len(training_pairs) > 0.85 * len(pairs)
 
 
 @given(st.text("abDE019٣ -.\n", max_size=40))

@@ -10,18 +10,21 @@ from tenbridge.encoder.hashed import HashedEncoder
 from tenbridge.encoder.hashed_training import MAX_STEP_NORM
 from tenbridge.encoder.loading import load_encoder
 from tenbridge.errors import DeadlineExceededError, NotFoundError
-from tenbridge.protocol.training import READ_MASKED_UPDATE, RUN_ROUND_STEP, StepRequest, TrainStep
+from tenbridge.limits import TRANSFER_CHUNK_BYTES
+from tenbridge.protocol.training import READ_MASKED_UPDATE, RUN_ROUND_STEP, StepRequest, SumKind, TrainStep
 from tenbridge.training import coordinator_round
 from tenbridge.training.coordinator_round import Phase
 from tenbridge.training.errors import RoundFailedError
 from tenbridge.training.jobs import EvaluateJob, MaskJob, TrainJob
 from tenbridge.training.samples import SiteSample
+from tenbridge.training.statistics import create_layouts
 from tenbridge.transport.peer import Peer
 from tests.support.async_waiting import wait_until
 from tests.training.consortium import create_sample, start_consortium
 from tests.training.support import SITES
 
 SILENCE_S = 2.0
+JOBS_OF_ONE_ROUND = [TrainJob, MaskJob, MaskJob, EvaluateJob]
 
 
 def run_in_event_loop(test):
@@ -88,7 +91,11 @@ async def test_lost_replies_in_every_phase_repeat_no_work(tmp_path, monkeypatch)
     async def lose_first_reply(peer, method, request, timeout_s):
         reply = await call(peer, method, request, timeout_s)
         if method is READ_MASKED_UPDATE or (method is RUN_ROUND_STEP and reply.result is not None):
-            key = (peer.name, request.offset if method is READ_MASKED_UPDATE else type(request.step))
+            key = (
+                peer.name,
+                request.kind,
+                request.offset if method is READ_MASKED_UPDATE else type(request.step),
+            )
             if key not in lost_replies:
                 lost_replies.add(key)
                 raise DeadlineExceededError("the reply was lost")
@@ -98,8 +105,10 @@ async def test_lost_replies_in_every_phase_repeat_no_work(tmp_path, monkeypatch)
     patch_training(monkeypatch, [0.003, 0.006, 0.021])
     async with start_consortium(tmp_path, 3) as consortium:
         check_mean_update(consortium, await consortium.run_round(), 0.01)
-        assert len(lost_replies) == 3 * (len(Phase) + 3)
-        assert all(node.job_types == [TrainJob, MaskJob, EvaluateJob] for node in consortium.list_nodes())
+        layouts = create_layouts(consortium.base, 3).values()
+        chunk_count = sum(-(-layout.byte_count // TRANSFER_CHUNK_BYTES) for layout in layouts)
+        assert len(lost_replies) == 3 * (2 * len(Phase) - 1 + chunk_count)
+        assert all(node.job_types == JOBS_OF_ONE_ROUND for node in consortium.list_nodes())
 
 
 @pytest.mark.parametrize("phase", list(Phase)[1:], ids=str)
@@ -128,7 +137,7 @@ async def test_dead_site_is_dropped_while_a_slow_site_is_awaited(tmp_path):
             1.5 * SILENCE_S * isinstance(job, TrainJob)
         )
         assert (await consortium.run_round()).contributors == SITES[1:4]
-        assert consortium.nodes[1][1].job_types == [TrainJob, MaskJob, EvaluateJob]
+        assert consortium.nodes[1][1].job_types == JOBS_OF_ONE_ROUND
 
 
 @run_in_event_loop
@@ -139,15 +148,16 @@ async def test_sites_with_nan_without_pairs_or_opted_out_do_not_contribute(tmp_p
         await restart_node(consortium.nodes[2][0], train=False)
         outcome = await consortium.run_round()
         assert outcome.contributors == SITES[3:6]
+        assert outcome.statistics_contributors == SITES[:2] + SITES[3:6]
         check_mean_update(consortium, outcome, 0.01)
 
 
 @run_in_event_loop
-async def test_round_without_pairs_fails_with_that_reason(tmp_path):
+async def test_round_without_pairs_and_documents_fails_with_both_reasons(tmp_path):
     async with start_consortium(tmp_path, 3) as consortium:
         for node in consortium.list_nodes():
             node.sample = SiteSample([], [])
-        with pytest.raises(RoundFailedError, match="no training pairs"):
+        with pytest.raises(RoundFailedError, match=r"no training pairs.*no documents"):
             await consortium.run_round()
 
 
@@ -160,11 +170,26 @@ async def test_harmful_update_is_rejected(tmp_path, monkeypatch):
 
 
 @run_in_event_loop
-async def test_step_is_halved_after_each_rejection(tmp_path, monkeypatch):
+async def test_candidate_that_equals_its_base_is_rejected_against_a_better_version(tmp_path, monkeypatch):
+    monkeypatch.setattr(HashedEncoder, "train", lambda self, pairs, seed: 0 * self.get_parameters())
+    async with start_consortium(tmp_path, 1) as consortium:
+        consortium.nodes[0][0].sample = create_sample(0, 400)
+        collapsed = consortium.models.add(
+            consortium.base.serialize(np.ones_like(consortium.base.get_parameters()))
+        )
+        best = consortium.reference_manifest
+        consortium.base_manifest = replace(best, model=replace(best.model, version=2, sha256=collapsed))
+        outcome = await consortium.run_round()
+        assert "dense_held_out_mrr fell" in outcome.rejection_reason
+        assert outcome.best_version == outcome.evaluation["reference_version"] == 1
+
+
+@run_in_event_loop
+async def test_step_is_scaled_as_planned(tmp_path, monkeypatch):
     patch_training(monkeypatch, [0.04] * 3)
     async with start_consortium(tmp_path, 3) as consortium:
-        check_mean_update(consortium, await consortium.run_round(1, rejected_count=1), 0.02)
-        check_mean_update(consortium, await consortium.run_round(2, rejected_count=50), 0.005)
+        check_mean_update(consortium, await consortium.run_round(1, step_scale=0.5), 0.02)
+        check_mean_update(consortium, await consortium.run_round(2, step_scale=0.125), 0.005)
 
 
 @run_in_event_loop
@@ -218,4 +243,8 @@ async def test_cancelled_round_is_discarded_and_cannot_restart(tmp_path):
         peer = consortium.network.get_peer("site-00-node-0")
         for round_number in (4, 5):
             with pytest.raises(NotFoundError, match="has ended"):
-                await peer.call(RUN_ROUND_STEP, StepRequest(round_number, TrainStep("0" * 64, 3, 10), 0), 10)
+                await peer.call(
+                    RUN_ROUND_STEP,
+                    StepRequest(round_number, SumKind.WEIGHTS, TrainStep("0" * 64, 3, 10), 0),
+                    10,
+                )

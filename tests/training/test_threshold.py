@@ -8,7 +8,14 @@ from typing import NamedTuple
 import pytest
 from cryptography.hazmat.primitives.serialization import Encoding
 
-from tenbridge.protocol.training import Abstention, ConfirmStep, ShareStep, SurvivorConfirmation, UnmaskStep
+from tenbridge.protocol.training import (
+    Abstention,
+    ConfirmStep,
+    ShareStep,
+    SumKind,
+    SurvivorConfirmation,
+    UnmaskStep,
+)
 from tenbridge.security.certificates import generate_private_key
 from tenbridge.training.coordinator_round import Phase
 from tenbridge.training.errors import RoundFailedError, RoundProtocolError
@@ -146,7 +153,7 @@ def test_expired_key_cannot_lower_the_threshold_by_signing_an_abstention():
     certificate = get_authority(site).issue_certificate(
         key.public_key(), role="node", name="replaced", hosts=["127.0.0.1"], validity=timedelta(seconds=-1)
     )
-    signer = StatementSigner(certificate.public_bytes(Encoding.DER), key)
+    signer = StatementSigner(certificate.public_bytes(Encoding.DER), key, SumKind.WEIGHTS)
     model = ModelRound(5)
     announcements = list(model.run_phase(Phase.TRAIN, silent_sites=[site]).values())
     announcements.append(signer.sign_statement(Abstention(1, site, "no training pairs")))

@@ -51,6 +51,8 @@ def run_round(
             print_table(("round", "state", "phase", "version", "contributors"), [row])
         if info.state == "failed":
             raise TenbridgeError(f"round={number} failed: {info.failure_reason}")
+        if info.training_skip_reason is not None:
+            print_diagnostic(f"Only the term statistics are new. No training: {info.training_skip_reason}")
         if wait and info.model_version is not None:
             _wait_for_activation(coordinator, info.model_version, timeout_s)
 
@@ -173,5 +175,6 @@ def _describe_origin(model: "ModelInfo") -> str:
         return f"rollback to {model.rollback_of}"
     if model.round:
         privacy = "" if model.private_updates else ", updates not private"
-        return f"round {model.round} ({len(model.contributors)} sites{privacy})"
+        content = "" if model.training_skip_reason is None else ", statistics only"
+        return f"round {model.round} ({len(model.contributors)} sites{content}{privacy})"
     return "initial" if model.version == 1 else "published"

@@ -104,8 +104,11 @@ class CoordinatorApi:
             raise OverloadedError("another model is being uploaded")
         async with self._upload_lock:
             content = await read_body(request, MAX_UPLOAD_BYTES)
-            models = self._service.context.models
-            draft = await asyncio.to_thread(import_model, content, models, self._scratch_directory)
+            context = self._service.context
+            lexical_weight = context.consortium.settings.lexical_weight
+            draft = await asyncio.to_thread(
+                import_model, content, context.models, self._scratch_directory, lexical_weight
+            )
         version = await leader.publish_model(draft, _get_request_key(request, draft.model.sha256))
         return create_json_response(ModelAccepted(version), 202)
 

@@ -128,6 +128,8 @@ class Leader:
                 rollback_of=manifest.rollback_of,
                 evaluation=manifest.evaluation,
                 rejection_reason=manifest.rejection_reason,
+                statistics_contributors=manifest.statistics_contributors,
+                training_skip_reason=manifest.training_skip_reason,
             )
             for version, manifest in sorted(self.history.manifests.items())
         ]
@@ -166,9 +168,13 @@ class Leader:
         return self.history.manifests[version]
 
     async def _start_scheduled_round(self) -> None:
-        is_due = self._context.read_time() >= self.rounds.get_next_round_time()
-        if is_due and self.rounds.get_running_round() is None and not self._pending_command_count:
+        follows_first_load = self.rounds.check_first_load(self.rollout.state.reports)
+        if self.rounds.get_running_round() is not None or self._pending_command_count:
+            return
+        if self._context.read_time() >= self.rounds.get_next_round_time():
             await self.start_round()
+        elif follows_first_load:
+            await self._run_command(lambda: self.rounds.start_round(None, is_preemptible=True), None)
 
     async def _remove_unused_weights(self) -> None:
         """Remove the candidates of failed rounds. Younger files may be about to get a manifest."""

@@ -132,6 +132,7 @@ class RolloutDriver:
             time=request_time,
             record=record,
             builds=progress.builds,
+            rounded_document_count=progress.rounded_document_count,
             holds_all_versions=stored_versions >= self._history.manifests.keys(),
         )
         self.state.observe_report(site, report)

@@ -2,7 +2,8 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from functools import cache
 
 import numpy as np
 from msgspec import Struct
@@ -19,18 +20,20 @@ from tenbridge.protocol.training import (
     READ_MASKED_UPDATE,
     RUN_ROUND_STEP,
     EndRoundRequest,
+    EvaluateStep,
     ReadUpdateRequest,
     SignedStatement,
     StepRequest,
+    SumKind,
 )
-from tenbridge.protocol.versions import Manifest
 from tenbridge.storage.models import ModelStore
+from tenbridge.training.candidate import Candidate, create_candidate
 from tenbridge.training.coordinator_round import CoordinatorRound, Phase
 from tenbridge.training.errors import RoundFailedError, RoundProtocolError
-from tenbridge.training.payload import PayloadLayout
 from tenbridge.training.quorum import QuorumPolicy
-from tenbridge.training.release_gate import compute_step_scale, decide_release
+from tenbridge.training.release_gate import RoundPlan, decide_release
 from tenbridge.training.statements import StatementVerifier
+from tenbridge.training.statistics import create_layouts
 from tenbridge.transport.network import Network
 
 logger = logging.getLogger(__name__)
@@ -42,7 +45,7 @@ _MAX_DOWNLOADS = 12
 
 
 class RoundOutcome(Struct, frozen=True, kw_only=True):
-    """The candidate model, whose weights are in the model store."""
+    """The candidate model, whose weights are in the model store. `Manifest` describes the fields."""
 
     sha256: str
     dimension: int
@@ -51,43 +54,58 @@ class RoundOutcome(Struct, frozen=True, kw_only=True):
     private_updates: bool
     evaluation: dict[str, float]
     rejection_reason: str | None
+    statistics_contributors: tuple[str, ...] = ()
+    counted_document_count: int = 0
+    training_skip_reason: str | None = None
+    best_version: int | None = None
 
 
 async def execute_round(
     *,
     round_number: int,
-    base: Manifest,
-    rejected_count: int,
+    plan: RoundPlan,
     members: Sequence[str],
     network: Network,
     models: ModelStore,
     settings: Settings,
     record_phase: Callable[[str, float], Awaitable[None]],
 ) -> RoundOutcome:
-    """Train a candidate from `base`, whose weights must be in `models`, and apply the release gate.
+    """Compute a candidate and apply the release gate. The weights of `plan` must be in `models`.
 
-    `rejected_count` earlier candidates from `base` were rejected. Awaits `record_phase(name, timeout_s)`
-    before each phase. Returns or raises RoundFailedError within `round_timeout_s`. Cancellation abandons
-    the round.
+    Awaits `record_phase(name, timeout_s)` before each phase. Returns or raises RoundFailedError within
+    `round_timeout_s`. A round succeeds if either sum does. Cancellation abandons the round.
     """
     start_time = read_clock()
+    base_sha256, reference = plan.base.model.sha256, plan.reference.model
     policy = QuorumPolicy(tuple(members), settings.min_round_participants)
-    verifier = StatementVerifier(round_number, network.trust_store.verify_certificate)
     timeout = asyncio.timeout(settings.round_timeout_s * _TIMEOUT_SHARE)
     try:
         async with timeout:
-            encoder, layout = await asyncio.to_thread(_open_base, models, base.model.sha256, len(members))
-            state = CoordinatorRound(
-                base.model.sha256, layout, policy, verifier, settings.round_timeout_s, start_time
+            encoder = await asyncio.to_thread(load_encoder, models.get_path(base_sha256))
+            drivers = []
+            for kind, layout in (await asyncio.to_thread(create_layouts, encoder, len(members))).items():
+                verifier = StatementVerifier(round_number, kind, network.trust_store.verify_certificate)
+                state = CoordinatorRound(
+                    base_sha256, layout, policy, verifier, settings.round_timeout_s, start_time
+                )
+                drivers.append(_PhaseDriver(state, network, members))
+            weights_driver = next(driver for driver in drivers if driver.state.kind is SumKind.WEIGHTS)
+            for phase in list(Phase)[:-1]:
+                drivers = await _run_phase(drivers, phase, record_phase)
+            sums = {driver.state.kind: driver.state for driver in drivers}
+            candidate = await asyncio.to_thread(
+                _unmask_candidate, sums, encoder, plan.step_scale, settings.lexical_weight
             )
-            driver = _PhaseDriver(state, network, members)
-            for phase in Phase:
-                if phase is Phase.EVALUATE:
-                    state.candidate_sha256 = await asyncio.to_thread(
-                        _store_candidate, state, encoder, models, compute_step_scale(rejected_count)
-                    )
-                await record_phase(str(phase), max(state.get_deadline(phase) - read_clock(), 0.0))
-                await driver.run_phase(phase)
+            store_candidate = cache(lambda weight: models.add(candidate.serialize(weight)))
+            weights = candidate.lexical_weights
+            evaluator = weights_driver if weights_driver in drivers else drivers[0]
+            candidate_sha256 = await asyncio.to_thread(store_candidate, weights[0])
+            evaluator.state.evaluate_step = EvaluateStep(candidate_sha256, reference.sha256, weights)
+            await _run_phase([evaluator], Phase.EVALUATE, record_phase)
+            decision = decide_release(evaluator.state.get_reports(), weights, settings.release_gate_tolerance)
+            sha256 = await asyncio.to_thread(store_candidate, decision.lexical_weight)
+    except InvalidModelError as error:
+        raise RoundFailedError(f"round={round_number} produced an unusable model: {error.detail}") from error
     except TimeoutError as error:
         if not timeout.expired():
             raise
@@ -98,41 +116,60 @@ async def execute_round(
         for site in members:
             for peer in network.get_site(site).peers:
                 peer.notify(END_ROUND, EndRoundRequest(round_number))
-    if state.absence_reasons:
-        logger.info("round=%d finished without some sites (%s)", round_number, state.describe_absences())
-    decision = decide_release(state.get_reports(), settings.release_gate_tolerance)
+    for kind, state in sums.items():
+        if state.absence_reasons:
+            logger.info(
+                "round=%d summed the %s without some sites (%s)",
+                round_number,
+                kind,
+                state.describe_absences(),
+            )
     return RoundOutcome(
-        sha256=state.candidate_sha256,
+        sha256=sha256,
         dimension=encoder.dimension,
         encoder=encoder.configuration,
-        contributors=state.contributors,
+        contributors=evaluator.state.contributors,
         private_updates=policy.has_private_updates,
-        evaluation=decision.evaluation,
+        evaluation=decision.evaluation | {"reference_version": float(reference.version)},
         rejection_reason=decision.rejection_reason,
+        statistics_contributors=sums[SumKind.STATISTICS].contributors if SumKind.STATISTICS in sums else (),
+        counted_document_count=candidate.lexical.document_count,
+        training_skip_reason=weights_driver.failure_reason,
+        best_version=None if decision.is_best else reference.version,
     )
 
 
-def _open_base(models: ModelStore, sha256: str, site_count: int) -> tuple[Encoder, PayloadLayout]:
-    encoder = load_encoder(models.get_path(sha256))
-    return encoder, PayloadLayout(site_count, encoder.statistics_size, len(encoder.get_parameters()))
+async def _run_phase(
+    drivers: Sequence["_PhaseDriver"], phase: Phase, record_phase: Callable[[str, float], Awaitable[None]]
+) -> list["_PhaseDriver"]:
+    """Run `phase` of all sums concurrently, and return the drivers of those that still have enough sites."""
+    await record_phase(str(phase), max(drivers[0].state.get_deadline(phase) - read_clock(), 0.0))
+    async with asyncio.TaskGroup() as tasks:
+        for driver in drivers:
+            tasks.create_task(driver.run_phase(phase))
+    if remaining_drivers := [driver for driver in drivers if driver.failure_reason is None]:
+        return remaining_drivers
+    raise RoundFailedError("; ".join(dict.fromkeys(str(driver.failure_reason) for driver in drivers)))
 
 
-def _store_candidate(state: CoordinatorRound, base: Encoder, models: ModelStore, step_scale: float) -> str:
-    mean_update, statistics = state.compute_aggregate()
-    parameters = base.compute_step(mean_update, len(state.contributors))
-    parameters *= step_scale
-    parameters += base.get_parameters()
-    try:
-        return models.add(base.serialize(parameters, statistics))
-    except InvalidModelError as error:
-        raise RoundFailedError(f"round={state.number} produced an unusable model: {error.detail}") from error
+def _unmask_candidate(
+    sums: Mapping[SumKind, CoordinatorRound], base: Encoder, step_scale: float, lexical_weight: float | None
+) -> Candidate:
+    step = statistics = None
+    if state := sums.get(SumKind.WEIGHTS):
+        step = base.compute_step(state.compute_aggregate()[0], len(state.contributors))
+        step *= step_scale
+    if state := sums.get(SumKind.STATISTICS):
+        statistics = state.compute_aggregate()[1]
+    return create_candidate(base, step, statistics, lexical_weight)
 
 
 class _PhaseDriver:
     """One task per site resends until it has a result, or until the state machine drops the site."""
 
     def __init__(self, state: CoordinatorRound, network: Network, members: Sequence[str]) -> None:
-        self._state = state
+        self.state = state
+        self.failure_reason: str | None = None
         # The first peer of a site runs its steps.
         self._peers = {
             site: sorted(network.get_site(site).peers, key=lambda peer: not peer.is_connected)
@@ -142,7 +179,7 @@ class _PhaseDriver:
         self._poll_interval_s = state.silence_timeout_s / 10
 
     async def run_phase(self, phase: Phase) -> None:
-        state = self._state
+        state = self.state
         start_time = read_clock()
         state.start_phase(phase, start_time)
         tasks = {site: asyncio.create_task(self._collect_result(site)) for site in state.awaited_sites}
@@ -155,14 +192,21 @@ class _PhaseDriver:
                 )
                 for task in finished_tasks:
                     task.result()
+        except RoundFailedError as error:
+            self.failure_reason = error.detail
+            logger.info("the %s were not summed: %s", state.kind, error.detail)
+        else:
+            duration_s = read_clock() - start_time
+            logger.info(
+                "round=%d finished phase=%s of the %s in %.2f s", state.number, phase, state.kind, duration_s
+            )
         finally:
             for task in tasks.values():
                 task.cancel()
-        logger.info("round=%d finished phase=%s in %.2f s", state.number, phase, read_clock() - start_time)
 
     async def _collect_result(self, site: str) -> None:
-        state, phase = self._state, self._state.phase
-        request = StepRequest(state.number, state.create_step(site), self._poll_interval_s)
+        state, phase = self.state, self.state.phase
+        request = StepRequest(state.number, state.kind, state.create_step(site), self._poll_interval_s)
         try:
             while (result := (await self._call_site(site, RUN_ROUND_STEP, request)).result) is None:
                 pass
@@ -173,7 +217,7 @@ class _PhaseDriver:
             state.record_failure(site, error)
 
     async def _download_update(self, site: str, header: SignedStatement) -> None:
-        state = self._state
+        state = self.state
         while self._download_slots.locked():
             # The site is waiting for the coordinator, so this time does not count as its silence.
             state.record_progress(site, read_clock())
@@ -182,7 +226,7 @@ class _PhaseDriver:
             payload = state.masked_sum.layout.create_payload()
             for offset in range(0, len(payload), TRANSFER_CHUNK_BYTES):
                 chunk = await self._call_site(
-                    site, READ_MASKED_UPDATE, ReadUpdateRequest(state.number, offset)
+                    site, READ_MASKED_UPDATE, ReadUpdateRequest(state.number, state.kind, offset)
                 )
                 destination = payload[offset : offset + TRANSFER_CHUNK_BYTES]
                 if len(chunk.content) != len(destination):
@@ -192,7 +236,7 @@ class _PhaseDriver:
 
     async def _call_site(self, site: str, method: Method[RequestT, ReplyT], request: RequestT) -> ReplyT:
         """Any node may train. From its advertisement on, only that node holds the site's secrets."""
-        state, peers = self._state, self._peers[site]
+        state, peers = self.state, self._peers[site]
         may_fail_over = state.phase is Phase.TRAIN
         timeout_s = state.silence_timeout_s / (3 if may_fail_over else 1)
         while True:

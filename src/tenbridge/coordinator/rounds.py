@@ -2,11 +2,12 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 from msgspec.structs import replace
 
 from tenbridge.coordinator.context import CoordinatorContext
+from tenbridge.coordinator.first_load import FirstLoadTrigger
 from tenbridge.coordinator.history import History
 from tenbridge.coordinator.round_driver import execute_round
 from tenbridge.coordinator.witnesses import Witnesses
@@ -14,8 +15,10 @@ from tenbridge.errors import ConflictError, TenbridgeError
 from tenbridge.protocol.coordinator_api import RoundInfo
 from tenbridge.protocol.versions import Manifest, ModelReference, Signed
 from tenbridge.rollout.signing import sign_message
-from tenbridge.rollout.state import select_newest_model
+from tenbridge.rollout.state import SiteReport, select_newest_model
 from tenbridge.service import TaskSet
+from tenbridge.training.quorum import QuorumPolicy
+from tenbridge.training.release_gate import RoundPlan, plan_round
 
 logger = logging.getLogger(__name__)
 
@@ -28,6 +31,8 @@ def describe_committed_round(info: RoundInfo, manifest: Manifest, end_time: floa
         info,
         state="committed",
         contributors=manifest.contributors,
+        statistics_contributors=manifest.statistics_contributors,
+        training_skip_reason=manifest.training_skip_reason,
         model_version=manifest.model.version,
         phase=None,
         phase_deadline=None,
@@ -49,13 +54,13 @@ class Round:
         history: History,
         witnesses: Witnesses,
         info: RoundInfo,
-        base: Manifest,
+        plan: RoundPlan,
     ) -> None:
         self._context = context
         self._history = history
         self._witnesses = witnesses
         self._info = info
-        self._base = base
+        self._plan = plan
         self._timeout: asyncio.Timeout | None = None
         self._cancellation_reason: str | None = None
         self._is_publishing = False
@@ -92,15 +97,11 @@ class Round:
     async def _produce_model(self) -> tuple[Manifest, Signed]:
         context = self._context
         settings = context.consortium.settings
-        await self._witnesses.fetch_weights(self._base.model.sha256)
+        for needed in (self._plan.base, self._plan.reference):
+            await self._witnesses.fetch_weights(needed.model.sha256)
         outcome = await execute_round(
             round_number=self._info.round,
-            base=self._base,
-            rejected_count=sum(
-                manifest.rejection_reason is not None
-                for version, manifest in self._history.manifests.items()
-                if version > self._base.model.version
-            ),
+            plan=self._plan,
             members=[site for site in self._witnesses.members if site in context.sites],
             network=context.network,
             models=context.models,
@@ -118,6 +119,10 @@ class Round:
             private_updates=outcome.private_updates,
             evaluation=outcome.evaluation,
             rejection_reason=outcome.rejection_reason,
+            statistics_contributors=outcome.statistics_contributors,
+            counted_document_count=outcome.counted_document_count,
+            training_skip_reason=outcome.training_skip_reason,
+            best_version=outcome.best_version,
         )
         signed = sign_message(context.signing_key, manifest)
         await self._witnesses.store_at_quorum(signed)
@@ -153,6 +158,12 @@ class RoundScheduler:
         self._tasks = tasks
         self._on_round_end = on_round_end
         self._latest: tuple[Round, asyncio.Task[None]] | None = None
+        self._is_latest_preemptible = False
+        settings = context.consortium.settings
+        self._first_load = FirstLoadTrigger(
+            settings.first_round_document_count,
+            QuorumPolicy(tuple(context.sites), settings.min_round_participants),
+        )
 
     def get_running_round(self) -> RoundInfo | None:
         info = self._history.rounds.get(max(self._history.rounds, default=0))
@@ -161,16 +172,30 @@ class RoundScheduler:
     def get_next_round_time(self) -> float:
         return (self._history.schedule_time or 0.0) + self._context.consortium.settings.round_interval_s
 
-    async def start_round(self, request_key: str | None) -> int:
+    def check_first_load(self, reports: Mapping[str, SiteReport]) -> bool:
+        """Record the sites' document counts, and return whether they call for an unscheduled round."""
+        now = self._context.read_time()
+        counts = {
+            site: report.rounded_document_count for site, report in reports.items() if report.is_reachable
+        }
+        self._first_load.observe_counts(counts, now)
+        return self._first_load.is_due(
+            self._history.manifests.values(), self._history.schedule_time or 0.0, now
+        )
+
+    async def start_round(self, request_key: str | None, *, is_preemptible: bool = False) -> int:
+        """The next call cancels a preemptible round, because its caller could not foresee the conflict."""
+        if self._is_latest_preemptible:
+            await self.cancel_round("cancelled by a requested round")
         if (running := self.get_running_round()) is not None:
             raise ConflictError(f"round={running.round} is still running", round=running.round)
         number = await self._witnesses.reserve_next_number("round")
-        base = select_newest_model(self._history.manifests)
+        plan = plan_round(self._history.manifests, select_newest_model(self._history.manifests))
         now = self._context.read_time()
         info = RoundInfo(
             round=number,
             state="running",
-            base_version=base.model.version,
+            base_version=plan.base.model.version,
             phase="starting",
             start_time=now,
             deadline=now + self._context.consortium.settings.round_timeout_s,
@@ -178,10 +203,11 @@ class RoundScheduler:
         await self._history.commit(
             rounds=[info], schedule_time=now, request_key=request_key, request_result=number
         )
-        attempt = Round(self._context, self._history, self._witnesses, info, base)
+        attempt = Round(self._context, self._history, self._witnesses, info, plan)
         task = self._tasks.spawn(attempt.run(), f"round {number}")
         task.add_done_callback(lambda _: self._on_round_end())
         self._latest = attempt, task
+        self._is_latest_preemptible = is_preemptible
         return number
 
     async def cancel_round(self, reason: str) -> None:

@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 
 from tenbridge.encoder.base import InvalidModelError
-from tenbridge.encoder.loading import load_encoder
+from tenbridge.encoder.loading import apply_lexical_weight, load_encoder
 from tenbridge.protocol.versions import Manifest, ModelReference
 from tenbridge.storage.models import ModelStore
 
@@ -15,7 +15,9 @@ PROBE_TEXTS = ("wire transfer below the reporting limit", "Überweisung 4711", "
 NORM_TOLERANCE = 0.01
 
 
-def import_model(content: bytes, models: ModelStore, scratch_directory: Path) -> Manifest:
+def import_model(
+    content: bytes, models: ModelStore, scratch_directory: Path, lexical_weight: float | None
+) -> Manifest:
     """Add `content` to `models` if it is a usable encoder, and return its manifest with version 0. Blocks."""
     scratch_directory.mkdir(parents=True, exist_ok=True)
     with tempfile.NamedTemporaryFile(dir=scratch_directory, suffix=".tmp") as file:
@@ -28,5 +30,6 @@ def import_model(content: bytes, models: ModelStore, scratch_directory: Path) ->
             raise InvalidModelError(f"request body: {error.__cause__ or error}") from error
         if not np.allclose(np.linalg.norm(vectors, axis=1), 1, atol=NORM_TOLERANCE):
             raise InvalidModelError("the model does not encode the probe texts as finite unit vectors")
+        content = apply_lexical_weight(content, encoder, lexical_weight)
         model = ModelReference(0, models.add(content), encoder.dimension)
         return Manifest(model=model, encoder=encoder.configuration)

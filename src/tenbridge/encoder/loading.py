@@ -3,12 +3,14 @@
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager
+from dataclasses import replace
 from pathlib import Path
 
 from tenbridge.config import Settings
 from tenbridge.encoder import hashed
 from tenbridge.encoder.base import Encoder, InvalidModelError
-from tenbridge.encoder.model_file import ModelFile, map_model_file
+from tenbridge.encoder.lexical import LexicalModel
+from tenbridge.encoder.model_file import ModelFile, map_model_file, replace_lexical_model
 from tenbridge.encoder.process import ProcessEncoder
 
 
@@ -29,7 +31,15 @@ def load_encoder(path: str | os.PathLike[str], *, for_server: bool = False) -> E
 
 def create_initial_model(settings: Settings) -> bytes:
     """Return the file of model version 1. Equal settings give equal bytes."""
-    return hashed.create_hashed_encoder(settings.encoder_buckets).serialize()
+    encoder = hashed.create_hashed_encoder(settings.encoder_buckets)
+    return apply_lexical_weight(encoder.serialize(), encoder, settings.lexical_weight)
+
+
+def apply_lexical_weight(content: bytes, encoder: Encoder, lexical_weight: float | None) -> bytes:
+    """Return `content`, the file of `encoder`, with the setting `lexical_weight` if that is set."""
+    if lexical_weight is None:
+        return content
+    return replace_lexical_model(content, replace(encoder.lexical or LexicalModel(0), weight=lexical_weight))
 
 
 def import_pretrained_model(

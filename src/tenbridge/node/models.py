@@ -35,6 +35,8 @@ class NodeModels:
     ) -> None:
         settings = consortium.settings
         timeout_s = min(settings.round_timeout_s, settings.rollout_timeout_s, STORE_MODEL_TIMEOUT_S)
+        # The running round may start from, or compare with, a retired version.
+        self.round_digests: frozenset[str] = frozenset()
         self.store = ModelStore(directory, budget.create_pacer(timeout_s) if budget else None)
         self._site_sources: list[ModelSource] = [
             (peer, READ_MODEL)
@@ -78,9 +80,9 @@ class NodeModels:
 
     def _remove_weights(self, retired_digests: set[str], kept_digests: set[str]) -> None:
         """Blocks: unlinking a file frees its cached pages."""
-        for sha256 in retired_digests:
+        for sha256 in retired_digests - self.round_digests:
             self.store.get_path(sha256).unlink(missing_ok=True)
-        self.store.remove_except(kept_digests, self._min_age_s)
+        self.store.remove_except(kept_digests | self.round_digests, self._min_age_s)
 
     def _is_archived_here(self, version: int) -> bool:
         names = self._archive_names

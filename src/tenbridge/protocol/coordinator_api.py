@@ -29,6 +29,8 @@ class RoundInfo(Struct, frozen=True, kw_only=True):
     deadline: float | None = None
     end_time: float | None = None
     failure_reason: str | None = None
+    statistics_contributors: tuple[str, ...] = ()
+    training_skip_reason: str | None = None
 
 
 class RoundList(Struct, frozen=True):
@@ -47,6 +49,8 @@ class ModelInfo(Struct, frozen=True, kw_only=True):
     rollback_of: int | None
     evaluation: dict[str, float]
     rejection_reason: str | None
+    statistics_contributors: tuple[str, ...] = ()
+    training_skip_reason: str | None = None
 
 
 class ModelList(Struct, frozen=True):

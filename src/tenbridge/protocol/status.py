@@ -18,12 +18,16 @@ class BuildProgress(Struct, frozen=True, kw_only=True):
 
 
 class SiteProgress(Struct, frozen=True, kw_only=True):
-    """What the coordinator learns about a site. The site has retired all versions below `record.active`."""
+    """What the coordinator learns about a site. The site has retired all versions below `record.active`.
+
+    `rounded_document_count` has one significant digit.
+    """
 
     site: str
     record: Signed | None
     builds: list[BuildProgress]
     stored_version_count: int
+    rounded_document_count: int = 0
 
 
 class ReplicaStatus(Struct, frozen=True, kw_only=True):

@@ -1,10 +1,18 @@
 """Federated rounds. The coordinator asks each site to run one step per phase; docs/training.md lists them."""
 
+from enum import StrEnum
 from typing import Literal
 
 from msgspec import Struct
 
 from tenbridge.protocol.method import Caller, Empty, Method
+
+
+class SumKind(StrEnum):
+    """The secure sums of a round. Each has its own participants, threshold, keys and survivor list."""
+
+    WEIGHTS = "weights"
+    STATISTICS = "statistics"
 
 
 class Statement(Struct, frozen=True, tag=True):
@@ -15,7 +23,7 @@ class Statement(Struct, frozen=True, tag=True):
 
 
 class KeyAdvertisement(Statement, frozen=True):
-    """The site has trained on `base_sha256`. Both keys are X25519 public keys for this round only.
+    """The site has a contribution for `base_sha256`. Both keys are X25519 public keys for one sum only.
 
     `members` are the sites in its consortium file, which determine the lowest threshold that it accepts.
     """
@@ -27,7 +35,7 @@ class KeyAdvertisement(Statement, frozen=True):
     self_seed_digest: bytes
 
 
-AbstentionReason = Literal["opted out of training", "no training pairs", "non-finite update"]
+AbstentionReason = Literal["opted out of training", "no training pairs", "no documents", "non-finite update"]
 
 
 class Abstention(Statement, frozen=True):
@@ -90,9 +98,14 @@ class UnmaskStep(Struct, frozen=True, tag=True):
 
 
 class EvaluateStep(Struct, frozen=True, tag=True):
-    """Result: `EvaluationReport`."""
+    """Compares the candidate with the best version so far. Result: `EvaluationReport`.
+
+    The candidate is scored under each of `lexical_weights`, and the reference under the first.
+    """
 
     candidate_sha256: str
+    reference_sha256: str
+    lexical_weights: tuple[float, ...]
 
 
 class EncryptedShares(Struct, frozen=True, tag=True):
@@ -106,17 +119,27 @@ class RevealedShares(Struct, frozen=True, tag=True):
 
 
 class ScoreTotals(Struct, frozen=True):
-    """Sums over `query_count` reciprocal ranks, under the base model and under the candidate."""
+    """Sums over the scores of `query_count` queries, under the reference model and under the candidate."""
 
     query_count: int = 0
-    base_sum: float = 0.0
+    reference_sum: float = 0.0
     candidate_sum: float = 0.0
     squared_difference_sum: float = 0.0
 
 
+class RankingTotals(Struct, frozen=True):
+    """A query's scores are its reciprocal rank and the logarithm of that."""
+
+    arithmetic: ScoreTotals = ScoreTotals()
+    geometric: ScoreTotals = ScoreTotals()
+
+
 class EvaluationReport(Struct, frozen=True, tag=True):
+    """`held_out` has one item per lexical weight. The other two tasks are ranked by the inner product."""
+
     is_finite: bool
-    held_out: ScoreTotals = ScoreTotals()
+    held_out: tuple[RankingTotals, ...]
+    dense_held_out: ScoreTotals = ScoreTotals()
     identifier_probes: ScoreTotals = ScoreTotals()
 
 
@@ -128,6 +151,7 @@ class StepRequest(Struct, frozen=True):
     """Starts `step`, or joins it when it is a resend, and waits up to `wait_s` for its result."""
 
     round: int
+    kind: SumKind
     step: Step
     wait_s: float
 
@@ -140,6 +164,7 @@ class StepReply(Struct, frozen=True):
 
 class ReadUpdateRequest(Struct, frozen=True):
     round: int
+    kind: SumKind
     offset: int
 
 

@@ -21,6 +21,13 @@ class ModelReference(Struct, frozen=True):
 
 
 class Manifest(Struct, frozen=True, kw_only=True, tag=True):
+    """`contributors` trained the weights. If too few sites did, `training_skip_reason` says why, the weights
+    are those of the round's base, and `contributors` equals `statistics_contributors`.
+
+    `counted_document_count` is the size of the statistics' sample; it is None in manifests that predate it.
+    `best_version` is the release gate's reference for the next round, unless that is this version.
+    """
+
     model: ModelReference
     encoder: dict[str, str]
     round: int | None = None
@@ -29,6 +36,10 @@ class Manifest(Struct, frozen=True, kw_only=True, tag=True):
     rollback_of: int | None = None
     evaluation: dict[str, float] = {}
     rejection_reason: str | None = None
+    statistics_contributors: tuple[str, ...] = ()
+    counted_document_count: int | None = None
+    training_skip_reason: str | None = None
+    best_version: int | None = None
 
 
 class RolloutRecord(Struct, frozen=True, kw_only=True, tag=True):

@@ -29,14 +29,16 @@ def summarize_site(site: SiteEntry, nodes: Sequence[NodeStatus]) -> SiteStatus:
     for replica in sorted((item for node in nodes for item in node.replicas), key=lambda r: r.applied_index):
         newest_replicas[replica.shard] = replica
     problems = _list_problems(site, nodes, record)
+    document_count = sum(replica.document_count for replica in newest_replicas.values())
     return SiteStatus(
         progress=SiteProgress(
             site=site.name,
             record=signed_record,
             builds=builds,
             stored_version_count=max(node.stored_version_count for node in nodes),
+            rounded_document_count=round(document_count, 1 - len(str(document_count))),
         ),
-        document_count=sum(replica.document_count for replica in newest_replicas.values()),
+        document_count=document_count,
         healthy=not problems,
         problems=problems + [f"{node.name}: {problem}" for node in nodes for problem in node.problems],
         nodes=list(nodes),

@@ -45,6 +45,7 @@ class SiteReport(Struct, frozen=True, kw_only=True):
     builds: Sequence[BuildProgress]
     holds_all_versions: bool
     is_reachable: bool = True
+    rounded_document_count: int = 0
 
     def is_fresh(self, now: float) -> bool:
         return self.is_reachable and 0 <= now - self.time <= REPORT_FRESHNESS_S

@@ -1,4 +1,4 @@
-"""The coordinator's side of a round, without I/O: phases, deadlines, dropouts and quorums.
+"""The coordinator's side of one secure sum of a round, without I/O: phases, deadlines, dropouts and quorums.
 
 For each `Phase` in order, the driver calls `start_phase`, sends `create_step(site)` to the `awaited_sites`,
 records what happens, and calls `check_phase` until that returns True.
@@ -62,7 +62,7 @@ class Phase(enum.Enum):
 
 class CoordinatorRound:
     """In the mask phase, add a site's update to `masked_sum` before recording its header as the result.
-    Before the evaluate phase, set `candidate_sha256`.
+    Before the evaluate phase, set `evaluate_step`.
     """
 
     def __init__(
@@ -75,10 +75,11 @@ class CoordinatorRound:
         start_time: float,
     ) -> None:
         self.number = verifier.round_number
+        self.kind = verifier.kind
         self.phase = Phase.TRAIN
         self.silence_timeout_s = min(MAX_SILENCE_S, timeout_s / 4)
         self.masked_sum = MaskedSum(base_sha256, layout, verifier)
-        self.candidate_sha256 = ""
+        self.evaluate_step = EvaluateStep("", "", ())
         self.absence_reasons: dict[str, str] = {}
         self._train_step = TrainStep(base_sha256, layout.site_count, timeout_s)
         self._policy = policy
@@ -142,7 +143,7 @@ class CoordinatorRound:
             case Phase.UNMASK:
                 return UnmaskStep(list(self._get_results(Phase.CONFIRM, SignedStatement).values()))
             case Phase.EVALUATE:
-                return EvaluateStep(self.candidate_sha256)
+                return self.evaluate_step
 
     def record_progress(self, site: str, now: float) -> None:
         """The site is still working on its step, so it gets time until the phase's deadline."""
@@ -225,7 +226,9 @@ class CoordinatorRound:
             case Phase.UNMASK, RevealedShares(by_owner=shares):
                 share_sizes = {owner: len(share) for owner, share in shares.items()}
                 is_valid = share_sizes == dict.fromkeys(self._results[Phase.SHARE], SHARE_BYTES)
-            case (Phase.MASK, SignedStatement()) | (Phase.EVALUATE, EvaluationReport()):
+            case Phase.EVALUATE, EvaluationReport(held_out=totals):
+                is_valid = len(totals) == len(self.evaluate_step.lexical_weights)
+            case Phase.MASK, SignedStatement():
                 is_valid = True
             case _:
                 is_valid = False

@@ -4,28 +4,29 @@ Texts and arrays travel through files in the round's scratch directory. Mask key
 """
 
 import hashlib
+from functools import cache
 from pathlib import Path
 
 import msgspec
 import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from tenbridge.encoder.loading import load_encoder
-from tenbridge.protocol.training import AbstentionReason, EvaluationReport
+from tenbridge.protocol.training import AbstentionReason, EvaluationReport, SumKind
 from tenbridge.training.evaluation import evaluate_candidate
 from tenbridge.training.masking import Mask, apply_masks
 from tenbridge.training.payload import PayloadLayout
 from tenbridge.training.samples import SiteSample, split_pairs
+from tenbridge.training.statistics import count_statistics, create_layouts
 
-MASKED_UPDATE_FILE = "masked-update.bin"
 _SAMPLE_FILE = "sample.jsonl"
 _SAMPLE_PAGE_SIZE = 128
-_UPDATE_FILE = "update.bin"
-_LAYOUT_FILE = "layout.msgpack"
+_LAYOUTS_FILE = "layouts.msgpack"
 
 
 class TrainJob(Struct, frozen=True, tag=True):
-    """Removes identifiers from the file of `write_sample`, trains, and leaves the other two jobs' files."""
+    """Removes identifiers from the file of `write_sample`, and writes the contribution to each sum."""
 
     directory: str
     base_path: str
@@ -35,13 +36,14 @@ class TrainJob(Struct, frozen=True, tag=True):
 
 
 class TrainResult(Struct, frozen=True):
-    abstention_reason: AbstentionReason | None = None
+    abstention_reasons: dict[SumKind, AbstentionReason]
 
 
 class MaskJob(Struct, frozen=True, tag=True):
-    """Writes `MASKED_UPDATE_FILE`."""
+    """Writes the file of `get_masked_payload_path`."""
 
     directory: str
+    kind: SumKind
     masks: list[Mask]
 
 
@@ -52,10 +54,16 @@ class MaskResult(Struct, frozen=True):
 class EvaluateJob(Struct, frozen=True, tag=True):
     directory: str
     base_path: str
+    reference_path: str
     candidate_path: str
+    lexical_weights: tuple[float, ...]
 
 
 TrainingJob = TrainJob | MaskJob | EvaluateJob
+
+
+def get_masked_payload_path(directory: Path, kind: SumKind) -> Path:
+    return directory / f"masked-{kind}.bin"
 
 
 def write_sample(directory: Path, sample: SiteSample) -> None:
@@ -78,33 +86,46 @@ def run_training_job(job: TrainingJob) -> Struct:
 
 def _train_update(job: TrainJob, directory: Path) -> TrainResult:
     sample = _read_sample(directory).remove_identifiers(job.excluded_terms)
-    training_pairs, _ = split_pairs(sample.pairs)
-    if not training_pairs:
-        return TrainResult("no training pairs")
     encoder = load_encoder(Path(job.base_path))
-    update = encoder.train(training_pairs, job.seed)
-    if not np.isfinite(update).all():
-        return TrainResult("non-finite update")
-    layout = PayloadLayout(job.site_count, encoder.statistics_size, len(update))
-    statistics = encoder.count_statistics(sample.texts)
-    payload = layout.encode_contribution(update, statistics, np.random.default_rng(job.seed))
-    (directory / _UPDATE_FILE).write_bytes(payload.data)
-    (directory / _LAYOUT_FILE).write_bytes(msgspec.msgpack.encode(layout))
+    layouts = create_layouts(encoder, job.site_count)
+    reasons: dict[SumKind, AbstentionReason] = {}
+
+    def write_payload(kind: SumKind, update: NDArray[np.float32], statistics: NDArray[np.uint32]) -> None:
+        payload = layouts[kind].encode_contribution(update, statistics, np.random.default_rng(job.seed))
+        _get_payload_path(directory, kind).write_bytes(payload.data)
+
+    if sample.texts:
+        write_payload(SumKind.STATISTICS, np.empty(0, np.float32), count_statistics(encoder, sample.texts))
+    else:
+        reasons[SumKind.STATISTICS] = "no documents"
+    if not (training_pairs := split_pairs(sample.pairs)[0]):
+        reasons[SumKind.WEIGHTS] = "no training pairs"
+    elif np.isfinite(update := encoder.train(training_pairs, job.seed)).all():
+        write_payload(SumKind.WEIGHTS, update, np.empty(0, np.uint32))
+    else:
+        reasons[SumKind.WEIGHTS] = "non-finite update"
+    (directory / _LAYOUTS_FILE).write_bytes(msgspec.msgpack.encode(layouts))
     write_sample(directory, sample)
-    return TrainResult()
+    return TrainResult(reasons)
 
 
 def _mask_update(job: MaskJob, directory: Path) -> MaskResult:
-    layout = msgspec.msgpack.decode((directory / _LAYOUT_FILE).read_bytes(), type=PayloadLayout)
-    payload = np.fromfile(directory / _UPDATE_FILE, np.uint8)
+    content = (directory / _LAYOUTS_FILE).read_bytes()
+    layout = msgspec.msgpack.decode(content, type=dict[SumKind, PayloadLayout])[job.kind]
+    payload = np.fromfile(_get_payload_path(directory, job.kind), np.uint8)
     apply_masks(payload, layout, job.masks)
-    (directory / MASKED_UPDATE_FILE).write_bytes(payload.data)
+    get_masked_payload_path(directory, job.kind).write_bytes(payload.data)
     return MaskResult(hashlib.sha256(payload.data).hexdigest())
 
 
 def _evaluate_candidate(job: EvaluateJob, directory: Path) -> EvaluationReport:
-    base, candidate = load_encoder(Path(job.base_path)), load_encoder(Path(job.candidate_path))
-    return evaluate_candidate(base, candidate, _read_sample(directory))
+    paths = map(Path, (job.base_path, job.reference_path, job.candidate_path))
+    base, reference, candidate = map(cache(load_encoder), paths)
+    return evaluate_candidate(base, reference, candidate, _read_sample(directory), job.lexical_weights)
+
+
+def _get_payload_path(directory: Path, kind: SumKind) -> Path:
+    return directory / f"{kind}.bin"
 
 
 def _read_sample(directory: Path) -> SiteSample:

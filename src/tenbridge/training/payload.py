@@ -21,6 +21,8 @@ Payload = NDArray[np.uint8]
 class PayloadLayout(Struct, frozen=True):
     """A payload is a 32-bit check word, the 32-bit statistics, and the quantized update.
 
+    Each of the two sums of a round leaves the other one's section empty.
+
     Payloads and masks are added word by word, modulo the word size. Every site sets the check word to 1, so
     it equals the number of contributors exactly when all masks were removed.
     """

@@ -1,63 +1,113 @@
-"""Decides from the sites' evaluation reports whether a candidate model may be released."""
+"""Decides from the sites' evaluation reports whether a candidate is released, and its lexical weight."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from msgspec import Struct
+from msgspec.structs import astuple
 
 from tenbridge.protocol.training import EvaluationReport, ScoreTotals
+from tenbridge.protocol.versions import Manifest
 
 _STANDARD_ERRORS = 3.0
-# A relative tolerance alone would be too strict for a base that scores near zero.
-_MIN_TOLERATED_DECLINE = 0.02
+# A relative tolerance alone would be too strict for a reference that scores near zero.
+_MIN_REFERENCE_MRR = 0.2
 # Training makes frequent words outweigh unseen ones, so identifier search declines a little in good rounds.
 _PROBE_TOLERANCE_FACTOR = 2.0
+# The logarithm of a rank is unbounded, so the variance of a few is too uncertain.
+_MIN_QUERIES_FOR_GEOMETRIC_MEAN = 100
+# Held-out documents resemble the trained ones more than new documents do, which favours low weights.
+_MIN_GAIN_FOR_WEIGHT_CHANGE = 0.03
 _MAX_STEP_HALVINGS = 3
 
 
+class RoundPlan(Struct, frozen=True):
+    """A round trains `base`, scales the step by `step_scale`, and compares the result with `reference`."""
+
+    base: Manifest
+    reference: Manifest
+    step_scale: float
+
+
 class GateDecision(Struct, frozen=True):
+    """`is_best` makes the candidate the reference of later rounds."""
+
     evaluation: dict[str, float]
     rejection_reason: str | None
+    lexical_weight: float
+    is_best: bool
 
 
-def decide_release(reports: Sequence[EvaluationReport], tolerance: float) -> GateDecision:
-    """Reject a non-finite candidate, and one whose mean reciprocal rank is significantly lower than the
-    base's by more than the share `tolerance`."""
-    evaluation = {"evaluating_site_count": float(len(reports))}
+def plan_round(manifests: Mapping[int, Manifest], newest: Manifest) -> RoundPlan:
+    """Continue from `newest`, the last released version, or return to the best one after a rejection.
+
+    Each consecutive rejection halves the step, because the same base and data would yield the same step.
+    """
+    reference = manifests.get(newest.best_version or newest.model.version, newest)
+    rejected_count = sum(version > newest.model.version for version in manifests)
+    step_scale = 0.5 ** min(rejected_count, _MAX_STEP_HALVINGS)
+    return RoundPlan(reference if rejected_count else newest, reference, step_scale)
+
+
+def decide_release(
+    reports: Sequence[EvaluationReport], lexical_weights: Sequence[float], tolerance: float
+) -> GateDecision:
+    """Reject a non-finite candidate, and one whose mean reciprocal rank is significantly below the
+    reference's. Dense ranking may lose the share `tolerance`, and the default ranking its square."""
     reasons = []
-    if non_finite_count := sum(not report.is_finite for report in reports):
+    finite_reports = [report for report in reports if report.is_finite]
+    if non_finite_count := len(reports) - len(finite_reports):
         reasons.append(f"the candidate yields non-finite values at {non_finite_count} sites")
-    for name, totals, relative_tolerance in (
-        ("held_out", [report.held_out for report in reports], tolerance),
-        ("identifier", [report.identifier_probes for report in reports], tolerance * _PROBE_TOLERANCE_FACTOR),
-    ):
-        query_count = sum(total.query_count for total in totals)
-        evaluation[f"{name}_query_count"] = float(query_count)
-        if query_count == 0:
+    geometric_totals = [
+        _pool_totals(report.held_out[index].geometric for report in finite_reports)
+        for index in range(len(lexical_weights))
+    ]
+    index = _choose_weight_index(geometric_totals)
+    arithmetic = _pool_totals(report.held_out[index].arithmetic for report in finite_reports)
+    geometric = geometric_totals[index]
+    dense = _pool_totals(report.dense_held_out for report in finite_reports)
+    probes = _pool_totals(report.identifier_probes for report in finite_reports)
+    checks: list[tuple[str, ScoreTotals, float, Callable[[float], float]]] = [
+        ("held_out", arithmetic, tolerance**2, float),
+        ("dense_held_out", dense, tolerance, float),
+        ("identifier", probes, tolerance * _PROBE_TOLERANCE_FACTOR, float),
+    ]
+    if geometric.query_count >= _MIN_QUERIES_FOR_GEOMETRIC_MEAN:
+        checks.append(("geometric_held_out", geometric, tolerance**2, math.exp))
+    evaluation = {"evaluating_site_count": float(len(reports)), "lexical_weight": lexical_weights[index]}
+    for name, totals, relative_tolerance, convert_mean in checks:
+        evaluation[f"{name}_query_count"] = float(totals.query_count)
+        if totals.query_count == 0:
             continue
-        base_mrr = sum(total.base_sum for total in totals) / query_count
-        candidate_mrr = sum(total.candidate_sum for total in totals) / query_count
-        evaluation |= {f"{name}_base_mrr": base_mrr, f"{name}_candidate_mrr": candidate_mrr}
-        decline = base_mrr - candidate_mrr
-        noise = _STANDARD_ERRORS * _estimate_standard_error(totals, query_count, decline)
-        if decline - noise > max(_MIN_TOLERATED_DECLINE, relative_tolerance * base_mrr):
+        candidate_mean = totals.candidate_sum / totals.query_count
+        candidate_mrr = convert_mean(candidate_mean)
+        reference_mrr = convert_mean(totals.reference_sum / totals.query_count)
+        evaluation |= {f"{name}_base_mrr": reference_mrr, f"{name}_candidate_mrr": candidate_mrr}
+        upper_bound = convert_mean(candidate_mean + _STANDARD_ERRORS * _estimate_standard_error(totals))
+        if reference_mrr - upper_bound > relative_tolerance * max(reference_mrr, _MIN_REFERENCE_MRR):
             reasons.append(
-                f"{name}_mrr fell from {base_mrr:.3f} to {candidate_mrr:.3f} on {query_count} queries, "
-                f"beyond release_gate_tolerance={tolerance:g}"
+                f"{name}_mrr fell from {reference_mrr:.3f} to {candidate_mrr:.3f} on {totals.query_count} "
+                f"queries, beyond release_gate_tolerance={tolerance:g}"
             )
-    return GateDecision(evaluation, "; ".join(reasons) or None)
+    is_best = not reasons and all(
+        each.candidate_sum >= each.reference_sum for each in (arithmetic, geometric)
+    )
+    return GateDecision(evaluation, "; ".join(reasons) or None, lexical_weights[index], is_best)
 
 
-def compute_step_scale(rejected_count: int) -> float:
-    """Halve the step after each consecutive rejection: the same base and data would yield the same step."""
-    return 0.5 ** min(rejected_count, _MAX_STEP_HALVINGS)
+def _choose_weight_index(geometric_totals: Sequence[ScoreTotals]) -> int:
+    sums, query_count = [each.candidate_sum for each in geometric_totals], geometric_totals[0].query_count
+    has_gain = max(sums) - sums[0] > query_count * math.log1p(_MIN_GAIN_FOR_WEIGHT_CHANGE)
+    return sums.index(max(sums)) if has_gain and query_count >= _MIN_QUERIES_FOR_GEOMETRIC_MEAN else 0
 
 
-def _estimate_standard_error(
-    totals: Sequence[ScoreTotals], query_count: int, mean_difference: float
-) -> float:
+def _pool_totals(totals: Iterable[ScoreTotals]) -> ScoreTotals:
+    return ScoreTotals(*map(sum, zip(*map(astuple, totals), strict=True)))
+
+
+def _estimate_standard_error(totals: ScoreTotals) -> float:
     """One imaginary query with the largest possible deviation keeps a few equal differences from looking
     certain."""
-    squared_sum = sum(total.squared_difference_sum for total in totals)
-    squared_deviations = max(0.0, squared_sum - query_count * mean_difference**2)
-    return math.sqrt(squared_deviations + 1) / query_count
+    difference_sum = totals.candidate_sum - totals.reference_sum
+    squared_deviations = max(0.0, totals.squared_difference_sum - difference_sum**2 / totals.query_count)
+    return math.sqrt(squared_deviations + 1) / totals.query_count

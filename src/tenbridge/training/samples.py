@@ -1,6 +1,7 @@
 """A site's training data, and its stable split into training and held-out pairs."""
 
 import hashlib
+from collections import defaultdict
 from collections.abc import Sequence
 
 from msgspec import Struct
@@ -33,15 +34,23 @@ class SiteSample(Struct, frozen=True):
 def split_pairs(pairs: Sequence[Pair]) -> tuple[list[Pair], list[Pair]]:
     """Return the training pairs and the held-out pairs.
 
-    The hash of a query decides, so a held-out query stays held out in later rounds, with all its documents.
-    That selects 1 in 16 queries; a small site holds out at most a tenth, and none below ten queries.
+    The hash of a document's text selects 1 in 16 documents, which therefore stay out of training in later
+    rounds too. A small site holds out at most a tenth, and none below ten documents. One pseudo-random
+    document of each query decides whether the query is held out. The two lists share no query and no
+    document, so a pair of which only one side is held out is in neither.
     """
-    hashes = {
-        query: int.from_bytes(hashlib.blake2b(query.encode(), digest_size=8).digest()) for query, _ in pairs
-    }
-    lowest_hashes = sorted(hashes.values())[: int(len(hashes) * _MAX_HELD_OUT_SHARE)]
-    held_out_hashes = {value for value in lowest_hashes if value < _HELD_OUT_HASH_LIMIT}
+    hashes = {document: _hash_text(document) for document in {document for _, document in pairs}}
+    candidates = sorted(hashes, key=hashes.__getitem__)[: int(len(hashes) * _MAX_HELD_OUT_SHARE)]
+    documents = {document for document in candidates if hashes[document] < _HELD_OUT_HASH_LIMIT}
+    options_by_query = defaultdict(list)
+    for query, document in pairs:
+        options_by_query[query].append((_hash_text(f"{hashes[document]} {query}"), document in documents))
+    queries = {query for query, options in options_by_query.items() if min(options)[1]}
     return (
-        [pair for pair in pairs if hashes[pair[0]] not in held_out_hashes],
-        [pair for pair in pairs if hashes[pair[0]] in held_out_hashes],
+        [pair for pair in pairs if pair[0] not in queries and pair[1] not in documents],
+        [pair for pair in pairs if pair[0] in queries and pair[1] in documents],
     )
+
+
+def _hash_text(text: str) -> int:
+    return int.from_bytes(hashlib.blake2b(text.encode(), digest_size=8).digest())

@@ -17,6 +17,7 @@ from tenbridge.protocol.training import (
     KeyAdvertisement,
     SignedStatement,
     Statement,
+    SumKind,
     SurvivorConfirmation,
     UpdateHeader,
 )
@@ -25,33 +26,41 @@ from tenbridge.training.errors import RoundProtocolError
 
 StatementT = TypeVar("StatementT", bound=Statement)
 
-# The node's key also signs TLS handshakes; the prefix keeps the two uses apart.
-_SIGNATURE_PREFIX = b"tenbridge round statement\0"
+# The prefix makes a signature invalid in a TLS handshake, which uses the same key, and in the other sum,
+# where a replayed abstention would lower the threshold.
+_SIGNATURE_PREFIXES = {kind: f"tenbridge {kind} statement\0".encode() for kind in SumKind}
 _ALGORITHM = ec.ECDSA(hashes.SHA256())
 _DECODER = msgspec.msgpack.Decoder(KeyAdvertisement | Abstention | UpdateHeader | SurvivorConfirmation)
 
 
 class StatementSigner:
-    def __init__(self, certificate_der: bytes, private_key: ec.EllipticCurvePrivateKey) -> None:
+    def __init__(
+        self, certificate_der: bytes, private_key: ec.EllipticCurvePrivateKey, kind: SumKind
+    ) -> None:
+        self._prefix = _SIGNATURE_PREFIXES[kind]
         self._certificate_der = certificate_der
         self._private_key = private_key
 
     def sign_statement(self, statement: Statement) -> SignedStatement:
         payload = msgspec.msgpack.encode(statement)
-        signature = self._private_key.sign(_SIGNATURE_PREFIX + payload, _ALGORITHM)
+        signature = self._private_key.sign(self._prefix + payload, _ALGORITHM)
         return SignedStatement(self._certificate_der, payload, signature)
 
 
-def load_signer(certificate_file: Path, key_file: Path) -> StatementSigner:
+def load_signers(certificate_file: Path, key_file: Path) -> dict[SumKind, StatementSigner]:
     certificate = x509.load_pem_x509_certificate(certificate_file.read_bytes())
     private_key = decode_private_key(key_file.read_bytes())
-    return StatementSigner(certificate.public_bytes(serialization.Encoding.DER), private_key)
+    certificate_der = certificate.public_bytes(serialization.Encoding.DER)
+    return {kind: StatementSigner(certificate_der, private_key, kind) for kind in SumKind}
 
 
 class StatementVerifier:
-    """Accepts a statement only for `round_number`, and only from a node of the site that it names."""
+    """Accepts a statement only for one sum of one round, and only from a node of the site that it names."""
 
-    def __init__(self, round_number: int, verify_certificate: Callable[[bytes], Identity]) -> None:
+    def __init__(
+        self, round_number: int, kind: SumKind, verify_certificate: Callable[[bytes], Identity]
+    ) -> None:
+        self.kind = kind
         self.round_number = round_number
         self._verify_certificate = verify_certificate
         self._signers: dict[bytes, tuple[Identity, ec.EllipticCurvePublicKey]] = {}
@@ -59,7 +68,7 @@ class StatementVerifier:
     def open_statement(self, signed: SignedStatement, statement_type: type[StatementT]) -> StatementT:
         try:
             identity, public_key = self._get_signer(signed.certificate)
-            public_key.verify(signed.signature, _SIGNATURE_PREFIX + signed.payload, _ALGORITHM)
+            public_key.verify(signed.signature, _SIGNATURE_PREFIXES[self.kind] + signed.payload, _ALGORITHM)
             statement = _DECODER.decode(signed.payload)
         except (InvalidSignature, TenbridgeError, ValueError) as error:
             raise RoundProtocolError(f"a signed statement is invalid: {error!r}") from error

@@ -100,16 +100,20 @@ def check_committed_round(analysis, record):
     number, contributors = record.request["round"], record.response["contributors"]
     members = analysis.parameters.site_names
     min_count = min(len(members), max(3, len(members) // 2 + 1))
-    if len(set(contributors) & set(members)) != len(contributors) or len(contributors) < min_count:
-        yield f"round={number} has contributors={contributors}", [record]
+    statistics_contributors = record.response.get("statistics_contributors", contributors)
+    for sites in (contributors, statistics_contributors or members):
+        if len(set(sites) & set(members)) != len(sites) or len(sites) < min_count:
+            yield f"round={number} has contributors={sites}", [record]
     paths = [
         analysis.weight_files.get(record.response.get(name)) for name in ("base_version", "model_version")
     ]
     if all(paths):
         base, model = map(safetensors.numpy.load_file, paths)
+        if record.response.get("training_skip_reason") and not np.array_equal(base["table"], model["table"]):
+            yield f"round={number} changed the weights although it skipped training", [record]
         for message in (
             *list_step_errors(analysis, base["table"], model["table"]),
-            *list_sample_count_errors(analysis, base, model, contributors),
+            *list_sample_count_errors(analysis, base, model, statistics_contributors),
         ):
             yield f"round={number} {message}", [record]
 
@@ -135,7 +139,11 @@ def list_step_errors(analysis, base_table, table):
 
 
 def list_sample_count_errors(analysis, base, model, contributors):
-    """The number of sampled documents is summed with the updates, and is neither scaled nor clipped."""
+    """The number of sampled documents is summed like the updates, but is neither scaled nor clipped."""
+    if not contributors:
+        if model["document_count"] != base["document_count"]:
+            yield "changed the statistics although no site contributed to them"
+        return
     sample_count = round(float(model["document_count"]) - STATISTICS_DECAY * float(base["document_count"]))
     limits = [min(MAX_SITE_SAMPLE_COUNT, analysis.shared_id_counts[site]) for site in set(contributors)]
     if not 0 < sample_count <= sum(limits):

@@ -173,6 +173,7 @@ function createBuild({ version, ready, fraction }) {
 function createModelRow(model) {
   let origin = model.version === 1 ? "Initial model" : "Published";
   if (model.round) origin = `Round ${model.round}`;
+  if (model.training_skip_reason) origin += ", statistics only";
   if (model.rollback_of) origin = `Rollback to version ${model.rollback_of}`;
   return [
     String(model.version),
