@@ -107,10 +107,10 @@ class SiteSampler:
         queries: list[str] = []
         rows: list[int] = []
         next_key = None
-        for key, pair in store.scan_pairs(request.start_key):
+        for scanned_count, (key, pair) in enumerate(store.scan_pairs(request.start_key)):
             if key >= request.stop_key:
                 break
-            if len(rows) == min(request.limit, PAGE_SIZE):
+            if len(rows) == request.limit or scanned_count == PAGE_SIZE:
                 next_key = key
                 break
             if (row := store.find_row(pair.document_id)) is not None and store.shared_rows.is_live(row):
@@ -124,7 +124,7 @@ class SiteSampler:
         sample_key, rows = self._text_samples.get(request.shard, (None, []))
         if sample_key != (request.seed, request.limit):
             generator = np.random.default_rng(request.seed)
-            rows = _sample_live_rows(replica.shared_rows, request.limit, generator)
+            rows = await asyncio.to_thread(_sample_live_rows, replica.shared_rows, request.limit, generator)
             self._text_samples[request.shard] = ((request.seed, request.limit), rows)
         page_rows = rows[request.page * PAGE_SIZE :][:PAGE_SIZE]
         return await _read_texts(replica, [row for row in page_rows if replica.rows.is_live(row)])
