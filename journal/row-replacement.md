@@ -40,6 +40,13 @@ release had already orphaned in another case looks like a real document, and sta
 | Appending after the stored rows | The same, and a repeated load would duplicate |
 | Rejecting a row that would replace other content | Chosen: an edit and a new row cannot be told apart |
 
+| Option for `load jan`, then `load feb`, each with `notes.txt` | Verdict |
+|---|---|
+| The directory's name in every id | Changes the documented ids, and a moved export would leave its old copies |
+| Keeping both, as within one command | A nightly export into a dated directory would leave each old version searchable |
+| Rejecting every changed text | Refuses the reload of an edited file |
+| Storing a digest of the path, and rejecting other text from another path | Chosen. It is a field of the record, so filters and released metadata are unchanged. |
+
 ## Cost
 
 60,000 rows of 350 characters, one run each, on a machine with a load average of 35 to 50 on 32 cores. Indicative only.

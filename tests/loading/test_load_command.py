@@ -7,6 +7,7 @@ from tenbridge.errors import UnavailableError
 from tenbridge.loading.loader import Loader
 from tenbridge.loading.options import LoadOptions
 from tenbridge.loading.rows import Row
+from tests.loading.support import write_file
 from tests.support import LocalCluster
 from tests.support.commands import run_json_command
 from tests.support.documents import read_texts
@@ -195,6 +196,21 @@ def test_text_files_with_one_name_are_both_kept(client, cluster, tmp_path):
     assert read_texts(client, "notes", "feb/notes.txt", "jan/notes.txt") == ["jan", "changed", None]
     document = client.get_document("feb/notes.txt")
     assert (document.private, document.metadata) == (True, {"case_id": "feb/notes.txt"})
+
+
+def test_text_file_of_another_command_replaces_only_itself(client, cluster, tmp_path):
+    def load_file(directory, text, *options, expected_exit_code=0):
+        path = write_file(tmp_path / directory / "memo.txt", text)
+        arguments = ("load", path.parent, *options, "--directory", cluster.directory)
+        run_json_command(*arguments, expected_exit_code=expected_exit_code)
+        return client.get_document("memo").text
+
+    assert load_file("2023/jan", "first") == "first"
+    assert load_file("2023/jan", "edited") == "edited"
+    assert load_file("2024/jan", "unrelated", expected_exit_code=1) == "edited"
+    assert load_file("moved", "edited") == "edited"
+    assert load_file("moved", "edited again") == "edited again"
+    assert load_file("2024/jan", "new version", "--replace-cases") == "new version"
 
 
 def test_documents_are_read_in_several_responses(client):

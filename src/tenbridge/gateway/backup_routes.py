@@ -228,7 +228,7 @@ def _parse_document(key: bytes, value: bytes) -> tuple[str, Document]:
     check_metadata_size(document.metadata)
     metadata = decode_json(document.metadata, dict)
     return document.id, create_document(
-        document.id, document.text, metadata, document.private, document.is_chunk
+        document.id, document.text, metadata, document.private, document.is_chunk, document.source
     )
 
 

@@ -55,7 +55,9 @@ def parse_document_body(document_id: str, body: bytes) -> Document:
 def parse_document_line(line: bytes) -> tuple[str, Document, int]:
     """Return the id that selects the shard, the item, and an upper bound of the item's size in bytes."""
     parsed = decode_json(_limit_document_size(line), DocumentLine)
-    document = create_document(parsed.id, parsed.text, parsed.metadata, parsed.private, parsed.is_chunk)
+    document = create_document(
+        parsed.id, parsed.text, parsed.metadata, parsed.private, parsed.is_chunk, parsed.source
+    )
     return document.id, document, len(line) + len(document.metadata)
 
 

@@ -110,9 +110,11 @@ class DerivedIdResolver:
             raise ConflictError(f"id={first.id!r} is also that of {other_path}; load their common directory")
         is_stored = qualified_id in stored.documents
         if not is_stored and self._inventory.claim_file_id(first.id, path) == path:
+            self._check_source(first, stored.list_documents(first.id))
             return items
         if not _is_within_limit(get_chunk_id(qualified_id, len(items) - 1)):
             raise ConflictError(f"id={first.id!r} is also that of another file; rename one of them")
+        self._check_source(first, stored.list_documents(qualified_id))
         private = first.private
         # Until the qualified id is stored, the file's previous version may be under the other one.
         if (
@@ -126,6 +128,19 @@ class DerivedIdResolver:
             item.change_document(get_chunk_id(qualified_id, index), private, metadata=metadata)
             for index, item in enumerate(items)
         ]
+
+    def _check_source(self, item: Item, documents: list[StoredDocument]) -> None:
+        """A file at another path is either a new version of the stored one, or unrelated to it."""
+        if (
+            documents
+            and not self._replace_cases
+            and documents[0].source not in (None, decode_line(item.content).source)
+            and not _has_same_text(item, documents)
+        ):
+            raise ConflictError(
+                f"id={documents[0].id!r} holds other text, from a file at another path; rename this file, "
+                "or pass --replace-cases if it is a new version of that one"
+            )
 
 
 def _list_ids_to_check(item: Item) -> list[str]:

@@ -1,5 +1,7 @@
 """Derives the ids of rows, and turns each row into its documents."""
 
+import hashlib
+import os
 from decimal import Decimal
 from enum import Enum, auto
 from typing import Any
@@ -86,9 +88,11 @@ class DocumentFactory:
             metadata[CASE_FIELD] = case_id
         elif self._options.case_name == CASE_FIELD and metadata.get(CASE_FIELD):
             del metadata[CASE_FIELD]
-        items = []
+        items, file_digest = [], _hash_path(row.file) if row.is_text_file else None
         for index, chunk in enumerate(split_text(text, chunk_size) if chunk_size else [text]):
-            line = DocumentLine(get_chunk_id(row_id, index), chunk, metadata or None, private)
+            line = DocumentLine(
+                get_chunk_id(row_id, index), chunk, metadata or None, private, source=file_digest
+            )
             _check_line(line)
             items.append(
                 Item(row.file, row.line, line.id, case_id, encode_line(line), text, private, source, *former)
@@ -108,6 +112,10 @@ class DocumentFactory:
         elif isinstance(id_value := row.values[options.id_name], Decimal):
             former_id = str(id_value)
         return None if former_id == row_id else former_id, source
+
+
+def _hash_path(file: str) -> str:
+    return hashlib.sha256(os.fsencode(os.path.abspath(file))).hexdigest()[:16]
 
 
 def _check_line(line: DocumentLine) -> None:

@@ -166,6 +166,7 @@ class DocumentLine(RequestBody, frozen=True):
 
     Without `private`, a live document keeps its flag, and a new one is shared. `is_chunk` says that the
     document `ID#N` continues the text of `ID`, so that `tenbridge load` replaces it together with that row.
+    `source` identifies the file from whose name `tenbridge load` derived the id.
     """
 
     id: str
@@ -173,6 +174,7 @@ class DocumentLine(RequestBody, frozen=True):
     metadata: dict[str, Any] | None = None
     private: bool | None = None
     is_chunk: bool = False
+    source: Annotated[str, Meta(max_length=64)] | None = None
 
 
 class TrainingPairLine(RequestBody, frozen=True):
@@ -237,6 +239,7 @@ class StoredDocument(Struct, frozen=True, gc=False):
     metadata: dict[str, Any]
     private: bool
     is_chunk: bool | None
+    source: str | None = None
 
 
 class DocumentReadResponse(Struct, frozen=True):

@@ -37,10 +37,13 @@ def create_document(
     metadata: dict[str, Any] | None,
     private: bool | None,
     is_chunk: bool | None = False,
+    source: str | None = None,
 ) -> Document:
     check_id(document_id)
     check_size("text", text, MAX_TEXT_BYTES)
-    return Document(document_id, text, _encode_metadata(metadata) if metadata else b"{}", private, is_chunk)
+    return Document(
+        document_id, text, _encode_metadata(metadata) if metadata else b"{}", private, is_chunk, source
+    )
 
 
 def _encode_metadata(metadata: dict[str, Any]) -> bytes:

@@ -29,6 +29,7 @@ class Document(Struct, frozen=True, array_like=True, gc=False):
     metadata: bytes = b"{}"
     private: bool | None = False
     is_chunk: bool | None = None
+    source: str | None = None
 
 
 decode_document = msgpack.Decoder(Document).decode
