@@ -12,7 +12,7 @@ from hypothesis import strategies as st
 from tenbridge.errors import CorruptionError, InvalidRequestError
 from tenbridge.gateway import document_routes
 from tenbridge.gateway.backup_routes import BackupRoutes
-from tenbridge.gateway.bodies import WriteRequest
+from tenbridge.gateway.bodies import ByteBudget, WriteRequest
 from tenbridge.gateway.document_routes import DocumentRoutes
 from tenbridge.gateway.id_lists import parse_deletion
 from tenbridge.gateway.parsing import MAX_LINE_BYTES, SLICE_BYTES, SLICE_LINES
@@ -130,7 +130,8 @@ def test_refused_list_is_not_read_to_its_end(name):
 
 def create_restore(metadata, document_count):
     routes = BackupRoutes(
-        SimpleNamespace(entry=SimpleNamespace(shard_count=1), peers=[], call_leader=acknowledge_call)
+        SimpleNamespace(entry=SimpleNamespace(shard_count=1), peers=[], call_leader=acknowledge_call),
+        ByteBudget(0),
     )
     entries = [(b"key", msgspec.msgpack.encode(Document("a", "text", metadata)))] * document_count
     return routes._restore_content(ShardEntries(0, 0.0, "documents", entries))
