@@ -10,14 +10,13 @@ import msgspec
 
 from tenbridge.clock import read_clock
 from tenbridge.config import Consortium
-from tenbridge.encoder.base import Encoder
 from tenbridge.encoder.folding import get_folding_table
-from tenbridge.encoder.lexical import LexicalQuery
 from tenbridge.errors import DeadlineExceededError, InvalidRequestError, VersionNotReadyError
 from tenbridge.gateway.search.admission import AdmissionController
 from tenbridge.gateway.search.batching import Batcher
 from tenbridge.gateway.search.coverage import check_coverage, count_required_sites, list_missing_sites
 from tenbridge.gateway.search.document_fetch import DocumentFetcher
+from tenbridge.gateway.search.encoding import QueryEncoding
 from tenbridge.gateway.search.metrics import SearchMetrics
 from tenbridge.gateway.search.outcome import Outcome
 from tenbridge.gateway.search.probing import VersionProber
@@ -48,7 +47,6 @@ from tenbridge.transport.network import Network
 TARGET_DELAY_FRACTION = 0.05
 MAX_ADMITTED_QUERIES = 4_096
 MAX_ADMITTED_EXACT_QUERIES = 256
-MAX_INLINE_ENCODE_CHARACTERS = 32 * 1024
 
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -73,6 +71,7 @@ class SearchEngine:
         self.batcher = Batcher(self._start_batch)
         self._fetcher = DocumentFetcher(network, consortium)
         self._lag_meter = LoopLagMeter()
+        self._encoding = QueryEncoding()
         self._slow_log = SlowSearchLog()
         self._admissions = [_create_admission(cost_class) for cost_class in CostClass]
         self.prober = VersionProber(lambda: self._contexts[CostClass.SHORT], versions, tasks)
@@ -171,10 +170,7 @@ class SearchEngine:
         if scope.sites is not None and (unknown_sites := scope.sites.difference(record.members)):
             raise InvalidRequestError(f"filter.site={min(unknown_sites)!r} is not a member site")
         texts = [query.request.query for query in queries]
-        if encoder.is_fast and sum(map(len, texts)) <= MAX_INLINE_ENCODE_CHARACTERS:
-            vectors, lexical_queries = _encode_queries(encoder, texts, is_hybrid)
-        else:
-            vectors, lexical_queries = await asyncio.to_thread(_encode_queries, encoder, texts, is_hybrid)
+        vectors, lexical_queries = await self._encoding.encode_batch(encoder, texts, is_hybrid, deadline)
         for query, lexical in zip_longest(queries, lexical_queries):
             query.lexical = lexical
         identifiers = tuple([query.identifiers.hashes for query in queries])
@@ -219,14 +215,6 @@ class SearchEngine:
             self._admissions[cost_class].record_batch(len(queries), queue_delay_s, latency_s, now)
             if cost_class is CostClass.SHORT:
                 self.batcher.record_batch(send_cpu_s, queue_delay_s)
-
-
-def _encode_queries(encoder: Encoder, texts: list[str], is_hybrid: bool) -> tuple[bytes, list[LexicalQuery]]:
-    """Return the vectors and, unless the search or the version ranks densely, each query's scored terms."""
-    vectors = encoder.encode_queries(texts).tobytes()
-    if not is_hybrid or encoder.lexical is None or not encoder.lexical.weight:
-        return vectors, []
-    return vectors, list(map(encoder.lexical.parse_query, texts))
 
 
 def _resolve_queries(
