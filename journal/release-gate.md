@@ -46,3 +46,60 @@ Removing every token that holds a digit is the simplest rule, but it also remove
 filter takes runs of six or more digits instead. The first IBAN pattern accepted any four letters as a group, and
 so removed the word after the number; a test found it. Filtering costs 88 ms of CPU per MB, or 227 ms with listed
 terms.
+
+## Held-out documents and the best version
+
+The rule above missed overfitting. All figures below are single runs over four sites in one process; quality is the test nDCG@10.
+
+| SQuAD, old gate | Round 1 | 2 | 4 | 10 |
+|---|---|---|---|---|
+| Quality, dense | 0.341 | 0.334 | 0.305 | 0.326 |
+| Held-out queries, MRR | 0.599 | 0.695 | 0.723 | 0.719 |
+| Held-out documents, MRR (another run, twice the distractors) | 0.459 | 0.479 | 0.497 | 0.483 |
+
+Other questions had trained on each held-out question's paragraph. On SciFact that MRR rose from 0.69 to 0.86, and quality from 0.24 to 0.26.
+
+### Recipes
+
+Dense / hybrid at weight 4, after ten rounds without a gate. No change wins on all sets, so the recipe stays.
+
+| Change | Banking77 | SciFact | SQuAD |
+|---|---|---|---|
+| None | 0.891 / 0.832 | 0.273 / 0.685 | 0.328 / 0.895 |
+| Pull 5% towards the initial table each round | 0.891 / 0.829 | 0.254 / 0.683 | 0.328 / 0.896 |
+| Pull 20% | 0.882 / 0.815 | 0.241 / 0.685 | 0.324 / 0.898 |
+| Train only features that occur in 2% of the documents | 0.765 / 0.760 | 0.246 / 0.684 | 0.269 / 0.894 |
+| Baseline score 0.5, temperature 0.1 | 0.882 / 0.807 | 0.258 / 0.681 | 0.350 / 0.898 |
+| Baseline score 0.3, temperature 0.07 | 0.863 / 0.785 | 0.258 / 0.683 | 0.358 / 0.898 |
+
+### The statistic
+
+Held-out documents, hybrid scores, the best version and a tolerance of 1% seemed enough. They were not: with randomly matched pairs
+from round 4 on, Banking77 fell from 0.80 to 0.69 and every round passed. Most of its relevant documents are unlabelled, so the labelled
+one is rarely first, and a few queries make up the MRR. Paired z-scores against round 3, on 218 queries:
+
+| Score of a query | One harmful round | Two | Five good rounds |
+|---|---|---|---|
+| 1 / rank | -0.4 | -1.9 | +0.4 |
+| 1 / log2(1 + rank) | -1.2 | -3.5 | +0.7 |
+| **-ln(rank)** | -6.9 | -10.9 | +3.3 |
+
+The gate now tests both the first and the last. After a rejection, training returns to the best version; from a base at the edge
+of the tolerance, every later candidate would be rejected, and with it all new statistics.
+
+### The lexical weight
+
+Taking the weight with the highest held-out MRR chose 4 on SQuAD, which ended at 0.896 against 0.899 for 8. A change now needs a gain
+of 3%. Banking77 would gain from 4 (0.830 against 0.804 at 6), but misspelt names need 6.
+
+### What it still misses
+
+With `lexical_weight=1` on SQuAD, quality falls from 0.847 to 0.822 in ten rounds, and no statistic shows it (z between -1.1 and +1.3
+on 455 queries). Held-out paragraphs share their articles with trained ones, and test paragraphs do not. Holding out whole cases
+is the next thing to try. At the default weight the same drift costs 0.002.
+
+Identifier probes still compare consecutive versions. On the synthetic corpus they fall from 0.42 to 0.19 while dense held-out MRR
+rises from 0.65 to 0.80 and hybrid MRR stays at 0.99. An early best version could therefore stop useful training.
+
+A pair of which only the query or only the document is held out is not used. With four pairs per query, three seeds of
+`benchmarks.aggregation_quality` fell from 0.878-0.880 to 0.872-0.877.
