@@ -126,6 +126,7 @@ class ExampleHistory:
 
     def add_round(self, start, **fields):
         response = {"state": "committed", "contributors": SITE_NAMES, "base_version": 1, "model_version": 2}
+        response |= {"statistics_contributors": SITE_NAMES, "training_skip_reason": None}
         return self.add("round", start, {"round": 1}, response | fields)
 
     def add_models(self, start, versions=(1, 2)):

@@ -208,6 +208,7 @@ VIOLATIONS = [
     ("P7", "two versions", lambda history: history.add_models(50, versions=[1, 2, 3])),
     ("P7", "contributors=", lambda history: history.add_round(11.5, contributors=["a", "b", "c", "c"])),
     ("P7", "contributors=", lambda history: history.add_round(11.5, contributors=["a", "b"])),
+    ("P7", "contributors=", lambda history: history.add_round(11.5, statistics_contributors=["a", "b"])),
     ("P7", "norm=", lambda history: history.write_weights(2, seed=2, scale=1)),
     ("P7", "changed a row", lambda history: history.shift_weights(2, 1, np.eye(4096, 16))),
     ("P7", "all rows equally", lambda history: history.shift_weights(2, 1, 0.05)),

@@ -100,7 +100,7 @@ def check_committed_round(analysis, record):
     number, contributors = record.request["round"], record.response["contributors"]
     members = analysis.parameters.site_names
     min_count = min(len(members), max(3, len(members) // 2 + 1))
-    statistics_contributors = record.response.get("statistics_contributors", contributors)
+    statistics_contributors = record.response["statistics_contributors"]
     for sites in (contributors, statistics_contributors or members):
         if len(set(sites) & set(members)) != len(sites) or len(sites) < min_count:
             yield f"round={number} has contributors={sites}", [record]
@@ -109,7 +109,7 @@ def check_committed_round(analysis, record):
     ]
     if all(paths):
         base, model = map(safetensors.numpy.load_file, paths)
-        if record.response.get("training_skip_reason") and not np.array_equal(base["table"], model["table"]):
+        if record.response["training_skip_reason"] and not np.array_equal(base["table"], model["table"]):
             yield f"round={number} changed the weights although it skipped training", [record]
         for message in (
             *list_step_errors(analysis, base["table"], model["table"]),
