@@ -168,6 +168,14 @@ def test_damaged_postings_never_give_a_dead_row(site):
         assert all(IS_LIVE[int(site.snapshots[shard].get_id(row))] for shard, row in list_hit_rows(block))
 
 
+def test_hybrid_search_builds_no_keys_of_pending_rows(tmp_path):
+    shard = TermShard(tmp_path)
+    shard.put_text(" ".join(map(str, range(1_000, 1_300))))
+    view = shard.terms.get_view()
+    (postings,), (segment,) = view.get_scored_postings(), view.get_segments()
+    assert bytes(segment).endswith(postings) and len(postings.obj) < len(postings) + 64 < len(segment) / 2
+
+
 def test_purge_removes_every_scored_term_of_a_deleted_document(tmp_path):
     shard = TermShard(tmp_path)
     shard.put_documents([Document(str(index), "other case") for index in range(3_000)])

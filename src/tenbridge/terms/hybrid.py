@@ -6,12 +6,12 @@ from tenbridge.index.hybrid import LexicalSearch
 from tenbridge.storage.rows import RowSnapshot
 
 # A query reads at most this many postings, plus one for so many rows (journal/hybrid-search.md).
-BASE_POSTING_BUDGET = 16_384
-ROWS_PER_POSTING = 64
+BASE_POSTING_BUDGET = 131_072
+ROWS_PER_POSTING = 8
 # It scores at most this many of their rows, plus so many for each hit, plus one for so many postings.
-BASE_CANDIDATE_LIMIT = 64
+BASE_CANDIDATE_LIMIT = 160
 CANDIDATES_PER_HIT = 2
-POSTINGS_PER_CANDIDATE = 128
+POSTINGS_PER_CANDIDATE = 4_096
 # Up to this many live rows, scoring each of them costs less than reading postings.
 MAX_RESCORED_ROWS = 512
 

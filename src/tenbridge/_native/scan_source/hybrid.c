@@ -23,6 +23,8 @@ enum {
     PREFETCHED_POSTINGS = 64,
     POSTINGS_PER_CACHE_LINE = 16,
 };
+/* Terms that hold less than this share of the weight are read only within a part of the budget. */
+static const float MINOR_WEIGHT_SHARE = 0.2f, MINOR_BUDGET_SHARE = 0.0625f;
 _Static_assert((int)GROUP_SIZE <= (int)ROW_BATCH_SIZE, "a group must fit a RowBatch");
 
 typedef struct {
@@ -322,8 +324,11 @@ static void prefetch_part(const Search *search, size_t part) {
 /* Reads whole terms while they fit the budget. If not even the first one does, it reads a part of that. */
 static void search_within_budget(Search *search, size_t posting_budget) {
     size_t planned_count = search->posting_counts[search->order[0]];
-    for (search->read_count = 1; search->read_count < search->present_count; search->read_count++)
-        if ((planned_count += search->posting_counts[search->order[search->read_count]]) > posting_budget) break;
+    for (search->read_count = 1; search->read_count < search->present_count; search->read_count++) {
+        planned_count += search->posting_counts[search->order[search->read_count]];
+        bool is_minor = sum_bounds(search, search->read_count) < MINOR_WEIGHT_SHARE * sum_bounds(search, 0);
+        if (planned_count > posting_budget * (is_minor ? MINOR_BUDGET_SHARE : 1)) break;
+    }
     for (size_t part = 0, count = 0; part < search->part_count && count < posting_budget; part++) {
         prefetch_part(search, part + 1);
         count += read_part(search, part, posting_budget - count);

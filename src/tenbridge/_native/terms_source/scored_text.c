@@ -12,7 +12,8 @@ enum { FORM_SALT = 0x200000, CONSONANT_SALT, PART_SALT };
  * decide a short query, but add noise to a sentence. */
 static const struct {
     float factor, stem_count;
-} KIND_WEIGHTS[] = {[STEM_TERM] = {1, MAX_QUERY_TERMS}, [FORM_TERM] = {1, 1}, [FUZZY_TERM] = {0.2f, 4}};
+} KIND_WEIGHTS[] = {[STEM_TERM] = {1, MAX_QUERY_TERMS}, [FORM_TERM] = {1, 1}, [LONG_FUZZY_TERM] = {0.33f, 3},
+                  [FUZZY_TERM] = {0.2f, 4}};
 
 static inline uint32_t *find_slot(const TextTerms *terms, uint64_t hash) {
     uint32_t *slots = (uint32_t *)terms->slots.data;
@@ -50,7 +51,7 @@ static void add_parts(TextTerms *terms, const Word *word, size_t part_length) {
         size_t suffix_length = 2 * part_length - prefix_length;
         uint64_t hash = hash_characters(extend_hash(HASH_SEED, PART_SALT + prefix_length), word->characters, prefix_length);
         hash = hash_characters(hash, word->characters + word->length - suffix_length, suffix_length);
-        add_term(terms, hash, FUZZY_TERM, word, word + 1);
+        add_term(terms, hash, part_length == LONG_PART ? LONG_FUZZY_TERM : FUZZY_TERM, word, word + 1);
     }
 }
 
@@ -142,7 +143,7 @@ size_t choose_query_terms(const TextTerms *terms, const IdfTable *table, ChosenT
     size_t count = 0;
     for (const TextTerm *term = terms->terms; term < terms->terms + terms->count; term++) {
         /* A frequent word is not misspelt, and a frequent form identifies no document. */
-        if (term->kind == FUZZY_TERM && find_idf_code(table, hash_stem(term->first)) < table->rare_code) continue;
+        if (term->kind >= LONG_FUZZY_TERM && find_idf_code(table, hash_stem(term->first)) < table->rare_code) continue;
         uint8_t code = find_idf_code(table, term->hash);
         if (term->kind == FORM_TERM && code < table->rare_code) continue;
         ChosenTerm next = {term, code * sqrtf(term->frequency), code * KIND_WEIGHTS[term->kind].factor};

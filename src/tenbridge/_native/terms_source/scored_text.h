@@ -8,7 +8,9 @@
 typedef enum {
     STEM_TERM,  /* Every word but a stop word has one. */
     FORM_TERM,  /* The word itself, if it differs from its stem. */
-    FUZZY_TERM, /* A part of a name that a misspelling may leave intact. */
+    /* Parts of a name that a misspelling may leave intact. Far fewer other names share the long ones. */
+    LONG_FUZZY_TERM,
+    FUZZY_TERM,
 } TermKind;
 
 /* A distinct term of a text, which first occurs in the words [first, stop). */
