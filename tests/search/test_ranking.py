@@ -5,8 +5,10 @@ import pytest
 from benchmarks.corpus import get_corpus
 from benchmarks.quality.simulation import open_model
 from tenbridge.encoder.model_file import replace_lexical_model
+from tenbridge.integrations.langchain import TenbridgeRetriever
 from tests.process.support import SEARCH_TIMEOUT_MS
 from tests.support import LocalCluster
+from tests.support.commands import run_command, run_json_command
 
 OWN, FOREIGN = "site-00", "site-01"
 FILLER = get_corpus(1).generate_texts(0, range(1_000))
@@ -60,6 +62,26 @@ def test_scores_equal_the_reference_of_the_named_version(cluster):
     assert [hit.dense_score for hit in hybrid.hits] == pytest.approx(dense_scores, abs=0.002)
     assert dense.ranking == "dense" and len(dense.hits) == 10
     assert all((hit.score, hit.matched_terms) == (hit.dense_score, []) for hit in dense.hits)
+
+
+def test_commands_choose_the_ranking_and_show_matched_terms(cluster):
+    own, foreign = (("--directory", cluster.directory, "--site", site) for site in (OWN, FOREIGN))
+    search = ("search", *own, "--timeout-ms", SEARCH_TIMEOUT_MS, "hawala")
+    assert run_json_command(*search, "--ranking", "dense")["ranking"] == "dense"
+    run_command("policy", "matched-terms", "off", *foreign)
+    assert "(withheld)" in run_command(*search).stdout
+    run_command("policy", "matched-terms", "on", *foreign)
+    assert "hawala" in run_command(*search).stdout
+
+
+def test_retriever_passes_on_the_ranking_and_matched_terms(cluster):
+    retriever = TenbridgeRetriever(
+        client=cluster.create_client(), search_kwargs={"timeout_ms": SEARCH_TIMEOUT_MS}
+    )
+    metadata = retriever.invoke("hawala")[0].metadata
+    assert (metadata["ranking"], metadata["matched_terms"]) == ("hybrid", ["hawala"])
+    metadata = retriever.invoke("hawala", ranking="dense")[0].metadata
+    assert (metadata["ranking"], metadata["score"]) == ("dense", metadata["dense_score"])
 
 
 def test_owner_withholds_matched_terms_from_other_members_only(cluster):
