@@ -38,7 +38,7 @@ The largest score differences, over 300 queries each:
 | ONNX Runtime against the PyTorch path on the CPU | 0 | 0.0003 |
 | Milliseconds per text, ONNX Runtime / PyTorch | 118 / 139 | 5.1 / 7.0 |
 
-No GPU was available, so the PyTorch path has not run on one.
+Four attempts to obtain a GPU failed, so the PyTorch path has not run on one.
 
 ## Long texts
 
@@ -61,8 +61,8 @@ nDCG@10 after ten rounds of ten sites, as dense / hybrid at weight 1; one seed, 
 | 0.3, 0.14, 0.3 | 0.882 / 0.871 | 0.741 / 0.903 | 0.651 / 0.734 |
 | **0.3, 0.1, none, with the scaled first direction** | 0.883 / 0.870 | 0.754 / 0.904 | 0.654 / 0.731 |
 
-The constant negative, which the hashed encoder needs, only harmed. No recipe gains on SQuAD, whose test articles are not trained on; the release gate
-must stop such rounds. There, no weight from 0.5 to 3 gave over 0.915 (E5: 0.925), against 0.942 for 1.07 times BM25.
+The constant negative, which the hashed encoder needs, only harmed. No recipe gains on SQuAD, whose test articles are not trained on; in a cluster, the release gate
+passed all three such rounds, which ended at 0.902. There, no weight from 0.5 to 3 gave over 0.915 (E5: 0.925), against 0.942 for 1.07 times BM25.
 
 One direction holds 81% of E5's second moment, and 14% of MiniLM's. Scaling it down to the next one raised untrained E5's hybrid score on Banking77 from 0.739
 to 0.799 and on SQuAD from 0.916 to 0.925, and changed MiniLM's by 0.002 at most.
