@@ -27,7 +27,9 @@ Weights of 2, 4, 8 and 16 give 0.865, 0.836, 0.792 and 0.749 on Banking77, and 0
 trained encoder alone has 0.889, so hybrid ranking loses there. The high weight stays, because a weak encoder is the common case.
 
 **Stems alone lose unique words.** A word that occurs in one document often shares its stem with many: 94% to 97% were in the top 10
-with the exact form at weight 0.15. At a weight of 1 / (number of stems) it is 99% or more, and nDCG moves by 0.002 at most.
+with the exact form at weight 0.15. At a weight of 1 / (number of stems) it is 99% or more, and nDCG moves by 0.002 at most. That was too
+little for frozen MiniLM at weight 1, which found 86% in a Banking77 cluster after ten rounds. With 2 / (number of stems)², also for a
+rare word that is its own stem, it finds 97%. `docs/ranking.md` has the figures after this last change.
 
 **Fuzzy terms.** Trigrams or all single deletions need about one hash per letter, so two names would exceed the 16; neither was built.
 Three prefix-suffix pairs and the unordered consonants need four. They are less selective: among 8M synthetic documents with 4M

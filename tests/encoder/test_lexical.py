@@ -66,6 +66,12 @@ def test_rare_form_ranks_above_other_inflections():
     assert typed > inflected > 0
 
 
+@pytest.mark.parametrize("word", ["hawala", "smurfing"])
+def test_single_rare_word_outweighs_the_inner_product_at_weight_1(word):
+    model = LexicalModel.from_counts(count_terms(["cash deposit report"] * 50), 1)
+    assert model.score_texts([word], [f"cash {word} report"])[0, 0] > 1
+
+
 def test_query_sends_at_most_16_hashes_without_their_order():
     words = [f"word{index}" for index in range(100)]
     query = UNIFORM.parse_query(" ".join(words))

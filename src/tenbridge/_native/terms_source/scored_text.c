@@ -8,12 +8,6 @@ enum { MIN_NAME_LENGTH = 4, MAX_NAME_LENGTH = 24, SHORT_PART = 2, LONG_PART = 3,
 enum { MIN_SLOT_COUNT = 512 };
 /* Above every code point, so that the hashes of different kinds of term differ. */
 enum { FORM_SALT = 0x200000, CONSONANT_SALT, PART_SALT };
-/* A term's weight is its IDF times `factor`, and falls if the query has more than `stem_count` stems: variants
- * decide a short query, but add noise to a sentence. */
-static const struct {
-    float factor, stem_count;
-} KIND_WEIGHTS[] = {[STEM_TERM] = {1, MAX_QUERY_TERMS}, [FORM_TERM] = {1, 1}, [LONG_FUZZY_TERM] = {0.33f, 3},
-                  [FUZZY_TERM] = {0.2f, 4}};
 
 static inline uint32_t *find_slot(const TextTerms *terms, uint64_t hash) {
     uint32_t *slots = (uint32_t *)terms->slots.data;
@@ -139,6 +133,16 @@ static int compare_hashes(const void *left, const void *right) {
     return (left_hash > right_hash) - (left_hash < right_hash);
 }
 
+/* The factor of a term's IDF. Variants decide a short query, but would add noise to a sentence. */
+static float compute_weight_factor(ChosenTerm chosen, const IdfTable *table, float stem_count) {
+    if (chosen.term->kind == FUZZY_TERM) return 0.2f * fminf(4 / stem_count, 1);
+    if (chosen.term->kind == LONG_FUZZY_TERM) return 0.33f * fminf(3 / stem_count, 1);
+    float form_factor = 2 / (stem_count * stem_count);
+    if (chosen.term->kind == FORM_TERM) return form_factor;
+    bool is_rare_form = chosen.term->hash == chosen.term->first->hash && chosen.weight == table->rare_code;
+    return is_rare_form ? 1 + form_factor : 1;
+}
+
 size_t choose_query_terms(const TextTerms *terms, const IdfTable *table, ChosenTerm *chosen) {
     size_t count = 0;
     for (const TextTerm *term = terms->terms; term < terms->terms + terms->count; term++) {
@@ -146,7 +150,7 @@ size_t choose_query_terms(const TextTerms *terms, const IdfTable *table, ChosenT
         if (term->kind >= LONG_FUZZY_TERM && find_idf_code(table, hash_stem(term->first)) < table->rare_code) continue;
         uint8_t code = find_idf_code(table, term->hash);
         if (term->kind == FORM_TERM && code < table->rare_code) continue;
-        ChosenTerm next = {term, code * sqrtf(term->frequency), code * KIND_WEIGHTS[term->kind].factor};
+        ChosenTerm next = {term, code * sqrtf(term->frequency), code};
         if (count == MAX_QUERY_TERMS && !is_preferred(next, chosen[count - 1])) continue;
         size_t index = count < MAX_QUERY_TERMS ? count++ : count - 1;
         for (; index && is_preferred(next, chosen[index - 1]); index--) chosen[index] = chosen[index - 1];
@@ -155,8 +159,7 @@ size_t choose_query_terms(const TextTerms *terms, const IdfTable *table, ChosenT
     float stem_weight = 0;
     size_t stem_count = 0;
     while (stem_count < count && chosen[stem_count].term->kind == STEM_TERM) stem_weight += chosen[stem_count++].weight;
-    for (size_t i = 0; i < count; i++)
-        chosen[i].weight *= fminf(KIND_WEIGHTS[chosen[i].term->kind].stem_count / stem_count, 1) / stem_weight;
+    for (size_t i = 0; i < count; i++) chosen[i].weight *= compute_weight_factor(chosen[i], table, stem_count) / stem_weight;
     qsort(chosen, count, sizeof *chosen, compare_hashes);
     return count;
 }

@@ -50,5 +50,6 @@ void free_text_terms(TextTerms *terms);
 
 uint8_t compute_impact_code(const TextTerms *terms, const TextTerm *term);
 
-/* Sets at most MAX_QUERY_TERMS terms, ordered by hash, and returns their number. The stems' weights add up to 1. */
+/* Sets at most MAX_QUERY_TERMS terms, ordered by hash, and returns their number.
+ * The weights are relative to the sum of the stems' IDF. */
 size_t choose_query_terms(const TextTerms *terms, const IdfTable *table, ChosenTerm *chosen);
