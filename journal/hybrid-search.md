@@ -27,14 +27,21 @@ Recall@10 against exact hybrid search. "Synthetic" is one site of 2M documents. 
 | 16,384 + rows / 8 | 314 + 2k | | 0.992 | 1.000 | 0.989 |
 | 131,072 + rows / 8; an eighth of it for the last 35% of the weight | 160 + 2k + budget / 4,096 | 0.990 | 0.975 | 0.988 | 0.949 |
 | A sixteenth for the last 25% | The same | 0.967 | 0.993 | 0.982 | 0.964 |
-| **A sixteenth for the last 20%** | The same | 0.976 | 0.998 | 0.986 | 0.973 |
+| A sixteenth for the last 20% | The same | 0.976 | 0.998 | 0.986 | 0.973 |
+| **That rule, of 65,536 + rows / 8** | **64 + k + budget / 2,048** | 0.965 | 0.992 | 0.980 | 0.959 |
+| That rule, of 32,768 + rows / 8 | 32 + k + budget / 2,048 | 0.955 | 0.970 | 0.968 | 0.938 |
 
 A flat budget that sufficed for the synthetic corpus failed on real sentences, where frequent words carry most of a query's weight.
-Such queries now cost time instead of recall. At 8M synthetic rows the chosen rule reads 63,000 postings per query for a recall of 0.964.
+Such queries now cost time instead of recall. At 8M synthetic rows the 20% rule with the larger budget
+reads 63,000 postings per query for a recall of 0.964.
 
 Reading postings is about two thirds of the lexical time, and is bound by cache misses. Windows of 8,192 rows instead of 32,768, and
 prefetching 256 postings instead of 64, changed nothing measurable. `python -m benchmarks.index.hybrid` gave 543 µs per dense and
-673 µs per hybrid query at 2M rows. The lexical part alone took 490 µs at 8M rows, with cold caches.
+673 µs per hybrid query at 2M rows. The lexical part alone took 490 µs at 8M rows, with cold caches. Both used the larger budget.
+
+So did a run on separate machines, with 40 sites, 16M documents and 3,000 queries/s: hybrid cost 1.58 times dense ranking's total CPU,
+and p99 rose from 84 to 153 ms, which misses both targets. A site of 100,000 rows spent 250 µs more per query. The same size in one
+process takes 58 to 80 µs with statistics and 160 µs without; the difference is unexplained. The smaller budget saves about a tenth there.
 
 ## Rows that await a build
 
