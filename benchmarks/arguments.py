@@ -104,6 +104,7 @@ def create_parser() -> argparse.ArgumentParser:
     group.add_argument("--trace-share", type=parse_positive, help="traced to attribute the slowest 1%%")
 
     group = parser.add_argument_group("scenarios")
+    group.add_argument("--single-origin", action="store_true", help="send all requests to the first site")
     group.add_argument("--kill-sites", dest="killed_site_count", type=parse_count, help="one node in each")
     group.add_argument("--overload", dest="overload_duration_s", type=parse_positive, help="at twice --rate")
     group.add_argument("--scenario-start", dest="scenario_start_s", type=parse_positive)

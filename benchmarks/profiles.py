@@ -80,6 +80,7 @@ class RunOptions(Struct, frozen=True, kw_only=True):
     migration_timeout_s: float = 19_800
     load_process_count: int | None = None
     sample_count: int = 600
+    single_origin: bool = False
     trace_share: float = 0
     ranking: Ranking = DEFAULT_RANKING
     scenario_start_s: float = 10

@@ -142,6 +142,8 @@ def _find_deviations(window: Window) -> Iterator[str]:
         yield "the nodes hedged too few scans for the delayed requests"
     if options.killed_site_count or options.overload_duration_s:
         yield "fault scenario"
+    if options.single_origin:
+        yield "single origin"
     if all(window.dataset.site_sizes != profile.dataset.site_sizes for profile in PROFILES.values()):
         yield "the size is not that of a profile"
 

@@ -54,6 +54,8 @@ class Workload:
         self._random = np.random.default_rng([dataset.seed, run_number, partition, 1])
         self._burst_random = np.random.default_rng([dataset.seed, run_number])
         self.origin_weights = compute_zipf_weights(dataset.site_count)
+        if options.single_origin:
+            self.origin_weights = np.eye(1, dataset.site_count)[0]
         self._hot_id_bounds = np.cumsum(compute_zipf_weights(HOT_ID_COUNT))
         # New texts come from a range of corpus indices that no other run, process or bulk load uses.
         self._next_content = run_number << 40 | partition << 32
