@@ -11,6 +11,8 @@ import pytest
 
 import tenbridge
 from tenbridge.config import ALL_ROLES
+from tenbridge.gateway.processes import messages
+from tenbridge.protocol.method import Method
 from tests.security.support import list_methods, open_http_client, open_network
 from tests.support import LocalCluster
 
@@ -151,9 +153,13 @@ def test_every_route_accepts_exactly_its_roles(cluster, server):
 def test_tables_list_every_method():
     methods = list_methods()
     assert set(" ".join([*NODE_METHODS.values(), *COORDINATOR_METHODS.values()]).split()) == methods.keys()
-    # A method that is defined outside `protocol` would escape the tables.
+    # These run over a socket pair between one gateway's processes, which no other process can reach.
+    local_methods = [each for each in vars(messages).values() if isinstance(each, Method)]
+    # Any other method that is defined outside `protocol` would escape the tables.
     sources = [path.read_text() for path in Path(tenbridge.__file__).parent.rglob("*.py")]
-    assert sum(len(re.findall(r"(?<!class )\bMethod\(", source)) for source in sources) == len(methods)
+    assert sum(len(re.findall(r"(?<!class )\bMethod\(", source)) for source in sources) == len(methods) + len(
+        local_methods
+    )
 
 
 @pytest.mark.parametrize("relation", CALLERS)
