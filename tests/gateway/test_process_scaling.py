@@ -31,7 +31,7 @@ def test_default_depends_on_what_shares_the_machine(hosts, cpu_share, max_proces
 def test_count_grows_quickly_and_shrinks_slowly():
     scaler = ProcessScaler(1)
     assert record_samples(scaler, 0.35, 100) == 1
-    assert record_samples(scaler, 1.25, 2 * GROWTH_SAMPLE_COUNT) == 3
+    assert record_samples(scaler, 1.5, 2 * GROWTH_SAMPLE_COUNT) == 3
     assert record_samples(scaler, 0.05, SHRINK_SAMPLE_COUNT // 2) == 3
     assert record_samples(scaler, 0.05, SHRINK_SAMPLE_COUNT) == 1
 
@@ -44,7 +44,7 @@ def test_count_stays_between_the_minimum_and_the_available_processes():
 
 
 @pytest.mark.parametrize("utilization_per_process", [0, 0.1, 0.25])
-@pytest.mark.parametrize("request_utilization", [0.1, 0.39, 0.41, 0.49, 0.51, 0.8, 1.5])
+@pytest.mark.parametrize("request_utilization", [0.1, 0.39, 0.41, 0.59, 0.61, 0.8, 1.5])
 def test_count_settles_under_a_constant_load(request_utilization, utilization_per_process):
     scaler = ProcessScaler(1)
     counts = [

@@ -10,15 +10,16 @@ from tenbridge.protocol.search import CostClass
 READINESS_POLL_INTERVAL_S = 0.25
 # A few ticks of the event loop's timer.
 MIN_SHARD_HEDGE_DELAY_S = 0.003
-# A hedge is due, and a target counts as slow, at this multiple of the route's typical service time.
-SLOW_FACTOR = 2.0
+# A hedge is due, and a target counts as slow, at these multiples of the route's typical service time.
+HEDGE_FACTOR = 2.0
+SLOW_FACTOR = 1.25
 # Differences below the resolution of the event loop's timers are noise.
 MIN_SLOW_DELAY_S = 0.001
 # Each request earns this share of a hedge.
 HEDGE_BUDGET_RATIO = 0.25
 _ROUTE_SMOOTHING = 0.05
-_TARGET_SMOOTHING = 0.2
-_AVOIDANCE_DECAY = 0.95
+_TARGET_SMOOTHING = 0.1
+_AVOIDANCE_DECAY = 0.99
 
 
 @dataclass(frozen=True, slots=True)
@@ -153,19 +154,20 @@ class Route:
 
     def compute_hedge_delay(self, relative_cost: float = 1.0) -> float:
         """Return how much longer than the round trip a healthy node may take."""
-        return self.policy.min_delay_s + SLOW_FACTOR * self.service_time_s * relative_cost
+        return self.policy.min_delay_s + HEDGE_FACTOR * self.service_time_s * relative_cost
 
     def record_success(self, service_time_s: float, now: float) -> None:
         self.last_success_time = now
         # Clipping keeps a stall from raising the delay of the hedges that are meant to hide it.
-        sample_s = min(service_time_s, SLOW_FACTOR * self.service_time_s + self.policy.min_delay_s)
+        sample_s = min(service_time_s, HEDGE_FACTOR * self.service_time_s + self.policy.min_delay_s)
         self.service_time_s += _ROUTE_SMOOTHING * (sample_s - self.service_time_s)
 
-    def spend_hedge_token(self) -> bool:
+    def spend_hedge_token(self, may_use_reserve: bool = False) -> bool:
+        """Half of the saved tokens are a reserve, so that slightly late requests cannot use them all."""
         earned = HEDGE_BUDGET_RATIO * (self.request_count - self._credited_request_count)
         self._credited_request_count = self.request_count
         self._hedge_tokens = min(self._hedge_tokens + earned, self.policy.max_saved_hedges)
-        if self._hedge_tokens < 1:
+        if self._hedge_tokens < 1 + (0 if may_use_reserve else self.policy.max_saved_hedges // 2):
             return False
         self._hedge_tokens -= 1
         return True

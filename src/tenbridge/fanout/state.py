@@ -70,6 +70,7 @@ class Subrequest(Generic[UnitT]):
         "route",
         "tried_targets",
         "unit",
+        "was_late",
     )
 
     def __init__(self, unit: UnitT, route: Route) -> None:
@@ -82,6 +83,7 @@ class Subrequest(Generic[UnitT]):
         self.failure: Failure | None = None
         self.attempt_count = self.hedge_count = 0
         self.due_time = self.end_time = 0.0
+        self.was_late = False
 
 
 class Attempt(Generic[UnitT]):
@@ -182,7 +184,8 @@ class Fanout(Generic[UnitT]):
             if not (self._has_untried_target(subrequest) or subrequest.deferred_targets):
                 continue
             targets = [attempt.target for attempt in subrequest.open_attempts]
-            if subrequest.hedge_count < policy.max_hedges and route.spend_hedge_token():
+            is_stalled, subrequest.was_late = subrequest.was_late, True
+            if subrequest.hedge_count < policy.max_hedges and route.spend_hedge_token(is_stalled):
                 subrequest.hedge_count += 1
                 self._add_next_attempts(subrequest, AttemptKind.HEDGE, now)
             elif all(target.measure_overdue_time(now) >= policy.receive_timeout_s for target in targets):

@@ -1,7 +1,7 @@
 """How many of a gateway's processes receive connections. No I/O.
 
-Each process batches its own searches, and they share one budget for batches. So queries wait less with fewer
-processes, and a gateway uses as few as keep their event loops responsive.
+Each process batches its own searches, so more processes mean more messages and longer waits. A gateway
+uses as few as keep their event loops responsive.
 """
 
 import math
@@ -12,7 +12,7 @@ from tenbridge.config import Consortium, GatewayConfig, split_address
 
 SAMPLE_INTERVAL_S = 0.25
 # Processes are added when the mean utilization of the last `GROWTH_SAMPLE_COUNT` samples exceeds this.
-MAX_UTILIZATION = 0.5
+MAX_UTILIZATION = 0.6
 GROWTH_SAMPLE_COUNT = 2
 # One is removed when the others would have averaged less than this over `SHRINK_SAMPLE_COUNT` samples.
 SHRINK_UTILIZATION = 0.4

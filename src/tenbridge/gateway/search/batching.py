@@ -12,8 +12,8 @@ from tenbridge.gateway.search.queries import Query, Scope
 from tenbridge.loop_lag import TIMER_RESOLUTION_S
 from tenbridge.protocol.search import MAX_BATCH_QUERIES
 
-# The share of a core that a gateway's processes may together spend on sending. Replies take thrice as much.
-SEND_UTILIZATION = 0.15
+# The share of the event loop that sending may take. The replies take about three times as much.
+SEND_UTILIZATION = 0.12
 # The share of its remaining time that a query may lose: by waiting, and by its batch's earlier deadline.
 MAX_TIMEOUT_LOSS = 0.05
 # Bounds the size of a reply and the time that one batch takes from an event loop.
@@ -38,7 +38,8 @@ class Batcher:
             self._dispatch([query])
             return
         self._queries.setdefault(query.scope, []).append(query)
-        interval_s = self.process_count * self._send_cpu_s / SEND_UTILIZATION + self._queue_delay_s
+        # Each further process of a gateway adds batches, which cost all sites, or waiting. This splits that.
+        interval_s = math.sqrt(self.process_count) * self._send_cpu_s / SEND_UTILIZATION + self._queue_delay_s
         flush_time = min(self._last_flush_time + interval_s, now + MAX_TIMEOUT_LOSS * (query.deadline - now))
         if flush_time < self._flush_time - TIMER_RESOLUTION_S:
             self._flush_time, loop = flush_time, asyncio.get_running_loop()
