@@ -97,23 +97,18 @@ def test_compaction_that_rocksdb_skips_after_a_fatal_error_is_a_failure(tmp_path
 
 
 def test_file_that_a_concurrent_read_kept_is_removed(tmp_path):
-    database, keys = open_database(tmp_path), [b"%d" % number for number in range(20_000)]
-    for key in keys:
-        database[key] = os.urandom(64)
+    database, keys = open_database(tmp_path), [b"a"] * 500_000
 
-    def read_keys(stop):
-        while not stop.is_set():
-            database.get(keys * 5)
-
-    def compact_beside_reads():
-        database.delete(keys.pop())
-        compaction, stop = Compaction(database), threading.Event()
-        (thread := threading.Thread(target=read_keys, args=(stop,))).start()
-        run_compaction(compaction)
-        stop.set()
+    def compact_beside_read():
+        """The read holds its files for only a part of its duration."""
+        compaction = Compaction(database)
+        (thread := threading.Thread(target=database.get, args=(keys,))).start()
+        while thread.is_alive() and not compaction.list_obsolete_files():
+            database[b"a"] = os.urandom(64)
+            run_compaction(compaction)
         thread.join()
         return compaction.list_obsolete_files() and compaction
 
-    compaction = wait_until(compact_beside_reads)
+    compaction = wait_until(compact_beside_read)
     compaction.remove_unused_files()
     wait_until(lambda: not compaction.list_obsolete_files())
