@@ -14,6 +14,8 @@ from tenbridge.protocol.search import MAX_BATCH_QUERIES
 
 # The share of the event loop that sending may take. The replies take about three times as much.
 SEND_UTILIZATION = 0.12
+# The reported delay has each event loop's lag once, but a search waits for several turns of each.
+QUEUE_DELAY_FACTOR = 3
 # The share of its remaining time that a query may lose: by waiting, and by its batch's earlier deadline.
 MAX_TIMEOUT_LOSS = 0.05
 # Bounds the size of a reply and the time that one batch takes from an event loop.
@@ -22,7 +24,7 @@ _SMOOTHING = 0.05
 
 
 class Batcher:
-    """The interval keeps sending within `SEND_UTILIZATION`, and grows by the time that batches queue."""
+    """The interval keeps sending within `SEND_UTILIZATION`, and grows when batches queue."""
 
     def __init__(self, dispatch: Callable[[list[Query]], object]) -> None:
         self.process_count = 1
@@ -39,7 +41,8 @@ class Batcher:
             return
         self._queries.setdefault(query.scope, []).append(query)
         # Each further process of a gateway adds batches, which cost all sites, or waiting. This splits that.
-        interval_s = math.sqrt(self.process_count) * self._send_cpu_s / SEND_UTILIZATION + self._queue_delay_s
+        send_interval_s = math.sqrt(self.process_count) * self._send_cpu_s / SEND_UTILIZATION
+        interval_s = max(send_interval_s, QUEUE_DELAY_FACTOR * self._queue_delay_s)
         flush_time = min(self._last_flush_time + interval_s, now + MAX_TIMEOUT_LOSS * (query.deadline - now))
         if flush_time < self._flush_time - TIMER_RESOLUTION_S:
             self._flush_time, loop = flush_time, asyncio.get_running_loop()
