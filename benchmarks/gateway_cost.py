@@ -22,8 +22,8 @@ from benchmarks.http_client import ConnectionPool, Request, format_request
 from tenbridge.audit.log import AuditLog
 from tenbridge.audit.origins import SearchAuditor
 from tenbridge.config import AuditConfig
+from tenbridge.gateway.routes.search import SearchRoute
 from tenbridge.gateway.search.metrics import SearchMetrics
-from tenbridge.gateway.search_route import SearchRoute
 from tenbridge.protocol.api import Coverage, Hit, SearchResponse
 from tenbridge.security import certificates
 from tenbridge.security.tokens import TokenVerifier, create_token

@@ -10,12 +10,12 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tenbridge.errors import CorruptionError, InvalidRequestError
-from tenbridge.gateway import document_routes
-from tenbridge.gateway.backup_routes import BackupRoutes
-from tenbridge.gateway.bodies import ByteBudget, WriteRequest
-from tenbridge.gateway.document_routes import DocumentRoutes
-from tenbridge.gateway.id_lists import parse_deletion
 from tenbridge.gateway.parsing import MAX_LINE_BYTES, SLICE_BYTES, SLICE_LINES
+from tenbridge.gateway.routes import documents
+from tenbridge.gateway.routes.backup import BackupRoutes
+from tenbridge.gateway.routes.documents import DocumentRoutes
+from tenbridge.gateway.routes.id_lists import parse_deletion
+from tenbridge.gateway.writes.bodies import ByteBudget, WriteRequest
 from tenbridge.limits import MAX_CASE_IDS
 from tenbridge.protocol.backup import Page, ShardEntries, encode_frame, read_frame
 from tenbridge.protocol.documents import Document
@@ -27,7 +27,7 @@ async def acknowledge_call(*_):
 
 def measure_request(monkeypatch, handler_name, body):
     """Return the handler's result or refusal, and its peak allocation as a multiple of the body's size."""
-    monkeypatch.setattr(document_routes, "annotate_request", lambda *_, **__: None)
+    monkeypatch.setattr(documents, "annotate_request", lambda *_, **__: None)
     routes = DocumentRoutes(
         SimpleNamespace(entry=SimpleNamespace(shard_count=1), call_leader=acknowledge_call), 1
     )

@@ -15,7 +15,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from tenbridge.config import GatewayConfig, encode_config, load_config
 from tenbridge.encoder.hashed import create_hashed_encoder
-from tenbridge.gateway.bodies import LARGE_BUDGET_BYTES
+from tenbridge.gateway.writes.bodies import LARGE_BUDGET_BYTES
 from tenbridge.limits import MAX_BODY_BYTES
 from tests.audit.test_write_failures import fail_audit_writes
 from tests.operations.support import SETTINGS, create_http_client, run_load, run_provision_command

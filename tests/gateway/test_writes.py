@@ -6,9 +6,10 @@ from types import SimpleNamespace
 import pytest
 
 from tenbridge.errors import LimitExceededError, OverloadedError, UnavailableError
-from tenbridge.gateway import bodies, writes
-from tenbridge.gateway.bodies import ByteBudget, WriteRequest
-from tenbridge.gateway.writes import DocumentWriter
+from tenbridge.gateway.writes import bodies
+from tenbridge.gateway.writes import writer as writer_module
+from tenbridge.gateway.writes.bodies import ByteBudget, WriteRequest
+from tenbridge.gateway.writes.writer import DocumentWriter
 from tenbridge.limits import MAX_ENTRY_BYTES, MAX_ENTRY_DOCUMENTS, MAX_TEXT_BYTES
 from tenbridge.protocol.documents import Document, PutReply
 
@@ -74,7 +75,7 @@ def test_private_write_has_time_to_wait_out_a_lease():
     lease_duration_s = 25
 
     async def call_leader(shard, method, request, timeout_s):
-        assert timeout_s > writes.WRITE_TIMEOUT_S + lease_duration_s
+        assert timeout_s > writer_module.WRITE_TIMEOUT_S + lease_duration_s
         return PutReply(1)
 
     writer = DocumentWriter(SimpleNamespace(entry=FakeSite.entry, call_leader=call_leader), lease_duration_s)
@@ -92,13 +93,13 @@ def test_cancellation_drops_unsent_entries():
         task.cancel()
         await asyncio.gather(task, return_exceptions=True)
         assert asyncio.all_tasks() == {asyncio.current_task()}
-        assert len(site.requests) <= 2 * writes.MAX_CHUNKS_IN_FLIGHT
+        assert len(site.requests) <= 2 * writer_module.MAX_CHUNKS_IN_FLIGHT
 
     asyncio.run(run())
 
 
 def test_error_list_is_bounded(monkeypatch):
-    monkeypatch.setattr(writes, "MAX_LINE_ERRORS", 10)
+    monkeypatch.setattr(writer_module, "MAX_LINE_ERRORS", 10)
     assert len(asyncio.run(FakeSite().load_documents([("", "text")] * 10)).errors) == 10
     with pytest.raises(LimitExceededError, match="line=11"):
         asyncio.run(FakeSite().load_documents([("", "text")] * 11))

@@ -1,6 +1,6 @@
 from itertools import pairwise
 
-from tenbridge.node import backfill
+from tenbridge.node.builds import backfill
 
 
 def test_blocks_have_equal_sizes_and_no_gap():

@@ -5,17 +5,17 @@ import sys
 
 import pytest
 
-from tenbridge.node import worker_priority
+from tenbridge.node.worker import priority
 from tenbridge.service import TaskSet
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="leaving the idle scheduling class needs a privilege")
 def test_worker_leaves_the_idle_class_when_its_jobs_make_no_progress(monkeypatch):
-    monkeypatch.setattr(worker_priority, "SAMPLE_INTERVAL_S", 0.05)
+    monkeypatch.setattr(priority, "SAMPLE_INTERVAL_S", 0.05)
     jobs = []
 
     async def observe_policies(pid):
-        task = asyncio.create_task(worker_priority.WorkerPriority(pid).manage_priority(lambda: bool(jobs)))
+        task = asyncio.create_task(priority.WorkerPriority(pid).manage_priority(lambda: bool(jobs)))
         await asyncio.sleep(0.3)
         assert os.sched_getscheduler(pid) == os.SCHED_IDLE
         jobs.append("job")

@@ -11,8 +11,8 @@ import pytest
 from tenbridge.errors import UnavailableError
 from tenbridge.index.jobs import IndexJob, ShardRange
 from tenbridge.index.version_index import VersionIndex
-from tenbridge.node.indexing import IndexMaintenance
-from tenbridge.node.worker_client import WorkerClient
+from tenbridge.node.builds.segments import IndexMaintenance
+from tenbridge.node.worker.client import WorkerClient
 from tenbridge.service import TaskSet
 from tenbridge.training.jobs import TrainJob, TrainResult
 from tests.index.support import IndexedShards, create_vectors

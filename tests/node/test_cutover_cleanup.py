@@ -9,8 +9,8 @@ from msgspec.structs import replace
 from tenbridge.config import Settings, SiteEntry
 from tenbridge.gateway import models
 from tenbridge.gateway.search.versions import VersionTracker
-from tenbridge.node import slots
-from tenbridge.node.shards import LocalShards
+from tenbridge.node.state import versions
+from tenbridge.node.state.shards import LocalShards
 from tenbridge.rollout.signing import Verifier, sign_message
 from tenbridge.service import TaskSet
 from tests.search.support import KEY, PUBLIC_KEY, create_record
@@ -23,7 +23,7 @@ class Node:
     async def start(self, directory, tasks):
         site = SiteEntry(name="site-00", ca_certificate="", shard_count=1, nodes=())
         self._shards = LocalShards(MagicMock(), site, directory, 1.0)
-        self._slots = slots.VersionSlots(self._shards, AsyncMock(), MagicMock(), directory, Settings())
+        self._slots = versions.VersionSlots(self._shards, AsyncMock(), MagicMock(), directory, Settings())
         await self._slots.start(tasks)
 
     def adopt_record(self, record):
@@ -48,7 +48,7 @@ class Gateway:
 @pytest.fixture(params=[Node, Gateway])
 def run_scenario(request, monkeypatch, tmp_path):
     monkeypatch.setattr(models.ModelStore, "fetch", AsyncMock())
-    for module in (slots, models):
+    for module in (versions, models):
         monkeypatch.setattr(module, "load_encoder", MagicMock())
 
     async def run(scenario):

@@ -6,8 +6,8 @@ from unittest.mock import Mock
 
 import pytest
 
-from tenbridge.node.indexing import MIN_URGENT_CHANGES, IndexMaintenance
-from tenbridge.node.scrubbing import VectorScrubber
+from tenbridge.node.builds.segments import MIN_URGENT_CHANGES, IndexMaintenance
+from tenbridge.node.maintenance.scrubbing import VectorScrubber
 
 
 def create_shards(row_count):

@@ -5,19 +5,19 @@ from unittest.mock import Mock
 import pytest
 
 from tenbridge.errors import OverloadedError
-from tenbridge.node import documents
+from tenbridge.node.documents import service as document_service
 from tenbridge.protocol.documents import Document
 
 
 def test_puts_wait_for_the_term_index_up_to_a_size_limit(monkeypatch):
-    monkeypatch.setattr(documents, "MAX_WAITING_CHARACTERS", 150)
-    service = documents.DocumentService(Mock(), Mock(), Mock(), Mock(), Mock())
+    monkeypatch.setattr(document_service, "MAX_WAITING_CHARACTERS", 150)
+    service = document_service.DocumentService(Mock(), Mock(), Mock(), Mock(), Mock())
     is_falling_behind = Mock(return_value=True)
     replica = SimpleNamespace(terms=SimpleNamespace(is_falling_behind=is_falling_behind))
 
     async def start_waiting():
         task = asyncio.create_task(service.wait_for_term_index(replica, [Document("a", "x" * 100)]))
-        await asyncio.sleep(3 * documents.BACKPRESSURE_DELAY_S)
+        await asyncio.sleep(3 * document_service.BACKPRESSURE_DELAY_S)
         return task
 
     async def run_puts():

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tenbridge.node.segment_sharing import MIN_SHARED_ROWS
+from tenbridge.node.builds.segment_sharing import MIN_SHARED_ROWS
 from tests.process.support import (
     Gateway,
     create_cluster,

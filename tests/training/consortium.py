@@ -20,8 +20,8 @@ from tenbridge.config import (
 )
 from tenbridge.coordinator.round_driver import execute_round
 from tenbridge.encoder.hashed import create_hashed_encoder
-from tenbridge.node.models import NodeModels
-from tenbridge.node.training_service import TrainingService
+from tenbridge.node.builds.training import TrainingService
+from tenbridge.node.state.models import NodeModels
 from tenbridge.protocol.policy import TrainingSettings
 from tenbridge.protocol.versions import READ_COORDINATOR_MODEL, Manifest, ModelReference
 from tenbridge.security.certificates import encode_certificate, encode_private_key, generate_private_key

@@ -2,7 +2,7 @@ import asyncio
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, MagicMock
 
-from tenbridge.node.samples import PAGE_SIZE, SiteSampler
+from tenbridge.node.builds.samples import PAGE_SIZE, SiteSampler
 from tenbridge.protocol.site import PairsRequest
 
 

@@ -5,7 +5,7 @@ import json
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, MagicMock
 
-from tenbridge.node.training_policy import TrainingPolicy
+from tenbridge.node.builds.training_policy import TrainingPolicy
 from tenbridge.protocol.data_loss import DataLoss
 from tenbridge.protocol.policy import TrainingSettings
 from tenbridge.storage.shard_state import ShardState

@@ -11,7 +11,7 @@ from types import SimpleNamespace
 import uvloop
 from aiohttp import web
 
-from tenbridge.gateway.bodies import WriteAdmission
+from tenbridge.gateway.writes.bodies import WriteAdmission
 from tenbridge.security.tokens import TokenVerifier, create_token
 from tenbridge.web.routes import Route, create_application, read_body
 from tenbridge.web.server import start_https_server

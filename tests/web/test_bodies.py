@@ -9,7 +9,7 @@ import zlib
 import pytest
 
 from tenbridge.errors import InvalidRequestError, LimitExceededError
-from tenbridge.gateway import bodies
+from tenbridge.gateway.writes import bodies
 from tenbridge.web.json import decode_json
 from tests.support.async_waiting import wait_until
 from tests.web.support import MAX_ECHO_BYTES, format_request, run_on_uvloop, start_server

@@ -12,21 +12,21 @@ from tenbridge.audit.log import AuditRecorder
 from tenbridge.audit.origins import SearchAuditor
 from tenbridge.config import Consortium, GatewayConfig
 from tenbridge.errors import TenbridgeError
-from tenbridge.gateway.access_request_routes import AccessRequestRoutes
-from tenbridge.gateway.admin_routes import AdminRoutes
-from tenbridge.gateway.audit_routes import AuditRoutes
 from tenbridge.gateway.authentication import GatewayAuthenticator, NamedTokens
-from tenbridge.gateway.backup_routes import BackupRoutes
-from tenbridge.gateway.bodies import Budget
-from tenbridge.gateway.console_routes import ConsoleRoutes
-from tenbridge.gateway.document_routes import DocumentRoutes
-from tenbridge.gateway.erasure_route import ErasureRoute
+from tenbridge.gateway.routes.access_requests import AccessRequestRoutes
+from tenbridge.gateway.routes.administration import AdminRoutes
+from tenbridge.gateway.routes.audit import AuditRoutes
+from tenbridge.gateway.routes.backup import BackupRoutes
+from tenbridge.gateway.routes.console import ConsoleRoutes
+from tenbridge.gateway.routes.documents import DocumentRoutes
+from tenbridge.gateway.routes.erasure import ErasureRoute
+from tenbridge.gateway.routes.search import SearchRoute
+from tenbridge.gateway.routes.status import StatusRoutes
 from tenbridge.gateway.search.engine import SearchEngine
 from tenbridge.gateway.search.metrics import SearchMetrics
 from tenbridge.gateway.search.term_policy import TermPolicy
 from tenbridge.gateway.search.versions import VersionTracker
-from tenbridge.gateway.search_route import SearchRoute
-from tenbridge.gateway.status_routes import StatusRoutes
+from tenbridge.gateway.writes.bodies import Budget
 from tenbridge.operations.reloading import Reloader
 from tenbridge.protocol.admin_api import AuditQuery
 from tenbridge.protocol.audit import AuditChunk

@@ -1,4 +1,4 @@
-"""The gateway's copy of the site id, which reveals that all nodes lost their data (`node/data_loss.py`)."""
+"""The gateway's copy of the site id, which reveals that all nodes lost their data."""
 
 import asyncio
 from pathlib import Path

@@ -10,33 +10,33 @@ from tenbridge.audit.log import AuditLog
 from tenbridge.background_budget import BackgroundBudget
 from tenbridge.config import Consortium, NodeConfig, prepare_process
 from tenbridge.errors import ConfigurationError
-from tenbridge.node.access_requests import ForeignAccessService, ShardAccessService
-from tenbridge.node.backfill import Backfill
-from tenbridge.node.backup import BackupService
-from tenbridge.node.case_deletion import CaseDeletionService
-from tenbridge.node.control import SiteControl
-from tenbridge.node.data_loss import DataLossGuard
-from tenbridge.node.document_lookups import DocumentLookupService
-from tenbridge.node.documents import DocumentService
-from tenbridge.node.embedding import RowEmbedder
-from tenbridge.node.erasure import ErasureService
-from tenbridge.node.erasure_pass import Eraser
-from tenbridge.node.indexing import IndexMaintenance
-from tenbridge.node.leadership import LeadershipBalancer
-from tenbridge.node.models import NodeModels
-from tenbridge.node.policy import PolicyService
-from tenbridge.node.repair import DatabaseRepair, restart_process
-from tenbridge.node.samples import SiteSampler
-from tenbridge.node.scrubbing import VectorScrubber
+from tenbridge.node.builds.backfill import Backfill
+from tenbridge.node.builds.embedding import RowEmbedder
+from tenbridge.node.builds.samples import SiteSampler
+from tenbridge.node.builds.segment_sharing import SegmentSharing
+from tenbridge.node.builds.segments import IndexMaintenance
+from tenbridge.node.builds.term_indexing import TermMaintenance
+from tenbridge.node.builds.training import TrainingService
+from tenbridge.node.builds.training_policy import TrainingPolicy
+from tenbridge.node.documents.access_requests import ForeignAccessService, ShardAccessService
+from tenbridge.node.documents.backup import BackupService
+from tenbridge.node.documents.case_deletion import CaseDeletionService
+from tenbridge.node.documents.lookups import DocumentLookupService
+from tenbridge.node.documents.service import DocumentService
+from tenbridge.node.maintenance.erasure import ErasureService
+from tenbridge.node.maintenance.erasure_pass import Eraser
+from tenbridge.node.maintenance.leadership import LeadershipBalancer
+from tenbridge.node.maintenance.repair import DatabaseRepair, restart_process
+from tenbridge.node.maintenance.scrubbing import VectorScrubber
 from tenbridge.node.search.service import SearchService
-from tenbridge.node.segment_sharing import SegmentSharing
-from tenbridge.node.shards import LocalShards
-from tenbridge.node.slots import VersionSlots
+from tenbridge.node.state.data_loss import DataLossGuard
+from tenbridge.node.state.models import NodeModels
+from tenbridge.node.state.policy import PolicyService
+from tenbridge.node.state.rollout import SiteControl
+from tenbridge.node.state.shards import LocalShards
+from tenbridge.node.state.versions import VersionSlots
 from tenbridge.node.status import StatusService
-from tenbridge.node.term_indexing import TermMaintenance
-from tenbridge.node.training_policy import TrainingPolicy
-from tenbridge.node.training_service import TrainingService
-from tenbridge.node.worker_client import WorkerClient
+from tenbridge.node.worker.client import WorkerClient
 from tenbridge.operations.metrics import ProcessMonitor
 from tenbridge.operations.reloading import Reloader
 from tenbridge.protocol.audit import READ_AUDIT

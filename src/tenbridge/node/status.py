@@ -5,11 +5,11 @@ from collections import deque
 
 from tenbridge.clock import read_clock
 from tenbridge.errors import TenbridgeError
-from tenbridge.node.backfill import Backfill
-from tenbridge.node.embedding import RowEmbedder
-from tenbridge.node.erasure import ErasureService
-from tenbridge.node.shards import LocalShards, ShardReplica
-from tenbridge.node.slots import VersionSlots
+from tenbridge.node.builds.backfill import Backfill
+from tenbridge.node.builds.embedding import RowEmbedder
+from tenbridge.node.maintenance.erasure import ErasureService
+from tenbridge.node.state.shards import LocalShards, ShardReplica
+from tenbridge.node.state.versions import VersionSlots
 from tenbridge.operations.metrics import ProcessMonitor
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.protocol.status import (

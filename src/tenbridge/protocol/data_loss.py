@@ -1,4 +1,4 @@
-"""The messages by which a site detects that it has lost data, and closes. See `node/data_loss.py`."""
+"""The messages by which a site detects that it has lost data, and closes. See `node/state/data_loss.py`."""
 
 import secrets
 

@@ -1,4 +1,4 @@
-"""The file that names the restore from which a node's data descends. See `node/generation.py`."""
+"""The file that names the restore from which a node's data descends. See `node/state/generation.py`."""
 
 from pathlib import Path
 

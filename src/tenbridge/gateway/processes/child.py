@@ -18,7 +18,7 @@ from tenbridge.gateway.models import EncoderSlots
 from tenbridge.gateway.processes import messages
 from tenbridge.gateway.processes.channel import Channel
 from tenbridge.gateway.processes.metrics import export_metrics
-from tenbridge.gateway.status_routes import CONNECT_WAIT_S
+from tenbridge.gateway.routes.status import CONNECT_WAIT_S
 from tenbridge.logs import configure_logging
 from tenbridge.protocol.admin_api import AuditQuery
 from tenbridge.protocol.audit import AuditChunk

@@ -16,13 +16,13 @@ from tenbridge.config import Consortium, GatewayConfig, encode_config
 from tenbridge.errors import UnavailableError
 from tenbridge.gateway.application import GatewayProcess
 from tenbridge.gateway.authentication import MAX_REVOCATION_DELAY_S
-from tenbridge.gateway.bodies import LARGE_BUDGET_BYTES, ByteBudget
 from tenbridge.gateway.models import ModelSlots
 from tenbridge.gateway.processes import messages
 from tenbridge.gateway.processes.metrics import MetricSum, export_metrics, sum_metrics
 from tenbridge.gateway.processes.pool import ChildProcess, ProcessPool
 from tenbridge.gateway.processes.scaling import SAMPLE_INTERVAL_S, compute_max_processes
 from tenbridge.gateway.site_id import SiteIdWitness
+from tenbridge.gateway.writes.bodies import LARGE_BUDGET_BYTES, ByteBudget
 from tenbridge.operations.metrics import ProcessMonitor
 from tenbridge.protocol.admin_api import AuditQuery
 from tenbridge.protocol.audit import AuditChunk

@@ -9,7 +9,7 @@ import msgspec
 from tenbridge.errors import UnavailableError
 from tenbridge.index.hits import list_hit_rows, split_hit_block
 from tenbridge.limits import MAX_RESPONSE_DOCUMENT_BYTES
-from tenbridge.node.shards import LocalShards
+from tenbridge.node.state.shards import LocalShards
 from tenbridge.protocol.documents import decode_document
 from tenbridge.protocol.search import BatchHits, QueryBatch
 from tenbridge.storage.document_store import DocumentStore

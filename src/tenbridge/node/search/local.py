@@ -16,7 +16,7 @@ from tenbridge.node.search.documents import read_hit_documents, select_documents
 from tenbridge.node.search.executor import TIME_SLICE_S, Job, ScanExecutor
 from tenbridge.node.search.merging import join_queries
 from tenbridge.node.search.planning import SearchPlan, plan_search
-from tenbridge.node.shards import LocalShards
+from tenbridge.node.state.shards import LocalShards
 from tenbridge.protocol.search import (
     BatchHits,
     CostClass,

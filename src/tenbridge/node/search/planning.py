@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 
 from tenbridge.clock import read_clock
 from tenbridge.fanout.state import combine_failures
-from tenbridge.node.shards import LocalShards, ShardReplica
+from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.protocol.search import Failure, QueryBatch, ShardRequest
 from tenbridge.protocol.versions import Signed
 from tenbridge.replication.leases import ReadLease

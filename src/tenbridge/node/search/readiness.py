@@ -6,7 +6,7 @@ This is only advice. Leases and complete vectors decide whether a replica may an
 import math
 
 from tenbridge.clock import read_clock
-from tenbridge.node.shards import LocalShards
+from tenbridge.node.state.shards import LocalShards
 
 SAMPLE_INTERVAL_S = 0.1
 # An exact scan of fewer rows takes under a millisecond.

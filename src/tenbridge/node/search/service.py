@@ -13,15 +13,15 @@ from tenbridge.errors import InvalidRequestError
 from tenbridge.fanout.routing import MIN_SHARD_HEDGE_DELAY_S, create_hedge_policy
 from tenbridge.index.hits import clear_hit_rows
 from tenbridge.loop_lag import LoopLagMeter
-from tenbridge.node.control import SiteControl
-from tenbridge.node.policy import PolicyService
 from tenbridge.node.search.backups import BackupRequests
 from tenbridge.node.search.documents import read_live_rows
 from tenbridge.node.search.executor import Job
 from tenbridge.node.search.local import LocalSearcher
 from tenbridge.node.search.readiness import ReadinessMonitor
 from tenbridge.node.search.router import DEADLINE_FRACTION, ShardRoutes, SiteSearch
-from tenbridge.node.shards import LocalShards
+from tenbridge.node.state.policy import PolicyService
+from tenbridge.node.state.rollout import SiteControl
+from tenbridge.node.state.shards import LocalShards
 from tenbridge.protocol.audit import ServedBatch
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.search import (

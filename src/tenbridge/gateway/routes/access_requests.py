@@ -1,0 +1,230 @@
+"""The routes by which an analyst asks for a foreign document, and its owner's approver decides."""
+
+import asyncio
+import reprlib
+import time
+from collections.abc import Iterable
+from functools import partial
+from typing import Any
+
+import msgspec
+from aiohttp import web
+
+from tenbridge.audit.log import AuditRecorder
+from tenbridge.errors import InvalidRequestError, PermissionDeniedError, TenbridgeError
+from tenbridge.gateway.parsing import MAX_LINE_BYTES
+from tenbridge.gateway.writes.bodies import MAX_SMALL_BODY_BYTES, WriteAdmission
+from tenbridge.limits import MAX_TEXT_BYTES
+from tenbridge.protocol import access_requests as methods
+from tenbridge.protocol.access_api import (
+    AccessRequest,
+    AccessRequestPage,
+    AccessReview,
+    Approval,
+    Denial,
+    NewAccessRequest,
+    PageQuery,
+)
+from tenbridge.protocol.access_requests import (
+    Decision,
+    OwnPageQuery,
+    OwnRequestQuery,
+    ShardPageQuery,
+    Submission,
+    create_unknown_request_error,
+    parse_request_id,
+    select_newest,
+)
+from tenbridge.protocol.api import MissingSite
+from tenbridge.protocol.document_limits import check_id, check_size
+from tenbridge.transport.network import Network
+from tenbridge.web.json import create_json_response, decode_json, decode_query
+from tenbridge.web.routes import Route, get_request_id, get_token, read_body
+
+CALL_TIMEOUT_S = 8.0
+# A list waits this long for a site that is down, and then names it as missing.
+LIST_TIMEOUT_S = 2.0
+
+
+class AccessRequestRoutes:
+    def __init__(self, network: Network, audit: AuditRecorder) -> None:
+        self._network = network
+        self._audit = audit
+        self._site = network.get_site(network.identity.site)
+        self._admission = WriteAdmission()
+
+    @property
+    def _foreign_names(self) -> list[str]:
+        return self._network.list_foreign_sites()
+
+    def list_routes(self) -> list[Route]:
+        analyst_route = partial(Route, roles=("analyst",), response_type=AccessRequest)
+        approver_route = partial(Route, roles=("approver",), response_type=AccessRequest)
+        page_types: dict[str, Any] = {"query_type": PageQuery, "response_type": AccessRequestPage}
+        own_path, inbox_path = "/v1/access-requests", "/v1/access-inbox"
+        return [
+            analyst_route(
+                "POST",
+                own_path,
+                self._submit_request,
+                "Ask another site for a document",
+                request_type=NewAccessRequest,
+                accepts_idempotency_key=True,
+            ),
+            analyst_route("GET", own_path, self._list_own_requests, "List your requests", **page_types),
+            analyst_route(
+                "GET", own_path + "/{request_id}", self._read_own_request, "Read your request and its content"
+            ),
+            approver_route("GET", inbox_path, self._list_inbox, "List other sites' requests", **page_types),
+            approver_route(
+                "GET",
+                inbox_path + "/{request_id}",
+                self._review_request,
+                "Read a request and the document that it asks for",
+                response_type=AccessReview,
+            ),
+            approver_route(
+                "POST",
+                inbox_path + "/{request_id}/approval",
+                self._approve_request,
+                "Release chosen content",
+                request_type=Approval,
+            ),
+            approver_route(
+                "POST",
+                inbox_path + "/{request_id}/denial",
+                self._decline_request,
+                "Decline a request, or withdraw its approval",
+                request_type=Denial,
+            ),
+        ]
+
+    async def _submit_request(self, request: web.Request) -> web.Response:
+        async with self._admission.read_request(request, request.path) as write:
+            body = decode_json(write.body, NewAccessRequest)
+        check_id(body.id)
+        if not body.justification.strip():
+            raise InvalidRequestError(f"justification={reprlib.repr(body.justification)} must not be blank")
+        if body.site not in self._foreign_names:
+            raise InvalidRequestError(
+                f"site={reprlib.repr(body.site)} is not another member of the consortium"
+            )
+        submission = Submission(
+            get_token(request).name, get_request_id(request), write.digest, body.id, body.justification
+        )
+        owner = self._network.get_site(body.site)
+        created = await owner.call_any(methods.SUBMIT_ACCESS_REQUEST, submission, CALL_TIMEOUT_S)
+        self._record_event("access_requested", request, created, site=created.site)
+        return create_json_response(created)
+
+    async def _read_own_request(self, request: web.Request) -> web.Response:
+        request_id = request.match_info["request_id"]
+        site_name, _ = parse_request_id(request_id)
+        if site_name not in self._foreign_names:
+            raise create_unknown_request_error(request_id)
+        query = OwnRequestQuery(get_token(request).name, get_request_id(request), request_id)
+        owner = self._network.get_site(site_name)
+        reply = await owner.call_any(methods.READ_OWN_ACCESS_REQUEST, query, CALL_TIMEOUT_S)
+        found = msgspec.json.decode(reply, type=AccessRequest)
+        if found.content is not None:
+            self._record_event("access_content_read", request, found, site=found.site)
+        return create_json_response(found)
+
+    async def _list_own_requests(self, request: web.Request) -> web.Response:
+        query = OwnPageQuery(get_token(request).name, decode_query(request, PageQuery))
+        missing_sites = []
+
+        async def list_at_site(name: str) -> list[AccessRequest]:
+            try:
+                owner = self._network.get_site(name)
+                return await owner.call_any(methods.LIST_OWN_ACCESS_REQUESTS, query, LIST_TIMEOUT_S)
+            except TenbridgeError as error:
+                is_refused = isinstance(error, PermissionDeniedError)
+                missing_sites.append(MissingSite(name, "refused" if is_refused else "unreachable"))
+                return []
+
+        site_lists = await asyncio.gather(*map(list_at_site, self._foreign_names))
+        return _create_page_response(
+            site_lists, query.page, sorted(missing_sites, key=lambda each: each.site)
+        )
+
+    async def _list_inbox(self, request: web.Request) -> web.Response:
+        page = decode_query(request, PageQuery)
+        shard_lists = await asyncio.gather(
+            *(
+                self._site.call_any(
+                    methods.LIST_ACCESS_REQUESTS, ShardPageQuery(shard, None, page), CALL_TIMEOUT_S, shard
+                )
+                for shard in range(self._site.entry.shard_count)
+            )
+        )
+        return _create_page_response(shard_lists, page, [])
+
+    async def _review_request(self, request: web.Request) -> web.Response:
+        request_id, shard = self._locate_inbox_request(request)
+        reply = await self._site.call_any(methods.REVIEW_ACCESS_REQUEST, request_id, CALL_TIMEOUT_S, shard)
+        review = msgspec.json.decode(reply, type=AccessReview)
+        self._record_event("access_reviewed", request, review.request, site=review.request.requester_site)
+        return create_json_response(review)
+
+    async def _approve_request(self, request: web.Request) -> web.Response:
+        approval = decode_json(await read_body(request, MAX_LINE_BYTES), Approval)
+        if approval.full_text and approval.excerpt is not None:
+            raise InvalidRequestError("full_text=true and excerpt exclude each other")
+        if not (approval.full_text or approval.excerpt or approval.metadata_fields):
+            raise InvalidRequestError(
+                "the approval releases nothing: set full_text, excerpt or metadata_fields"
+            )
+        check_size("excerpt", approval.excerpt or "", MAX_TEXT_BYTES)
+        decided = await self._decide_request(request, approval, None)
+        self._record_event(
+            "access_approved",
+            request,
+            decided,
+            site=decided.requester_site,
+            revision=approval.revision,
+            full_text=approval.full_text,
+            excerpt_length=len(approval.excerpt or ""),
+            metadata_fields=approval.metadata_fields,
+        )
+        await self._audit.flush()
+        return create_json_response(decided)
+
+    async def _decline_request(self, request: web.Request) -> web.Response:
+        denial = decode_json(await read_body(request, MAX_SMALL_BODY_BYTES) or b"{}", Denial)
+        decided = await self._decide_request(request, None, denial)
+        self._record_event("access_declined", request, decided, site=decided.requester_site)
+        return create_json_response(decided)
+
+    async def _decide_request(
+        self, request: web.Request, approval: Approval | None, denial: Denial | None
+    ) -> AccessRequest:
+        request_id, shard = self._locate_inbox_request(request)
+        decision = Decision(request_id, time.time(), approval, denial, get_token(request).name)
+        reply = await self._site.call_leader(shard, methods.DECIDE_ACCESS_REQUEST, decision, CALL_TIMEOUT_S)
+        return msgspec.json.decode(reply, type=AccessRequest)
+
+    def _locate_inbox_request(self, request: web.Request) -> tuple[str, int]:
+        request_id = request.match_info["request_id"]
+        site_name, shard = parse_request_id(request_id)
+        if site_name != self._site.entry.name or shard >= self._site.entry.shard_count:
+            raise create_unknown_request_error(request_id)
+        return request_id, shard
+
+    def _record_event(self, kind: str, request: web.Request, subject: AccessRequest, **fields: Any) -> None:
+        self._audit.record_event(
+            kind,
+            get_token(request),
+            get_request_id(request),
+            access_request_id=subject.request_id,
+            document_id=subject.document_id,
+            **fields,
+        )
+
+
+def _create_page_response(
+    lists: Iterable[list[AccessRequest]], page: PageQuery, missing_sites: list[MissingSite]
+) -> web.Response:
+    newest = select_newest((each for requests in lists for each in requests), page.limit + 1)
+    next_cursor = newest[page.limit - 1].cursor if len(newest) > page.limit else None
+    return create_json_response(AccessRequestPage(newest[: page.limit], next_cursor, missing_sites))

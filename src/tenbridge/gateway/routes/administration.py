@@ -1,0 +1,196 @@
+"""The routes that read and change the site's policy and its named tokens."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Awaitable, Callable
+from datetime import UTC, datetime
+from functools import partial
+
+import msgspec
+from aiohttp import web
+
+from tenbridge.audit.log import AuditRecorder
+from tenbridge.config import GatewayConfig
+from tenbridge.errors import ConflictError, restore_error
+from tenbridge.gateway.authentication import READ_TIMEOUT_S, NamedTokens
+from tenbridge.gateway.search.term_policy import PROPAGATION_DELAY_S
+from tenbridge.gateway.writes.bodies import WriteAdmission, WriteRequest
+from tenbridge.protocol.admin_api import (
+    PolicyChange,
+    PolicyResponse,
+    TokenList,
+    TokenRequest,
+    TokenResponse,
+    TokenState,
+    TokenSummary,
+)
+from tenbridge.protocol.administration import (
+    COMMIT_ADMIN_ACTION,
+    DESCRIBE_POLICY,
+    AdminAction,
+    AdminOutcome,
+    AdminRequest,
+    PolicyUpdate,
+    TokenCreation,
+    TokenRevocation,
+)
+from tenbridge.protocol.method import Empty
+from tenbridge.protocol.policy import StoredToken
+from tenbridge.security.tokens import NAMED_PREFIX, create_secret, hash_token
+from tenbridge.transport.network import Network, SiteClient
+from tenbridge.web.json import create_json_response, decode_json
+from tenbridge.web.routes import Route, get_request_id, get_token
+
+logger = logging.getLogger(__name__)
+
+MAX_BODY_BYTES = 1024 * 1024
+# A barrier waits for the lease of a silent replica, possibly after an election.
+COMMIT_TIMEOUT_LEASES = 4
+
+
+def _get_token_state(token: StoredToken) -> TokenState:
+    if token.is_revoked:
+        return "revoked"
+    return "expired" if token.expires_at <= time.time() else "suspended" if token.is_suspended else "valid"
+
+
+def _describe_token(token: StoredToken) -> TokenSummary:
+    return TokenSummary(
+        name=token.name,
+        role=token.role,
+        state=_get_token_state(token),
+        created_at=datetime.fromtimestamp(token.created_at, UTC),
+        expires_at=datetime.fromtimestamp(token.expires_at, UTC),
+        created_by=token.created_by,
+    )
+
+
+class AdminRoutes:
+    def __init__(
+        self,
+        config: GatewayConfig,
+        network: Network,
+        site: SiteClient,
+        tokens: NamedTokens,
+        expire_tokens: Callable[[], Awaitable[None]],
+        audit: AuditRecorder,
+    ) -> None:
+        self._site = site
+        self._tokens = tokens
+        self._expire_tokens = expire_tokens
+        self._audit = audit
+        self._bootstrap_names = {entry.name for entry in config.tokens}
+        self._network = network
+        self._admission = WriteAdmission()
+        self._commit_timeout_s = COMMIT_TIMEOUT_LEASES * network.consortium.settings.lease_duration_s
+
+    def list_routes(self) -> list[Route]:
+        readers = ("admin", "auditor")
+        change_route = partial(Route, roles=("admin",), accepts_idempotency_key=True)
+        return [
+            Route("GET", "/v1/policy", self._get_policy, "Read the policy", readers, None, PolicyResponse),
+            change_route(
+                "PATCH",
+                "/v1/policy",
+                self._change_policy,
+                "Change the policy",
+                request_type=PolicyChange,
+                response_type=PolicyResponse,
+                is_audit_deferrable=True,
+            ),
+            Route("GET", "/v1/tokens", self._list_tokens, "List the named tokens", readers, None, TokenList),
+            change_route(
+                "POST",
+                "/v1/tokens",
+                self._create_token,
+                "Create a named token",
+                request_type=TokenRequest,
+                response_type=TokenResponse,
+                status=201,
+            ),
+            change_route(
+                "DELETE",
+                "/v1/tokens/{name}",
+                self._revoke_token,
+                "Revoke a named token",
+                response_type=TokenSummary,
+                is_audit_deferrable=True,
+            ),
+        ]
+
+    async def _get_policy(self, request: web.Request) -> web.Response:
+        return create_json_response(await self._site.call_any(DESCRIBE_POLICY, Empty(), READ_TIMEOUT_S, 0))
+
+    async def _change_policy(self, request: web.Request) -> web.Response:
+        write = await self._read_write(request)
+        change = decode_json(write.body, PolicyChange)
+        block = PolicyChange(
+            block_sites=change.block_sites, serve_foreign=change.serve_foreign, if_revision=change.if_revision
+        )
+        self._audit.admit_request(is_deferrable=change == block and change.serve_foreign is not True)
+        # Excluded terms are customers' names, and erasure cannot remove them from an audit log.
+        recorded = msgspec.to_builtins(change)
+        if "excluded_terms" in recorded:
+            recorded["excluded_term_count"] = len(recorded.pop("excluded_terms"))
+        await self._record_change("policy_change", request, change=recorded)
+        outcome = await self._commit_action(write, PolicyUpdate(change, self._network.list_foreign_sites()))
+        if change.send_terms is not msgspec.UNSET:
+            await asyncio.sleep(PROPAGATION_DELAY_S)
+        return create_json_response(outcome.policy)
+
+    async def _list_tokens(self, request: web.Request) -> web.Response:
+        return create_json_response(TokenList(list(map(_describe_token, await self._tokens.read_tokens()))))
+
+    async def _create_token(self, request: web.Request) -> web.Response:
+        write = await self._read_write(request)
+        body = decode_json(write.body, TokenRequest)
+        if body.name in self._bootstrap_names:
+            raise ConflictError(f"name={body.name!r} belongs to a token of the configuration file")
+        secret, now = create_secret(NAMED_PREFIX), time.time()
+        token = StoredToken(
+            name=body.name,
+            role=body.role,
+            sha256=hash_token(secret),
+            created_at=now,
+            expires_at=now + body.lifetime_s,
+            created_by=get_token(request).name,
+        )
+        await self._record_change("token_creation", request, **msgspec.structs.asdict(body))
+        if (await self._commit_action(write, TokenCreation(token))).token != token:
+            raise ConflictError(
+                f"an earlier attempt of this request created name={body.name!r}, and its secret is not "
+                "stored; revoke that token and create another"
+            )
+        response = TokenResponse(**msgspec.structs.asdict(_describe_token(token)), secret=secret)
+        return create_json_response(response, 201)
+
+    async def _revoke_token(self, request: web.Request) -> web.Response:
+        name = request.match_info["name"]
+        if name in self._bootstrap_names:
+            raise ConflictError(f"name={name!r} is a bootstrap token; remove it from the configuration file")
+        write = await self._read_write(request)
+        await self._record_change("token_revocation", request, name=name)
+        outcome = await self._commit_action(write, TokenRevocation(name))
+        await self._expire_tokens()
+        return create_json_response(outcome.token and _describe_token(outcome.token))
+
+    async def _read_write(self, request: web.Request) -> WriteRequest:
+        async with self._admission.read_request(request, request.path, MAX_BODY_BYTES) as write:
+            return write
+
+    async def _commit_action(self, write: WriteRequest, action: AdminAction) -> AdminOutcome:
+        request = AdminRequest(write.derive_key(0, 0), action)
+        outcome = await self._site.call_leader(0, COMMIT_ADMIN_ACTION, request, self._commit_timeout_s)
+        if outcome.refusal is not None:
+            raise restore_error(*outcome.refusal, {})
+        return outcome
+
+    async def _record_change(self, kind: str, request: web.Request, /, **fields: object) -> None:
+        """The record is durable before the change is attempted. The `request` record holds the outcome."""
+        self._audit.record_event(kind, get_token(request), get_request_id(request), **fields)
+        try:
+            await self._audit.flush()
+        except OSError as error:
+            # A full disk must not keep an administrator from blocking a member or revoking a token.
+            logger.error("the audit record of kind=%s is not durable yet: %s", kind, error)

@@ -1,0 +1,245 @@
+"""The routes that read a backup page by page, and restore its pages into the running site."""
+
+import asyncio
+import base64
+import io
+import secrets
+from collections.abc import Callable
+
+import msgspec
+from aiohttp import web
+from msgspec.structs import replace
+
+from tenbridge.errors import CorruptionError, InvalidRequestError, TenbridgeError, UnavailableError
+from tenbridge.gateway.parsing import SLICE_BYTES, SLICE_LINES, check_query
+from tenbridge.gateway.writes.bodies import Budget, WriteAdmission
+from tenbridge.gateway.writes.pipeline import Chunk, ItemT, WritePipeline
+from tenbridge.gateway.writes.writer import BULK_WRITE_TIMEOUT_S, MAX_CHUNKS_IN_FLIGHT
+from tenbridge.protocol import backup
+from tenbridge.protocol.backup import (
+    SECTIONS,
+    BackupQuery,
+    ExportHandle,
+    ExportRequest,
+    ModelPart,
+    Page,
+    RestoreRequest,
+    RestoreResponse,
+    ShardEntries,
+    SiteHeader,
+)
+from tenbridge.protocol.document_limits import check_id, check_metadata_size, create_document
+from tenbridge.protocol.documents import Document, TrainingPair
+from tenbridge.protocol.versions import READ_MODEL, ReadModelRequest
+from tenbridge.transport.network import SiteClient
+from tenbridge.web.json import create_json_response, decode_json, decode_query
+from tenbridge.web.routes import Route, annotate_request
+
+BINARY_MEDIA_TYPE = "application/octet-stream"
+NEXT_CURSOR_HEADER = "X-Next-Cursor"
+CALL_TIMEOUT_S = 20.0
+
+
+class _Cursor(msgspec.Struct, frozen=True, array_like=True):
+    """Holds all state of a backup, so that any gateway can serve the next page, and serve it again.
+
+    Shards go from the highest to 0, whose policy and version history are thus the newest. The models follow.
+    """
+
+    backup_id: str
+    page_number: int
+    shard: int
+    export: ExportHandle | None = None
+    section_index: int = 0
+    start_key: bytes = b""
+    model_index: int = 0
+    model_offset: int = 0
+
+    def encode(self) -> str:
+        return base64.urlsafe_b64encode(msgspec.msgpack.encode(self)).decode()
+
+
+class BackupRoutes:
+    def __init__(self, site: SiteClient, large_budget: Budget) -> None:
+        self._site = site
+        self._peers = {peer.name: peer for peer in site.peers}
+        self._admission = WriteAdmission(large_budget)
+
+    def list_routes(self) -> list[Route]:
+        return [
+            Route(
+                "GET",
+                "/v1/backup",
+                self._read_page,
+                f"Read one frame of a backup; {NEXT_CURSOR_HEADER} continues it",
+                ("admin",),
+                response_media_type=BINARY_MEDIA_TYPE,
+                query_type=BackupQuery,
+            ),
+            Route(
+                "POST",
+                "/v1/restore",
+                self._restore_page,
+                "Save what the site lacks from one frame of a backup",
+                ("admin",),
+                bytes,
+                RestoreResponse,
+                request_media_type=BINARY_MEDIA_TYPE,
+            ),
+        ]
+
+    async def _read_page(self, request: web.Request) -> web.Response:
+        encoded_cursor, entry = decode_query(request, BackupQuery).cursor, self._site.entry
+        content: SiteHeader | ShardEntries | ModelPart
+        following: _Cursor | None
+        if encoded_cursor is None:
+            cursor = following = _Cursor(secrets.token_hex(16), 0, entry.shard_count - 1)
+            content = SiteHeader(entry.name, entry.shard_count)
+        else:
+            cursor = self._decode_cursor(encoded_cursor)
+            content, following = await self._read_content(cursor)
+        next_cursor = replace(following, page_number=cursor.page_number + 1).encode() if following else None
+        annotate_request(request, backup_id=cursor.backup_id, page=cursor.page_number)
+        return web.Response(
+            body=backup.encode_frame(Page(cursor.backup_id, cursor.page_number, next_cursor, content)),
+            content_type=BINARY_MEDIA_TYPE,
+            headers={NEXT_CURSOR_HEADER: next_cursor} if next_cursor else None,
+        )
+
+    def _decode_cursor(self, encoded: str) -> _Cursor:
+        refusal = InvalidRequestError(f"cursor={encoded[:40]!r} was not issued by this site")
+        try:
+            cursor = msgspec.msgpack.decode(base64.urlsafe_b64decode(encoded), type=_Cursor)
+        except ValueError as error:
+            raise refusal from error
+        if not (
+            0 <= cursor.shard < self._site.entry.shard_count
+            and 0 <= cursor.section_index < len(SECTIONS) + (cursor.export is not None)
+            and (cursor.export is None or cursor.export.node in self._peers)
+            and min(cursor.model_index, cursor.model_offset) >= 0
+        ):
+            raise refusal
+        return cursor
+
+    async def _read_content(self, cursor: _Cursor) -> tuple[ShardEntries | ModelPart, _Cursor | None]:
+        """An export closes only when the page after its last is requested, so that one can be read again."""
+        if cursor.export is not None and cursor.section_index == len(SECTIONS):
+            self._peers[cursor.export.node].notify(backup.CLOSE_EXPORT, cursor.export.export_id)
+            if cursor.shard == 0:
+                return await self._read_model_part(cursor, cursor.export)
+            cursor = _Cursor(cursor.backup_id, cursor.page_number, cursor.shard - 1)
+        export = cursor.export or await self._site.call_any(
+            backup.OPEN_EXPORT, cursor.shard, CALL_TIMEOUT_S, cursor.shard
+        )
+        section = SECTIONS[cursor.section_index]
+        request = ExportRequest(export.export_id, section, cursor.start_key)
+        reply = await self._peers[export.node].call(backup.READ_EXPORT, request, CALL_TIMEOUT_S)
+        section_index = cursor.section_index + (reply.next_key is None)
+        following = replace(
+            cursor, export=export, section_index=section_index, start_key=reply.next_key or b""
+        )
+        return ShardEntries(cursor.shard, export.time, section, reply.entries), following
+
+    async def _read_model_part(
+        self, cursor: _Cursor, export: ExportHandle
+    ) -> tuple[ModelPart, _Cursor | None]:
+        if cursor.model_index >= len(export.model_digests):
+            raise UnavailableError("the site has not yet received its first model")
+        sha256 = export.model_digests[cursor.model_index]
+        for peer in sorted(self._site.peers, key=lambda peer: peer.name != export.node):
+            try:
+                chunk = await peer.call(
+                    READ_MODEL, ReadModelRequest(sha256, cursor.model_offset), CALL_TIMEOUT_S
+                )
+            except TenbridgeError:
+                continue
+            part, offset = ModelPart(sha256, chunk.content), cursor.model_offset + len(chunk.content)
+            if offset < chunk.total_bytes:
+                return part, replace(cursor, model_offset=offset)
+            if cursor.model_index + 1 < len(export.model_digests):
+                return part, replace(cursor, model_index=cursor.model_index + 1, model_offset=0)
+            return part, None
+        raise UnavailableError(f"no node delivered the weights with sha256={sha256}")
+
+    async def _restore_page(self, request: web.Request) -> web.Response:
+        async with self._admission.read_request(request, request.path) as write:
+            try:
+                page, _ = await asyncio.to_thread(backup.read_frame, io.BytesIO(write.body))
+            except CorruptionError as error:
+                raise InvalidRequestError(error.detail) from error
+            annotate_request(request, backup_id=page.backup_id[:32], page=page.number)
+            return create_json_response(await self._restore_content(page.content))
+
+    async def _restore_content(self, content: SiteHeader | ShardEntries | ModelPart) -> RestoreResponse:
+        match content:
+            case SiteHeader(site, _) if site != self._site.entry.name:
+                raise InvalidRequestError(f"the backup is of site={site!r}, not of {self._site.entry.name!r}")
+            case ShardEntries(section="documents"):
+                count = await self._send_entries(
+                    content, _parse_document, lambda chunk: RestoreRequest(chunk.shard, documents=chunk.items)
+                )
+                return RestoreResponse(count, len(content.entries) - count)
+            case ShardEntries(section="pairs"):
+                await self._send_entries(
+                    content, _parse_pair, lambda chunk: RestoreRequest(chunk.shard, pairs=chunk.items)
+                )
+            case ShardEntries(section="tombstones"):
+                await self._send_entries(
+                    content,
+                    _parse_tombstone,
+                    lambda chunk: RestoreRequest(chunk.shard, deleted_ids=chunk.items),
+                )
+        return RestoreResponse(0, 0)
+
+    async def _send_entries(
+        self,
+        content: ShardEntries,
+        parse_entry: Callable[[bytes, bytes], tuple[str, ItemT]],
+        create_request: Callable[[Chunk[ItemT]], RestoreRequest],
+    ) -> int:
+        """Route by id, so that the site may have another shard count. Return the documents saved."""
+        counts, slice_bytes = [], 0
+
+        async def send_chunk(chunk: Chunk[ItemT]) -> None:
+            request = create_request(chunk)
+            counts.append(
+                await self._site.call_leader(
+                    chunk.shard, backup.RESTORE_ENTRIES, request, BULK_WRITE_TIMEOUT_S
+                )
+            )
+
+        async with WritePipeline(self._site.entry.shard_count, send_chunk, MAX_CHUNKS_IN_FLIGHT) as pipeline:
+            for position, (key, value) in enumerate(content.entries, 1):
+                try:
+                    pipeline.add_item(position, *parse_entry(key, value), len(key) + len(value))
+                except (ValueError, RecursionError) as error:
+                    raise InvalidRequestError(
+                        f"entry={position} of section={content.section} is invalid"
+                    ) from error
+                slice_bytes += len(value)
+                if slice_bytes >= SLICE_BYTES or position % SLICE_LINES == 0:
+                    slice_bytes = 0
+                    await pipeline.send_full_chunks()
+        return sum(counts)
+
+
+def _parse_document(key: bytes, value: bytes) -> tuple[str, Document]:
+    document = msgspec.msgpack.decode(value, type=Document)
+    check_metadata_size(document.metadata)
+    metadata = decode_json(document.metadata, dict)
+    return document.id, create_document(
+        document.id, document.text, metadata, document.private, document.is_chunk, document.source
+    )
+
+
+def _parse_pair(key: bytes, value: bytes) -> tuple[str, TrainingPair]:
+    pair = msgspec.msgpack.decode(value, type=TrainingPair)
+    check_query(pair.query)
+    check_id(pair.document_id, "document_id")
+    return pair.document_id, pair
+
+
+def _parse_tombstone(key: bytes, value: bytes) -> tuple[str, str]:
+    document_id = key[1:].decode()
+    check_id(document_id)
+    return document_id, document_id

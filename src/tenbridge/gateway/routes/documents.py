@@ -1,0 +1,174 @@
+"""The routes that read and write the own site's documents."""
+
+from collections.abc import Awaitable, Callable
+from itertools import islice
+
+import msgspec
+from aiohttp import web
+
+from tenbridge.errors import NotFoundError
+from tenbridge.gateway.parsing import decode_path_id, parse_document_body
+from tenbridge.gateway.routes.id_lists import parse_deletion
+from tenbridge.gateway.routes.lookups import LookupRoutes
+from tenbridge.gateway.writes.bodies import Budget, WriteAdmission, WriteRequest
+from tenbridge.gateway.writes.writer import DocumentWriter
+from tenbridge.protocol.api import (
+    BulkResponse,
+    DeletionRequest,
+    DeletionResponse,
+    DocumentLine,
+    DocumentResponse,
+    PutDocumentRequest,
+    PutDocumentResponse,
+    TrainingPairLine,
+)
+from tenbridge.protocol.documents import GET_DOCUMENT, GetRequest, compute_shard
+from tenbridge.transport.network import SiteClient
+from tenbridge.web.json import JSON_MEDIA_TYPE, create_json_response
+from tenbridge.web.routes import Route, annotate_request
+
+NDJSON_MEDIA_TYPE = "application/x-ndjson"
+READ_TIMEOUT_S = 5.0
+MAX_AUDITED_IDS = 1_000
+# The id may hold slashes and line breaks.
+_DOCUMENT_PATH = r"/v1/documents/{id:[\s\S]+}"
+
+
+def _read_path_id(request: web.Request) -> str:
+    # The router's own value is decoded in two steps and tolerates invalid UTF-8.
+    return decode_path_id(request.rel_url.raw_path.split("/", 3)[3])
+
+
+class DocumentRoutes:
+    def __init__(self, site: SiteClient, lease_duration_s: float, large_budget: Budget | None = None) -> None:
+        self._site = site
+        self._writer = DocumentWriter(site, lease_duration_s)
+        self._admission = WriteAdmission(large_budget)
+
+    def list_routes(self) -> list[Route]:
+        create_route = self._create_write_route
+        return [
+            create_route(
+                "POST",
+                "/v1/documents",
+                self._put_documents,
+                "Save documents, one per line",
+                DocumentLine,
+                BulkResponse,
+                NDJSON_MEDIA_TYPE,
+            ),
+            create_route(
+                "POST",
+                "/v1/training-pairs",
+                self._add_training_pairs,
+                "Save training pairs, one per line",
+                TrainingPairLine,
+                BulkResponse,
+                NDJSON_MEDIA_TYPE,
+            ),
+            create_route(
+                "PUT",
+                _DOCUMENT_PATH,
+                self._put_document,
+                "Save one document",
+                PutDocumentRequest,
+                PutDocumentResponse,
+            ),
+            create_route(
+                "DELETE", _DOCUMENT_PATH, self._delete_document, "Delete one document", None, DeletionResponse
+            ),
+            create_route(
+                "POST",
+                "/v1/deletions",
+                self._delete_documents,
+                "Delete documents or whole cases",
+                DeletionRequest,
+                DeletionResponse,
+            ),
+            Route(
+                "GET",
+                _DOCUMENT_PATH,
+                self._get_document,
+                "Read a document of this site",
+                ("analyst", "loader"),
+                response_type=DocumentResponse,
+            ),
+            *LookupRoutes(self._site, self._admission).list_routes(),
+        ]
+
+    def _create_write_route(
+        self,
+        method: str,
+        path: str,
+        apply_write: Callable[[web.Request, WriteRequest], Awaitable[object]],
+        summary: str,
+        request_type: type | None,
+        response_type: type,
+        request_media_type: str = JSON_MEDIA_TYPE,
+    ) -> Route:
+        async def handle_write(request: web.Request) -> web.Response:
+            # Two spellings of one id must lead to the same idempotency key.
+            key_path = f"/v1/documents/{_read_path_id(request)}" if path == _DOCUMENT_PATH else path
+            async with self._admission.read_request(request, key_path) as write:
+                result = await apply_write(request, write)
+            if isinstance(result, BulkResponse):
+                annotate_request(request, acknowledged=result.acknowledged, error_count=len(result.errors))
+            return create_json_response(result)
+
+        return Route(
+            method,
+            path,
+            handle_write,
+            summary,
+            ("loader",),
+            request_type,
+            response_type,
+            request_media_type=request_media_type,
+            accepts_idempotency_key=True,
+        )
+
+    async def _put_documents(self, request: web.Request, write: WriteRequest) -> BulkResponse:
+        return await self._writer.put_documents(write)
+
+    async def _add_training_pairs(self, request: web.Request, write: WriteRequest) -> BulkResponse:
+        return await self._writer.add_training_pairs(write)
+
+    async def _put_document(self, request: web.Request, write: WriteRequest) -> PutDocumentResponse:
+        document = parse_document_body(_read_path_id(request), write.body)
+        return PutDocumentResponse(document.id, await self._writer.put_document(write, document))
+
+    async def _delete_document(self, request: web.Request, write: WriteRequest) -> DeletionResponse:
+        await self._writer.delete_documents(write, [_read_path_id(request)])
+        return DeletionResponse(1)
+
+    async def _delete_documents(self, request: web.Request, write: WriteRequest) -> DeletionResponse:
+        deletion = await parse_deletion(write.body)
+        case_ids, dry_run = list(deletion.case_ids), deletion.dry_run
+        id_count = deletion.ids.id_count + len(case_ids)
+        annotate_request(
+            request,
+            id_count=id_count,
+            ids=list(islice(deletion.ids, MAX_AUDITED_IDS)),
+            case_ids=case_ids[:MAX_AUDITED_IDS],
+            dry_run=dry_run,
+        )
+        await self._writer.delete_documents(write, deletion.ids)
+        document_count = 0
+        if case_ids:
+            document_count = await self._writer.delete_cases(
+                write, case_ids, deletion.except_ids, dry_run=dry_run
+            )
+        return DeletionResponse(id_count, document_count if dry_run else None)
+
+    async def _get_document(self, request: web.Request) -> web.Response:
+        document_id = _read_path_id(request)
+        shard = compute_shard(document_id, self._site.entry.shard_count)
+        reply = await self._site.call_any(GET_DOCUMENT, GetRequest(shard, document_id), READ_TIMEOUT_S, shard)
+        if reply.document is None:
+            raise NotFoundError(f"id={document_id!r} names no document of this site")
+        metadata = msgspec.json.decode(reply.document.metadata)
+        return create_json_response(
+            DocumentResponse(
+                document_id, reply.document.text, metadata, reply.revision, bool(reply.document.private)
+            )
+        )

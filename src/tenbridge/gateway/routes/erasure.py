@@ -1,0 +1,62 @@
+"""The route that forces an erasure at every node of the site."""
+
+import asyncio
+import secrets
+
+from aiohttp import web
+
+from tenbridge.audit.log import AuditRecorder
+from tenbridge.errors import DeadlineExceededError, TenbridgeError, UnreachableError
+from tenbridge.gateway.writes.bodies import MAX_SMALL_BODY_BYTES
+from tenbridge.protocol.erasure import (
+    ERASE_DEAD_ROWS,
+    ERASURE_REPLY_S,
+    ErasureReceipt,
+    ErasureRequest,
+    ErasureResponse,
+    NodeReceipt,
+    PendingNode,
+)
+from tenbridge.transport.network import Peer, SiteClient
+from tenbridge.web.json import create_json_response, decode_json
+from tenbridge.web.routes import Route, get_request_id, get_token, read_body
+
+NODE_TIMEOUT_S = ERASURE_REPLY_S + 3
+
+
+class ErasureRoute:
+    def __init__(self, site: SiteClient, audit: AuditRecorder) -> None:
+        self._site = site
+        self._audit = audit
+
+    def list_routes(self) -> list[Route]:
+        summary = "Erase deleted documents from all files now; 202 until every node has finished"
+        return [
+            Route(
+                "POST", "/v1/erasures", self._erase_rows, summary, ("admin",), ErasureRequest, ErasureResponse
+            )
+        ]
+
+    async def _erase_rows(self, request: web.Request) -> web.Response:
+        body = decode_json(await read_body(request, MAX_SMALL_BODY_BYTES) or b"{}", ErasureRequest)
+        erasure_id = body.erasure_id or secrets.token_hex(16)
+        results = await asyncio.gather(*(_request_erasure(peer, erasure_id) for peer in self._site.peers))
+        if pending_nodes := [result for result in results if isinstance(result, PendingNode)]:
+            return create_json_response(ErasureResponse(erasure_id, None, pending_nodes), 202)
+        nodes = [result for result in results if isinstance(result, NodeReceipt)]
+        self._audit.record_event(
+            "erasure_receipt", get_token(request), get_request_id(request), erasure_id=erasure_id
+        )
+        return create_json_response(
+            ErasureResponse(erasure_id, ErasureReceipt(erasure_id, self._site.entry.name, nodes), [])
+        )
+
+
+async def _request_erasure(peer: Peer, erasure_id: str) -> NodeReceipt | PendingNode:
+    try:
+        progress = await peer.call(ERASE_DEAD_ROWS, erasure_id, NODE_TIMEOUT_S)
+    except (UnreachableError, DeadlineExceededError):
+        return PendingNode(peer.name, False, "does not answer")
+    except TenbridgeError as error:
+        return PendingNode(peer.name, True, error.detail)
+    return progress.receipt or PendingNode(peer.name, True, progress.step)

@@ -1,0 +1,1 @@
+"""A write at a gateway: admit, parse, send to the shards."""

@@ -1,0 +1,185 @@
+"""Writes to the site's shards: single documents, NDJSON bodies and deletions."""
+
+import asyncio
+import codecs
+import io
+from collections.abc import Awaitable, Callable, Iterable
+
+import msgspec
+
+from tenbridge.clock import read_clock
+from tenbridge.errors import (
+    InvalidRequestError,
+    LimitExceededError,
+    NotFoundError,
+    OverloadedError,
+    UnavailableError,
+)
+from tenbridge.gateway.parsing import (
+    SLICE_BYTES,
+    SLICE_LINES,
+    find_line_id,
+    parse_document_line,
+    parse_pair_line,
+)
+from tenbridge.gateway.writes.bodies import WriteRequest
+from tenbridge.gateway.writes.pipeline import Chunk, ItemT, WritePipeline
+from tenbridge.limits import MAX_ENTRY_DOCUMENTS, MAX_ENTRY_ITEMS, MAX_ID_BYTES
+from tenbridge.protocol.api import BulkResponse, LineError
+from tenbridge.protocol.documents import (
+    ADD_TRAINING_PAIRS,
+    DELETE_CASES,
+    DELETE_DOCUMENTS,
+    PUT_DOCUMENTS,
+    AddPairsRequest,
+    DeleteCasesRequest,
+    DeleteRequest,
+    Document,
+    PutReply,
+    PutRequest,
+    TrainingPair,
+    compute_shard,
+)
+from tenbridge.protocol.method import Method, ReplyT, RequestT
+from tenbridge.transport.network import SiteClient
+
+WRITE_TIMEOUT_S = 10.0
+BULK_WRITE_TIMEOUT_S = 30.0
+OVERLOAD_RETRY_DELAY_S = 0.05
+MAX_CHUNKS_IN_FLIGHT = 4
+# A delete waits for a whole lease while a replica is down, so many must wait together.
+MAX_DELETE_CHUNKS_IN_FLIGHT = 64
+MAX_LINE_ERRORS = 100_000
+# No chunk of ids in the same request has this number, so their idempotency keys differ.
+CASE_CHUNK_NUMBER = -1
+
+
+class DocumentWriter:
+    """Every method is cancelled when its client disconnects, which drops the entries not sent yet."""
+
+    def __init__(self, site: SiteClient, lease_duration_s: float) -> None:
+        self._site = site
+        self._shard_count = site.entry.shard_count
+        # A delete or a private put is acknowledged only after the lease of a silent replica has expired.
+        self._barrier_timeout_s = 2 * lease_duration_s
+        self._delete_timeout_s = WRITE_TIMEOUT_S + self._barrier_timeout_s
+
+    async def put_document(self, write: WriteRequest, document: Document) -> int:
+        """Return the revision."""
+        shard = compute_shard(document.id, self._shard_count)
+        request = PutRequest(shard, write.derive_key(shard, 0), [document])
+        return (await self._send_put(request, WRITE_TIMEOUT_S)).first_revision
+
+    async def put_documents(self, write: WriteRequest) -> BulkResponse:
+        async def send_chunk(chunk: Chunk[Document]) -> list[LineError]:
+            request = PutRequest(chunk.shard, write.derive_key(chunk.shard, chunk.number), chunk.items)
+            await self._send_put(request, BULK_WRITE_TIMEOUT_S)
+            return []
+
+        return await self._load_lines(write.body, parse_document_line, send_chunk, MAX_ENTRY_DOCUMENTS)
+
+    async def add_training_pairs(self, write: WriteRequest) -> BulkResponse:
+        async def send_chunk(chunk: Chunk[TrainingPair]) -> list[LineError]:
+            request = AddPairsRequest(chunk.shard, write.derive_key(chunk.shard, chunk.number), chunk.items)
+            reply = await self._call_leader(chunk.shard, ADD_TRAINING_PAIRS, request, BULK_WRITE_TIMEOUT_S)
+            detail = "document_id names no document of this site"
+            return [
+                LineError(chunk.positions[index], chunk.ids[index], NotFoundError.code, detail)
+                for index in reply.unknown_indexes
+            ]
+
+        return await self._load_lines(write.body, parse_pair_line, send_chunk, MAX_ENTRY_ITEMS)
+
+    async def delete_documents(self, write: WriteRequest, ids: Iterable[str]) -> None:
+        async def send_chunk(chunk: Chunk[str]) -> None:
+            request = DeleteRequest(chunk.shard, write.derive_key(chunk.shard, chunk.number), chunk.items)
+            await self._call_leader(chunk.shard, DELETE_DOCUMENTS, request, self._delete_timeout_s)
+
+        await self._send_ids(ids, send_chunk)
+
+    async def delete_cases(
+        self, write: WriteRequest, case_ids: list[str], except_ids: Iterable[str], *, dry_run: bool
+    ) -> int:
+        """Return the number of documents. Those of one case are spread over all shards."""
+        requests = [
+            DeleteCasesRequest(shard, write.derive_key(shard, CASE_CHUNK_NUMBER), case_ids, [], dry_run)
+            for shard in range(self._shard_count)
+        ]
+
+        async def add_slice(chunk: Chunk[str]) -> None:
+            requests[chunk.shard].except_id_slices.append(msgspec.msgpack.encode(chunk.items))
+
+        await self._send_ids(except_ids, add_slice)
+        timeout_s = BULK_WRITE_TIMEOUT_S + self._delete_timeout_s
+        calls = (self._call_leader(request.shard, DELETE_CASES, request, timeout_s) for request in requests)
+        document_count = 0
+        for result in await asyncio.gather(*calls, return_exceptions=True):
+            if isinstance(result, BaseException):
+                raise result
+            document_count += result
+        return document_count
+
+    async def _send_ids(
+        self, ids: Iterable[str], send_chunk: Callable[[Chunk[str]], Awaitable[None]]
+    ) -> None:
+        async with WritePipeline(self._shard_count, send_chunk, MAX_DELETE_CHUNKS_IN_FLIGHT) as pipeline:
+            for position, document_id in enumerate(ids, 1):
+                pipeline.add_item(position, document_id, document_id, MAX_ID_BYTES)
+                if position % SLICE_LINES == 0:
+                    await pipeline.send_full_chunks()
+
+    async def _load_lines(
+        self,
+        body: bytes,
+        parse_line: Callable[[bytes], tuple[str, ItemT, int]],
+        send_chunk: Callable[[Chunk[ItemT]], Awaitable[list[LineError]]],
+        max_chunk_items: int,
+    ) -> BulkResponse:
+        errors: list[LineError] = []
+        acknowledged_count = 0
+
+        async def save_chunk(chunk: Chunk[ItemT]) -> None:
+            nonlocal acknowledged_count
+            chunk_errors = await send_chunk(chunk)
+            acknowledged_count += len(chunk.items) - len(chunk_errors)
+            errors.extend(chunk_errors)
+
+        lines = io.BytesIO(body)
+        lines.seek(len(codecs.BOM_UTF8) if body.startswith(codecs.BOM_UTF8) else 0)
+        slice_bytes = 0
+        async with WritePipeline(
+            self._shard_count, save_chunk, MAX_CHUNKS_IN_FLIGHT, max_chunk_items
+        ) as pipeline:
+            for line_number, line in enumerate(lines, 1):
+                try:
+                    if not line.isspace():
+                        pipeline.add_item(line_number, *parse_line(line))
+                except InvalidRequestError as error:
+                    errors.append(LineError(line_number, find_line_id(line), error.code, error.detail))
+                if len(errors) > MAX_LINE_ERRORS:
+                    raise LimitExceededError(
+                        f"line errors exceed the limit of {MAX_LINE_ERRORS} at line={line_number}, and valid "
+                        f"lines before it may be saved; line={errors[0].line}: {errors[0].detail}"
+                    )
+                slice_bytes += len(line)
+                if slice_bytes >= SLICE_BYTES or line_number % SLICE_LINES == 0:
+                    slice_bytes = 0
+                    await pipeline.send_full_chunks()
+        return BulkResponse(acknowledged_count, sorted(errors, key=lambda error: error.line))
+
+    async def _send_put(self, request: PutRequest, timeout_s: float) -> PutReply:
+        if any(document.private for document in request.documents):
+            timeout_s += self._barrier_timeout_s
+        return await self._call_leader(request.shard, PUT_DOCUMENTS, request, timeout_s)
+
+    async def _call_leader(
+        self, shard: int, method: Method[RequestT, ReplyT], request: RequestT, timeout_s: float
+    ) -> ReplyT:
+        """Wait out a shard's overload. It never becomes a 429, which would claim that nothing was written."""
+        deadline = read_clock() + timeout_s
+        while (remaining_s := deadline - read_clock()) > 0:
+            try:
+                return await self._site.call_leader(shard, method, request, remaining_s)
+            except OverloadedError:
+                await asyncio.sleep(OVERLOAD_RETRY_DELAY_S)
+        raise UnavailableError(f"shard={shard} was overloaded for timeout_s={timeout_s:g}")

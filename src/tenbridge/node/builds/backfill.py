@@ -1,0 +1,220 @@
+"""Fills in the vectors that an index lacks, embedding each row once per site.
+
+A shard's rows form blocks, and its replicas own the blocks in rotation. A replica asks a block's owner for
+the vectors; the owner copies them from any peer that has them, and embeds the rest. When the owner does not
+answer, the next replica in the rotation takes over. The same steps serve a new version, a late site, a
+rollback, an empty disk and a corrupt file.
+
+No coroutine keeps an index in a variable. A traceback's reference cycle would keep its files mapped, and
+so on disk, long after the version has been retired.
+"""
+
+import asyncio
+import itertools
+from collections import defaultdict
+from collections.abc import Mapping
+from contextlib import suppress
+from functools import partial
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from tenbridge.clock import read_clock
+from tenbridge.errors import TenbridgeError, VersionNotReadyError
+from tenbridge.node.builds.embedding import JOBS_IN_FLIGHT, RowEmbedder
+from tenbridge.node.state.shards import LocalShards, ShardReplica
+from tenbridge.protocol.method import Identity
+from tenbridge.protocol.site import GET_VECTORS, VectorReply, VectorRequest
+from tenbridge.protocol.versions import ModelReference
+from tenbridge.service import TaskSet
+from tenbridge.transport.network import Network
+
+# One event-loop turn may verify, send or store all blocks in flight (journal/migration-stalls.md).
+BLOCK_ROWS = 256
+# The blocks awaited from one owner at a time. Each has one job in flight.
+BLOCKS_PER_OWNER = JOBS_IN_FLIGHT
+# The owner answers within this time, if only to say that it is still embedding.
+PENDING_REPLY_S = 2.0
+PEER_TIMEOUT_S = 4.0
+# How long an owner may lag behind this node in opening the index or applying the rows.
+OWNER_GRACE_S = 3.0
+FAILED_PEER_SKIP_S = 10.0
+# Search structures and row checksums, besides the float16 vector.
+OVERHEAD_BYTES_PER_ROW = 128
+
+
+def compute_block_range(block: int) -> tuple[int, int]:
+    """Return the block's first row, and the row after its last."""
+    return block * BLOCK_ROWS, (block + 1) * BLOCK_ROWS
+
+
+class Backfill:
+    def __init__(self, network: Network, shards: LocalShards, embedder: RowEmbedder, tasks: TaskSet) -> None:
+        self.problem: str | None = None
+        self._network = network
+        self._shards = shards
+        self._embedder = embedder
+        self._tasks = tasks
+        self._build: tuple[str, asyncio.Task[None]] | None = None
+        self._owned_blocks: dict[tuple[int, str, int], asyncio.Task[None]] = {}
+        self._skip_until: dict[str, float] = {}
+        network.register(GET_VECTORS, self._serve_vectors)
+        tasks.repeat(
+            self._supervise_build, self._get_interval, "supervise backfill", shards.create_change_event()
+        )
+
+    def _get_interval(self) -> float:
+        """No event reports that a replica has caught up, which may let its backfill start."""
+        is_catching_up = any(not each.log.is_caught_up for each in self._shards.replicas.values())
+        return 0.25 if is_catching_up else 1.0
+
+    async def _supervise_build(self) -> None:
+        """Work on the active version if it is incomplete, and otherwise on the building one."""
+        models = self._shards.record.models if self._shards.record else ()
+        model = next((model for model in models if self._find_incomplete_replicas(model)), None)
+        if self._build is not None:
+            sha256, task = self._build
+            if not task.done() and model is not None and model.sha256 == sha256:
+                return
+            task.cancel()
+        if model is None:
+            self._build = self.problem = None
+        else:
+            self._build = (model.sha256, self._tasks.spawn(self._fill_index(model), "backfill"))
+
+    def _find_incomplete_replicas(self, model: ModelReference) -> list[ShardReplica]:
+        index = self._shards.get_index(model.sha256)
+        return [
+            replica
+            for shard, replica in self._shards.replicas.items()
+            if index is not None
+            and not index.is_complete(shard, replica.rows)
+            and replica.log.get_status().caught_up
+        ]
+
+    def _count_missing_rows(self, model: ModelReference, replicas: list[ShardReplica]) -> int:
+        index = self._embedder.require_index(model.sha256)
+        return sum(index.count_missing_rows(replica.shard, replica.rows) for replica in replicas)
+
+    async def _fill_index(self, model: ModelReference) -> None:
+        replicas = self._find_incomplete_replicas(model)
+        try:
+            missing_count = self._count_missing_rows(model, replicas)
+            self._embedder.check_disk_space(missing_count * (2 * model.dimension + OVERHEAD_BYTES_PER_ROW))
+            self.problem = None
+            async with asyncio.TaskGroup() as group:
+                owner_semaphores = defaultdict[str, asyncio.Semaphore](
+                    partial(asyncio.Semaphore, BLOCKS_PER_OWNER)
+                )
+                for replica in replicas:
+                    row_count = replica.rows.row_count
+                    self._embedder.require_index(model.sha256).reserve_rows(replica.shard, row_count)
+                    for first_block in range(len(replica.members)):
+                        group.create_task(
+                            self._fill_blocks(replica, model.sha256, first_block, owner_semaphores)
+                        )
+        except* (TenbridgeError, OSError) as errors:
+            self.problem = f"the backfill of version {model.version} is waiting: {errors.exceptions[0]}"
+            await asyncio.sleep(1)
+        self._shards.report_change()
+
+    async def _fill_blocks(
+        self,
+        replica: ShardReplica,
+        sha256: str,
+        first_block: int,
+        owner_semaphores: Mapping[str, asyncio.Semaphore],
+    ) -> None:
+        """Fill every block that has the same owner as `first_block`."""
+        owner_index = (first_block + replica.shard) % len(replica.members)
+        rotation = replica.members[owner_index:] + replica.members[:owner_index]
+        async with owner_semaphores[rotation[0]]:
+            row_count = replica.rows.row_count
+            for block in itertools.count(first_block, len(rotation)):
+                if compute_block_range(block)[0] >= row_count:
+                    break
+                request = VectorRequest(
+                    replica.shard, sha256, block, embed=True, generation=self._shards.generation.number
+                )
+                for name in rotation:
+                    if not len(self._find_missing_rows(request)):
+                        break
+                    if name == self._network.identity.name:
+                        await asyncio.shield(self._start_owned_block(request))
+                    else:
+                        await self._copy_block(name, request)
+                await asyncio.sleep(0)
+
+    def _find_missing_rows(self, request: VectorRequest) -> NDArray[np.int64]:
+        rows = self._shards.get_replica(request.shard).rows
+        start, stop = compute_block_range(request.block)
+        index = self._embedder.require_index(request.sha256)
+        return index.find_missing_rows(request.shard, rows, start, min(stop, rows.row_count))
+
+    async def _copy_block(self, peer_name: str, request: VectorRequest) -> None:
+        """Store what the peer delivers. A peer that fails is skipped for a while."""
+        grace_deadline = read_clock() + OWNER_GRACE_S
+        while read_clock() >= self._skip_until.get(peer_name, 0):
+            try:
+                reply = await self._network.get_peer(peer_name).call(GET_VECTORS, request, PEER_TIMEOUT_S)
+            except TenbridgeError as error:
+                if isinstance(error, VersionNotReadyError):
+                    if not request.embed:
+                        return
+                    if read_clock() < grace_deadline:
+                        await asyncio.sleep(0.05)
+                        continue
+                self._skip_until[peer_name] = read_clock() + FAILED_PEER_SKIP_S
+                return
+            if not reply.is_pending:
+                await self._store_reply(request, reply)
+                return
+
+    async def _store_reply(self, request: VectorRequest, reply: VectorReply) -> None:
+        rows = np.frombuffer(reply.rows, np.int64)
+        # Only missing rows: the peer may still hold vectors of rows that were deleted here.
+        is_missing = np.isin(rows, self._find_missing_rows(request), kind="table")
+        if is_missing.any():
+            self._embedder.check_disk_space()
+            vectors = np.frombuffer(reply.vectors, np.float16).reshape(len(rows), -1)
+            self._embedder.require_index(request.sha256).write_vectors(
+                request.shard, rows[is_missing], vectors[is_missing]
+            )
+            await self._embedder.pace_rows(int(is_missing.sum()), vectors.nbytes)
+
+    def _start_owned_block(self, request: VectorRequest) -> asyncio.Task[None]:
+        key = (request.shard, request.sha256, request.block)
+        if key not in self._owned_blocks:
+            self._owned_blocks[key] = self._tasks.spawn(self._produce_block(request), "embed block")
+            self._owned_blocks[key].add_done_callback(lambda _: self._owned_blocks.pop(key))
+        return self._owned_blocks[key]
+
+    async def _produce_block(self, request: VectorRequest) -> None:
+        replica = self._shards.get_replica(request.shard)
+        copy_request = replace(request, embed=False)
+        for name in replica.members:
+            if name != self._network.identity.name and len(self._find_missing_rows(request)):
+                await self._copy_block(name, copy_request)
+        if len(rows := self._find_missing_rows(request)):
+            self._embedder.check_disk_space()
+            await self._embedder.embed_rows(replica, request.sha256, rows)
+
+    async def _serve_vectors(self, caller: Identity, request: VectorRequest) -> VectorReply:
+        replica = self._shards.get_replica(request.shard)
+        if request.generation != self._shards.generation.number:
+            raise VersionNotReadyError(f"this node's rows are not those of generation={request.generation}")
+        start, stop = compute_block_range(request.block)
+        if request.embed and not replica.log.get_status().caught_up:
+            raise VersionNotReadyError(f"this replica of shard={request.shard} is catching up")
+        if request.embed and len(self._find_missing_rows(request)):
+            task = self._start_owned_block(request)
+            with suppress(TimeoutError):
+                await asyncio.wait_for(asyncio.shield(task), PENDING_REPLY_S)
+            if not task.done():
+                return VectorReply(is_pending=True)
+        # The receiver computes new checksums, so a damaged vector must not leave.
+        self._shards.discard_corrupt_vectors(request.sha256, request.shard, start, stop)
+        live_rows = replica.rows.find_live_rows(start, stop)
+        rows, vectors = self._embedder.require_index(request.sha256).read_vectors(request.shard, live_rows)
+        return VectorReply(rows.tobytes(), vectors.tobytes())

@@ -1,0 +1,119 @@
+"""Throttled embedding of a shard's stored rows by the worker."""
+
+import asyncio
+import math
+import shutil
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tenbridge.background_budget import BackgroundBudget
+from tenbridge.clock import read_clock
+from tenbridge.config import Settings
+from tenbridge.encoder.model_file import read_configuration
+from tenbridge.errors import UnavailableError, VersionNotReadyError
+from tenbridge.index.bitmaps import get_bits
+from tenbridge.index.version_index import VersionIndex
+from tenbridge.node.builds.features import RowFeatures
+from tenbridge.node.state.models import NodeModels
+from tenbridge.node.state.shards import LocalShards, ShardReplica
+from tenbridge.node.worker.client import WorkerClient
+from tenbridge.node.worker.jobs import EMBED_JOB_THREAD_COUNT, EmbedJob, ProjectionJob
+from tenbridge.transport.network import Network
+
+# The records of one job are encoded in one event-loop turn.
+MAX_JOB_ROWS = 512
+# Under a configured rate limit, a job has the rows of at most this time.
+MAX_THROTTLED_JOB_S = 0.15
+# Further jobs are read and transferred while the worker's threads are busy.
+JOBS_IN_FLIGHT = EMBED_JOB_THREAD_COUNT + 2
+# A build never takes the last of the disk from the log and the document store.
+RESERVED_DISK_BYTES = 256 * 1024 * 1024
+
+
+class RowEmbedder:
+    def __init__(
+        self,
+        network: Network,
+        shards: LocalShards,
+        models: NodeModels,
+        worker: WorkerClient,
+        directory: Path,
+        settings: Settings,
+        budget: BackgroundBudget,
+    ) -> None:
+        self.embedded_row_count = 0
+        self.features = RowFeatures(network, shards, worker)
+        self._other_peers = [
+            peer
+            for peer in network.get_site(network.identity.site).peers
+            if peer.identity != network.identity
+        ]
+        self._shards = shards
+        self._models = models
+        self._worker = worker
+        self._directory = directory
+        self._site_rate_limit = settings.reembed_rate_limit or math.inf
+        self._node_rate_limit = settings.encoder_max_documents_per_s or math.inf
+        self._job_semaphore = asyncio.Semaphore(JOBS_IN_FLIGHT)
+        self._next_start_time = 0.0
+        self._pacer = budget.create_pacer(settings.rollout_timeout_s)
+
+    def check_disk_space(self, required_bytes: int = 0) -> None:
+        free_bytes = shutil.disk_usage(self._directory).free
+        if free_bytes < required_bytes + RESERVED_DISK_BYTES:
+            raise UnavailableError(
+                f"the build needs {required_bytes + RESERVED_DISK_BYTES} bytes of disk; {free_bytes} are free"
+            )
+
+    def require_index(self, sha256: str) -> VersionIndex:
+        index = self._shards.get_index(sha256)
+        if index is None:
+            raise VersionNotReadyError(f"this node has no index for sha256={sha256}")
+        return index
+
+    async def embed_rows(self, replica: ShardReplica, sha256: str, rows: NDArray[np.int64]) -> None:
+        """Embed and store those of `rows` that are still live when their turn comes."""
+        model_path = await self._models.fetch(sha256)
+        backbone_id = read_configuration(model_path).get("backbone_id")
+        while len(rows):
+            async with self._job_semaphore:
+                row_count = await self._wait_for_rate_limit(min(len(rows), MAX_JOB_ROWS))
+                job_rows, rows = rows[:row_count], rows[row_count:]
+                job_rows = job_rows[get_bits(replica.rows.liveness, job_rows)]
+                self.require_index(sha256)
+                job: EmbedJob | ProjectionJob
+                if backbone_id is None:
+                    # In a thread, because the documents of a large site are mostly not in memory.
+                    inputs = await asyncio.to_thread(replica.open_reader().read_records, job_rows.tolist())
+                    job = EmbedJob(str(model_path), inputs)
+                else:
+                    job_rows, inputs = await self.features.obtain_features(
+                        replica, backbone_id, str(model_path), job_rows.tolist()
+                    )
+                    job = ProjectionJob(str(model_path), b"".join(inputs))
+                if not inputs:
+                    continue
+                vectors = np.frombuffer(await self._worker.run(job, bytes), np.float16)
+            # A row that was deleted during the job may already have been erased.
+            is_live = get_bits(replica.rows.liveness, job_rows)
+            self.require_index(sha256).write_vectors(
+                replica.shard, job_rows[is_live], vectors.reshape(len(job_rows), -1)[is_live]
+            )
+            self.embedded_row_count += len(job_rows)
+            await self.pace_rows(len(job_rows), sum(map(len, inputs)) + vectors.nbytes)
+
+    async def pace_rows(self, row_count: int, byte_count: int) -> None:
+        """Charge the background budget for `row_count` rows that were embedded or copied."""
+        live_count = sum(replica.rows.live_count for replica in self._shards.replicas.values())
+        await self._pacer.pace_step(byte_count, row_count / max(live_count, 1))
+
+    async def _wait_for_rate_limit(self, row_count: int) -> int:
+        """Return how many of `row_count` rows may be embedded now. Live nodes share the site's limit."""
+        live_node_count = 1 + sum(peer.is_connected for peer in self._other_peers)
+        rate = min(self._site_rate_limit / live_node_count, self._node_rate_limit)
+        row_count = max(int(min(row_count, rate * MAX_THROTTLED_JOB_S)), 1)
+        self._next_start_time = max(self._next_start_time, read_clock()) + row_count / rate
+        await asyncio.sleep(self._next_start_time - read_clock())
+        return row_count

@@ -1,0 +1,130 @@
+"""Samples of a site's training pairs and documents, for training and index calibration."""
+
+import asyncio
+import random
+import secrets
+from itertools import islice
+
+import numpy as np
+
+from tenbridge.background_budget import TaskPacer
+from tenbridge.index.bitmaps import get_bits
+from tenbridge.node.state.shards import LocalShards, ShardReplica
+from tenbridge.protocol.method import Identity
+from tenbridge.protocol.site import SAMPLE_PAIRS, SAMPLE_TEXTS, PairsReply, PairsRequest, TextsRequest
+from tenbridge.storage.rows import RowSnapshot
+from tenbridge.transport.network import Network
+
+# The pairs of one page are listed in one event-loop turn.
+PAGE_SIZE = 64
+MAX_TEXT_CHARACTERS = 8_192
+PAGE_TIMEOUT_S = 10.0
+CALIBRATION_QUERY_COUNT = 512
+
+_END_KEY = b"\xff" * 33
+
+
+def _sample_live_rows(snapshot: RowSnapshot, count: int, generator: np.random.Generator) -> list[int]:
+    """Listing all rows of a large shard would hold the event loop, so random rows are tried first."""
+    drawn_rows = generator.choice(snapshot.row_count, min(4 * count, snapshot.row_count), replace=False)
+    live_rows = drawn_rows[get_bits(snapshot.liveness, drawn_rows)]
+    if len(live_rows) < count:
+        live_rows = snapshot.find_live_rows()
+    rows: list[int] = generator.choice(live_rows, min(count, len(live_rows)), replace=False).tolist()
+    return rows
+
+
+async def _read_texts(replica: ShardReplica, rows: list[int]) -> list[str]:
+    """In a thread, because each row of a large shard may need a disk read."""
+    documents = await asyncio.to_thread(replica.open_reader().read_documents, rows)
+    return [document.text[:MAX_TEXT_CHARACTERS] for document in documents]
+
+
+class SiteSampler:
+    def __init__(self, network: Network, shards: LocalShards, pacer: TaskPacer) -> None:
+        self._pacer = pacer
+        self._site = network.get_site(network.identity.site)
+        self._shards = shards
+        self._text_samples: dict[int, tuple[tuple[int, int], list[int]]] = {}
+        network.register(SAMPLE_PAIRS, self._read_pair_page)
+        network.register(SAMPLE_TEXTS, self._read_text_page)
+
+    async def collect_pairs(self, limit: int) -> list[tuple[str, str]]:
+        """Return up to `limit` random (query, document text) pairs, an equal share from each shard."""
+        shard_count = self._site.entry.shard_count
+        pairs: list[tuple[str, str]] = []
+        for shard in range(shard_count):
+            stop_count = len(pairs) + (limit - len(pairs)) // (shard_count - shard)
+            split_key = secrets.token_bytes(8)
+            for start_key, stop_key in ((split_key, _END_KEY), (b"", split_key)):
+                next_key: bytes | None = start_key
+                while next_key is not None and len(pairs) < stop_count:
+                    request = PairsRequest(shard, next_key, stop_key, stop_count - len(pairs))
+                    reply = await self._site.call_any(SAMPLE_PAIRS, request, PAGE_TIMEOUT_S, shard)
+                    pairs += reply.pairs
+                    next_key = reply.next_key
+                    byte_count = sum(len(query) + len(text) for query, text in reply.pairs)
+                    await self._pacer.pace_step(byte_count, len(reply.pairs) / limit)
+        return pairs
+
+    async def collect_texts(self, limit: int) -> list[str]:
+        """Return up to `limit` random document texts, an equal share from each shard."""
+        shard_count = self._site.entry.shard_count
+        seed = secrets.randbits(63)
+        texts: list[str] = []
+        for shard in range(shard_count):
+            shard_limit = (limit - len(texts)) // (shard_count - shard)
+            for page in range(-(-shard_limit // PAGE_SIZE)):
+                request = TextsRequest(shard, seed, shard_limit, page)
+                page_texts = await self._site.call_any(SAMPLE_TEXTS, request, PAGE_TIMEOUT_S, shard)
+                if not page_texts:
+                    break
+                texts += page_texts
+                await self._pacer.pace_step(sum(map(len, page_texts)), len(page_texts) / limit)
+        return texts
+
+    async def collect_calibration_queries(self) -> list[str]:
+        """Return training queries of the local shards, and short excerpts of documents for the rest.
+
+        At least half are excerpts: training queries alone would cover only the topics that have pairs.
+        """
+        share = CALIBRATION_QUERY_COUNT // len(self._shards.replicas)
+        queries: list[str] = []
+        for replica in self._shards.replicas.values():
+            pairs = list(islice(replica.state.store.scan_pairs(b""), share // 2))
+            queries += [pair.query for _, pair in pairs]
+            rows = _sample_live_rows(replica.shared_rows, share - len(pairs), np.random.default_rng())
+            for words in map(str.split, await _read_texts(replica, rows)):
+                length = random.randint(4, 10)
+                start = random.randint(0, max(len(words) - length, 0))
+                queries.append(" ".join(words[start : start + length]))
+        return queries
+
+    async def _read_pair_page(self, caller: Identity, request: PairsRequest) -> PairsReply:
+        replica = self._shards.get_replica(request.shard)
+        await replica.log.confirm_read()
+        store = replica.state.store
+        queries: list[str] = []
+        rows: list[int] = []
+        next_key = None
+        for scanned_count, (key, pair) in enumerate(store.scan_pairs(request.start_key)):
+            if key >= request.stop_key:
+                break
+            if len(rows) == request.limit or scanned_count == PAGE_SIZE:
+                next_key = key
+                break
+            if (row := store.find_row(pair.document_id)) is not None and store.shared_rows.is_live(row):
+                queries.append(pair.query)
+                rows.append(row)
+        return PairsReply(list(zip(queries, await _read_texts(replica, rows), strict=True)), next_key)
+
+    async def _read_text_page(self, caller: Identity, request: TextsRequest) -> list[str]:
+        replica = self._shards.get_replica(request.shard)
+        await replica.log.confirm_read()
+        sample_key, rows = self._text_samples.get(request.shard, (None, []))
+        if sample_key != (request.seed, request.limit):
+            generator = np.random.default_rng(request.seed)
+            rows = await asyncio.to_thread(_sample_live_rows, replica.shared_rows, request.limit, generator)
+            self._text_samples[request.shard] = ((request.seed, request.limit), rows)
+        page_rows = rows[request.page * PAGE_SIZE :][:PAGE_SIZE]
+        return await _read_texts(replica, [row for row in page_rows if replica.rows.is_live(row)])

@@ -1,0 +1,155 @@
+"""Lets nodes with equal shards build an index's first segment once, and copy its file.
+
+That segment holds nearly all rows of a new version. The last of these nodes builds it. Any node that gets no
+usable copy builds its own, so a failure costs only time. Measurements are in journal/site-profile.md.
+"""
+
+import asyncio
+import logging
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from tenbridge.background_budget import TaskPacer
+from tenbridge.clock import read_clock
+from tenbridge.errors import TenbridgeError, VersionNotReadyError
+from tenbridge.files import sync_path, write_incrementally
+from tenbridge.index.jobs import IndexJob
+from tenbridge.index.segment import SegmentHeader, get_segment_path, open_segment
+from tenbridge.limits import TRANSFER_CHUNK_BYTES
+from tenbridge.node.state.shards import LocalShards
+from tenbridge.protocol.method import Identity
+from tenbridge.protocol.site import READ_SEGMENT, SegmentChunk, SegmentRequest
+from tenbridge.transport.network import Network, Peer
+
+logger = logging.getLogger(__name__)
+
+# A smaller segment is built sooner than a peer could start on it.
+MIN_SHARED_ROWS = 20_000
+PEER_TIMEOUT_S = 4.0
+POLL_INTERVAL_S = 0.25
+# How long the building node may lag behind this one in the backfill, or this one behind it in the log.
+MAX_LAG_S = 5.0
+# A peer's build may take this many times the usual cost, which allows for a worker that yields to searches.
+MAX_WAIT_S_PER_ROW = 20 * 30e-6
+MIN_WAIT_S = 120.0
+
+
+class SegmentSharing:
+    """`erased_row_counts` holds each shard's number of dead rows at the start of the last erasure pass."""
+
+    def __init__(self, network: Network, shards: LocalShards, directory: Path, pacer: TaskPacer) -> None:
+        self.erased_row_counts: dict[int, int] = {}
+        self._shards = shards
+        self._directory = directory
+        self._pacer = pacer
+        self._building_digests: set[str] = set()
+        nodes = network.get_site(network.identity.site).entry.nodes
+        names = [node.name for node in reversed(nodes) if set(node.shards) == shards.replicas.keys()]
+        self._peers = [network.get_peer(name) for name in names if name != network.identity.name]
+        # This node waits only for the builds of these, so no two nodes wait for each other.
+        self._preceding_peers = self._peers[: names.index(network.identity.name)]
+        network.register(READ_SEGMENT, self._read_chunk)
+
+    @contextmanager
+    def announce_build(self, sha256: str) -> Iterator[None]:
+        self._building_digests.add(sha256)
+        try:
+            yield
+        finally:
+            self._building_digests.discard(sha256)
+
+    async def copy_segment(self, sha256: str, job: IndexJob) -> bool:
+        """Return whether a peer's file is now the output of `job`."""
+        path = get_segment_path(self._directory / sha256, 0)
+        row_count = sum(item.stop for item in job.ranges)
+        if job.level or row_count < MIN_SHARED_ROWS or path.exists():
+            return False
+        request = SegmentRequest(sha256, 0, self._shards.generation.number)
+        temporary_path = path.with_suffix(".copy.tmp")
+        for peer in self._peers:
+            try:
+                if await self._wait_for_segment(peer, request, MIN_WAIT_S + row_count * MAX_WAIT_S_PER_ROW):
+                    header = await self._download_segment(peer, request, temporary_path)
+                    if await self._check_header(header, job):
+                        temporary_path.replace(job.output_path)
+                        logger.info("copied the first segment of sha256=%s from %s", sha256, peer.name)
+                        return True
+                    logger.info(
+                        "the segment of sha256=%s at %s does not fit this node's rows", sha256, peer.name
+                    )
+            except (TenbridgeError, OSError) as error:
+                logger.info("could not copy a segment of sha256=%s from %s: %s", sha256, peer.name, error)
+            finally:
+                await asyncio.to_thread(temporary_path.unlink, missing_ok=True)
+        return False
+
+    async def _wait_for_segment(self, peer: Peer, request: SegmentRequest, timeout_s: float) -> bool:
+        start_time = building_time = read_clock()
+        while True:
+            # A peer that is starting, or has not opened the index yet, gets the same time as one that lags.
+            chunk = SegmentChunk(b"", is_building=False)
+            with suppress(TenbridgeError):
+                chunk = await peer.call(READ_SEGMENT, request, PEER_TIMEOUT_S)
+            if chunk.content:
+                return True
+            now = read_clock()
+            building_time = now if chunk.is_building else building_time
+            is_late = now - start_time > timeout_s or now - building_time > MAX_LAG_S
+            if is_late or peer not in self._preceding_peers or request.sha256 not in self._shards.indexes:
+                return False
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def _download_segment(self, peer: Peer, request: SegmentRequest, path: Path) -> SegmentHeader:
+        """A file that the peer replaces meanwhile fails its checksum, with CorruptionError."""
+        path.touch(0o600)
+        with path.open("wb") as file:
+            while True:
+                chunk = await peer.call(READ_SEGMENT, replace(request, offset=file.tell()), PEER_TIMEOUT_S)
+                if not chunk.content:
+                    break
+                await asyncio.to_thread(write_incrementally, file, chunk.content)
+                await self._pacer.pace_step(len(chunk.content), len(chunk.content) / chunk.total_bytes)
+        await asyncio.to_thread(sync_path, path)
+        return await asyncio.to_thread(lambda: open_segment(path, verify_checksum=True).header)
+
+    async def _check_header(self, header: SegmentHeader, job: IndexJob) -> bool:
+        """The segment must hold no row that this node has erased, and reflect no put that it has not applied.
+
+        It would omit the row that such a put replaces. Rows die in log order, so counts suffice.
+        """
+        replicas = self._shards.replicas
+        if header.dimension != job.dimension or header.starts != dict.fromkeys(replicas, 0):
+            return False
+        deadline = read_clock() + MAX_LAG_S
+        while any(replicas[shard].rows.row_count < stop for shard, stop in header.stops.items()):
+            if read_clock() > deadline:
+                return False
+            await asyncio.sleep(POLL_INTERVAL_S)
+        return all(
+            stop - header.stored_counts[shard] >= self.erased_row_counts.get(shard, 0)
+            for shard, stop in header.stops.items()
+        )
+
+    async def _read_chunk(self, caller: Identity, request: SegmentRequest) -> SegmentChunk:
+        if request.generation != self._shards.generation.number or request.sha256 not in self._shards.indexes:
+            raise VersionNotReadyError(
+                f"this node has no index for sha256={request.sha256} in generation={request.generation}"
+            )
+        is_building = request.sha256 in self._building_digests
+        path = get_segment_path(self._directory / request.sha256, 0)
+        content, total_bytes = await asyncio.to_thread(_read_file_range, path, request.offset)
+        return SegmentChunk(content, is_building, total_bytes)
+
+
+def _read_file_range(path: Path, offset: int) -> tuple[bytes, int]:
+    """Return the chunk at `offset`, and the size of the file."""
+    try:
+        with path.open("rb") as file:
+            file.seek(offset)
+            return file.read(TRANSFER_CHUNK_BYTES), file.seek(0, os.SEEK_END)
+    except FileNotFoundError:
+        return b"", 0

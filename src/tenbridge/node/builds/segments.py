@@ -1,0 +1,122 @@
+"""Has the worker seal, merge and retrain the search structures of a node's indexes."""
+
+import asyncio
+import weakref
+from collections import defaultdict
+from functools import partial
+from types import NoneType
+
+import msgspec
+
+from tenbridge.errors import UnavailableError
+from tenbridge.index.jobs import IndexJob
+from tenbridge.index.version_index import VersionIndex
+from tenbridge.node.builds.samples import SiteSampler
+from tenbridge.node.builds.segment_sharing import SegmentSharing
+from tenbridge.node.state.models import NodeModels
+from tenbridge.node.state.shards import LocalShards
+from tenbridge.node.worker.client import WorkerClient
+from tenbridge.node.worker.jobs import BUILD_JOB_THREAD_COUNT, BuildJob
+from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
+from tenbridge.storage.rows import RowSnapshot
+
+INTERVAL_S = 1.0
+# Planning counts the live rows of every segment, so fewer new or dead rows wait for FALLBACK_INTERVAL_S.
+MIN_URGENT_CHANGES = 64
+
+
+class IndexMaintenance:
+    def __init__(
+        self,
+        shards: LocalShards,
+        models: NodeModels,
+        sampler: SiteSampler,
+        worker: WorkerClient,
+        sharing: SegmentSharing,
+        tasks: TaskSet,
+    ) -> None:
+        self._shards = shards
+        self._models = models
+        self._sampler = sampler
+        self._worker = worker
+        self._sharing = sharing
+        self._job_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        # A new version's first build takes minutes, and the active version's tail must not grow meanwhile.
+        self._wake_events = [shards.create_change_event() for _ in range(BUILD_JOB_THREAD_COUNT)]
+        for event in self._wake_events:
+            maintain_indexes = partial(self._maintain_indexes, event)
+            tasks.repeat(maintain_indexes, FALLBACK_INTERVAL_S, "maintain indexes", event, INTERVAL_S)
+        self._planned_change_count = 0
+        tasks.repeat(self._watch_writes, INTERVAL_S, "watch writes")
+
+    async def _watch_writes(self) -> None:
+        change_count = sum(2 * rows.row_count - rows.live_count for rows in self._get_snapshots().values())
+        if abs(change_count - self._planned_change_count) >= MIN_URGENT_CHANGES:
+            self._planned_change_count = change_count
+            for event in self._wake_events:
+                event.set()
+
+    async def _maintain_indexes(self, wake_event: asyncio.Event) -> None:
+        for sha256 in list(self._shards.indexes):
+            if not (lock := self._job_locks[sha256]).locked():
+                async with lock:
+                    if await self._run_next_job(sha256):
+                        wake_event.set()
+
+    async def purge_segments(self, sha256: str) -> None:
+        """Return once the index is closed, or its segments hold no row that was dead at the call."""
+        while True:
+            async with self._job_locks[sha256]:
+                index = self._shards.get_index(sha256)
+                if index is None or not index.holds_dead_rows(self._get_snapshots()):
+                    return
+                if await self._run_next_job(sha256, purge=True):
+                    return
+            await asyncio.sleep(INTERVAL_S)
+
+    def _get_snapshots(self) -> dict[int, RowSnapshot]:
+        return {shard: replica.rows for shard, replica in self._shards.replicas.items()}
+
+    async def _run_next_job(self, sha256: str, *, purge: bool = False) -> bool:
+        """Return whether a job ran. An index waits for its backfill, so that it is built only once."""
+        index = self._shards.get_index(sha256)
+        snapshots = self._get_snapshots()
+        if index is None or not all(index.is_complete(shard, rows) for shard, rows in snapshots.items()):
+            return False
+        job = index.plan_job(snapshots, purge)
+        if job is None:
+            return False
+        # The job may wait for a peer or the worker, which must not keep a retired index's files mapped.
+        planner = weakref.ref(index)
+        del index
+        try:
+            with self._sharing.announce_build(sha256):
+                if purge or not await self._sharing.copy_segment(sha256, job):
+                    await self._build_segment(sha256, job)
+            await self._install_segment(sha256, planner, job)
+        except (UnavailableError, FileNotFoundError):
+            # Closing an index cancels its build, whose files may be removed at any time.
+            if self._get_open_index(sha256, planner) is not None:
+                raise
+        finally:
+            await asyncio.to_thread(job.output_path.unlink, missing_ok=True)
+        return True
+
+    def _get_open_index(self, sha256: str, planner: weakref.ref[VersionIndex]) -> VersionIndex | None:
+        """Return None once the index is closed, even if a rollback has opened another one for `sha256`."""
+        index = self._shards.get_index(sha256)
+        return index if index is planner() else None
+
+    async def _build_segment(self, sha256: str, job: IndexJob) -> None:
+        model_path = await self._models.fetch(sha256)
+        sample_queries = await self._sampler.collect_calibration_queries()
+        build_job = BuildJob(str(model_path), msgspec.msgpack.encode(job), sample_queries)
+        await self._worker.run(build_job, NoneType)
+
+    async def _install_segment(self, sha256: str, planner: weakref.ref[VersionIndex], job: IndexJob) -> None:
+        """The index counts as ready once the segment is installed, so its pages are loaded before."""
+        if (index := self._get_open_index(sha256, planner)) is not None:
+            segment = await asyncio.to_thread(index.load_job_output, job)
+            if self._get_open_index(sha256, planner) is not None:
+                index.install_job(job, segment)
+                self._shards.search_cache.clear()

@@ -1,0 +1,243 @@
+"""Runs a site's steps of federated rounds. The protocol rules are in `training.site_round`."""
+
+import asyncio
+import logging
+import secrets
+import shutil
+from functools import cache
+from pathlib import Path
+
+import msgspec
+
+from tenbridge.config import Consortium, NodeConfig
+from tenbridge.errors import NotFoundError, TenbridgeError
+from tenbridge.limits import TRANSFER_CHUNK_BYTES
+from tenbridge.node.builds.samples import SiteSampler
+from tenbridge.node.builds.training_policy import TrainingPolicy
+from tenbridge.node.state.models import NodeModels
+from tenbridge.node.worker.client import WorkerClient
+from tenbridge.protocol.method import Empty, Identity
+from tenbridge.protocol.training import (
+    END_ROUND,
+    READ_MASKED_UPDATE,
+    RUN_ROUND_STEP,
+    AbstentionReason,
+    ConfirmStep,
+    EndRoundRequest,
+    EvaluateStep,
+    EvaluationReport,
+    MaskStep,
+    ReadUpdateRequest,
+    ShareStep,
+    Step,
+    StepReply,
+    StepRequest,
+    StepResult,
+    SumKind,
+    TrainStep,
+    UnmaskStep,
+    UpdateChunk,
+)
+from tenbridge.service import TaskSet
+from tenbridge.training import jobs
+from tenbridge.training.errors import RoundProtocolError, StepFailedError
+from tenbridge.training.quorum import QuorumPolicy
+from tenbridge.training.samples import SiteSample
+from tenbridge.training.site_round import SiteRound
+from tenbridge.training.statements import StatementVerifier, load_signers
+from tenbridge.transport.network import Network
+
+logger = logging.getLogger(__name__)
+
+MAX_SAMPLE_PAIRS = 16_384
+MAX_SAMPLE_TEXTS = 2_048
+
+
+class _ActiveRound(msgspec.Struct):
+    """`training_task` serves the train steps of both sums."""
+
+    states: dict[SumKind, SiteRound]
+    directory: Path
+    expiry_timer: asyncio.TimerHandle
+    step_tasks: dict[tuple[SumKind, type[Step]], asyncio.Task[StepResult]] = {}
+    training_task: asyncio.Task[dict[SumKind, AbstentionReason]] | None = None
+
+
+class TrainingService:
+    """Takes part in one round at a time. A newer round replaces it, and an ended round cannot restart."""
+
+    def __init__(
+        self,
+        network: Network,
+        config: NodeConfig,
+        consortium: Consortium,
+        training_policy: TrainingPolicy,
+        sampler: SiteSampler,
+        worker: WorkerClient,
+        models: NodeModels,
+    ) -> None:
+        self.apply_config(config, consortium)
+        self._training_policy = training_policy
+        self._sampler = sampler
+        self._worker = worker
+        self._models = models
+        self._trust_store = network.trust_store
+        self._tasks = TaskSet()
+        self._active: _ActiveRound | None = None
+        self._highest_round = -1
+        self._scratch_directory = config.data_directory / "training"
+        shutil.rmtree(self._scratch_directory, ignore_errors=True)
+        network.register(RUN_ROUND_STEP, self._handle_step)
+        network.register(READ_MASKED_UPDATE, self._handle_read)
+        network.register(END_ROUND, self._handle_end)
+
+    def apply_config(self, config: NodeConfig, consortium: Consortium) -> None:
+        """A round in progress keeps its signer and its members."""
+        self._config = config
+        self._signers = load_signers(config.certificate_file, config.key_file)
+        self._policy = QuorumPolicy(
+            tuple(site.name for site in consortium.sites), consortium.settings.min_round_participants
+        )
+
+    async def _handle_step(self, caller: Identity, request: StepRequest) -> StepReply:
+        step = request.step
+        if isinstance(step, TrainStep) and request.round > self._highest_round:
+            self._start_round(request.round, step)
+        active = self._get_round(request.round)
+        active.states[request.kind].accept_step(step)
+        key = request.kind, type(step)
+        task = active.step_tasks.get(key)
+        if task is None:
+            name = f"{type(step).__name__} for the {request.kind} of round {request.round}"
+            task = active.step_tasks[key] = self._tasks.spawn(
+                self._run_step(active, request.kind, step), name
+            )
+        await asyncio.wait([task], timeout=request.wait_s)
+        if not task.done() or task.cancelled():
+            return StepReply(None)
+        if task.exception() is not None:
+            active.step_tasks.pop(key, None)
+        return StepReply(task.result())
+
+    async def _handle_read(self, caller: Identity, request: ReadUpdateRequest) -> UpdateChunk:
+        path = jobs.get_masked_payload_path(self._get_round(request.round).directory, request.kind)
+        return UpdateChunk(await asyncio.to_thread(_read_chunk, path, request.offset))
+
+    async def _handle_end(self, caller: Identity, request: EndRoundRequest) -> Empty:
+        if request.round >= self._highest_round:
+            self._highest_round = request.round
+            self._discard_round()
+        return Empty()
+
+    def _get_round(self, round_number: int) -> _ActiveRound:
+        if self._active is None or self._highest_round != round_number:
+            raise NotFoundError(f"{self._config.name} has ended round={round_number} or was restarted")
+        return self._active
+
+    def _start_round(self, round_number: int, step: TrainStep) -> None:
+        self._discard_round()
+        directory = self._scratch_directory / f"round-{round_number}"
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        verify_certificate = cache(self._trust_store.verify_certificate)
+        states = {
+            kind: SiteRound(
+                self._config.site,
+                step,
+                self._policy,
+                signer,
+                StatementVerifier(round_number, kind, verify_certificate),
+                secrets.token_bytes,
+            )
+            for kind, signer in self._signers.items()
+        }
+        expiry_timer = asyncio.get_running_loop().call_later(step.timeout_s, self._discard_round)
+        self._active = _ActiveRound(states, directory, expiry_timer)
+        self._highest_round = round_number
+        self._models.round_digests = frozenset([step.base_sha256])
+
+    def _discard_round(self) -> None:
+        active, self._active = self._active, None
+        if active is None:
+            return
+        active.expiry_timer.cancel()
+        self._models.round_digests = frozenset()
+        for task in active.step_tasks.values():
+            task.cancel()
+        # This includes an earlier round's directory, if a cancelled job wrote to it during its removal.
+        for directory in self._scratch_directory.iterdir():
+            self._tasks.spawn(asyncio.to_thread(shutil.rmtree, directory, True), "remove round files")
+
+    async def _run_step(self, active: _ActiveRound, kind: SumKind, step: Step) -> StepResult:
+        state = active.states[kind]
+        try:
+            match step:
+                case TrainStep():
+                    if active.training_task is None:
+                        active.training_task = asyncio.create_task(self._compute_contributions(active, step))
+                    reason = (await active.training_task).get(kind)
+                    return state.advertise_keys() if reason is None else state.sign_abstention(reason)
+                case ShareStep():
+                    return await asyncio.to_thread(state.share_seeds, step)
+                case MaskStep():
+                    masks = await asyncio.to_thread(state.derive_masks, step)
+                    job = jobs.MaskJob(str(active.directory), kind, masks)
+                    return state.sign_update((await self._worker.run(job, jobs.MaskResult)).payload_sha256)
+                case ConfirmStep():
+                    return await asyncio.to_thread(state.confirm_survivors, step)
+                case UnmaskStep():
+                    return await asyncio.to_thread(state.reveal_shares, step)
+                case EvaluateStep():
+                    return await self._evaluate_candidate(active, state.base_sha256, step)
+        except RoundProtocolError:
+            raise
+        except Exception as error:
+            # Only the error's class leaves the site: its text could name the site's data.
+            cause = f"{type(step).__name__} failed with {type(error).__name__}"
+            logger.warning("%s: %s", cause, error, exc_info=not isinstance(error, TenbridgeError))
+            raise StepFailedError(cause) from error
+
+    async def _compute_contributions(
+        self, active: _ActiveRound, step: TrainStep
+    ) -> dict[SumKind, AbstentionReason]:
+        """Return the reason for each sum to which the site has no contribution."""
+        try:
+            settings = await self._training_policy.read_settings()
+            if not settings.train:
+                return dict.fromkeys(SumKind, "opted out of training")
+            pairs = await self._sampler.collect_pairs(MAX_SAMPLE_PAIRS)
+            sample = SiteSample(pairs, await self._sampler.collect_texts(MAX_SAMPLE_TEXTS))
+            await asyncio.to_thread(jobs.write_sample, active.directory, sample)
+            job = jobs.TrainJob(
+                str(active.directory),
+                str(await self._models.fetch(step.base_sha256)),
+                step.site_count,
+                settings.excluded_terms,
+                seed=secrets.randbits(63),
+            )
+            return (await self._worker.run(job, jobs.TrainResult)).abstention_reasons
+        except Exception:
+            # A resend of either train step starts a new attempt.
+            active.training_task = None
+            raise
+
+    async def _evaluate_candidate(
+        self, active: _ActiveRound, base_sha256: str, step: EvaluateStep
+    ) -> EvaluationReport:
+        self._models.round_digests |= {step.reference_sha256}
+        base_path = await self._models.fetch(base_sha256)
+        reference_path = await self._models.fetch(step.reference_sha256)
+        candidate_path = await self._models.fetch(step.candidate_sha256)
+        job = jobs.EvaluateJob(
+            str(active.directory),
+            str(base_path),
+            str(reference_path),
+            str(candidate_path),
+            step.lexical_weights,
+        )
+        return await self._worker.run(job, EvaluationReport)
+
+
+def _read_chunk(path: Path, offset: int) -> bytes:
+    with path.open("rb") as file:
+        file.seek(offset)
+        return file.read(TRANSFER_CHUNK_BYTES)

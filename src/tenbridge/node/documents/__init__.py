@@ -1,0 +1,1 @@
+"""A node's methods that read and write documents."""

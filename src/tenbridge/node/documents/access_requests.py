@@ -1,0 +1,174 @@
+"""Serves access requests: to other sites' gateways for the whole site, and within the site per shard."""
+
+import asyncio
+import hashlib
+import time
+
+import msgspec
+
+from tenbridge.audit.log import AuditLog
+from tenbridge.errors import PermissionDeniedError, TenbridgeError
+from tenbridge.limits import MAX_ID_BYTES
+from tenbridge.node.state.shards import LocalShards, ShardReplica
+from tenbridge.protocol import access_requests as methods
+from tenbridge.protocol.access_api import AccessRequest, AccessReview
+from tenbridge.protocol.access_requests import (
+    Decision,
+    OwnPageQuery,
+    OwnRequestQuery,
+    ShardPageQuery,
+    Submission,
+    create_unknown_request_error,
+    format_request_id,
+    parse_request_id,
+    select_newest,
+)
+from tenbridge.protocol.api import DocumentResponse
+from tenbridge.protocol.documents import compute_shard
+from tenbridge.protocol.method import Empty, Identity
+from tenbridge.protocol.policy import READ_POLICY
+from tenbridge.storage.commands import AddAccessRequestCommand, DecideAccessRequestCommand
+from tenbridge.transport.network import Network
+
+# The caller's own deadline normally ends a call sooner.
+CALL_TIMEOUT_S = 10.0
+
+
+class ForeignAccessService:
+    """A member sees only its own users' requests, and nothing while the policy suspends it."""
+
+    def __init__(self, network: Network, audit: AuditLog) -> None:
+        self._site = network.get_site(network.identity.site)
+        self._audit = audit
+        network.register(methods.SUBMIT_ACCESS_REQUEST, self._submit_request)
+        network.register(methods.READ_OWN_ACCESS_REQUEST, self._read_request)
+        network.register(methods.LIST_OWN_ACCESS_REQUESTS, self._list_requests)
+
+    async def _submit_request(self, caller: Identity, submission: Submission) -> AccessRequest:
+        self._audit.admit_request()
+        entry = self._site.entry
+        shard = compute_shard(submission.document_id, entry.shard_count)
+        identity = (caller.site, submission.requester, submission.key)
+        request = AccessRequest(
+            request_id=format_request_id(
+                entry.name, shard, hashlib.sha256(msgspec.msgpack.encode(identity)).digest()
+            ),
+            site=entry.name,
+            document_id=submission.document_id,
+            requester_site=caller.site,
+            requester=submission.requester,
+            state="pending",
+            created_at=time.time(),
+            justification=submission.justification,
+        )
+        try:
+            await self._require_service(caller)
+            request = await self._site.call_leader(shard, methods.ADD_ACCESS_REQUEST, request, CALL_TIMEOUT_S)
+        except TenbridgeError as error:
+            self._record_event("access_request_refused", submission.audit_id, request, code=error.code)
+            raise
+        self._record_event("access_request_received", submission.audit_id, request)
+        return request
+
+    async def _read_request(self, caller: Identity, query: OwnRequestQuery) -> bytes:
+        await self._require_service(caller)
+        _, shard = parse_request_id(query.request_id)
+        if shard >= self._site.entry.shard_count:
+            raise create_unknown_request_error(query.request_id)
+        reply = await self._site.call_any(
+            methods.READ_ACCESS_REQUEST, query.request_id, CALL_TIMEOUT_S, shard
+        )
+        request = msgspec.json.decode(reply, type=AccessRequest)
+        if (request.requester_site, request.requester) != (caller.site, query.requester):
+            raise create_unknown_request_error(query.request_id)
+        if request.content is not None:
+            # The read may have waited for a shard whose recovery closed the site.
+            await self._require_service(caller)
+            self._record_event("access_content_served", query.audit_id, request)
+            await self._audit.flush()
+        return reply
+
+    async def _list_requests(self, caller: Identity, query: OwnPageQuery) -> list[AccessRequest]:
+        await self._require_service(caller)
+        requester = (caller.site, query.requester)
+        shard_lists = await asyncio.gather(
+            *(
+                self._site.call_any(
+                    methods.LIST_ACCESS_REQUESTS,
+                    ShardPageQuery(shard, requester, query.page),
+                    CALL_TIMEOUT_S,
+                    shard,
+                )
+                for shard in range(self._site.entry.shard_count)
+            )
+        )
+        return select_newest((each for requests in shard_lists for each in requests), query.page.limit + 1)
+
+    async def _require_service(self, caller: Identity) -> None:
+        policy = await self._site.call_any(READ_POLICY, Empty(), CALL_TIMEOUT_S, 0)
+        if not policy.is_serving(caller.site):
+            raise PermissionDeniedError(f"site={self._site.entry.name!r} does not serve site={caller.site!r}")
+
+    def _record_event(self, kind: str, audit_id: str, request: AccessRequest, **fields: str) -> None:
+        self._audit.record_event(
+            kind,
+            None,
+            audit_id,
+            access_request_id=request.request_id,
+            site=request.requester_site,
+            requester=request.requester,
+            document_id=request.document_id[:MAX_ID_BYTES],
+            **fields,
+        )
+
+
+class ShardAccessService:
+    """Reads confirm the log, so none returns content after its document's delete was acknowledged."""
+
+    def __init__(self, network: Network, shards: LocalShards) -> None:
+        self._shards = shards
+        network.register(methods.ADD_ACCESS_REQUEST, self._add_request)
+        network.register(methods.DECIDE_ACCESS_REQUEST, self._decide_request)
+        network.register(methods.READ_ACCESS_REQUEST, self._read_request)
+        network.register(methods.REVIEW_ACCESS_REQUEST, self._review_request)
+        network.register(methods.LIST_ACCESS_REQUESTS, self._list_requests)
+
+    async def _add_request(self, caller: Identity, request: AccessRequest) -> AccessRequest:
+        replica = self._get_replica(request.request_id)
+        await replica.commit_command(AddAccessRequestCommand(request, keeps_approvals=True))
+        # A repeated request may already be approved. Content leaves only through an audited read.
+        return msgspec.structs.replace(
+            replica.state.access_requests.read_request(request.request_id), content=None
+        )
+
+    async def _decide_request(self, caller: Identity, decision: Decision) -> bytes:
+        replica = self._get_replica(decision.request_id)
+        await replica.commit_command(DecideAccessRequestCommand(decision))
+        return msgspec.json.encode(replica.state.access_requests.read_request(decision.request_id))
+
+    async def _read_request(self, caller: Identity, request_id: str) -> bytes:
+        replica = self._get_replica(request_id)
+        await replica.log.confirm_read()
+        self._shards.require_no_pending_loss()
+        return msgspec.json.encode(replica.state.access_requests.read_request(request_id))
+
+    async def _review_request(self, caller: Identity, request_id: str) -> bytes:
+        replica = self._get_replica(request_id)
+        await replica.log.confirm_read()
+        request = replica.state.access_requests.read_request(request_id)
+        found = replica.state.access_requests.find_document(request.document_id)
+        if found is None or request.state in ("declined", "ended"):
+            return msgspec.json.encode(AccessReview(request, None))
+        document, revision = found
+        response = DocumentResponse(
+            document.id, document.text, msgspec.json.decode(document.metadata), revision
+        )
+        return msgspec.json.encode(AccessReview(request, response))
+
+    async def _list_requests(self, caller: Identity, query: ShardPageQuery) -> list[AccessRequest]:
+        replica = self._shards.get_replica(query.shard)
+        await replica.log.confirm_read()
+        return replica.state.access_requests.list_requests(query.requester, query.page)
+
+    def _get_replica(self, request_id: str) -> ShardReplica:
+        return self._shards.get_replica(parse_request_id(request_id)[1])

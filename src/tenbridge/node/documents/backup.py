@@ -1,0 +1,98 @@
+"""Serves consistent views of a node's shards for backups, and saves what a restore finds missing."""
+
+import asyncio
+import secrets
+import time
+
+from tenbridge.clock import read_clock
+from tenbridge.errors import ConflictError, OverloadedError
+from tenbridge.node.documents.service import DocumentService
+from tenbridge.node.state.data_loss import DataLossGuard
+from tenbridge.node.state.shards import LocalShards
+from tenbridge.protocol.backup import (
+    CLOSE_EXPORT,
+    OPEN_EXPORT,
+    READ_EXPORT,
+    RESTORE_ENTRIES,
+    ExportHandle,
+    ExportReply,
+    ExportRequest,
+    RestoreRequest,
+)
+from tenbridge.protocol.method import Identity
+from tenbridge.service import TaskSet
+from tenbridge.storage.commands import RestoreDocumentsCommand, RestoreReferencesCommand
+from tenbridge.storage.export import DatabaseExport
+from tenbridge.transport.network import Network
+
+# An open export keeps replaced table files on disk, and so delays an erasure.
+EXPORT_IDLE_TIMEOUT_S = 60.0
+MAX_OPEN_EXPORTS = 16
+
+
+class BackupService:
+    def __init__(
+        self,
+        network: Network,
+        shards: LocalShards,
+        documents: DocumentService,
+        loss_guard: DataLossGuard,
+        tasks: TaskSet,
+    ) -> None:
+        self._name = network.identity.name
+        self._shards = shards
+        self._documents = documents
+        self._loss_guard = loss_guard
+        # Each export with the time of its last use.
+        self._exports: dict[bytes, tuple[DatabaseExport, float]] = {}
+        network.register(OPEN_EXPORT, self._open_export)
+        network.register(READ_EXPORT, self._read_export)
+        network.register_callback(CLOSE_EXPORT, lambda _, export_id: self._close_export(export_id))
+        network.register(RESTORE_ENTRIES, self._restore_entries)
+        tasks.repeat(self._close_idle_exports, EXPORT_IDLE_TIMEOUT_S / 4, "close idle exports")
+
+    async def _open_export(self, caller: Identity, shard: int) -> ExportHandle:
+        replica, start_time = self._shards.get_replica(shard), time.time()
+        await replica.log.confirm_read()
+        if len(self._exports) >= MAX_OPEN_EXPORTS:
+            raise OverloadedError(f"{self._name} already serves the limit of {MAX_OPEN_EXPORTS} backups")
+        export_id = secrets.token_bytes(16)
+        self._exports[export_id] = (replica.state.store.open_export(), read_clock())
+        digests = [model.sha256 for model in replica.record.models] if replica.record else []
+        return ExportHandle(self._name, export_id, start_time, list(dict.fromkeys(digests)))
+
+    async def _read_export(self, caller: Identity, request: ExportRequest) -> ExportReply:
+        if request.export_id not in self._exports:
+            raise ConflictError(
+                f"{self._name} has restarted, or the backup was idle for {EXPORT_IDLE_TIMEOUT_S:g} s; "
+                "start a new backup"
+            )
+        export, _ = self._exports[request.export_id]
+        self._exports[request.export_id] = (export, read_clock())
+        return await asyncio.to_thread(export.read_page, request.section, request.start_key)
+
+    def _close_export(self, export_id: bytes) -> None:
+        if export_id in self._exports:
+            self._exports.pop(export_id)[0].close()
+
+    async def _close_idle_exports(self) -> None:
+        oldest_time = read_clock() - EXPORT_IDLE_TIMEOUT_S
+        for export_id, (_, use_time) in list(self._exports.items()):
+            if use_time < oldest_time:
+                self._close_export(export_id)
+
+    async def _restore_entries(self, caller: Identity, request: RestoreRequest) -> int:
+        """The log refuses documents that a concurrent write has overtaken, so each attempt has fewer."""
+        replica = self._shards.get_replica(request.shard)
+        replica.require_leadership()
+        if request.pairs or request.deleted_ids:
+            await replica.commit_command(RestoreReferencesCommand(request.pairs, request.deleted_ids))
+        documents = request.documents
+        await self._documents.wait_for_term_index(replica, documents)
+        while documents := [each for each in documents if not replica.state.store.knows_id(each.id.encode())]:
+            # The shard has also lost what happened to these documents after the backup.
+            await self._loss_guard.close_site("lost documents were restored from a backup")
+            put = await self._documents.create_put_command(replica, secrets.token_bytes(16), documents)
+            if await replica.commit_command(RestoreDocumentsCommand(put)) is not None:
+                break
+        return len(documents)

@@ -1,0 +1,62 @@
+"""Lookups of many ids at once. Each sees every write that was acknowledged before it."""
+
+import asyncio
+from concurrent.futures import ThreadPoolExecutor
+from weakref import WeakKeyDictionary
+
+from tenbridge.limits import MAX_ENTRY_BYTES
+from tenbridge.node.state.shards import LocalShards
+from tenbridge.protocol.documents import (
+    FIND_CHUNK_IDS,
+    READ_DOCUMENTS,
+    Document,
+    LookupRequest,
+    ReadReply,
+    decode_document,
+)
+from tenbridge.protocol.method import Identity
+from tenbridge.storage.chunk_index import ChunkIndex
+from tenbridge.storage.document_store import DocumentReader, DocumentStore
+from tenbridge.transport.network import Network
+
+_ROWS_PER_READ = 64
+
+
+class DocumentLookupService:
+    def __init__(self, network: Network, shards: LocalShards) -> None:
+        self._shards = shards
+        # With one thread, an index sees the snapshots of its store in order.
+        self._executor = ThreadPoolExecutor(1, "lookup")
+        self._indexes: WeakKeyDictionary[DocumentStore, ChunkIndex] = WeakKeyDictionary()
+        network.register(FIND_CHUNK_IDS, self._find_chunk_ids)
+        network.register(READ_DOCUMENTS, self._read_documents)
+
+    async def _find_chunk_ids(self, caller: Identity, request: LookupRequest) -> list[str]:
+        store = await self._get_current_store(request.shard)
+        index = self._indexes.setdefault(store, ChunkIndex())
+        return await asyncio.wrap_future(self._executor.submit(index.find_ids, store.rows, request.ids))
+
+    async def _read_documents(self, caller: Identity, request: LookupRequest) -> ReadReply:
+        store = await self._get_current_store(request.shard)
+        rows = store.find_rows(request.ids)
+        documents = await asyncio.wrap_future(
+            self._executor.submit(_read_first_documents, store.open_reader(), list(rows.values()))
+        )
+        return ReadReply(documents, list(rows)[len(documents) :])
+
+    async def _get_current_store(self, shard: int) -> DocumentStore:
+        replica = self._shards.get_replica(shard)
+        await replica.log.confirm_read()
+        return replica.state.store
+
+
+def _read_first_documents(reader: DocumentReader, rows: list[int]) -> list[Document]:
+    documents: list[Document] = []
+    byte_count = 0
+    for start in range(0, len(rows), _ROWS_PER_READ):
+        for record in reader.read_records(rows[start : start + _ROWS_PER_READ]):
+            documents.append(decode_document(record))
+            byte_count += len(record)
+            if byte_count >= MAX_ENTRY_BYTES:
+                return documents
+    return documents

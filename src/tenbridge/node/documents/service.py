@@ -1,0 +1,171 @@
+"""Puts, deletes, training pairs and reads by id."""
+
+import asyncio
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from tenbridge.clock import read_clock
+from tenbridge.encoder.base import Encoder
+from tenbridge.encoder.head import Features
+from tenbridge.errors import OverloadedError, VersionNotReadyError
+from tenbridge.node.state.rollout import SiteControl
+from tenbridge.node.state.shards import LocalShards, ShardReplica
+from tenbridge.node.state.versions import VersionSlots
+from tenbridge.protocol.documents import (
+    ADD_TRAINING_PAIRS,
+    DELETE_DOCUMENTS,
+    GET_DOCUMENT,
+    PUT_DOCUMENTS,
+    AddPairsReply,
+    AddPairsRequest,
+    DeleteRequest,
+    Document,
+    GetReply,
+    GetRequest,
+    PutReply,
+    PutRequest,
+)
+from tenbridge.protocol.method import Empty, Identity
+from tenbridge.service import TaskSet
+from tenbridge.storage.commands import (
+    AddPairsCommand,
+    AdvanceKeyEpochCommand,
+    DeleteCommand,
+    PutCommand,
+    PutKeepingFlagsCommand,
+)
+from tenbridge.transport.network import Network
+
+# A key is remembered for its own epoch and the next, so for at least this long.
+KEY_EPOCH_S = 3_600.0
+MAX_WAITING_CHARACTERS = 128 * 1024 * 1024
+BACKPRESSURE_DELAY_S = 0.02
+# Below this, a fast encoder finishes sooner than a thread could start.
+MAX_INLINE_CHARACTERS = 4_096
+EMBEDDING_THREAD_COUNT = 3
+
+# The vectors by model digest, and the features by backbone id.
+_Embeddings = tuple[dict[str, bytes], dict[str, bytes]]
+
+_encode = msgspec.msgpack.Encoder().encode
+
+
+def _embed_texts(encoders: dict[str, Encoder], texts: list[str]) -> _Embeddings:
+    """A backbone runs once, also if both versions have it."""
+    vectors: dict[str, bytes] = {}
+    features: dict[str, Features] = {}
+    for sha256, encoder in encoders.items():
+        if (head := encoder.head) is None:
+            matrix = encoder.encode_documents(texts)
+        else:
+            if head.backbone_id not in features:
+                features[head.backbone_id] = encoder.compute_features(texts)
+            matrix = head.project_features(features[head.backbone_id])
+        vectors[sha256] = matrix.astype(np.float16).tobytes()
+    return vectors, {backbone_id: each.tobytes() for backbone_id, each in features.items()}
+
+
+class DocumentService:
+    def __init__(
+        self, network: Network, shards: LocalShards, slots: VersionSlots, control: SiteControl, tasks: TaskSet
+    ) -> None:
+        self._shards = shards
+        self._slots = slots
+        self._control = control
+        self._executor = ThreadPoolExecutor(EMBEDDING_THREAD_COUNT, "embed")
+        self._waiting_character_count = 0
+        self._epoch_start_times: dict[int, tuple[int, float]] = {}
+        network.register(PUT_DOCUMENTS, self._put_documents)
+        network.register(DELETE_DOCUMENTS, self._delete_documents)
+        network.register(ADD_TRAINING_PAIRS, self._add_pairs)
+        network.register(GET_DOCUMENT, self._get_document)
+        tasks.repeat(self._advance_key_epochs, 60.0, "expire idempotency keys")
+
+    async def _put_documents(self, caller: Identity, request: PutRequest) -> PutReply:
+        replica = self._shards.get_replica(request.shard)
+        replica.require_leadership()
+        await self.wait_for_term_index(replica, request.documents)
+        command = await self.create_put_command(replica, request.key, request.documents)
+        # A private document may replace a shared one, which must disappear as if it were deleted.
+        # An absent flag needs no barrier, because it never hides a shared document.
+        first_row = await replica.commit_command(command, barrier=bool(command.private_indexes))
+        return PutReply(first_row + 1)
+
+    async def wait_for_term_index(self, replica: ShardReplica, documents: list[Document]) -> None:
+        """A refused request would be sent and decoded again and again, which slows the builds too."""
+        if not replica.terms.is_falling_behind():
+            return
+        with self._count_waiting_characters(sum(len(each.text) + len(each.metadata) for each in documents)):
+            while replica.terms.is_falling_behind():
+                await asyncio.sleep(BACKPRESSURE_DELAY_S)
+
+    async def create_put_command(
+        self, replica: ShardReplica, key: bytes, documents: list[Document]
+    ) -> PutCommand:
+        await self._control.update_shard_record(replica)
+        vectors, features = await self._embed_documents(replica, [document.text for document in documents])
+        ids = [document.id.encode() for document in documents]
+        private_indexes = [index for index, document in enumerate(documents) if document.private]
+        absent_flag_indexes = [index for index, document in enumerate(documents) if document.private is None]
+        records = [_encode(replace(document, private=bool(document.private))) for document in documents]
+        return PutKeepingFlagsCommand(
+            key, ids, records, vectors, private_indexes, absent_flag_indexes, features
+        )
+
+    async def _embed_documents(self, replica: ShardReplica, texts: list[str]) -> _Embeddings:
+        """A write does not wait for the building model's weights: the backfill covers such rows."""
+        if replica.record is None:
+            raise VersionNotReadyError("the site has not yet received its first model")
+        active, building = replica.record.active, replica.record.building
+        encoders = {active.sha256: self._slots.get_encoder(active.sha256)}
+        if building is not None and building.sha256 in self._slots.encoders:
+            encoders[building.sha256] = self._slots.encoders[building.sha256]
+        character_count = sum(map(len, texts))
+        if character_count <= MAX_INLINE_CHARACTERS and all(encoder.is_fast for encoder in encoders.values()):
+            return _embed_texts(encoders, texts)
+        with self._count_waiting_characters(character_count):
+            return await asyncio.get_running_loop().run_in_executor(
+                self._executor, _embed_texts, encoders, texts
+            )
+
+    @contextmanager
+    def _count_waiting_characters(self, character_count: int) -> Iterator[None]:
+        if self._waiting_character_count > MAX_WAITING_CHARACTERS:
+            raise OverloadedError(f"{self._waiting_character_count} characters are waiting to be written")
+        self._waiting_character_count += character_count
+        try:
+            yield
+        finally:
+            self._waiting_character_count -= character_count
+
+    async def _delete_documents(self, caller: Identity, request: DeleteRequest) -> Empty:
+        command = DeleteCommand(request.key, [document_id.encode() for document_id in request.ids])
+        await self._shards.get_replica(request.shard).commit_command(command, barrier=True)
+        return Empty()
+
+    async def _add_pairs(self, caller: Identity, request: AddPairsRequest) -> AddPairsReply:
+        command = AddPairsCommand(request.key, request.pairs)
+        return AddPairsReply(await self._shards.get_replica(request.shard).commit_command(command))
+
+    async def _get_document(self, caller: Identity, request: GetRequest) -> GetReply:
+        replica = self._shards.get_replica(request.shard)
+        await replica.log.confirm_read()
+        row = replica.state.store.find_row(request.id)
+        if row is None:
+            return GetReply(None, 0)
+        return GetReply(replica.open_reader().read_documents([row])[0], row + 1)
+
+    async def _advance_key_epochs(self) -> None:
+        """Epochs are timed from when this process first saw them, so no clock step can shorten one."""
+        for shard, replica in self._shards.replicas.items():
+            epoch = replica.state.control.key_epoch
+            seen_epoch, start_time = self._epoch_start_times.get(shard, (0, 0.0))
+            if epoch != seen_epoch:
+                self._epoch_start_times[shard] = (epoch, read_clock())
+            elif replica.log.is_leader and read_clock() - start_time > KEY_EPOCH_S:
+                await replica.commit_command(AdvanceKeyEpochCommand(epoch + 1))

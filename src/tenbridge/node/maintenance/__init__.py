@@ -1,0 +1,1 @@
+"""A node's periodic maintenance: erasure, repair, scrubbing and leader placement."""

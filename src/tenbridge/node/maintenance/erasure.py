@@ -1,0 +1,162 @@
+"""Runs erasure passes on a schedule and on an administrator's request."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from pathlib import Path
+
+import msgspec
+
+from tenbridge.audit.log import AuditLog
+from tenbridge.errors import OverloadedError
+from tenbridge.files import write_atomically
+from tenbridge.node.maintenance.erasure_pass import Eraser, ErasureMark
+from tenbridge.node.state.shards import LocalShards
+from tenbridge.protocol.erasure import ERASE_DEAD_ROWS, ERASURE_REPLY_S, ErasureProgress, NodeReceipt
+from tenbridge.protocol.method import Identity
+from tenbridge.service import TaskSet
+from tenbridge.transport.network import Network
+
+logger = logging.getLogger(__name__)
+
+STATE_FILE = "erasure.json"
+CHECK_INTERVAL_S = 1.0
+CONFIRMATION_TIMEOUT_S = 5.0
+MAX_REMEMBERED_ERASURES = 256
+
+
+class _ErasureState(msgspec.Struct):
+    """Times are in seconds since the epoch. `scheduled_at` is the start of the last scheduled pass.
+
+    Every delete that was acknowledged before `covered_at` is erased. It defaults to `scheduled_at`.
+    """
+
+    scheduled_at: float
+    marks: dict[int, ErasureMark] = {}
+    covered_at: float = 0.0
+
+    def __post_init__(self) -> None:
+        self.covered_at = self.covered_at or self.scheduled_at
+
+
+class ErasureService:
+    """A pass starts every half of `deadline_s`, which leaves the other half for the pass itself."""
+
+    def __init__(
+        self,
+        network: Network,
+        shards: LocalShards,
+        eraser: Eraser,
+        audit: AuditLog,
+        data_directory: Path,
+        deadline_s: float,
+        tasks: TaskSet,
+    ) -> None:
+        self._name = network.identity.name
+        self._shards = shards
+        self._eraser = eraser
+        self._audit = audit
+        self._deadline_s = deadline_s
+        self._interval_s = deadline_s / 2
+        self._path = data_directory / STATE_FILE
+        self._erasures: dict[str, asyncio.Future[NodeReceipt]] = {}
+        self._wake_event = asyncio.Event()
+        # A site's nodes start their passes at different times, so that hedges find an undisturbed replica.
+        names = [peer.name for peer in network.get_site(network.identity.site).peers]
+        self._state = self._load_state(
+            time.time() - self._interval_s / 2 * names.index(self._name) / len(names)
+        )
+        eraser.refuse_older_segments(self._state.marks)
+        network.register(ERASE_DEAD_ROWS, self._handle_request)
+        tasks.repeat(self._run_due_pass, CHECK_INTERVAL_S, "erase dead rows", self._wake_event)
+
+    @property
+    def overdue_s(self) -> float:
+        """The time by which the oldest delete that may be unerased has exceeded the deadline, or 0."""
+        return max(time.time() - self._state.covered_at - self._deadline_s, 0.0)
+
+    @property
+    def problem(self) -> str | None:
+        if not (overdue_s := self.overdue_s):
+            return None
+        return (
+            f"erasure is overdue by {overdue_s:.0f} s with erasure_deadline_s={self._deadline_s:g}; "
+            f"it is {self._eraser.step}"
+        )
+
+    def _load_state(self, first_scheduled_at: float) -> _ErasureState:
+        try:
+            state = msgspec.json.decode(self._path.read_bytes(), type=_ErasureState)
+        except FileNotFoundError:
+            state = _ErasureState(first_scheduled_at)
+        except ValueError as error:
+            logger.warning("erasing everything again, because %s is corrupt: %s", self._path, error)
+            state = _ErasureState(time.time() - self._interval_s)
+        # This precedes any copy from a peer, which could get the name of a lost database and pass its mark.
+        for shard, replica in self._shards.replicas.items():
+            if (mark := state.marks.get(shard)) is not None and not mark.covers_database(replica):
+                state.marks[shard] = msgspec.structs.replace(mark, database="")
+        with contextlib.suppress(OSError):
+            write_atomically(self._path, msgspec.json.encode(state))
+        return state
+
+    async def _handle_request(self, caller: Identity, erasure_id: str) -> ErasureProgress:
+        if erasure_id not in self._erasures:
+            if len(self._erasures) >= MAX_REMEMBERED_ERASURES:
+                oldest_id, oldest = next(iter(self._erasures.items()))
+                if not oldest.done():
+                    raise OverloadedError(f"{MAX_REMEMBERED_ERASURES} erasures are waiting")
+                del self._erasures[oldest_id]
+            self._erasures[erasure_id] = asyncio.get_running_loop().create_future()
+            self._eraser.is_urgent = True
+            self._wake_event.set()
+        erasure = self._erasures[erasure_id]
+        await asyncio.wait([erasure], timeout=ERASURE_REPLY_S)
+        return (
+            ErasureProgress(erasure.result(), "")
+            if erasure.done()
+            else ErasureProgress(None, self._eraser.step)
+        )
+
+    async def _run_due_pass(self) -> None:
+        """A request is answered only by a pass that began after it arrived."""
+        started_at = time.time()
+        waiting = [erasure for erasure in self._erasures.values() if not erasure.done()]
+        is_scheduled = not 0 <= started_at - self._state.scheduled_at < self._interval_s
+        is_incomplete = self._state.covered_at < self._state.scheduled_at
+        if not (waiting or is_scheduled or is_incomplete):
+            return
+        self._eraser.is_urgent = bool(waiting)
+        covered_at = started_at
+        if not await self._confirm_logs():
+            if not is_scheduled:
+                return
+            # What this node has applied is erased in time, even while its peers are down.
+            # Another pass follows once it has caught up.
+            waiting, covered_at = [], self._state.covered_at
+        try:
+            marks, replicas = await self._eraser.run_pass(self._state.marks)
+            scheduled_at = started_at if is_scheduled else self._state.scheduled_at
+            state = _ErasureState(scheduled_at, marks, covered_at)
+            await asyncio.to_thread(write_atomically, self._path, msgspec.json.encode(state))
+        except Exception as error:
+            self._eraser.step = f"retrying after {type(error).__name__} while {self._eraser.step}"
+            raise
+        self._state = state
+        self._audit.record_event("erasure_finished", None, None, replicas=msgspec.to_builtins(replicas))
+        for erasure in waiting:
+            erasure.set_result(NodeReceipt(self._name, started_at, time.time(), replicas))
+
+    async def _confirm_logs(self) -> bool:
+        """Return whether every replica has applied all that was acknowledged before this call.
+
+        A quarantined database is removed once its replica has caught up, so it counts as not confirmed.
+        """
+        self._eraser.step = "catching up with the shard logs"
+        replicas = self._shards.replicas.values()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(CONFIRMATION_TIMEOUT_S):
+                await asyncio.gather(*(replica.log.confirm_read() for replica in replicas))
+                return not any(replica.state.directory.has_quarantined_database for replica in replicas)
+        return False

@@ -1,0 +1,202 @@
+"""One pass that removes dead rows from every file of a node."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass
+from itertools import islice
+from pathlib import Path
+
+import numpy as np
+from msgspec import Struct
+
+from tenbridge.clock import read_clock
+from tenbridge.errors import UnavailableError
+from tenbridge.node.builds.segment_sharing import SegmentSharing
+from tenbridge.node.builds.segments import IndexMaintenance
+from tenbridge.node.builds.term_indexing import TermMaintenance
+from tenbridge.node.state.shards import LocalShards, ShardReplica
+from tenbridge.node.state.versions import VersionSlots
+from tenbridge.protocol.erasure import ErasedReplica
+from tenbridge.storage.compaction import Compaction
+from tenbridge.storage.document_store import DocumentStore
+
+POLL_INTERVAL_S = 0.1
+# A read that began before a pass gets this long to finish. Then it can no longer read the dead rows.
+READER_TIMEOUT_S = 2.0
+# A scheduled pass pauses this many times as long as each compaction took.
+PAUSE_RATIO = 3
+# An entry removes up to 256 rows, and each scattered row costs two system calls.
+ENTRIES_PER_READ = 64
+ROWS_PER_TURN = 256
+VECTOR_PAUSE_S = 0.005
+
+
+class ErasureMark(Struct, frozen=True):
+    """A copy from a peer has another `database` name, and may hold values that were erased here."""
+
+    database: str
+    log_index: int
+    dead_row_count: int = 0
+
+    def covers_database(self, replica: ShardReplica) -> bool:
+        """A database that is behind the mark was emptied or rolled back, so its name can occur again."""
+        state = replica.state
+        return self.database == state.directory.current_path.name and self.log_index <= state.applied_index
+
+
+@dataclass(frozen=True)
+class _Target:
+    """A replica's state when the pass began. `start_index` is the first entry not yet erased."""
+
+    replica: ShardReplica
+    store: DocumentStore
+    compaction: Compaction
+    start_index: int
+    mark: ErasureMark
+
+    def has_dead_rows(self) -> bool:
+        return next(self.store.scan_dead_rows(self.start_index), None) is not None
+
+
+class Eraser:
+    """`step` says what the running pass is doing. With `is_urgent`, it makes no pauses."""
+
+    def __init__(
+        self,
+        shards: LocalShards,
+        slots: VersionSlots,
+        indexes: IndexMaintenance,
+        terms: TermMaintenance,
+        sharing: SegmentSharing,
+        data_directory: Path,
+    ) -> None:
+        self.step = "starting"
+        self.is_urgent = False
+        self._shards = shards
+        self._slots = slots
+        self._indexes = indexes
+        self._terms = terms
+        self._sharing = sharing
+        self._directory = data_directory
+
+    def refuse_older_segments(self, marks: Mapping[int, ErasureMark]) -> None:
+        """Keep a copy of a peer's segment from bringing back the rows that were dead at `marks`."""
+        self._sharing.erased_row_counts = {shard: mark.dead_row_count for shard, mark in marks.items()}
+
+    async def run_pass(
+        self, marks: Mapping[int, ErasureMark]
+    ) -> tuple[dict[int, ErasureMark], list[ErasedReplica]]:
+        """Erase the rows that have died since `marks`, and return the new marks."""
+        targets = [
+            _create_target(replica, marks.get(shard)) for shard, replica in self._shards.replicas.items()
+        ]
+        new_marks = {target.replica.shard: target.mark for target in targets}
+        self.refuse_older_segments(new_marks)
+        round_directories = list(self._directory.glob("training/*"))
+        # The logs go first, so that no replay writes a text or a vector again. They go even without dead
+        # rows, because the entry of a refused or repeated put holds text too.
+        self.step = "truncating the shard logs, which waits for lagging replicas"
+        await asyncio.gather(*(target.replica.log.truncate_log() for target in targets))
+        if changed := [target for target in targets if target.has_dead_rows()]:
+            self.step = "purging the term indexes"
+            await self._terms.purge_dead_rows()
+            await self._revoke_readers(changed)
+            for target in changed:
+                await self._compact_database(target)
+            await self._erase_vectors(changed)
+            await self._wait_for_removal(
+                "snapshot transfers", self._directory.glob("log/shard-*/snapshots/*")
+            )
+            await self._wait_for_removal("a training round", round_directories)
+        for target in targets:
+            await asyncio.to_thread(target.replica.state.directory.remove_old_generations)
+            current_path = target.replica.state.directory.current_path
+            await self._wait_for_removal(
+                "the removal of replaced databases", set(current_path.parent.glob("[0-9]*")) - {current_path}
+            )
+        if any(target.replica.state.store is not target.store for target in targets):
+            raise UnavailableError("a snapshot replaced a database during the erasure")
+        return new_marks, [
+            ErasedReplica(target.replica.shard, target.mark.log_index, target.mark.dead_row_count)
+            for target in targets
+        ]
+
+    async def _revoke_readers(self, targets: list[_Target]) -> None:
+        """Call it after the term indexes are purged: until then their pending rows need their readers."""
+
+        def has_older_readers() -> bool:
+            return any(
+                each.store.snapshots.list_older_snapshots(each.compaction.sequence) for each in targets
+            )
+
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(READER_TIMEOUT_S):
+                await self._wait_while("running reads", has_older_readers)
+        for target in targets:
+            target.store.snapshots.revoke_older_snapshots(target.compaction.sequence)
+
+    async def _compact_database(self, target: _Target) -> None:
+        compaction, shard = target.compaction, target.replica.shard
+        self.step = f"compacting the database of shard {shard}"
+        for key_range in await asyncio.to_thread(compaction.split_key_space):
+            start_time = read_clock()
+            await asyncio.to_thread(compaction.compact_range, key_range)
+            if not self.is_urgent:
+                await asyncio.sleep(PAUSE_RATIO * (read_clock() - start_time))
+        timeout_s = POLL_INTERVAL_S
+        while obsolete_files := compaction.list_obsolete_files():
+            await asyncio.to_thread(compaction.remove_unused_files)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(timeout_s := 2 * timeout_s):
+                    await self._wait_for_removal(f"a backup of shard {shard}", obsolete_files)
+
+    async def _erase_vectors(self, targets: list[_Target]) -> None:
+        """A rollback can reopen the retired index meanwhile, so this repeats until no index is left out."""
+        self.step = "erasing vectors and rebuilding index segments"
+        erased_digests: set[str] = set()
+        while True:
+            await self._slots.remove_retired_index()
+            sha256 = next(iter(self._shards.indexes.keys() - erased_digests), None)
+            if sha256 is None:
+                return
+            index = self._shards.indexes[sha256]
+            for target in targets:
+                await self._zero_dead_vectors(sha256, target)
+            await self._indexes.purge_segments(sha256)
+            await self._slots.sync_index(sha256)
+            if self._shards.get_index(sha256) is index:
+                erased_digests.add(sha256)
+
+    async def _zero_dead_vectors(self, sha256: str, target: _Target) -> None:
+        start_index = target.start_index
+        while start_index <= target.mark.log_index and (
+            entries := list(islice(target.store.scan_dead_rows(start_index), ENTRIES_PER_READ))
+        ):
+            start_index = entries[-1][0] + 1
+            rows = np.sort(np.concatenate([rows for _, rows in entries]))
+            for start in range(0, len(rows), ROWS_PER_TURN):
+                if (index := self._shards.get_index(sha256)) is None:
+                    return
+                index.erase_vectors(target.replica.shard, rows[start : start + ROWS_PER_TURN])
+                await asyncio.sleep(0 if self.is_urgent else VECTOR_PAUSE_S)
+
+    async def _wait_for_removal(self, subject: str, paths: Iterable[Path]) -> None:
+        existing_paths = list(paths)
+        await self._wait_while(subject, lambda: any(path.exists() for path in existing_paths))
+
+    async def _wait_while(self, subject: str, is_blocked: Callable[[], bool]) -> None:
+        self.step = f"waiting for {subject}"
+        while is_blocked():
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+
+def _create_target(replica: ShardReplica, previous: ErasureMark | None) -> _Target:
+    store, database = replica.state.store, replica.state.directory.current_path.name
+    return _Target(
+        replica,
+        store,
+        store.create_compaction(),
+        previous.log_index + 1 if previous is not None and previous.covers_database(replica) else 0,
+        ErasureMark(database, store.applied_index, store.rows.row_count - store.rows.live_count),
+    )

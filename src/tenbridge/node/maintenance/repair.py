@@ -1,0 +1,55 @@
+"""Replaces a replica whose database turns out to be corrupt while the node runs.
+
+The read or write that finds the damage marks the database. The node then restarts its process, which
+quarantines the marked database and copies the shard from its peers, as after a disk loss.
+"""
+
+import asyncio
+import logging
+import os
+import sys
+from collections.abc import Callable
+from typing import NoReturn
+
+from tenbridge.node.state.shards import LocalShards
+from tenbridge.service import TaskSet
+from tenbridge.transport.network import Network
+
+logger = logging.getLogger(__name__)
+
+CHECK_INTERVAL_S = 1.0
+
+
+class DatabaseRepair:
+    def __init__(
+        self, network: Network, shards: LocalShards, tasks: TaskSet, request_stop: Callable[[], None]
+    ) -> None:
+        self.is_restart_requested = False
+        self._shards = shards
+        self._request_stop = request_stop
+        names = {name for replica in shards.replicas.values() for name in replica.members}
+        self._peers = [network.get_peer(name) for name in names - {network.identity.name}]
+        tasks.repeat(self._check_databases, CHECK_INTERVAL_S, "check databases")
+
+    def is_repair_needed(self) -> bool:
+        """A shard's only replica is never replaced: it keeps serving what it can still read."""
+        return any(
+            len(replica.members) > 1 and replica.state.directory.is_marked_corrupt()
+            for replica in self._shards.replicas.values()
+        )
+
+    async def _check_databases(self) -> None:
+        for replica in self._shards.replicas.values():
+            directory = replica.state.directory
+            if directory.has_quarantined_database and replica.log.is_caught_up:
+                await asyncio.to_thread(directory.remove_quarantined_databases)
+        # A restarted node waits for all its peers, which would take its intact shards out of service.
+        if self.is_repair_needed() and all(peer.is_connected for peer in self._peers):
+            self.is_restart_requested = True
+            self._request_stop()
+
+
+def restart_process() -> NoReturn:
+    """Start the same command under the same pid, so that no supervisor is needed."""
+    logger.warning("restarting to replace a corrupt database")
+    os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])

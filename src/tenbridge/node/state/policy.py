@@ -1,0 +1,99 @@
+"""Commits, spreads and enforces the site's policy, and stores its named tokens.
+
+A node needs no lease on the policy. A foreign search names the revision that admitted it, every node that
+scans for it must hold that same revision, and one of them is a replica of shard 0 with a read lease. A change
+is a barrier in shard 0, so no search that starts after its acknowledgement completes under an older revision.
+"""
+
+import msgspec
+
+from tenbridge.clock import read_clock
+from tenbridge.node.state.shards import LocalShards
+from tenbridge.protocol.admin_api import PolicyResponse
+from tenbridge.protocol.administration import COMMIT_ADMIN_ACTION, DESCRIBE_POLICY, AdminOutcome, AdminRequest
+from tenbridge.protocol.method import Empty, Identity
+from tenbridge.protocol.policy import (
+    ANNOUNCE_POLICY,
+    READ_POLICY,
+    READ_TOKENS,
+    REPORT_QUOTA_USAGE,
+    SitePolicy,
+    TokensReply,
+)
+from tenbridge.security.quotas import QuotaLedger
+from tenbridge.service import TaskSet
+from tenbridge.storage.access_state import AccessState
+from tenbridge.storage.commands import AdminCommand
+from tenbridge.transport.network import IncomingCall, Network
+
+SPREAD_INTERVAL_S = 0.5
+
+
+class PolicyService:
+    def __init__(self, network: Network, shards: LocalShards, tasks: TaskSet) -> None:
+        self._shards = shards
+        self._tasks = tasks
+        self._quotas = QuotaLedger()
+        site = network.get_site(network.identity.site)
+        self._peers = [peer for peer in site.peers if peer.name != network.identity.name]
+        network.register(READ_POLICY, self._read_policy)
+        network.register(READ_TOKENS, self._read_tokens)
+        network.register(DESCRIBE_POLICY, self._describe_policy)
+        network.register(COMMIT_ADMIN_ACTION, self._commit_action)
+        network.register_callback(ANNOUNCE_POLICY, lambda _, policy: shards.learn_policy(policy))
+        network.register_callback(REPORT_QUOTA_USAGE, self._add_peer_usage)
+        tasks.repeat(self._notify_peers, self._get_interval, "spread policy", shards.create_change_event())
+
+    def admit_queries(self, site: str, query_count: int) -> bool:
+        """Return whether the other member `site` is served, and charge its quota."""
+        policy = self._shards.policy
+        if not policy.is_serving(site):
+            return False
+        quota = policy.get_quota(site)
+        return quota is None or self._quotas.admit_queries(site, query_count, quota, read_clock())
+
+    def may_be_outdated(self) -> bool:
+        """A replica that replays its log passes through every earlier policy."""
+        return 0 in self._shards.replicas and not self._shards.replicas[0].log.is_caught_up
+
+    async def _commit_action(self, caller: Identity, request: AdminRequest) -> AdminOutcome:
+        self._shards.require_no_pending_loss()
+        command = AdminCommand(request.key, request.action)
+        outcome = await self._shards.get_replica(0).commit_command(command, barrier=True)
+        return msgspec.msgpack.decode(outcome, type=AdminOutcome)
+
+    async def _read_state(self) -> AccessState:
+        replica = self._shards.get_replica(0)
+        if not replica.log.has_lease(read_clock()):
+            await replica.log.confirm_read()
+        self._shards.require_no_pending_loss()
+        return replica.state.control.access
+
+    async def _describe_policy(self, caller: Identity, request: Empty) -> PolicyResponse:
+        """Under a lease alone, a change could appear at one replica and then be absent at another."""
+        await self._shards.get_replica(0).log.confirm_read()
+        return (await self._read_state()).describe_policy()
+
+    async def _read_policy(self, caller: Identity, request: Empty) -> SitePolicy:
+        return (await self._read_state()).policy
+
+    async def _read_tokens(self, caller: Identity, known_token_revision: int) -> TokensReply:
+        state = await self._read_state()
+        tokens = None if state.token_revision == known_token_revision else list(state.tokens.values())
+        return TokensReply(state.token_revision, tokens)
+
+    def _add_peer_usage(self, call: IncomingCall, usage: dict[str, int]) -> None:
+        self._quotas.add_peer_usage(usage, self._shards.policy, read_clock())
+
+    def _get_interval(self) -> float:
+        """The default policy has nothing to announce and no quota."""
+        return SPREAD_INTERVAL_S if self._shards.policy.revision else 2 * SPREAD_INTERVAL_S
+
+    async def _notify_peers(self) -> None:
+        policy, usage = self._shards.policy, self._quotas.take_unreported_usage()
+        for peer in self._peers:
+            # Not only the leader announces, so that a restarted node also learns during an election.
+            if policy.revision and 0 in self._shards.replicas and not self.may_be_outdated():
+                peer.notify(ANNOUNCE_POLICY, policy)
+            if usage:
+                peer.notify(REPORT_QUOTA_USAGE, usage)

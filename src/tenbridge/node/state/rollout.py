@@ -1,0 +1,212 @@
+"""A site as witness of model versions, and its adoption of rollout records."""
+
+import asyncio
+
+from tenbridge.errors import TenbridgeError, UnavailableError
+from tenbridge.node.state.data_loss import DataLossGuard
+from tenbridge.node.state.models import NodeModels
+from tenbridge.node.state.shards import LocalShards, ShardReplica
+from tenbridge.protocol.method import Empty, Identity
+from tenbridge.protocol.site import (
+    ANNOUNCE_RECORD,
+    COMMIT_MANIFEST,
+    COMMIT_RECORD,
+    COMMIT_RESERVATION,
+    FETCH_MODEL,
+    READ_LOCAL_WITNESS,
+)
+from tenbridge.protocol.versions import (
+    ADOPT_RECORD,
+    AWAIT_RETIREMENT,
+    FENCE_VERSIONS,
+    READ_WITNESS,
+    RESERVE_NUMBER,
+    STORE_MODEL,
+    Manifest,
+    Reservation,
+    ReservationReply,
+    Signed,
+    StoreModelRequest,
+    WitnessReport,
+)
+from tenbridge.rollout.signing import Verifier, decode_signed
+from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
+from tenbridge.storage.commands import AdoptRecordCommand, FenceCommand, ReserveCommand, StoreManifestCommand
+from tenbridge.transport.network import IncomingCall, Network
+
+# Upper bounds only: a handler is cancelled when its caller stops waiting.
+FORWARD_TIMEOUT_S = 60.0
+FETCH_TIMEOUT_S = 1_800.0
+
+
+class SiteControl:
+    def __init__(
+        self,
+        network: Network,
+        shards: LocalShards,
+        models: NodeModels,
+        verifier: Verifier,
+        loss_guard: DataLossGuard,
+        tasks: TaskSet,
+    ) -> None:
+        self._site = site = network.get_site(network.identity.site)
+        self._shards = shards
+        self._models = models
+        self._verifier = verifier
+        self._loss_guard = loss_guard
+        self._offered_record: Signed | None = None
+        self._offer_event = asyncio.Event()
+        self._change_event = shards.create_change_event()
+        self._fence_lock = asyncio.Lock()
+        self._acknowledged_fence_version = 0
+        self._witness_peers = [network.get_peer(node.name) for node in site.entry.get_replica_nodes(0)]
+        self._other_peers = [peer for peer in site.peers if peer not in self._witness_peers]
+
+        network.register(
+            RESERVE_NUMBER,
+            lambda _, request: site.call_leader(0, COMMIT_RESERVATION, request, FORWARD_TIMEOUT_S),
+        )
+        network.register(
+            READ_WITNESS, lambda _, request: site.call_any(READ_LOCAL_WITNESS, request, FORWARD_TIMEOUT_S, 0)
+        )
+        network.register(ADOPT_RECORD, lambda _, signed: self._adopt_record(signed))
+        network.register(FENCE_VERSIONS, lambda _, version: self._fence_versions(version))
+        network.register(AWAIT_RETIREMENT, self._await_retirement)
+        network.register(STORE_MODEL, self._store_model)
+        network.register(COMMIT_RESERVATION, self._commit_reservation)
+        network.register(COMMIT_MANIFEST, self._commit_manifest)
+        network.register(COMMIT_RECORD, self._commit_record)
+        network.register(READ_LOCAL_WITNESS, self._read_witness)
+        network.register_callback(ANNOUNCE_RECORD, self._handle_announcement)
+        tasks.repeat(
+            self._adopt_offered_record,
+            FALLBACK_INTERVAL_S,
+            "adopt offered record",
+            self._offer_event,
+            retry_s=1.0,
+        )
+        tasks.repeat(self._spread_record, 1.0, "spread record", shards.create_change_event(), retry_s=0.5)
+        tasks.repeat(self._maintain_archive, 10.0, "maintain model archive")
+
+    def offer_record(self, signed: Signed) -> None:
+        """Adopt, in the background, a record that arrived with a search. Raises CorruptionError if forged."""
+        record = self._verifier.open_record(signed)
+        offered_record = self._verifier.open_record(self._offered_record) if self._offered_record else None
+        if record.supersedes(self._shards.record) and record.supersedes(offered_record):
+            self._offered_record = signed
+            self._offer_event.set()
+
+    async def update_shard_record(self, replica: ShardReplica) -> None:
+        """Bring the slots of a shard that this node leads up to the site's record."""
+        record, signed = self._shards.record, self._shards.signed_record
+        if record is not None and signed is not None and record.supersedes(replica.record):
+            await self._loss_guard.detect_shard_loss(replica)
+            await replica.commit_command(AdoptRecordCommand(signed))
+
+    async def _adopt_offered_record(self) -> None:
+        if self._offered_record is not None:
+            await self._adopt_record(self._offered_record)
+
+    async def _adopt_record(self, signed: Signed) -> Empty:
+        record = self._verifier.open_record(signed)
+        if record.supersedes(self._shards.record):
+            await self._site.call_replicas(0, COMMIT_RECORD, signed, FORWARD_TIMEOUT_S)
+            self._shards.learn_record(signed, record)
+        return Empty()
+
+    async def _commit_record(self, caller: Identity, signed: Signed) -> Empty:
+        """Retire older versions in two steps, so that an unreachable replica causes no search outage.
+
+        While the fence waits for that replica's lease to expire, the old version is still served. After
+        the fence every such search confirms the log first, so the record takes effect as it commits.
+        """
+        record = self._verifier.open_record(signed)
+        replica = self._shards.get_replica(0)
+        await self._loss_guard.detect_shard_loss(replica)
+        if record.supersedes(replica.record):
+            if replica.record is None or record.active.version > replica.record.active.version:
+                await self._fence_versions(record.active.version)
+            await replica.commit_command(AdoptRecordCommand(signed))
+        return Empty()
+
+    async def _fence_versions(self, version: int) -> Empty:
+        async with self._fence_lock:
+            if version > self._acknowledged_fence_version:
+                await self._shards.get_replica(0).commit_command(FenceCommand(version), barrier=True)
+                self._acknowledged_fence_version = version
+        return Empty()
+
+    async def _await_retirement(self, caller: Identity, signed: Signed) -> Empty:
+        self.offer_record(signed)
+        version = self._verifier.open_record(signed).active.version
+        while self._shards.record is None or self._shards.record.active.version < version:
+            self._change_event.clear()
+            await self._change_event.wait()
+        return Empty()
+
+    async def _spread_record(self) -> None:
+        replicas, signed = self._shards.replicas, self._shards.signed_record
+        if signed is not None and 0 in replicas and replicas[0].log.is_leader:
+            for peer in self._other_peers:
+                peer.notify(ANNOUNCE_RECORD, signed)
+        record = self._shards.record
+        leaders = [replica for replica in replicas.values() if replica.log.is_leader]
+        if outdated := [replica for replica in leaders if record and record.supersedes(replica.record)]:
+            await asyncio.gather(*map(self.update_shard_record, outdated))
+
+    def _handle_announcement(self, call: IncomingCall, signed: Signed) -> None:
+        self._shards.learn_record(signed, self._verifier.open_record(signed))
+
+    async def _commit_reservation(self, caller: Identity, reservation: Reservation) -> ReservationReply:
+        reply: ReservationReply = await self._shards.get_replica(0).commit_command(
+            ReserveCommand(reservation)
+        )
+        return reply
+
+    async def _store_model(self, caller: Identity, request: StoreModelRequest) -> Empty:
+        """The manifest is logged only after a majority of shard 0's nodes have fsynced the weights."""
+        sha256 = self._verifier.open_manifest(request.manifest).model.sha256
+        await self._models.fetch(sha256)
+        fetches = [
+            asyncio.create_task(peer.call(FETCH_MODEL, sha256, FETCH_TIMEOUT_S))
+            for peer in self._witness_peers
+        ]
+        try:
+            copy_count = 0
+            for fetch in asyncio.as_completed(fetches):
+                try:
+                    await fetch
+                except TenbridgeError:
+                    continue
+                copy_count += 1
+                if copy_count > len(fetches) // 2:
+                    return await self._site.call_leader(0, COMMIT_MANIFEST, request, FORWARD_TIMEOUT_S)
+        finally:
+            for fetch in fetches:
+                fetch.cancel()
+            await asyncio.gather(*fetches, return_exceptions=True)
+        raise UnavailableError(f"only {copy_count} of {len(fetches)} nodes stored sha256={sha256}")
+
+    async def _commit_manifest(self, caller: Identity, request: StoreModelRequest) -> Empty:
+        self._verifier.open_manifest(request.manifest)
+        await self._shards.get_replica(0).commit_command(StoreManifestCommand(request))
+        return Empty()
+
+    async def _read_witness(self, caller: Identity, request: Empty) -> WitnessReport:
+        replica = self._shards.get_replica(0)
+        await replica.log.confirm_read()
+        return replica.state.control.witness.create_report(replica.state.control.record)
+
+    async def _maintain_archive(self) -> None:
+        """Only shard 0's nodes know the manifests, so the others keep just the models of the two slots."""
+        record = self._shards.record
+        if record is None:
+            return
+        models = list(record.models)
+        if (replica := self._shards.replicas.get(0)) is not None:
+            # An old disk does not list the newest manifests, whose weights must not be removed.
+            if not replica.log.is_caught_up:
+                return
+            manifests = replica.state.control.witness.manifests.values()
+            models += [decode_signed(signed, Manifest).model for signed in manifests]
+        await self._models.maintain_archive(record.active.version, models)

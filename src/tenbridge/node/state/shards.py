@@ -1,0 +1,222 @@
+"""The shard replicas and indexes that one node hosts."""
+
+import asyncio
+import logging
+from collections.abc import Hashable
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from tenbridge.config import SiteEntry
+from tenbridge.errors import InvalidRequestError, NotLeaderError, TenbridgeError, UnavailableError
+from tenbridge.index.version_index import VersionIndex
+from tenbridge.node.state.generation import SiteGeneration
+from tenbridge.protocol.data_loss import ANNOUNCE_DATA_LOSS
+from tenbridge.protocol.policy import SitePolicy
+from tenbridge.protocol.site import REPLICATE
+from tenbridge.protocol.versions import RolloutRecord, Signed
+from tenbridge.replication.host import Replica, ReplicationHost, get_group_directory
+from tenbridge.replication.replica import verify_only_replica
+from tenbridge.storage.commands import Command, encode_command
+from tenbridge.storage.database import DatabaseDirectory
+from tenbridge.storage.document_store import DocumentReader, read_applied_index
+from tenbridge.storage.rows import RowSnapshot
+from tenbridge.storage.shard_state import ShardState
+from tenbridge.terms.shard_terms import ShardTerms
+from tenbridge.transport.network import IncomingCall, Network
+
+logger = logging.getLogger(__name__)
+
+
+class ShardReplica:
+    __slots__ = ("log", "members", "shard", "state", "terms")
+
+    terms: ShardTerms  # Set by `TermMaintenance.start`.
+
+    def __init__(self, shard: int, members: list[str], state: ShardState, log: Replica) -> None:
+        self.shard = shard
+        self.members = members
+        self.state = state
+        self.log = log
+
+    @property
+    def rows(self) -> RowSnapshot:
+        return self.state.store.rows
+
+    @property
+    def shared_rows(self) -> RowSnapshot:
+        """`rows` without the private documents."""
+        return self.state.store.shared_rows
+
+    @property
+    def record(self) -> RolloutRecord | None:
+        return self.state.record
+
+    @property
+    def fenced_below(self) -> int:
+        return self.state.control.fenced_below
+
+    def open_reader(self) -> DocumentReader:
+        return self.state.store.open_reader()
+
+    def require_leadership(self) -> None:
+        if not self.log.is_leader:
+            raise NotLeaderError(f"this node does not lead shard={self.shard}", leader=self.log.leader)
+
+    async def commit_command(self, command: Command, *, barrier: bool = False) -> Any:
+        """Return the command's result once it is acknowledged, as `Replica.propose` defines."""
+        result = await self.log.propose(encode_command(command), barrier=barrier)
+        if isinstance(result, TenbridgeError):
+            raise result
+        return result
+
+
+def _open_state(data_directory: Path, shard: int, *, is_replicated: bool) -> ShardState:
+    directory = data_directory / "documents" / f"shard-{shard}"
+    path = DatabaseDirectory(directory).current_path
+    if not is_replicated and any(path.glob("*.sst")):
+        # Opening for writing deletes the table files that a damaged MANIFEST omits, and no peer has them.
+        verify_only_replica(get_group_directory(data_directory / "log", shard), read_applied_index(path))
+    return ShardState(directory, is_replicated=is_replicated)
+
+
+class LocalShards:
+    """`record` and `policy` are the newest that this node knows its site's shard 0 has committed."""
+
+    def __init__(self, network: Network, site: SiteEntry, directory: Path, lease_duration_s: float) -> None:
+        self.shard_count = site.shard_count
+        self.record: RolloutRecord | None = None
+        self.signed_record: Signed | None = None
+        self.policy = SitePolicy()
+        # The names of the nodes that were replaced with a loss of data, by loss id, until `policy` has it.
+        self.pending_losses: dict[str, str] = {}
+        self._network = network
+        self.indexes: dict[str, VersionIndex] = {}
+        # Holds what searches derive from the state of the shards and indexes. Every change clears it.
+        self.search_cache: dict[Hashable, Any] = {}
+        self._change_events: list[asyncio.Event] = []
+
+        self.generation = SiteGeneration(
+            directory, lambda: any(replica.log.core.log.last_index for replica in self.replicas.values())
+        )
+        name = network.identity.name
+        groups: dict[int, tuple[list[str], ShardState]] = {}
+        for shard in range(site.shard_count):
+            members = [node.name for node in site.get_replica_nodes(shard)]
+            if name in members:
+                state = _open_state(directory, shard, is_replicated=len(members) > 1)
+                state.on_vectors = partial(self._store_vectors, shard)
+                state.on_change = self.search_cache.clear
+                state.on_control_change = partial(self._handle_control_change, state)
+                self._handle_control_change(state)
+                groups[shard] = (members, state)
+
+        self.host = ReplicationHost(
+            name,
+            directory / "log",
+            groups,
+            self._send_payload,
+            lease_duration_s,
+        )
+        self.replicas = {
+            shard: ShardReplica(shard, members, state, self.host.replicas[shard])
+            for shard, (members, state) in groups.items()
+        }
+        for replica in self.replicas.values():
+            if replica.state.directory.has_quarantined_database:
+                # If every replica is quarantined, the shard must stay unavailable and not start empty.
+                replica.log.core.recovery.require_nonempty_log()
+        network.register_callback(REPLICATE, self._receive_payload)
+        network.register_callback(
+            ANNOUNCE_DATA_LOSS, lambda call, loss_id: self.learn_loss(loss_id, call.caller.name)
+        )
+        network.watch_sender_clocks(self.host.observe_clock)
+        for peer in network.get_site(site.name).peers:
+            if peer.name != name:
+                peer.on_disconnect = self.host.report_disconnect
+                peer.connect()
+
+    def get_replica(self, shard: int) -> ShardReplica:
+        if shard not in self.replicas:
+            raise UnavailableError(f"this node does not host shard={shard}")
+        return self.replicas[shard]
+
+    def get_index(self, sha256: str) -> VersionIndex | None:
+        return self.indexes.get(sha256)
+
+    def discard_corrupt_vectors(self, sha256: str, shard: int, start: int, stop: int) -> None:
+        """Verify the rows in [start, stop). The replica serves again once damaged ones are refilled."""
+        index = self.get_index(sha256)
+        if index is not None and len(rows := index.find_corrupt_rows(shard, start, stop)):
+            logger.warning("discarding %d corrupt vectors of shard=%d", len(rows), shard)
+            index.erase_vectors(shard, rows)
+            self.report_change()
+
+    def create_change_event(self) -> asyncio.Event:
+        """Return an event that is set when the record, a shard's control state or an index slot changes."""
+        self._change_events.append(asyncio.Event())
+        return self._change_events[-1]
+
+    def report_change(self) -> None:
+        self.search_cache.clear()
+        for event in self._change_events:
+            event.set()
+
+    def learn_record(self, signed: Signed, record: RolloutRecord) -> None:
+        """Take note of a record that the site's shard 0 has committed."""
+        if record.supersedes(self.record):
+            self.signed_record, self.record = signed, record
+            self.report_change()
+
+    def learn_policy(self, policy: SitePolicy) -> None:
+        """Take note of a policy that the site's shard 0 has committed."""
+        if policy.revision > self.policy.revision:
+            self.policy = policy
+            for loss_id in policy.loss_ids:
+                self.pending_losses.pop(loss_id, None)
+            self.report_change()
+
+    def learn_loss(self, loss_id: str, node_name: str) -> None:
+        if loss_id not in self.policy.loss_ids and loss_id not in self.pending_losses:
+            self.pending_losses[loss_id] = node_name
+            self.report_change()
+
+    def is_policy_current(self, revision: int) -> bool:
+        return revision == self.policy.revision and not self.pending_losses
+
+    def require_no_pending_loss(self) -> None:
+        if self.pending_losses:
+            raise UnavailableError("a node was replaced, and shard 0 has not yet recorded that")
+
+    def _send_payload(self, peer_name: str, payload: bytes) -> None:
+        """A peer learns of this node's loss before the payloads that let it serve what remains."""
+        peer = self._network.get_peer(peer_name)
+        for loss_id, node_name in self.pending_losses.items():
+            if node_name == self._network.identity.name:
+                peer.notify(ANNOUNCE_DATA_LOSS, loss_id)
+        peer.notify(REPLICATE, (self.generation.number, payload))
+
+    def _receive_payload(self, call: IncomingCall, message: tuple[int, bytes]) -> None:
+        generation, payload = message
+        if self.generation.admit_peer(call.caller.name, generation):
+            self.host.receive(call.caller.name, payload)
+
+    def _handle_control_change(self, state: ShardState) -> None:
+        self.learn_policy(state.control.access.policy)
+        if state.control.record is not None and state.record is not None:
+            self.learn_record(state.control.record, state.record)
+        self.report_change()
+
+    def _store_vectors(self, shard: int, first_row: int, row_count: int, vectors: dict[str, bytes]) -> None:
+        """A vector that is not stored here counts as missing, and the backfill copies it from a peer."""
+        for sha256, index in self.indexes.items():
+            try:
+                if sha256 in vectors:
+                    content = np.frombuffer(vectors[sha256], np.float16).reshape(row_count, -1)
+                    index.append_vectors(shard, first_row, content)
+                elif self.record is not None and sha256 == self.record.active.sha256:
+                    self.report_change()
+            except (OSError, InvalidRequestError) as error:
+                logger.warning("could not store vectors of shard=%d: %s", shard, error)

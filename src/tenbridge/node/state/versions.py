@@ -1,0 +1,147 @@
+"""Keeps a node's open indexes and loaded encoders equal to the site's rollout record."""
+
+import asyncio
+import contextlib
+import shutil
+from collections.abc import Mapping
+from pathlib import Path
+
+from tenbridge.config import Settings
+from tenbridge.encoder.base import Encoder
+from tenbridge.encoder.loading import load_encoder
+from tenbridge.errors import VersionNotReadyError
+from tenbridge.files import sync_path
+from tenbridge.index.column import truncate_column
+from tenbridge.index.version_index import VersionIndex
+from tenbridge.node.state.models import NodeModels
+from tenbridge.node.state.shards import LocalShards
+from tenbridge.rollout.signing import Verifier
+from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
+from tenbridge.storage.record_file import RecordFile
+from tenbridge.storage.rows import RowSnapshot
+
+SLOT_COUNT = 2
+
+
+class VersionSlots:
+    """The retired index stays on disk until its slot is needed, so that a rollback can reuse it.
+
+    The record has its own file. After a crash the shards return to their last flush and replay older
+    records, whose slots would displace the current indexes.
+    """
+
+    def __init__(
+        self,
+        shards: LocalShards,
+        models: NodeModels,
+        verifier: Verifier,
+        data_directory: Path,
+        settings: Settings,
+    ) -> None:
+        self.directory = data_directory / "indexes"
+        self.encoders: dict[str, Encoder] = {}
+        self._shards = shards
+        self._models = models
+        self._settings = settings
+        self._record_file = RecordFile(data_directory)
+        self._directory_lock = asyncio.Lock()
+        self.directory.mkdir(parents=True, exist_ok=True)
+        self._record_file.restore_record(
+            lambda signed: shards.learn_record(signed, verifier.open_record(signed))
+        )
+
+    async def start(self, tasks: TaskSet) -> None:
+        """Open the indexes before the log is replayed, so that they receive the vectors in its entries."""
+        # A shard's only replica may have lost the tail of its log, and then reassigns those rows.
+        replicas = self._shards.replicas.values()
+        snapshots = {each.shard: each.rows for each in replicas if len(each.members) == 1}
+        if snapshots:
+            await asyncio.to_thread(self._discard_newer_vectors, snapshots)
+        await self._update_indexes()
+        for index in self._shards.indexes.values():
+            index.discard_newer_segments(snapshots)
+        for function, name, retry_s in (
+            (self._update_indexes, "update index slots", 2.0),
+            (self._save_record, "save record", 2.0),
+            (self._update_encoders, "load encoders", 0.5),
+        ):
+            tasks.repeat(function, FALLBACK_INTERVAL_S, name, self._shards.create_change_event(), retry_s)
+
+    def get_encoder(self, sha256: str) -> Encoder:
+        if sha256 not in self.encoders:
+            raise VersionNotReadyError(f"this node has not yet loaded the model with sha256={sha256}")
+        return self.encoders[sha256]
+
+    async def remove_retired_index(self) -> None:
+        """Afterwards, only the open indexes are on disk."""
+        async with self._directory_lock:
+            await self._arrange_indexes(kept_count=0)
+            await asyncio.to_thread(sync_path, self.directory)
+
+    async def sync_index(self, sha256: str) -> None:
+        """Make the index's files durable, which only an erasure requires."""
+        directory = self.directory / sha256
+        for path in [*directory.glob("*"), directory]:
+            with contextlib.suppress(FileNotFoundError):
+                await asyncio.to_thread(sync_path, path)
+
+    def _discard_newer_vectors(self, snapshots: Mapping[int, RowSnapshot]) -> None:
+        """Remove the vectors of rows beyond `snapshots`, and any retired index. Blocks; no index is open."""
+        dimensions = self._get_dimensions()
+        for path in self.directory.iterdir():
+            if path.name in dimensions:
+                for shard, snapshot in snapshots.items():
+                    truncate_column(path, shard, dimensions[path.name], snapshot.row_count)
+            else:
+                shutil.rmtree(path)
+        sync_path(self.directory)
+
+    async def _save_record(self) -> None:
+        await self._record_file.save_record(self._shards.signed_record)
+
+    def _get_dimensions(self) -> dict[str, int]:
+        """Map the digest of each slot's model to its dimension, the active one first."""
+        record = self._shards.record
+        return {} if record is None else {model.sha256: model.dimension for model in record.models}
+
+    async def _update_indexes(self) -> None:
+        async with self._directory_lock:
+            await self._arrange_indexes(SLOT_COUNT)
+
+    async def _arrange_indexes(self, kept_count: int) -> None:
+        """Open the record's indexes, and keep retired ones up to a total of `kept_count`."""
+        dimensions = self._get_dimensions()
+        indexes = self._shards.indexes
+        if not dimensions:
+            return
+        for sha256 in indexes.keys() - dimensions.keys():
+            retired = [indexes.pop(sha256)]
+            retired[0].close()
+            self._shards.report_change()
+            # Dropping the last reference unmaps the files, which takes up to seconds for a large index.
+            await asyncio.to_thread(retired.clear)
+        retired_paths = [path for path in self.directory.iterdir() if path.name not in dimensions]
+        retired_paths.sort(key=lambda path: path.stat().st_mtime, reverse=True)
+        for path in retired_paths[max(kept_count - len(dimensions), 0) :]:
+            await asyncio.to_thread(shutil.rmtree, path)
+        for sha256, dimension in dimensions.items():
+            if sha256 not in indexes:
+                indexes[sha256] = await asyncio.to_thread(
+                    VersionIndex,
+                    self.directory / sha256,
+                    dimension,
+                    list(self._shards.replicas),
+                    self._settings.recall_target,
+                )
+                self._shards.report_change()
+
+    async def _update_encoders(self) -> None:
+        digests = self._get_dimensions()
+        if retired := [self.encoders.pop(sha256) for sha256 in self.encoders.keys() - digests.keys()]:
+            # Dropping the last reference unmaps the weights, which takes milliseconds.
+            await asyncio.to_thread(retired.clear)
+        for sha256 in digests:
+            if sha256 not in self.encoders:
+                path = await self._models.fetch(sha256)
+                self.encoders[sha256] = await asyncio.to_thread(load_encoder, path, for_server=True)
+                self._shards.report_change()

@@ -1,0 +1,1 @@
+"""The worker process, and the node's client of it."""

@@ -1,0 +1,86 @@
+"""The node's side of its worker process."""
+
+import asyncio
+import contextlib
+import itertools
+import os
+import sys
+from typing import TypeVar
+
+import msgspec
+
+from tenbridge.errors import UnavailableError
+from tenbridge.node.worker.jobs import JOB_HEADER, JobReply
+from tenbridge.node.worker.priority import WorkerPriority
+from tenbridge.service import TaskSet
+from tenbridge.transport.frames import decode_error
+
+ResultT = TypeVar("ResultT")
+
+
+class WorkerClient:
+    """Starts the worker for the first job, and again for the first job after it has died."""
+
+    def __init__(self, node_name: str, tasks: TaskSet) -> None:
+        self._name = f"{node_name}-worker"
+        self._tasks = tasks
+        self._job_input: asyncio.StreamWriter | None = None
+        self._start_lock = asyncio.Lock()
+        self._job_ids = itertools.count()
+        self._replies: dict[int, asyncio.Future[JobReply | None]] = {}
+
+    async def run(self, job: msgspec.Struct, result_type: type[ResultT]) -> ResultT:
+        """A cancelled job still runs to its end in the worker."""
+        job_input = self._job_input or await asyncio.shield(self._start_process())
+        job_id = next(self._job_ids)
+        body = msgspec.msgpack.encode(job)
+        self._replies[job_id] = asyncio.get_running_loop().create_future()
+        try:
+            reply = None
+            if job_input is self._job_input and not job_input.is_closing():
+                job_input.write(JOB_HEADER.pack(len(body), job_id) + body)
+                reply = await self._replies[job_id]
+        finally:
+            del self._replies[job_id]
+        if reply is None:
+            raise UnavailableError(f"the worker ended during job={type(job).__name__}")
+        if reply.error:
+            raise decode_error(reply.error)
+        return msgspec.msgpack.decode(reply.result, type=result_type)
+
+    async def _start_process(self) -> asyncio.StreamWriter:
+        async with self._start_lock:
+            if self._job_input is None:
+                process = await asyncio.create_subprocess_exec(
+                    *(sys.executable, "-m", "tenbridge.node.worker.main", self._name),
+                    stdin=asyncio.subprocess.PIPE,
+                    stdout=asyncio.subprocess.PIPE,
+                    env={"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", **os.environ},
+                    limit=4 * 1024 * 1024,
+                )
+                if process.stdin is None or process.stdout is None:
+                    raise UnavailableError("the worker started without pipes")
+                priority = WorkerPriority(process.pid).manage_priority(lambda: bool(self._replies))
+                priority_task = self._tasks.spawn(priority, "manage worker priority")
+                self._job_input = process.stdin
+                reader = self._tasks.spawn(self._read_replies(process, process.stdout), "read worker replies")
+                reader.add_done_callback(lambda _: priority_task.cancel())
+            return self._job_input
+
+    async def _read_replies(self, process: asyncio.subprocess.Process, output: asyncio.StreamReader) -> None:
+        try:
+            while True:
+                length, job_id = JOB_HEADER.unpack(await output.readexactly(JOB_HEADER.size))
+                reply = msgspec.msgpack.decode(await output.readexactly(length), type=JobReply)
+                if (future := self._replies.get(job_id)) is not None and not future.done():
+                    future.set_result(reply)
+        except asyncio.IncompleteReadError as error:
+            raise UnavailableError(f"the worker with pid={process.pid} ended") from error
+        finally:
+            self._job_input = None
+            for future in self._replies.values():
+                if not future.done():
+                    future.set_result(None)
+            with contextlib.suppress(ProcessLookupError):
+                process.kill()
+            await process.wait()

@@ -1,0 +1,110 @@
+"""The worker process: runs its node's heavy jobs at low priority."""
+
+import logging
+import os
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from functools import lru_cache
+from typing import BinaryIO
+
+import msgspec
+import numpy as np
+
+from tenbridge.encoder.base import Encoder, InvalidModelError
+from tenbridge.encoder.loading import load_encoder
+from tenbridge.errors import TenbridgeError, UnavailableError
+from tenbridge.index.jobs import IndexJob, run_index_job
+from tenbridge.logs import configure_logging
+from tenbridge.node.worker.jobs import (
+    BUILD_JOB_THREAD_COUNT,
+    EMBED_JOB_THREAD_COUNT,
+    JOB_HEADER,
+    BuildJob,
+    EmbedJob,
+    FeatureJob,
+    JobReply,
+    ProjectionJob,
+)
+from tenbridge.protocol.documents import Document
+from tenbridge.training.jobs import TrainingJob, run_training_job
+from tenbridge.transport.frames import encode_error
+
+logger = logging.getLogger(__name__)
+
+Job = EmbedJob | FeatureJob | ProjectionJob | BuildJob | TrainingJob
+
+_decode_job = msgspec.msgpack.Decoder(Job).decode
+_decode_document = msgspec.msgpack.Decoder(Document).decode
+_load_cached_encoder = lru_cache(maxsize=2)(load_encoder)
+_encoder_lock = threading.Lock()
+
+
+def _get_encoder(model_path: str) -> Encoder:
+    """Concurrent jobs share one instance, and so its memory."""
+    with _encoder_lock:
+        return _load_cached_encoder(model_path)
+
+
+def _run_job(job: Job) -> object:
+    if isinstance(job, EmbedJob | FeatureJob):
+        texts = [_decode_document(record).text for record in job.records]
+        encoder = _get_encoder(job.model_path)
+        if isinstance(job, FeatureJob):
+            return encoder.compute_features(texts).tobytes()
+        return encoder.encode_documents(texts).astype(np.float16).tobytes()
+    if isinstance(job, ProjectionJob):
+        if (head := _get_encoder(job.model_path).head) is None:
+            raise InvalidModelError(f"model_path={job.model_path} has no head")
+        features = np.frombuffer(job.features, np.int8).reshape(-1, len(head.weights))
+        return head.project_features(features).astype(np.float16).tobytes()
+    if isinstance(job, BuildJob):
+        sample_queries = _get_encoder(job.model_path).encode_queries(job.sample_queries)
+        run_index_job(msgspec.msgpack.decode(job.index_job, type=IndexJob), sample_queries)
+        return None
+    return run_training_job(job)
+
+
+def _answer_job(job_id: int, job: Job, output: BinaryIO, output_lock: threading.Lock) -> None:
+    try:
+        reply = JobReply(result=msgspec.msgpack.encode(_run_job(job)))
+    except TenbridgeError as error:
+        reply = JobReply(error=encode_error(error))
+    except Exception as error:
+        if isinstance(error, FileNotFoundError):
+            # The node removes the files of a retired version or an ended round without waiting for its jobs.
+            # It logs the failure if it still needs the result.
+            logger.info("job=%s stopped: %s", type(job).__name__, error)
+        else:
+            logger.exception("job=%s failed", type(job).__name__)
+        failure = UnavailableError(f"job={type(job).__name__} failed with {type(error).__name__}")
+        reply = JobReply(error=encode_error(failure))
+    body = msgspec.msgpack.encode(reply)
+    with output_lock:
+        output.write(JOB_HEADER.pack(len(body), job_id) + body)
+        output.flush()
+
+
+def main() -> None:
+    configure_logging(sys.argv[1])
+    # Replies get their own descriptor, so that a library that prints cannot corrupt them.
+    output = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
+    os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
+    output_lock = threading.Lock()
+    executors: dict[type, ThreadPoolExecutor] = {
+        **dict.fromkeys((EmbedJob, FeatureJob, ProjectionJob), ThreadPoolExecutor(EMBED_JOB_THREAD_COUNT)),
+        BuildJob: ThreadPoolExecutor(BUILD_JOB_THREAD_COUNT),
+    }
+    training_executor = ThreadPoolExecutor(1)
+    while len(header := sys.stdin.buffer.read(JOB_HEADER.size)) == JOB_HEADER.size:
+        length, job_id = JOB_HEADER.unpack(header)
+        if len(body := sys.stdin.buffer.read(length)) < length:
+            break
+        job = _decode_job(body)
+        executors.get(type(job), training_executor).submit(_answer_job, job_id, job, output, output_lock)
+    # The node has ended. A running job must not keep writing into a directory that its successor owns.
+    os._exit(0)
+
+
+if __name__ == "__main__":
+    main()
