@@ -3,6 +3,8 @@
 import re
 import reprlib
 from collections.abc import Callable
+from functools import lru_cache
+from itertools import count
 from typing import Any, TypeVar
 
 import msgspec
@@ -11,6 +13,8 @@ T = TypeVar("T")
 
 _LOCATION = re.compile(r" - at `\$(.*)`$")
 _PATH_STEP = re.compile(r"\.([^.\[]+)|\[(\d+)\]")
+
+_decode_fields = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
 
 
 def describe_validation_error(error: msgspec.ValidationError, document: Any) -> str:
@@ -32,3 +36,26 @@ def convert_value(
         return msgspec.convert(document, target_type, dec_hook=dec_hook)
     except msgspec.ValidationError as error:
         raise ValueError(describe_validation_error(error, document)) from error
+
+
+def check_unique_field(content: bytes, name: str) -> None:
+    """Raise ValueError if the valid JSON object `content` repeats `name`: decoders keep the last value."""
+    pattern = _compile_key_pattern(name)
+    if not (match := pattern.search(content)) or not pattern.search(content, match.end()):
+        return
+    # A match may be nested. Distinct suffixes increase the field count only if two are at the top level.
+    suffixes = count()
+    renamed = pattern.sub(lambda key: rb"%b\u0000%d" % (key[0], next(suffixes)), content)
+    if len(_decode_fields(renamed)) > len(_decode_fields(content)):
+        raise ValueError(f"field={name!r} appears twice")
+
+
+@lru_cache
+def _compile_key_pattern(name: str) -> re.Pattern[bytes]:
+    """Match the JSON key `name` up to its closing quote, with any of its characters escaped."""
+    pattern = b'"'
+    for character in name:
+        code_units = character.encode("utf-16-be").hex(" ", 2).encode().replace(b" ", rb"\\u")
+        literal = re.escape(msgspec.json.encode(character)[1:-1]).replace(b"/", rb"\\?/")
+        pattern += rb"(?:%b|\\u(?i:%b))" % (literal, code_units)
+    return re.compile(pattern + rb'(?="\s*:)')

@@ -3,7 +3,6 @@
 import codecs
 import gzip
 import io
-import json
 import sys
 import zlib
 from collections.abc import Iterator, Sequence
@@ -27,6 +26,7 @@ from tenbridge.loading.directories import (
 from tenbridge.loading.options import InputFormat, LoadOptions, normalize_name
 from tenbridge.loading.rows import InputFile, Row, UnreadableRow
 from tenbridge.loading.values import BOOLEANS
+from tenbridge.validation import check_unique_field
 
 MAX_ROW_CHARACTERS = MAX_BODY_BYTES
 
@@ -205,14 +205,6 @@ def _decode_fields(line: str, private_name: str) -> dict[str, Any]:
     values = {normalize_name(name): value for name, value in record.items()}
     if len(values) < len(record):
         raise ValueError("two field names differ only in case or punctuation")
-    if private_name in values and _repeats_field(line, record, private_name):
-        raise ValueError(f"field={private_name!r} appears twice")
+    if private_name in values:
+        check_unique_field(line.encode(), list(record)[list(values).index(private_name)])
     return values
-
-
-def _repeats_field(line: str, record: dict[str, Any], name: str) -> bool:
-    """`record`, decoded from `line`, has only the last value of a repeated field."""
-    key = name if name in record else next(key for key in record if normalize_name(key) == name)
-    if line.count(f'"{key}"') < 2:
-        return False
-    return sum(other_key == key for other_key, _ in json.loads(line, object_pairs_hook=list)) > 1

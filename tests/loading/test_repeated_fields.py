@@ -1,0 +1,32 @@
+"""A JSON decoder keeps the last value of a repeated field, which must not share a private document."""
+
+import pytest
+
+from tests.loading.support import map_input, write_file
+
+REPEATED_FLAGS = [
+    '"private": true, "private": false',
+    r'"private": true, "priv\u0061te": false',
+    r'"\u0070riv\u0061te" : true, "private": null',
+]
+SINGLE_FLAG = r'"text": "\"private\": 1, \"private", "metadata": {"a": {"private": 1}}, "priv\u0061te": true'
+
+
+@pytest.mark.parametrize(
+    ("fields", "private_column"),
+    [
+        *((fields, None) for fields in REPEATED_FLAGS),
+        (r'"privé": true, "priv\u00E9": false', "privé"),
+        (r'"y/n": true, "y\/n": false', "y/n"),
+    ],
+)
+def test_loader_rejects_a_repeated_flag(tmp_path, fields, private_column):
+    path = write_file(tmp_path / "a.jsonl", f'{{"id": "a", "text": "x", {fields}}}')
+    documents, rejections = map_input(path, private_column=private_column)
+    assert documents == []
+    assert "appears twice" in rejections[0].detail
+
+
+def test_loader_accepts_the_name_in_other_values(tmp_path):
+    documents, _ = map_input(write_file(tmp_path / "a.jsonl", f'{{"id": "private", {SINGLE_FLAG}}}'))
+    assert [document["private"] for document in documents] == [True]
