@@ -226,6 +226,14 @@ groups:
           summary: "A training round failed"
           runbook: docs/runbook.md#roundfailed
 
+      - alert: TrainingStopped
+        expr: max(tenbridge_coordinator_training_stopped) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Too few banks trained, so the last round committed only term statistics"
+          runbook: docs/runbook.md#trainingstopped
+
       - alert: RolloutOverdue
         expr: >-
           max(tenbridge_coordinator_build_age_seconds) > 6 * 3600

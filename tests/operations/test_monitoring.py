@@ -161,6 +161,11 @@ def test_rules_and_dashboard_queries_are_valid(tmp_path):
             },
             {"search_latency_seconds_count": "0x90", 'search_errors_total{code="unauthenticated"}': "0+1x90"},
         ),
+        (
+            "TrainingStopped",
+            {"coordinator_training_stopped": "0x90"},
+            {"coordinator_training_stopped": "1x90"},
+        ),
         ("AuditLogFailing", {"audit_failing": "0x90"}, {"audit_failing": "1x90"}),
         ("AuditArchiveOverdue", {"audit_archive_overdue": "0x90"}, {"audit_archive_overdue": "1x90"}),
     ],

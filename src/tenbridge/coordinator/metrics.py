@@ -1,12 +1,13 @@
 """Prometheus metrics, read from the leader's state at each scrape."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from tenbridge.coordinator.leader import Leader
 from tenbridge.coordinator.service import CoordinatorService
+from tenbridge.protocol.coordinator_api import RoundInfo
 
 
 class CoordinatorCollector(Collector):
@@ -56,3 +57,15 @@ def _collect_round_metrics(leader: Leader) -> Iterator[Metric]:
     for state in ("committed", "failed"):
         rounds.add_metric([state], sum(info.state == state for info in leader.history.rounds.values()))
     yield rounds
+    yield _create_gauge(
+        "training_stopped",
+        "1 if the last committed round trained no weights, although an earlier one did",
+        has_training_stopped(leader.history.rounds.values()),
+    )
+
+
+def has_training_stopped(rounds: Iterable[RoundInfo]) -> bool:
+    has_trained = {
+        info.round: info.training_skip_reason is None for info in rounds if info.state == "committed"
+    }
+    return any(has_trained.values()) and not has_trained[max(has_trained)]
