@@ -60,12 +60,19 @@ def _explain_syntax(query: str, terms: Sequence[str]) -> Iterator[Notice]:
             f"A query has no operators: {', '.join(map(repr, operators))} was searched as ordinary text, "
             "and excludes or combines nothing. Run one search for each alternative.",
         )
+    phrases = dict.fromkeys(find_quoted_phrases(query))
+    if compound_terms := [term for term in terms if term not in phrases and find_operators(term)]:
+        yield Notice(
+            "operator_ignored",
+            f"A term has no operators: {reprlib.repr(compound_terms[0])} was required as one phrase, "
+            "with all its words. Run one search for each alternative.",
+        )
     if has_wildcard(query) or any(map(has_wildcard, terms)):
         yield Notice(
             "wildcard_ignored",
             "'*' is not a wildcard, and was ignored: words and identifiers match only when written in full.",
         )
-    if not (phrases := dict.fromkeys(find_quoted_phrases(query))):
+    if not phrases:
         return
     required_phrases = [phrase for phrase in phrases if phrase in terms]
     if required_phrases and has_unquoted_words(query):

@@ -32,7 +32,7 @@ def has_unquoted_words(query: str) -> bool:
 def find_operators(query: str) -> list[str]:
     """Return the distinct tokens that are Boolean operators in other query languages."""
     # A substring test is far faster than the pattern, and most queries end here.
-    if not ("AND" in query or "OR" in query or "NOT" in query or " -" in query):
+    if not ("AND" in query or "OR" in query or "NOT" in query or "-" in query):
         return []
     return list(dict.fromkeys(_OPERATOR.findall(_QUOTED_PHRASE.sub("phrase ", query))))
 

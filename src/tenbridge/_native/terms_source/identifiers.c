@@ -5,7 +5,7 @@
 
 /* Among other numbers, a part with this many digits is an identifier by itself too. */
 enum { MIN_STANDALONE_DIGITS = 8 };
-enum { MAX_CALLING_CODE_DIGITS = 3 };
+enum { MAX_CALLING_CODE_DIGITS = 3, MAX_DOMESTIC_PREFIX_DIGITS = 4, MAX_SUBSCRIBER_DIGITS = 8 };
 enum { MAX_LETTER_GROUPS = 3, MIN_DOMESTIC_PHONE_DIGITS = 9, CARD_GROUPS = 4, CARD_GROUP_DIGITS = 4 };
 
 typedef struct {
@@ -78,6 +78,7 @@ static void emit_key(const Output *output, uint64_t hash, const Word *first, con
     bool has_bracket = stop > first + 1 && is_any_of(start[first->length], ")]");
     PhoneNumber number;
     start -= has_bracket || read_phone_number(first, stop, &number);
+    end += is_check_character(stop - 1);
     SourceKey key = {hash, get_source_index(output->query, start), get_source_index(output->query, end - 1) + 1};
     append_bytes(output->keys, &key, sizeof key);
 }
@@ -97,10 +98,16 @@ static void emit_identifier(const Output *output, const Word *first, const Word 
         emit_key(output, hashes[i], first, stop);
 }
 
+/* The trunk prefix 0 with an area code, and a subscriber number, as in "030/12345678". */
+static bool starts_domestic_number(const Word *first) {
+    return is_number(first, 2, MAX_DOMESTIC_PREFIX_DIGITS) && first->characters[0] == '0' &&
+           first->characters[1] != '0' && is_number(first + 1, MIN_STANDALONE_DIGITS, MAX_SUBSCRIBER_DIGITS);
+}
+
 /* Splits [first, stop) at each `joint`, and emits the pieces that count alone. */
 static void emit_standalone_parts(const Output *output, const Word *first, const Word *stop, Joint joint) {
     for (const Word *start = first, *word = first + 1; start < stop; word++) {
-        if (word < stop && word->joint != joint) continue;
+        if (word < stop && (word->joint != joint || (word == first + 1 && starts_domestic_number(first)))) continue;
         if (word - start < stop - first && join_words(start, word).digit_count >= MIN_STANDALONE_DIGITS)
             emit_identifier(output, start, word);
         if (joint == SPACE_JOINED) emit_standalone_parts(output, start, word, DOT_JOINED);
@@ -198,6 +205,8 @@ static const Word *emit_identifiers_at(const Output *output, const Word *first) 
     }
     if (first->continues_amount || !(stop = find_run_stop(first))) return first + 1;
     emit_run(output, first, stop);
+    /* A check character may be omitted, or be a footnote's number. */
+    if (stop > first + 1 && is_check_character(stop - 1)) emit_run(output, first, stop - 1);
     if (read_amount(first, &amount) && amount.stop > stop) emit_amount(output, first, &amount);
     return stop;
 }

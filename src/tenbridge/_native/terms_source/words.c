@@ -5,8 +5,9 @@
 
 /* The first five equal CharacterClass in encoder/features.py. The others are the ASCII part of SPACED. */
 enum { SEPARATOR, SPACED, UNSPACED, MARK, IGNORED, LETTER, DIGIT };
-enum { ZERO_WIDTH_SPACE = 0x200b, LAST_IDEOGRAPH = 0x3ffff };
+enum { ZERO_WIDTH_SPACE = 0x200b, PROLONGED_SOUND_MARK = 0x30fc, LAST_IDEOGRAPH = 0x3ffff };
 enum { MAX_LETTER_GROUP = 4, MAX_GAP = 3, MAX_AREA_CODE_DIGITS = 5, MAX_COUNTRY_CODE_DIGITS = 3, PADDING_WORDS = 4 };
+enum { IBAN_LABEL_LENGTH = 4 };
 
 static inline int classify_character(const FoldingTable *table, uint32_t character) {
     if (character - 'a' < 26) return LETTER;
@@ -83,11 +84,11 @@ static inline bool continues_word(int previous_class, int next_class) {
     return previous_class == next_class || previous_class == LETTER || next_class == LETTER;
 }
 
-static inline Word read_word(const FoldingTable *table, const uint32_t *start, int first_class) {
+static inline Word read_word(const FoldingTable *table, const uint32_t *start, int first_class, size_t max_length) {
     uint64_t hash = extend_hash(HASH_SEED, *start);
     uint32_t length = 1, digit_count = first_class == DIGIT;
     bool is_ascii = *start < 0x80;
-    for (int previous_class = first_class;; length++) {
+    for (int previous_class = first_class; length < max_length; length++) {
         int next_class = classify_character(table, start[length]);
         if (next_class == MARK) {
             /* A sum does not depend on the order of the marks, so they need no sorting. */
@@ -106,7 +107,7 @@ static inline Word read_word(const FoldingTable *table, const uint32_t *start, i
 
 static Joint classify_joint(const uint32_t *gap, size_t length) {
     if (!length || length > MAX_GAP) return NOT_JOINED;
-    if (length == 1 && *gap == ' ') return SPACE_JOINED;
+    if (length == 1 && (*gap == ' ' || *gap == '_')) return SPACE_JOINED;
     if (length == 1 && is_any_of(*gap, "-./")) return *gap == '-' ? DASH_JOINED : DOT_JOINED;
     for (size_t i = 0; i < length; i++)
         if (!is_any_of(gap[i], " \t\n\v\f\r-/")) return NOT_JOINED;
@@ -142,12 +143,21 @@ static void mark_amount(Word *first) {
     }
 }
 
+/* "IBANNL91" is two words. */
+static bool has_iban_label(const Word *word) {
+    return word->digit_count && word->length > IBAN_LABEL_LENGTH &&
+           !memcmp(word->characters, U"iban", IBAN_LABEL_LENGTH * sizeof *word->characters) &&
+           has_iban_prefix(&(Word){word->characters + IBAN_LABEL_LENGTH, .length = word->length - IBAN_LABEL_LENGTH});
+}
+
 static bool split_words(Text *text, const FoldingTable *table) {
-    const uint32_t *characters = (const uint32_t *)text->characters.data, *next = characters + 1, *gap = characters;
-    const uint32_t *end = characters + text->characters.size / sizeof *characters - 1;
+    uint32_t *characters = (uint32_t *)text->characters.data, *next = characters + 1;
+    const uint32_t *gap = characters, *end = characters + text->characters.size / sizeof *characters - 1;
     Buffer *buffer = &text->word_buffer;
     append_bytes(buffer, &(Word){.characters = next}, sizeof(Word));
     while (next < end) {
+        /* Japanese keyboards produce this letter for a dash. */
+        if (*next == PROLONGED_SOUND_MARK && is_ascii_digit(next[-1]) && is_ascii_digit(next[1])) *next = '-';
         int first_class = classify_character(table, *next);
         if (first_class == SEPARATOR || first_class == MARK) {
             next++;
@@ -156,7 +166,8 @@ static bool split_words(Text *text, const FoldingTable *table) {
         if (!reserve_bytes(buffer, sizeof(Word))) return false;
         Word *word = (Word *)(buffer->data + buffer->size);
         buffer->size += sizeof *word;
-        *word = read_word(table, next, first_class);
+        *word = read_word(table, next, first_class, SIZE_MAX);
+        if (has_iban_label(word)) *word = read_word(table, next, first_class, IBAN_LABEL_LENGTH);
         word->is_capitalized = ((const uint32_t *)text->source_indexes.data)[next - characters] & CHANGED_CHARACTER;
         word->separator = next - gap == 1 ? *gap : 0;
         word->joint = classify_joint(gap, next - gap);
@@ -174,7 +185,8 @@ bool parse_text(Text *text, Span content, const FoldingTable *table, bool splits
     Word *end = (Word *)(text->word_buffer.data + text->word_buffer.size) - PADDING_WORDS;
     for (Word *word = words; word < end; word++) {
         if (!word->digit_count) continue;
-        join_area_code(word);
+        if (is_check_character(word + 1)) word[1].joint = DASH_JOINED;
+        if (!is_check_character(word)) join_area_code(word);
         mark_amount(word);
     }
     text->words = words, text->end = end;

@@ -3,6 +3,8 @@
 
 #include "buffer.h"
 
+enum { MIN_CHECKED_DIGITS = 6 };
+
 /* `FoldingTable` of encoder/folding.py, for the code points below `size`. */
 typedef struct {
     const uint8_t *classes;
@@ -18,9 +20,9 @@ typedef struct {
 /* How closely the characters between two words bind them into one identifier, in ascending order. */
 typedef enum {
     NOT_JOINED,
-    SPACE_JOINED, /* Whitespace, also around a dash or a slash */
+    SPACE_JOINED, /* Whitespace, also around a dash or a slash, or one underscore */
     DOT_JOINED,   /* One dot or slash */
-    DASH_JOINED,  /* One dash, or a bracket of an area code */
+    DASH_JOINED,  /* One dash, or a bracket of an area code or a check character */
 } Joint;
 
 typedef struct {
@@ -65,4 +67,10 @@ static inline bool is_any_of(uint32_t character, const char *characters) {
 
 static inline bool is_number(const Word *word, size_t min_length, size_t max_length) {
     return word->digit_count == word->length && min_length <= word->length && word->length <= max_length;
+}
+
+/* As the last word of "A123456(7)" is. */
+static inline bool is_check_character(const Word *word) {
+    return word->separator == '(' && word->length == 1 && word->characters[1] == ')' &&
+           word[-1].digit_count >= MIN_CHECKED_DIGITS;
 }
