@@ -15,6 +15,7 @@ from tenbridge.index.hits import list_hit_rows, select_hits
 from tenbridge.node.search import documents, local
 from tenbridge.node.search.executor import ScanExecutor
 from tenbridge.node.search.service import SearchService
+from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.policy import SitePolicy
@@ -29,6 +30,7 @@ from tenbridge.protocol.search import (
     Tie,
 )
 from tenbridge.protocol.versions import Signed
+from tenbridge.terms.shard_terms import TermView
 from tests.index.support import create_vectors
 from tests.search.support import FakeNetwork, create_record
 
@@ -37,6 +39,8 @@ QUERY = create_vectors(1, 16, seed=7)
 
 class FakeReplica:
     granted_expiry = -math.inf
+    terms = SimpleNamespace(get_view=lambda: TermView(()))
+    create_snapshot = ShardReplica.create_snapshot
 
     def __init__(self, shards, shard):
         self.log, self.record, self.fenced_below = self, create_record(1), 0
@@ -66,6 +70,9 @@ class FakeReplica:
 class Node:
     """One real search service. Its two peers search the same data, or return `peer_failure`."""
 
+    get_snapshot = LocalShards.get_snapshot
+    discard_snapshot = LocalShards._discard_snapshot
+
     def __init__(self, shards, max_hedges):
         self.shards, self.peer_failure = shards, None
         self.expected_ids = [hit_id for hit_id, _ in shards.search(QUERY, 10, exact=True)[0]]
@@ -73,7 +80,7 @@ class Node:
         self.replicas = {shard: FakeReplica(shards, shard) for shard in (0, 1)}
         self.record, self.signed_record = create_record(1), Signed(b"record", b"")
         self.policy, self.audit_records = SitePolicy(), []
-        self.search_cache, self.is_replaying = {}, False
+        self._snapshot, self.is_replaying = None, False
         self.pending_losses = {}
         self.shard_count = self.network.consortium.get_site("site-00").shard_count
         self.add_record = self.audit_records.append
@@ -130,6 +137,7 @@ def test_search_admitted_under_an_outdated_policy_is_not_answered(run_scenario):
         # The replica learns of the block only while it confirms its log.
         asyncio.get_running_loop().call_soon(node.replicas[0].confirmation.set)
         node.policy = SitePolicy(revision=1, serve_foreign=False)
+        node.discard_snapshot()
         assert (await call.future).failure == "incomplete"
         assert node.start_search().future.result().failure == "refused"
         assert [record.is_admitted for record in node.audit_records] == [True, False]
@@ -151,7 +159,7 @@ def test_only_the_own_site_gets_text(run_scenario):
 def test_cached_plan_is_not_used_after_a_lease_lapses(run_scenario):
     async def scenario(node):
         node.check_reply(await node.start_search().future)
-        assert node.search_cache and not node.list_peer_requests()
+        assert node.get_snapshot().plans and not node.list_peer_requests()
         node.replicas[1].is_leased = False
         node.check_reply(await node.start_search().future)
         assert [request.shards for request in node.list_peer_requests()] == [(1,)]
@@ -200,6 +208,7 @@ def test_fenced_search_sees_a_retirement_that_its_confirmation_applies(run_scena
         call = node.start_search()
         await asyncio.sleep(0.05)
         node.record = node.replicas[0].record = create_record(2)
+        node.discard_snapshot()
         node.replicas[0].confirmation.set()
         reply = await call.future
         assert (reply.active_version, reply.record, reply.hits.block) == (2, node.signed_record, b"")
@@ -296,7 +305,7 @@ def test_only_the_own_site_finds_a_private_row(run_scenario):
         liveness = rows.liveness.copy()
         liveness[row >> 3] ^= 1 << (row & 7)
         node.replicas[shard].shared_rows = replace(rows, liveness=liveness, live_count=rows.live_count - 1)
-        node.search_cache.clear()
+        node.discard_snapshot()
         foreign, own = await asyncio.gather(node.start_search().future, node.start_search("site-00").future)
         node.check_reply(own)
         assert select_hits([foreign.hits.block], [1])[0][0][1] == node.expected_ids[1]

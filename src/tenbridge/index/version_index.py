@@ -3,7 +3,7 @@
 import logging
 import math
 import secrets
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from itertools import takewhile
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -91,6 +91,8 @@ class VersionIndex:
         directory.mkdir(parents=True, exist_ok=True)
         for path in directory.glob("*.tmp"):
             path.unlink()
+        # Called when segments change or vectors are erased, which outdates every `PreparedScan`.
+        self.on_change: Callable[[], None] = lambda: None
         self._directory = directory
         self._dimension = dimension
         self._recall_target = recall_target
@@ -116,7 +118,7 @@ class VersionIndex:
     def discard_newer_segments(self, snapshots: Mapping[int, RowSnapshot]) -> None:
         """Remove the first segment that reflects a write unknown to `snapshots`, and all later ones."""
         segments = takewhile(lambda segment: not _is_newer(segment, snapshots), self._chain.segments)
-        self._chain = _SegmentChain(self._shards, list(segments))
+        self._set_segments(list(segments))
         self._remove_unused_segments()
 
     def write_vectors(self, shard: int, rows: NDArray[np.int64], vectors: NDArray[np.float16]) -> None:
@@ -141,6 +143,7 @@ class VersionIndex:
     def erase_vectors(self, shard: int, rows: NDArray[np.int64]) -> None:
         """Overwrite the vectors of dead `rows` with zeros."""
         self._columns[shard].erase_vectors(rows)
+        self.on_change()
 
     def find_missing_rows(
         self, shard: int, snapshot: RowSnapshot, start: int, stop: int
@@ -290,8 +293,12 @@ class VersionIndex:
         """Replace the segments from `level` on by `segment`, if it continues the lower levels."""
         if segment.header.starts != self._get_starts(level) or segment.header.dimension != self._dimension:
             return False
-        self._chain = _SegmentChain(self._shards, (*self._chain.segments[:level], segment))
+        self._set_segments((*self._chain.segments[:level], segment))
         return True
+
+    def _set_segments(self, segments: Sequence[Segment]) -> None:
+        self._chain = _SegmentChain(self._shards, segments)
+        self.on_change()
 
     def _remove_unused_segments(self) -> None:
         used = {get_segment_path(self._directory, level) for level in range(len(self._chain.segments))}

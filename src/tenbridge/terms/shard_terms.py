@@ -105,6 +105,8 @@ class ShardTerms:
         directory.mkdir(parents=True, exist_ok=True)
         self._directory = directory
         self._source = source
+        # Called when the view of unchanged rows is replaced.
+        self.on_change: Callable[[], None] = lambda: None
         self._view = TermView(())
         self._stop = 0
         self._held_parts: set[PendingRows] = set()
@@ -180,6 +182,7 @@ class ShardTerms:
         self._view = TermView((*before, segment, *after))
         self._held_parts.difference_update(replaced)
         self._held_bytes = sum(part.byte_count for part in self._held_parts)
+        self.on_change()
         return replaced
 
     def remove_files(self, replaced: list[Part], segment: Segment) -> None:

@@ -119,4 +119,3 @@ class IndexMaintenance:
             segment = await asyncio.to_thread(index.load_job_output, job)
             if self._get_open_index(sha256, planner) is not None:
                 index.install_job(job, segment)
-                self._shards.search_cache.clear()

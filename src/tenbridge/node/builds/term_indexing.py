@@ -23,7 +23,7 @@ COMPACTION_INTERVAL_S = 30.0
 class TermMaintenance:
     def __init__(self, shards: LocalShards, directory: Path) -> None:
         self._replicas = shards.replicas
-        self._search_cache = shards.search_cache
+        self._shards = shards
         self._directory = directory
         self._executor = ThreadPoolExecutor(THREAD_COUNT, "terms")
         self._locks = {shard: asyncio.Lock() for shard in shards.replicas}
@@ -53,7 +53,7 @@ class TermMaintenance:
             if not wake_event.is_set() and terms.is_build_due():
                 wake_event.set()
 
-        replica.terms = terms
+        self._shards.attach_terms(replica.shard, terms)
         replica.state.on_records = add_records
         replica.state.on_snapshot = wake_event.set
         maintain_shard = partial(self._maintain_shard, replica, wake_event)
@@ -82,7 +82,6 @@ class TermMaintenance:
                 segment = await loop.run_in_executor(self._executor, job)
                 del job
                 replaced = terms.install_segment(segment)
-                self._search_cache.clear()
                 await loop.run_in_executor(self._executor, terms.remove_files, replaced, segment)
                 return True
 

@@ -85,7 +85,7 @@ class _LocalSearch:
 
     def run_plan(self, confirmed_shards: tuple[int, ...]) -> None:
         try:
-            plan = plan_search(self._searcher.shards, self._request, confirmed_shards)
+            plan = plan_search(self._searcher.shards.get_snapshot(), self._request, confirmed_shards)
         except TenbridgeError as error:
             plan = SearchPlan(failure=classify_error(error))
         if plan.unconfirmed_shards:

@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 
 from tenbridge.clock import read_clock
 from tenbridge.fanout.state import combine_failures
-from tenbridge.node.state.shards import LocalShards, ShardReplica
+from tenbridge.node.state.snapshot import NodeSnapshot
 from tenbridge.protocol.search import Failure, QueryBatch, ShardRequest
 from tenbridge.protocol.versions import Signed
 from tenbridge.replication.leases import ReadLease
@@ -31,14 +31,14 @@ class SearchPlan:
     leases: list[ReadLease] = field(default_factory=list)
 
 
-def plan_search(local: LocalShards, request: ShardRequest, confirmed_shards: tuple[int, ...]) -> SearchPlan:
+def plan_search(node: NodeSnapshot, request: ShardRequest, confirmed_shards: tuple[int, ...]) -> SearchPlan:
     """Leases are checked after the request arrived and before the liveness bitmaps are read (P3).
 
-    A plan in which every shard serves under its lease stays valid until the node's state changes.
+    A plan in which every shard serves under its lease is cached on the snapshot.
     """
     batch = request.batch
     if confirmed_shards or batch.options.selection is not None:
-        return _create_plan(local, request, confirmed_shards)
+        return _create_plan(node, request, confirmed_shards)
     key = (
         batch.version,
         batch.sha256,
@@ -48,28 +48,28 @@ def plan_search(local: LocalShards, request: ShardRequest, confirmed_shards: tup
         request.policy_revision,
         request.shards,
     )
-    plan: SearchPlan | None = local.search_cache.get(key)
-    if plan is None or read_clock() >= min([lease.expiry for lease in plan.leases]):
-        plan = _create_plan(local, request, ())
-        if plan.shards == request.shards and len(local.search_cache) < MAX_CACHED_PLANS:
-            local.search_cache[key] = plan
+    plan = node.plans.get(key)
+    if not isinstance(plan, SearchPlan) or read_clock() >= min([lease.expiry for lease in plan.leases]):
+        plan = _create_plan(node, request, ())
+        if plan.shards == request.shards and len(node.plans) < MAX_CACHED_PLANS:
+            node.plans[key] = plan
     return plan
 
 
-def _create_plan(local: LocalShards, request: ShardRequest, confirmed_shards: tuple[int, ...]) -> SearchPlan:
+def _create_plan(node: NodeSnapshot, request: ShardRequest, confirmed_shards: tuple[int, ...]) -> SearchPlan:
     batch, now = request.batch, read_clock()
-    if local.record is not None and local.record.active.version > batch.version:
-        return SearchPlan(failure="version_not_ready", superseding_record=local.signed_record)
-    if request.policy_revision is not None and not local.is_policy_current(request.policy_revision):
-        return SearchPlan(failure="incomplete")
-    plan = SearchPlan(
-        released_fields=None if request.policy_revision is None else local.policy.released_fields
-    )
+    if node.record is not None and node.record.active.version > batch.version:
+        return SearchPlan(failure="version_not_ready", superseding_record=node.signed_record)
+    plan = SearchPlan()
+    if request.policy_revision is not None:
+        if node.current_policy is None or node.current_policy.revision != request.policy_revision:
+            return SearchPlan(failure="incomplete")
+        plan.released_fields = node.current_policy.released_fields
     for shard in request.shards:
-        replica = local.replicas[shard]
+        replica = node.replicas[shard]
         has_lease = replica.log.has_lease(now)
         if shard in confirmed_shards or (has_lease and batch.version >= replica.fenced_below):
-            if failure := _check_replica(local, replica, batch):
+            if failure := _check_replica(node, shard, batch):
                 plan.failure = combine_failures(failure, plan.failure)
             else:
                 plan.shards += (shard,)
@@ -81,31 +81,32 @@ def _create_plan(local: LocalShards, request: ShardRequest, confirmed_shards: tu
         else:
             plan.failure, plan.needs_lease = combine_failures("incomplete", plan.failure), True
     if plan.shards and batch.limits and not plan.unconfirmed_shards:
-        plan.scan = _create_scan(local, batch, plan)
+        plan.scan = _create_scan(node, batch, plan)
     return plan
 
 
-def _check_replica(local: LocalShards, replica: ShardReplica, batch: QueryBatch) -> Failure | None:
-    record, index = replica.record, local.get_index(batch.sha256)
+def _check_replica(node: NodeSnapshot, shard: int, batch: QueryBatch) -> Failure | None:
+    replica = node.replicas[shard]
+    record, index = replica.record, node.indexes.get(batch.sha256)
     if not batch.limits:
         return None if record is None or record.active.version <= batch.version else "version_not_ready"
     if (
         record is None
         or not any(each.version == batch.version and each.sha256 == batch.sha256 for each in record.models)
         or index is None
-        or not index.is_complete(replica.shard, replica.rows)
+        or not index.is_complete(shard, replica.rows)
     ):
         return "version_not_ready"
-    return "incomplete" if _needs_terms(batch) and not replica.terms.get_view().is_searchable else None
+    return "incomplete" if _needs_terms(batch) and not replica.term_view.is_searchable else None
 
 
 def _needs_terms(batch: QueryBatch) -> bool:
     return batch.options.selection is not None or bool(batch.identifiers or batch.scored_terms)
 
 
-def _create_scan(local: LocalShards, batch: QueryBatch, plan: SearchPlan) -> ShardScan:
-    replicas = {shard: local.replicas[shard] for shard in plan.shards}
-    index, exact, selection = local.indexes[batch.sha256], batch.options.exact, batch.options.selection
+def _create_scan(node: NodeSnapshot, batch: QueryBatch, plan: SearchPlan) -> ShardScan:
+    replicas = {shard: node.replicas[shard] for shard in plan.shards}
+    index, exact, selection = node.indexes[batch.sha256], batch.options.exact, batch.options.selection
     if plan.released_fields is None:
         snapshots = {shard: replica.rows for shard, replica in replicas.items()}
     else:
@@ -118,6 +119,6 @@ def _create_scan(local: LocalShards, batch: QueryBatch, plan: SearchPlan) -> Sha
         exact,
         selection,
         snapshots,
-        {shard: replica.terms.get_view() for shard, replica in replicas.items() if _needs_terms(batch)},
+        {shard: replica.term_view for shard, replica in replicas.items() if _needs_terms(batch)},
         {shard: replica.open_reader() for shard, replica in replicas.items() if needs_readers},
     )

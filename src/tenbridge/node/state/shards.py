@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Hashable
+from collections.abc import Mapping
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -13,6 +13,7 @@ from tenbridge.config import SiteEntry
 from tenbridge.errors import InvalidRequestError, NotLeaderError, TenbridgeError, UnavailableError
 from tenbridge.index.version_index import VersionIndex
 from tenbridge.node.state.generation import SiteGeneration
+from tenbridge.node.state.snapshot import NodeSnapshot, ReplicaSnapshot
 from tenbridge.protocol.data_loss import ANNOUNCE_DATA_LOSS
 from tenbridge.protocol.policy import SitePolicy
 from tenbridge.protocol.site import REPLICATE
@@ -33,7 +34,7 @@ logger = logging.getLogger(__name__)
 class ShardReplica:
     __slots__ = ("log", "members", "shard", "state", "terms")
 
-    terms: ShardTerms  # Set by `TermMaintenance.start`.
+    terms: ShardTerms  # Set by `LocalShards.attach_terms`.
 
     def __init__(self, shard: int, members: list[str], state: ShardState, log: Replica) -> None:
         self.shard = shard
@@ -61,6 +62,12 @@ class ShardReplica:
     def open_reader(self) -> DocumentReader:
         return self.state.store.open_reader()
 
+    def create_snapshot(self) -> ReplicaSnapshot:
+        term_view = self.terms.get_view()
+        return ReplicaSnapshot(
+            self.log, self.rows, self.shared_rows, self.record, self.fenced_below, term_view, self.open_reader
+        )
+
     def require_leadership(self) -> None:
         if not self.log.is_leader:
             raise NotLeaderError(f"this node does not lead shard={self.shard}", leader=self.log.leader)
@@ -83,7 +90,10 @@ def _open_state(data_directory: Path, shard: int, *, is_replicated: bool) -> Sha
 
 
 class LocalShards:
-    """`record` and `policy` are the newest that this node knows its site's shard 0 has committed."""
+    """`record` and `policy` are the newest that this node knows its site's shard 0 has committed.
+
+    Shard states, indexes and term indexes call `on_change` when they change, which discards the snapshot.
+    """
 
     def __init__(self, network: Network, site: SiteEntry, directory: Path, lease_duration_s: float) -> None:
         self.shard_count = site.shard_count
@@ -93,9 +103,8 @@ class LocalShards:
         # The names of the nodes that were replaced with a loss of data, by loss id, until `policy` has it.
         self.pending_losses: dict[str, str] = {}
         self._network = network
-        self.indexes: dict[str, VersionIndex] = {}
-        # Holds what searches derive from the state of the shards and indexes. Every change clears it.
-        self.search_cache: dict[Hashable, Any] = {}
+        self.indexes: Mapping[str, VersionIndex] = {}
+        self._snapshot: NodeSnapshot | None = None
         self._change_events: list[asyncio.Event] = []
 
         self.generation = SiteGeneration(
@@ -108,7 +117,7 @@ class LocalShards:
             if name in members:
                 state = _open_state(directory, shard, is_replicated=len(members) > 1)
                 state.on_vectors = partial(self._store_vectors, shard)
-                state.on_change = self.search_cache.clear
+                state.on_change = self._discard_snapshot
                 state.on_control_change = partial(self._handle_control_change, state)
                 self._handle_control_change(state)
                 groups[shard] = (members, state)
@@ -138,6 +147,19 @@ class LocalShards:
                 peer.on_disconnect = self.host.report_disconnect
                 peer.connect()
 
+    def get_snapshot(self) -> NodeSnapshot:
+        """The first call after a change creates the snapshot, so applying an entry does not."""
+        if self._snapshot is None:
+            self._snapshot = NodeSnapshot(
+                self.record,
+                self.signed_record,
+                None if self.pending_losses else self.policy,
+                {shard: replica.create_snapshot() for shard, replica in self.replicas.items()},
+                self.indexes,
+                plans={},
+            )
+        return self._snapshot
+
     def get_replica(self, shard: int) -> ShardReplica:
         if shard not in self.replicas:
             raise UnavailableError(f"this node does not host shard={shard}")
@@ -145,6 +167,22 @@ class LocalShards:
 
     def get_index(self, sha256: str) -> VersionIndex | None:
         return self.indexes.get(sha256)
+
+    def add_index(self, sha256: str, index: VersionIndex) -> None:
+        index.on_change = self._discard_snapshot
+        self.indexes = {**self.indexes, sha256: index}
+        self.report_change()
+
+    def remove_index(self, sha256: str) -> VersionIndex:
+        self.indexes = indexes = dict(self.indexes)
+        index = indexes.pop(sha256)
+        self.report_change()
+        return index
+
+    def attach_terms(self, shard: int, terms: ShardTerms) -> None:
+        terms.on_change = self._discard_snapshot
+        self.replicas[shard].terms = terms
+        self._discard_snapshot()
 
     def discard_corrupt_vectors(self, sha256: str, shard: int, start: int, stop: int) -> None:
         """Verify the rows in [start, stop). The replica serves again once damaged ones are refilled."""
@@ -160,7 +198,7 @@ class LocalShards:
         return self._change_events[-1]
 
     def report_change(self) -> None:
-        self.search_cache.clear()
+        self._discard_snapshot()
         for event in self._change_events:
             event.set()
 
@@ -189,6 +227,9 @@ class LocalShards:
     def require_no_pending_loss(self) -> None:
         if self.pending_losses:
             raise UnavailableError("a node was replaced, and shard 0 has not yet recorded that")
+
+    def _discard_snapshot(self) -> None:
+        self._snapshot = None
 
     def _send_payload(self, peer_name: str, payload: bytes) -> None:
         """A peer learns of this node's loss before the payloads that let it serve what remains."""

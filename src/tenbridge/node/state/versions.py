@@ -111,13 +111,11 @@ class VersionSlots:
     async def _arrange_indexes(self, kept_count: int) -> None:
         """Open the record's indexes, and keep retired ones up to a total of `kept_count`."""
         dimensions = self._get_dimensions()
-        indexes = self._shards.indexes
         if not dimensions:
             return
-        for sha256 in indexes.keys() - dimensions.keys():
-            retired = [indexes.pop(sha256)]
+        for sha256 in self._shards.indexes.keys() - dimensions.keys():
+            retired = [self._shards.remove_index(sha256)]
             retired[0].close()
-            self._shards.report_change()
             # Dropping the last reference unmaps the files, which takes up to seconds for a large index.
             await asyncio.to_thread(retired.clear)
         retired_paths = [path for path in self.directory.iterdir() if path.name not in dimensions]
@@ -125,15 +123,15 @@ class VersionSlots:
         for path in retired_paths[max(kept_count - len(dimensions), 0) :]:
             await asyncio.to_thread(shutil.rmtree, path)
         for sha256, dimension in dimensions.items():
-            if sha256 not in indexes:
-                indexes[sha256] = await asyncio.to_thread(
+            if sha256 not in self._shards.indexes:
+                index = await asyncio.to_thread(
                     VersionIndex,
                     self.directory / sha256,
                     dimension,
                     list(self._shards.replicas),
                     self._settings.recall_target,
                 )
-                self._shards.report_change()
+                self._shards.add_index(sha256, index)
 
     async def _update_encoders(self) -> None:
         digests = self._get_dimensions()
