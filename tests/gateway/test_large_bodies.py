@@ -97,6 +97,7 @@ def test_sliced_deletion_equals_its_json(ids, case_ids, except_ids, repeat_count
         b'{"ids":["a","","b"]}',
         b'{"ids":["\\x","b"]}',
         b'{"ids":["a","b"]',
+        b'{"case_ids":[1.5,true]}',
         b'{"other":["a","b"]}',
         b'{"ids":["a"],"dry_run":true}',
         b'{"ids":["a"],"ids":["b"]}',
@@ -106,6 +107,12 @@ def test_sliced_deletion_equals_its_json(ids, case_ids, except_ids, repeat_count
 def test_invalid_deletion_is_refused_whole(body):
     with pytest.raises(InvalidRequestError):
         asyncio.run(parse_deletion(body))
+
+
+@pytest.mark.parametrize("case_ids", [[0], [-7, "a", 10**30], [81, "c" * 500] * 1000])
+def test_integer_case_id_equals_its_digits(case_ids):
+    deletion = asyncio.run(parse_deletion(json.dumps({"case_ids": case_ids, "except_ids": ["a"]}).encode()))
+    assert (list(deletion.case_ids), list(deletion.except_ids)) == (list(map(str, case_ids)), ["a"])
 
 
 def count_turns(coroutine):

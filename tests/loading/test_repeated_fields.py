@@ -2,6 +2,8 @@
 
 import pytest
 
+from tenbridge.errors import InvalidRequestError
+from tenbridge.gateway.parsing import MAX_ESCAPED_METADATA_BYTES, parse_document_body, parse_document_line
 from tests.loading.support import map_input, write_file
 
 REPEATED_FLAGS = [
@@ -30,3 +32,17 @@ def test_loader_rejects_a_repeated_flag(tmp_path, fields, private_column):
 def test_loader_accepts_the_name_in_other_values(tmp_path):
     documents, _ = map_input(write_file(tmp_path / "a.jsonl", f'{{"id": "private", {SINGLE_FLAG}}}'))
     assert [document["private"] for document in documents] == [True]
+
+
+@pytest.mark.parametrize("text_length", [1, MAX_ESCAPED_METADATA_BYTES])
+@pytest.mark.parametrize("fields", REPEATED_FLAGS)
+def test_gateway_rejects_a_repeated_flag(fields, text_length):
+    fields += f', "text": "{"x" * text_length}"'
+    with pytest.raises(InvalidRequestError, match="field='private' appears twice"):
+        parse_document_body("a", f"{{{fields}}}".encode())
+    with pytest.raises(InvalidRequestError, match="field='private' appears twice"):
+        parse_document_line(f'{{"id": "a", {fields}}}'.encode())
+
+
+def test_gateway_accepts_the_name_in_other_values():
+    assert parse_document_body("a", f"{{{SINGLE_FLAG}}}".encode()).private

@@ -211,7 +211,12 @@ def delete_documents(
 
 
 def delete_cases(
-    session: Session, /, case_ids: Iterable[str], except_ids: Iterable[str] = (), *, dry_run: bool = False
+    session: Session,
+    /,
+    case_ids: Iterable[str | int],
+    except_ids: Iterable[str] = (),
+    *,
+    dry_run: bool = False,
 ) -> Operation[DeletionResponse]:
     """Delete every document whose `metadata["case_id"]` is in `case_ids`, other than `except_ids`.
 

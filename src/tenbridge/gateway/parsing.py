@@ -1,7 +1,7 @@
 """Decodes ids, documents and NDJSON lines. Sizes are checked first, because decoding holds the event loop."""
 
 import reprlib
-from typing import Any
+from typing import Any, TypeVar
 from urllib.parse import unquote
 
 import msgspec
@@ -11,7 +11,10 @@ from tenbridge.limits import MAX_METADATA_BYTES, MAX_QUERY_BYTES, MAX_TEXT_BYTES
 from tenbridge.protocol.api import DocumentLine, PutDocumentRequest, TrainingPairLine
 from tenbridge.protocol.document_limits import check_id, check_size, create_document
 from tenbridge.protocol.documents import Document, TrainingPair
+from tenbridge.validation import check_unique_field
 from tenbridge.web.json import decode_json
+
+T = TypeVar("T")
 
 # A valid line is shorter than this even if every byte of it is written as a six-byte escape.
 MAX_LINE_BYTES = 2 * 1024 * 1024
@@ -48,13 +51,13 @@ def decode_path_id(encoded_id: str) -> str:
 
 
 def parse_document_body(document_id: str, body: bytes) -> Document:
-    parsed = decode_json(_limit_document_size(body), PutDocumentRequest)
+    parsed = _decode_document(body, PutDocumentRequest)
     return create_document(document_id, parsed.text, parsed.metadata, parsed.private)
 
 
 def parse_document_line(line: bytes) -> tuple[str, Document, int]:
     """Return the id that selects the shard, the item, and an upper bound of the item's size in bytes."""
-    parsed = decode_json(_limit_document_size(line), DocumentLine)
+    parsed = _decode_document(line, DocumentLine)
     document = create_document(
         parsed.id, parsed.text, parsed.metadata, parsed.private, parsed.is_chunk, parsed.source
     )
@@ -82,6 +85,15 @@ def find_line_id(line: bytes) -> str | None:
     except InvalidRequestError:
         return None
     return identity.document_id if identity.id is None else identity.id
+
+
+def _decode_document(content: bytes, target_type: type[T]) -> T:
+    document = decode_json(_limit_document_size(content), target_type)
+    try:
+        check_unique_field(content, "private")
+    except ValueError as error:
+        raise InvalidRequestError(str(error)) from error
+    return document
 
 
 def _limit_document_size(content: bytes) -> bytes:

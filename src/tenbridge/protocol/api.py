@@ -256,7 +256,7 @@ class DeletionRequest(RequestBody, frozen=True):
     """
 
     ids: list[str] | None = None
-    case_ids: Annotated[list[str], Meta(max_length=MAX_CASE_IDS)] | None = None
+    case_ids: Annotated[list[str | int], Meta(max_length=MAX_CASE_IDS)] | None = None
     except_ids: list[str] = []
     dry_run: bool = False
 

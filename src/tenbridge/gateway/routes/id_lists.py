@@ -3,7 +3,7 @@
 import asyncio
 import re
 import reprlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 
 from tenbridge.errors import InvalidRequestError, LimitExceededError
@@ -16,7 +16,7 @@ from tenbridge.web.json import decode_json
 # These patterns only find where to cut. The JSON decoder validates every part.
 _STRING = rb'"[^"\\]*+(?:\\.[^"\\]*+)*"'
 _ARRAY_START = re.compile(rb'(?:[^"\[]*+(?P<name>%b))+\s*+:\s*+\[' % _STRING)
-_LEADING_STRINGS = re.compile(rb'(?:\s*+%b\s*+,){1,%d}(?=\s*+")' % (_STRING, SLICE_LINES))
+_LEADING_STRINGS = re.compile(rb'(?:\s*+(?:%b|-?\d++)\s*+,){1,%d}(?=\s*+["\d-])' % (_STRING, SLICE_LINES))
 
 
 @dataclass
@@ -31,20 +31,24 @@ class IdList:
 
     def __iter__(self) -> Iterator[str]:
         for content in self.slices:
-            yield from _decode_slice(content)
+            yield from self._decode_slice(content)
         yield from self.last_ids
 
     def add_slice(self, content: memoryview) -> None:
-        self._check_ids(_decode_slice(content))
+        self._check_ids(self._decode_slice(content))
         self.slices.append(content)
 
-    def add_last_ids(self, last_ids: list[str] | None) -> "IdList":
+    def add_last_ids(self, last_ids: Sequence[str | int] | None) -> "IdList":
         """Return the complete list. Without `last_ids`, the slices are of a value that was overridden."""
         if not last_ids:
             return IdList(self.name, self.max_count)
-        self._check_ids(last_ids)
-        self.last_ids = last_ids
+        self.last_ids = list(map(str, last_ids))
+        self._check_ids(self.last_ids)
         return self
+
+    def _decode_slice(self, content: memoryview) -> list[str]:
+        request = decode_json(b'{"%b":[%b]}' % (self.name.encode(), bytes(content)), DeletionRequest)
+        return list(map(str, getattr(request, self.name)))
 
     def _check_ids(self, ids: list[str]) -> None:
         for value in ids:
@@ -107,7 +111,3 @@ async def _split_body(body: bytes, max_counts: dict[str, int | None]) -> tuple[b
             f"expected strings of up to {MAX_ID_BYTES} bytes at offset={position}"
         )
     return remainder + body[position:], lists
-
-
-def _decode_slice(content: memoryview) -> list[str]:
-    return decode_json(b"[%b]" % bytes(content), list[str])
