@@ -103,3 +103,16 @@ rises from 0.65 to 0.80 and hybrid MRR stays at 0.99. An early best version coul
 
 A pair of which only the query or only the document is held out is not used. With four pairs per query, three seeds of
 `benchmarks.aggregation_quality` fell from 0.878-0.880 to 0.872-0.877.
+
+## Weights trained before the split changed
+
+An upgrade test showed a fault of holding out documents. Release 0.1.0 held out queries, so its model had been trained on 15 of 16
+of the newly held-out pairs. On four sites with 600 synthetic pairs each, it scored an MRR of 0.148 on its own held-out pairs and 0.477 on the new
+ones. Candidates scored 0.24 as they forgot those pairs. Five of six rounds were rejected, which also delayed hybrid ranking, and the old
+model stayed the reference.
+
+| Option | Judgement |
+|---|---|
+| Skip the comparison in the first round | That round has no gate, and the next reference still remembers the pairs. Not built. |
+| Evaluate on pairs that both rules hold out | 1 in 256 pairs, about 9 queries in this test. Not built. |
+| Keep the old rule for descendants of old rounds | Chosen. The manifests already show the descent. Those models keep the old rule's blindness to overfitting. |

@@ -86,7 +86,13 @@ async def execute_round(
             for kind, layout in (await asyncio.to_thread(create_layouts, encoder, len(members))).items():
                 verifier = StatementVerifier(round_number, kind, network.trust_store.verify_certificate)
                 state = CoordinatorRound(
-                    base_sha256, layout, policy, verifier, settings.round_timeout_s, start_time
+                    base_sha256,
+                    layout,
+                    policy,
+                    verifier,
+                    settings.round_timeout_s,
+                    start_time,
+                    splits_by_query=plan.splits_by_query,
                 )
                 drivers.append(_PhaseDriver(state, network, members))
             weights_driver = next(driver for driver in drivers if driver.state.kind is SumKind.WEIGHTS)

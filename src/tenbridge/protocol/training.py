@@ -70,6 +70,7 @@ class TrainStep(Struct, frozen=True, tag=True):
     base_sha256: str
     site_count: int
     timeout_s: float
+    splits_by_query: bool = False
 
 
 class ShareStep(Struct, frozen=True, tag=True):

@@ -73,6 +73,8 @@ class CoordinatorRound:
         verifier: StatementVerifier,
         timeout_s: float,
         start_time: float,
+        *,
+        splits_by_query: bool = False,
     ) -> None:
         self.number = verifier.round_number
         self.kind = verifier.kind
@@ -81,7 +83,7 @@ class CoordinatorRound:
         self.masked_sum = MaskedSum(base_sha256, layout, verifier)
         self.evaluate_step = EvaluateStep("", "", ())
         self.absence_reasons: dict[str, str] = {}
-        self._train_step = TrainStep(base_sha256, layout.site_count, timeout_s)
+        self._train_step = TrainStep(base_sha256, layout.site_count, timeout_s, splits_by_query)
         self._policy = policy
         self._verifier = verifier
         self._start_time = start_time

@@ -36,21 +36,25 @@ def evaluate_candidate(
     candidate: Encoder,
     sample: SiteSample,
     lexical_weights: Sequence[float],
+    *,
+    splits_by_query: bool = False,
 ) -> EvaluationReport:
     """Loading a model checks its parameters; finite parameters can still yield non-finite vectors.
 
     The probes compare with `base`: they decline for as long as training improves dense ranking.
     """
     weight_pairs = [(0.0, 0.0), *((lexical_weights[0], weight) for weight in lexical_weights)]
-    dense, *hybrid = _compare_models(reference, candidate, _create_held_out_task(sample), weight_pairs)
+    held_out_task = _create_held_out_task(sample, *split_pairs(sample.pairs, by_query=splits_by_query))
+    dense, *hybrid = _compare_models(reference, candidate, held_out_task, weight_pairs)
     (probes,) = _compare_models(base, candidate, _create_probe_task(sample), weight_pairs[:1])
     is_finite = bool(np.isfinite(dense.arithmetic.candidate_sum + probes.arithmetic.candidate_sum))
     return EvaluationReport(is_finite, tuple(hybrid), dense.arithmetic, probes.arithmetic)
 
 
-def _create_held_out_task(sample: SiteSample) -> _RetrievalTask:
+def _create_held_out_task(
+    sample: SiteSample, training_pairs: Sequence[Pair], held_out_pairs: Sequence[Pair]
+) -> _RetrievalTask:
     """A relevant document that was trained on is neither a target nor a competitor of its query."""
-    training_pairs, held_out_pairs = split_pairs(sample.pairs)
     targets = dict(islice(_group_documents(held_out_pairs).items(), MAX_HELD_OUT_QUERIES))
     answers = chain.from_iterable(documents[:_MAX_RELEVANT_PER_QUERY] for documents in targets.values())
     distractors = dict.fromkeys(chain(sample.texts, (document for _, document in training_pairs)))

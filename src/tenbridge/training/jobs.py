@@ -33,6 +33,7 @@ class TrainJob(Struct, frozen=True, tag=True):
     site_count: int
     excluded_terms: tuple[str, ...]
     seed: int
+    splits_by_query: bool = False
 
 
 class TrainResult(Struct, frozen=True):
@@ -57,6 +58,7 @@ class EvaluateJob(Struct, frozen=True, tag=True):
     reference_path: str
     candidate_path: str
     lexical_weights: tuple[float, ...]
+    splits_by_query: bool = False
 
 
 TrainingJob = TrainJob | MaskJob | EvaluateJob
@@ -98,7 +100,7 @@ def _train_update(job: TrainJob, directory: Path) -> TrainResult:
         write_payload(SumKind.STATISTICS, np.empty(0, np.float32), count_statistics(encoder, sample.texts))
     else:
         reasons[SumKind.STATISTICS] = "no documents"
-    if not (training_pairs := split_pairs(sample.pairs)[0]):
+    if not (training_pairs := split_pairs(sample.pairs, by_query=job.splits_by_query)[0]):
         reasons[SumKind.WEIGHTS] = "no training pairs"
     elif np.isfinite(update := encoder.train(training_pairs, job.seed)).all():
         write_payload(SumKind.WEIGHTS, update, np.empty(0, np.uint32))
@@ -121,7 +123,14 @@ def _mask_update(job: MaskJob, directory: Path) -> MaskResult:
 def _evaluate_candidate(job: EvaluateJob, directory: Path) -> EvaluationReport:
     paths = map(Path, (job.base_path, job.reference_path, job.candidate_path))
     base, reference, candidate = map(cache(load_encoder), paths)
-    return evaluate_candidate(base, reference, candidate, _read_sample(directory), job.lexical_weights)
+    return evaluate_candidate(
+        base,
+        reference,
+        candidate,
+        _read_sample(directory),
+        job.lexical_weights,
+        splits_by_query=job.splits_by_query,
+    )
 
 
 def _get_payload_path(directory: Path, kind: SumKind) -> Path:

@@ -22,11 +22,16 @@ _MAX_STEP_HALVINGS = 3
 
 
 class RoundPlan(Struct, frozen=True):
-    """A round trains `base`, scales the step by `step_scale`, and compares the result with `reference`."""
+    """A round trains `base`, scales the step by `step_scale`, and compares the result with `reference`.
+
+    `splits_by_query` keeps the held-out pairs of release 0.1.0 for weights that it has trained. On any other
+    pairs the reference would be scored on its own training data, and the gate would reject good candidates.
+    """
 
     base: Manifest
     reference: Manifest
     step_scale: float
+    splits_by_query: bool = False
 
 
 class GateDecision(Struct, frozen=True):
@@ -46,7 +51,23 @@ def plan_round(manifests: Mapping[int, Manifest], newest: Manifest) -> RoundPlan
     reference = manifests.get(newest.best_version or newest.model.version, newest)
     rejected_count = sum(version > newest.model.version for version in manifests)
     step_scale = 0.5 ** min(rejected_count, _MAX_STEP_HALVINGS)
-    return RoundPlan(reference if rejected_count else newest, reference, step_scale)
+    base = reference if rejected_count else newest
+    return RoundPlan(base, reference, step_scale, base.model.version in _find_query_split_versions(manifests))
+
+
+def _find_query_split_versions(manifests: Mapping[int, Manifest]) -> set[int]:
+    """Return the versions that descend from a round of release 0.1.0, which counted no documents."""
+    versions: set[int] = set()
+    previous_version = None
+    for version, manifest in sorted(manifests.items()):
+        if manifest.rejection_reason is not None:
+            continue
+        is_round = manifest.round is not None
+        parent_version = previous_version if is_round else manifest.rollback_of
+        if parent_version in versions or (is_round and manifest.counted_document_count is None):
+            versions.add(version)
+        previous_version = version
+    return versions
 
 
 def decide_release(

@@ -31,17 +31,23 @@ class SiteSample(Struct, frozen=True):
         )
 
 
-def split_pairs(pairs: Sequence[Pair]) -> tuple[list[Pair], list[Pair]]:
+def split_pairs(pairs: Sequence[Pair], *, by_query: bool = False) -> tuple[list[Pair], list[Pair]]:
     """Return the training pairs and the held-out pairs.
 
     The hash of a document's text selects 1 in 16 documents, which therefore stay out of training in later
     rounds too. A small site holds out at most a tenth, and none below ten documents. One pseudo-random
     document of each query decides whether the query is held out. The two lists share no query and no
     document, so a pair of which only one side is held out is in neither.
+
+    `by_query` selects queries instead, with all their pairs, as release 0.1.0 did.
     """
+    if by_query:
+        queries = _select_held_out_texts({query: _hash_text(query) for query, _ in pairs})
+        return [pair for pair in pairs if pair[0] not in queries], [
+            pair for pair in pairs if pair[0] in queries
+        ]
     hashes = {document: _hash_text(document) for document in {document for _, document in pairs}}
-    candidates = sorted(hashes, key=hashes.__getitem__)[: int(len(hashes) * _MAX_HELD_OUT_SHARE)]
-    documents = {document for document in candidates if hashes[document] < _HELD_OUT_HASH_LIMIT}
+    documents = _select_held_out_texts(hashes)
     options_by_query = defaultdict(list)
     for query, document in pairs:
         options_by_query[query].append((_hash_text(f"{hashes[document]} {query}"), document in documents))
@@ -50,6 +56,11 @@ def split_pairs(pairs: Sequence[Pair]) -> tuple[list[Pair], list[Pair]]:
         [pair for pair in pairs if pair[0] not in queries and pair[1] not in documents],
         [pair for pair in pairs if pair[0] in queries and pair[1] in documents],
     )
+
+
+def _select_held_out_texts(hashes: dict[str, int]) -> set[str]:
+    candidates = sorted(hashes, key=hashes.__getitem__)[: int(len(hashes) * _MAX_HELD_OUT_SHARE)]
+    return {text for text in candidates if hashes[text] < _HELD_OUT_HASH_LIMIT}
 
 
 def _hash_text(text: str) -> int:

@@ -45,6 +45,7 @@ class SiteRound:
     ) -> None:
         self.number = verifier.round_number
         self.base_sha256 = step.base_sha256
+        self.splits_by_query = step.splits_by_query
         self._site = site
         self._policy = policy
         self._signer = signer

@@ -187,7 +187,7 @@ class TrainingService:
                 case UnmaskStep():
                     return await asyncio.to_thread(state.reveal_shares, step)
                 case EvaluateStep():
-                    return await self._evaluate_candidate(active, state.base_sha256, step)
+                    return await self._evaluate_candidate(active, state, step)
         except RoundProtocolError:
             raise
         except Exception as error:
@@ -213,6 +213,7 @@ class TrainingService:
                 step.site_count,
                 settings.excluded_terms,
                 seed=secrets.randbits(63),
+                splits_by_query=step.splits_by_query,
             )
             return (await self._worker.run(job, jobs.TrainResult)).abstention_reasons
         except Exception:
@@ -221,10 +222,10 @@ class TrainingService:
             raise
 
     async def _evaluate_candidate(
-        self, active: _ActiveRound, base_sha256: str, step: EvaluateStep
+        self, active: _ActiveRound, state: SiteRound, step: EvaluateStep
     ) -> EvaluationReport:
         self._models.round_digests |= {step.reference_sha256}
-        base_path = await self._models.fetch(base_sha256)
+        base_path = await self._models.fetch(state.base_sha256)
         reference_path = await self._models.fetch(step.reference_sha256)
         candidate_path = await self._models.fetch(step.candidate_sha256)
         job = jobs.EvaluateJob(
@@ -233,6 +234,7 @@ class TrainingService:
             str(reference_path),
             str(candidate_path),
             step.lexical_weights,
+            state.splits_by_query,
         )
         return await self._worker.run(job, EvaluationReport)
 
