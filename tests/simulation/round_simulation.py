@@ -25,7 +25,7 @@ class RoundSimulation:
     Without faults, the network still delays, reorders and duplicates, and both sums must succeed.
     """
 
-    def __init__(self, seed, *, has_faults):
+    def __init__(self, seed, *, has_faults, has_pairless_sites):
         self._random = generator = random.Random(seed)
         self.timeout_s = generator.choice([0.01, 3, 20, 60, 600]) if has_faults else 600
         sites = SITES[: generator.randint(1, 7)]
@@ -45,8 +45,10 @@ class RoundSimulation:
         self._training_end_times = {site: generator.choice([0, 1, 30]) for site in sites}
         opted_out = {site for site in sites if has_faults and generator.random() < 0.1}
         self._fault_rate = generator.choice([0, 0.01, 0.05]) if has_faults else 0
-        pairless_share = generator.choice([0, 0, 0.4, 1]) if has_faults else 0
-        without_pairs = {site for site in sites if generator.random() < pairless_share}
+        without_pairs = set()
+        if has_faults and has_pairless_sites:
+            pairless_share = generator.choice([0, 0, 0.4, 1])
+            without_pairs = {site for site in sites if generator.random() < pairless_share}
         self._abstaining_sites = {SumKind.WEIGHTS: opted_out | without_pairs, SumKind.STATISTICS: opted_out}
         self._revealed_shares = defaultdict(set)
 
@@ -159,10 +161,10 @@ class RoundSimulation:
         coordinator.record_result(phase, site, result)
 
 
-def simulate_seed(seed):
+def simulate_seed(seed, *, has_pairless_sites=True):
     """Every fifth seed has no faults. Returns the phase in which each sum failed, or None."""
     has_faults = seed % 5 != 0
-    simulation = RoundSimulation(seed, has_faults=has_faults)
+    simulation = RoundSimulation(seed, has_faults=has_faults, has_pairless_sites=has_pairless_sites)
     try:
         simulation.run_round()
         for kind, model in simulation.models.items():

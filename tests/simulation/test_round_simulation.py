@@ -10,10 +10,18 @@ SEEDS = range(200)
 
 
 def test_rounds_end_and_count_each_update_once():
+    outcomes = [simulate_seed(seed, has_pairless_sites=False) for seed in SEEDS]
+    for kind in SumKind:
+        failed_phases = [outcome[kind] for outcome in outcomes]
+        assert failed_phases.count(None) > len(SEEDS) / 3
+        assert {Phase.TRAIN, Phase.SHARE, Phase.MASK} <= set(failed_phases)
+
+
+def test_sums_end_independently_when_sites_have_no_pairs():
     outcomes = [simulate_seed(seed) for seed in SEEDS]
     for kind in SumKind:
         failed_phases = [outcome[kind] for outcome in outcomes]
-        assert failed_phases.count(None) > 40
+        assert failed_phases.count(None) > len(SEEDS) / 4
         assert {Phase.TRAIN, Phase.SHARE, Phase.MASK} <= set(failed_phases)
     assert {SumKind.WEIGHTS: Phase.TRAIN, SumKind.STATISTICS: None} in outcomes
 
