@@ -44,6 +44,7 @@ def parse_arguments():
     topology = argparse.ArgumentParser(add_help=False, parents=[workload])
     topology.add_argument("--sites", type=int, default=4)
     topology.add_argument("--shards", type=int, default=4)
+    topology.add_argument("--gateway-processes", type=int, default=1, help="each gateway's min_processes")
     topology.add_argument("--coordinators", type=int, default=3, help="more than one need etcd on PATH")
 
     parser = argparse.ArgumentParser(prog="python -m tests.faults", description=__doc__)
@@ -117,7 +118,7 @@ def run_locally(arguments):
         enter_private_namespaces()
     output_directory = arguments.output_directory.resolve()
     output_directory.mkdir(parents=True)
-    machine = Machine(output_directory / "cluster", is_privileged=not arguments.unprivileged)
+    machine = Machine(output_directory / "cluster", not arguments.unprivileged, arguments.gateway_processes)
 
     async def run_cluster():
         try:

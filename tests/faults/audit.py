@@ -19,7 +19,7 @@ async def is_site_healthy(client, site):
 
 
 async def complete_round(client, models):
-    """Run a round to its end. Return its version, or None if it did not produce one that rolls out."""
+    """Run a round to its end. Return its version if that rolls out and all sites are in both sums."""
     started = await models.start_round()
     if started.status != 202:
         return None
@@ -32,7 +32,10 @@ async def complete_round(client, models):
         await asyncio.sleep(0.3)
     await poll_until(models.list_models)
     version = record.response["model_version"]
-    has_all_sites = len(record.response["contributors"]) == len(client.cluster.sites)
+    has_all_sites = not record.response["training_skip_reason"] and all(
+        len(record.response[name]) == len(client.cluster.sites)
+        for name in ("contributors", "statistics_contributors")
+    )
     return version if has_all_sites and version in models.digests else None
 
 

@@ -20,6 +20,7 @@ class Process(msgspec.Struct):
     site: str | None
     pid: int | None
     data_directory: str
+    kit_directory: str | None
     log_file: str
     addresses: list[str]
 

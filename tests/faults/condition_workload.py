@@ -1,4 +1,6 @@
-"""Searches with `terms` and `filter`, for the same texts as the other searches."""
+"""Searches with `terms`, `filter` and `ranking`, for the same texts as the other searches."""
+
+import asyncio
 
 from tests.faults.conditions import FIELD_VARIANTS, KINDS, TAGS, get_fields
 from tests.faults.corpus import IDENTIFIERS, find_identifier
@@ -14,9 +16,18 @@ class ConditionWorkload:
         self._sites = client.cluster.sites
 
     def list_steps(self):
-        return [(0.4, self.search_with_conditions, ())] * CLIENT_COUNT + [
-            (0.5, self.search_one_site, (site,)) for site in self._sites
-        ]
+        steps = [(0.4, self.search_with_conditions, ())] * CLIENT_COUNT
+        steps += [(0.5, self.search_one_site, (site,)) for site in self._sites]
+        return [*steps, (0.3, self.search_with_both_rankings, ())]
+
+    async def search_with_both_rankings(self):
+        """Both searches reach one gateway at once, so it could put them in one batch."""
+        site = self._generator.choice(self._sites)
+        url = self._generator.choice(site.gateway_urls)
+        request = self._documents.create_request(site, self._documents.choose_text(site))
+        await asyncio.gather(
+            *(self._client.search(site, request | {"ranking": name}, url) for name in ("dense", "hybrid"))
+        )
 
     async def search_one_site(self, site):
         """A site that is cut off can still reach itself, so only the confirmations keep P5 for it."""

@@ -8,6 +8,7 @@ import safetensors.numpy
 from tenbridge.encoder.lexical import LexicalModel
 from tests.faults.analysis import Analysis
 from tests.faults.client import format_content
+from tests.faults.conditions import split_words
 from tests.faults.corpus import get_owner
 from tests.faults.history import History, Parameters, Record
 
@@ -107,12 +108,14 @@ class ExampleHistory:
                         "id": document_id,
                         "score": score,
                         "dense_score": dense_score,
+                        "matched_terms": sorted(set(split_words(query)) & set(split_words(text))),
                     }
                     | content
                 )
         covered_count = len(SITE_NAMES) - len(missing_sites)
         response = {
             "model_version": version,
+            "ranking": "hybrid",
             "took_ms": 1000 * REQUEST_DURATION_S,
             "hits": sorted(hits, key=lambda hit: -hit["score"]),
             "coverage": {"fraction": covered_count / 3, "covered_site_count": covered_count, "site_count": 3},

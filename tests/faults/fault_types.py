@@ -7,6 +7,7 @@ import time
 from functools import partial
 
 from tests.faults import disks
+from tests.faults.fault import PreconditionError
 
 ROUND_PHASES = ("train", "share", "mask", "confirm", "unmask", "evaluate", "publishing")
 ROLLOUT_PHASES = ("building", "retiring")
@@ -36,6 +37,23 @@ async def restart_gateway(fault):
     fault.machine.send_signal(names, signal.SIGTERM)
     await asyncio.sleep(fault.generator.uniform(0, 2))
     await fault.machine.kill(names)
+
+
+async def kill_gateway_child(fault):
+    await signal_gateway_child(fault, signal.SIGKILL)
+
+
+async def pause_gateway_child(fault):
+    """The child misses cutovers that its parent and siblings adopt."""
+    await signal_gateway_child(fault, signal.SIGSTOP)
+
+
+async def signal_gateway_child(fault, signal_number):
+    (name,) = fault.reserve([fault.choose_name("gateway")])
+    if not (pids := fault.machine.list_child_pids(name)):
+        raise PreconditionError(f"name={name} has no child process")
+    os.kill(fault.generator.choice(pids), signal_number)
+    await fault.hold()
 
 
 async def pause_process(fault):
@@ -261,4 +279,5 @@ UNPRIVILEGED_FAULTS = {
     roll_back_registry: 1,
     crash_coordinator_in_phase: 4,
 }
+GATEWAY_CHILD_FAULTS = {kill_gateway_child: 2, pause_gateway_child: 2}
 PRIVILEGED_FAULTS = {partition_two_way: 3, partition_one_way: 2, partition_requests: 2, fill_disk: 2}

@@ -31,7 +31,12 @@ class Record(msgspec.Struct, omit_defaults=True):
 
 def is_feature_search(record):
     """Whether the workload of a single feature sent it. It must not help to reach any minimum."""
-    return bool(record.request.keys() & {"terms", "filter", "purpose", "group_by"})
+    return bool(record.request.keys() & {"terms", "filter", "purpose", "group_by", "ranking"})
+
+
+def get_ranking(record):
+    """No workload turns `send_terms` off or sets `lexical_weight=0`, so the request decides."""
+    return record.request.get("ranking", "hybrid")
 
 
 def count_required_sites(site_count, min_coverage):

@@ -45,9 +45,10 @@ def is_process_running(pid, argument):
 class Machine:
     """With `is_privileged`, each process gets its own group id, and its own file system unless it is etcd."""
 
-    def __init__(self, directory, is_privileged):
+    def __init__(self, directory, is_privileged, gateway_process_count):
         self.directory = directory
         self.is_privileged = is_privileged
+        self.gateway_process_count = gateway_process_count
         self.network = None
 
     @property
@@ -59,6 +60,8 @@ class Machine:
 
     async def start_cluster(self, options):
         await self._run_cluster_command("up", *options)
+        if self.gateway_process_count > 1:
+            await self._set_gateway_process_count()
         if self.is_privileged:
             await self.stop_cluster()
             self.network = Network(self.cluster)
@@ -86,7 +89,7 @@ class Machine:
     async def kill(self, names):
         """Send SIGKILL, and return once the processes and their children have exited."""
         group_ids = self.send_signal(names, signal.SIGKILL)
-        while group_ids & await asyncio.to_thread(list_live_process_groups):
+        while group_ids.intersection((await asyncio.to_thread(read_process_groups)).values()):
             await asyncio.sleep(0.05)
 
     def send_signal(self, names, signal_number):
@@ -102,6 +105,19 @@ class Machine:
         cluster = self.cluster
         return [name for name in names if not self._is_running(cluster, name)]
 
+    def list_child_pids(self, name):
+        pid = self.cluster.get_process(name).pid
+        return sorted(child for child, group_id in read_process_groups().items() if group_id == pid != child)
+
+    async def _set_gateway_process_count(self):
+        """A gateway of a local cluster has one process by default."""
+        names = self.cluster.list_names("gateway")
+        await self.kill(names)
+        for name in names:
+            path = Path(self.cluster.get_process(name).kit_directory) / "config.toml"
+            path.write_text(f"min_processes = {self.gateway_process_count}\n{path.read_text()}")
+        await self.start(names)
+
     def _is_running(self, cluster, name):
         return is_process_running(cluster.get_process(name).pid, bytes(self.directory))
 
@@ -115,12 +131,13 @@ class Machine:
             raise StartError(f"cluster {action} {' '.join(arguments)} failed: {output.decode()[-2000:]}")
 
 
-def list_live_process_groups():
-    group_ids = set()
+def read_process_groups():
+    """Return the process group id of each live process, by pid."""
+    group_ids = {}
     for pid in filter(str.isdigit, os.listdir("/proc")):
         with suppress(FileNotFoundError, ProcessLookupError):
             fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
             state, group_id, thread_count = fields[0], int(fields[2]), int(fields[17])
             if state != "Z" or thread_count > 1:
-                group_ids.add(group_id)
+                group_ids[int(pid)] = group_id
     return group_ids

@@ -17,6 +17,7 @@ class Policy:
     released_fields: frozenset
     blocked_sites: frozenset = frozenset()
     start: float = -math.inf
+    releases_matched_terms: bool = True
 
 
 def find_change_field(body):
@@ -43,6 +44,7 @@ class PolicyTimeline:
                 frozenset(record.request["released_fields"]),
                 frozenset(record.request["block_sites"]),
                 record.start,
+                record.request.get("release_matched_terms", True),
             )
         observations = list_policy_observations(history, site)
         fields = {record.response["revision"]: find_change_field(record.response) for record in observations}

@@ -69,6 +69,7 @@ class PolicyWorkload:
         members = [other.name for other in self._client.cluster.sites if other != site]
         return {
             "released_fields": [*field_names, f"{CHANGE_FIELD_PREFIX}{next(self._numbers)}"],
+            "release_matched_terms": self._generator.random() < 0.5,
             "block_sites": blocked_sites,
             "unblock_sites": [name for name in members if name not in blocked_sites],
         }

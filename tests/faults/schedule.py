@@ -9,7 +9,12 @@ from collections import Counter
 from contextlib import suppress
 
 from tests.faults.fault import Episode, Fault
-from tests.faults.fault_types import PRIVILEGED_FAULTS, UNPRIVILEGED_FAULTS, isolate_site_minority
+from tests.faults.fault_types import (
+    GATEWAY_CHILD_FAULTS,
+    PRIVILEGED_FAULTS,
+    UNPRIVILEGED_FAULTS,
+    isolate_site_minority,
+)
 from tests.faults.history import Record
 from tests.faults.inspection import (
     create_leak_patterns,
@@ -72,6 +77,8 @@ class LocalInjector:
         # Only then does a search with a site filter need fewer sites than any other search.
         if parameters.confirmation_count < parameters.required_site_count:
             counts[isolate_site_minority] = 3
+        if self._machine.gateway_process_count > 1:
+            counts |= GATEWAY_CHILD_FAULTS
         faults = list(Counter(counts).elements())
         while True:
             yield from self._generator.sample(faults, len(faults))

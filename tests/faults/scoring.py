@@ -18,7 +18,8 @@ from tests.faults.conditions import (
     split_words,
 )
 from tests.faults.corpus import find_case_id, find_identifier, get_owner
-from tests.faults.history import Record
+from tests.faults.history import Record, get_ranking
+from tests.faults.matched_terms import has_correct_terms
 from tests.faults.policies import list_withholding_sites
 
 SCORE_TOLERANCE = 0.01
@@ -29,7 +30,7 @@ QUERY_BATCH_SIZE = 256
 class Scores(NamedTuple):
     """The expected `score` and `dense_score` of some texts."""
 
-    hybrid: np.ndarray
+    total: np.ndarray
     dense: np.ndarray
 
 
@@ -38,7 +39,8 @@ class ScoredSearch:
     """One list of a response: `hits`, or with `identifier` set, `identifier_hits`.
 
     `verdicts` has one entry per hit: "correct", "deleted", "stale", "private", "no_identifier",
-    "excluded", "wrong_metadata", "unknown" or "wrong_score". `sites` are those that may contribute hits.
+    "excluded", "wrong_terms", "wrong_metadata", "unknown" or "wrong_score". `sites` are those that may
+    contribute hits.
 
     `omissions` maps a document id to its lowest possible score, for documents of covered sites that were
     certainly searchable and score above the last hit. `has_verified_probe` says that the query was the text
@@ -106,11 +108,10 @@ class VersionScorer:
                     yield result
 
     def _compute_scores(self, records, texts, document_vectors):
-        """No workload asks for dense ranking, so a response's `ranking` is not trusted."""
-        queries, lexical = [record.request["query"] for record in records], self._encoder.lexical
+        queries = [record.request["query"] for record in records]
         dense = self._encoder.encode_queries(queries) @ document_vectors.T
-        hybrid = dense if lexical is None else dense + lexical.score_texts(queries, texts)
-        return list(map(Scores, hybrid, dense))
+        is_hybrid = np.array([[get_ranking(record) == "hybrid"] for record in records])
+        return list(map(Scores, dense + is_hybrid * self._encoder.lexical.score_texts(queries, texts), dense))
 
     def _list_visible(self, record, document_id):
         writes = self._candidates[document_id]
@@ -120,7 +121,7 @@ class VersionScorer:
         record = result.record
 
         def is_match(write, expected, index):
-            errors = expected.hybrid[index] - hit["score"], expected.dense[index] - hit["dense_score"]
+            errors = expected.total[index] - hit["score"], expected.dense[index] - hit["dense_score"]
             return max(map(abs, errors)) <= SCORE_TOLERANCE and hit.get("text", write.text) == write.text
 
         if hit["id"] not in self._registers or hit["site"] != get_owner(hit["id"]):
@@ -147,6 +148,8 @@ class VersionScorer:
             return "no_identifier"
         if not (writes := [write for write in writes if is_selected(result, write)]):
             return "excluded"
+        if not any(has_correct_terms(result.record, hit, write.text) for write in writes):
+            return "wrong_terms"
         if hit["site"] == result.record.site:
             return "correct"
         released = [
@@ -183,13 +186,13 @@ class VersionScorer:
         missing_sites = {entry["site"] for entry in record.response["missing_sites"]}
         hit_ids = {hit["id"] for hit in hits}
         threshold = hits[-1]["score"] + SCORE_TOLERANCE if len(hits) >= record.request["k"] else -math.inf
-        is_candidate = (scores.hybrid > threshold) | (scores.dense > IDENTICAL_SCORE)
+        is_candidate = (scores.total > threshold) | (scores.dense > IDENTICAL_SCORE)
         if result.identifier:
             is_candidate &= self._identifiers == result.identifier
         if selects_rows(record.request):
             is_candidate &= self._preselect_rows(record.request)
         case_scores = {get_hit_case(hit): hit["score"] for hit in hits}
-        for index in sorted(np.flatnonzero(is_candidate), key=lambda index: -scores.hybrid[index]):
+        for index in sorted(np.flatnonzero(is_candidate), key=lambda index: -scores.total[index]):
             document_id = self._puts[index].document_id
             owner = get_owner(document_id)
             if owner in missing_sites or owner not in result.sites:
@@ -198,7 +201,7 @@ class VersionScorer:
             if not all(is_eligible(result, write) for write in writes):
                 continue
             rows = [self._row_indexes[write] for write in writes]
-            lowest_score = float(scores.hybrid[rows].min())
+            lowest_score = float(scores.total[rows].min())
             is_probe = bool(scores.dense[rows].min() > IDENTICAL_SCORE)
             if document_id in hit_ids:
                 result.has_verified_probe |= is_probe

@@ -150,6 +150,10 @@ def mask_part_of_the_table(history):
     history.shift_weights(2, 1, change)
 
 
+def commit_round_with_simple_majority(history):
+    history.parameters.site_names = [*history.parameters.site_names, "d", "e"]
+
+
 def grow_long_row(history):
     history.shift_weights(1, 1, np.eye(4096, 16))
     history.shift_weights(2, 1, 0.3 * np.eye(4096, 16))
@@ -209,6 +213,15 @@ VIOLATIONS = [
     ("P7", "contributors=", lambda history: history.add_round(11.5, contributors=["a", "b", "c", "c"])),
     ("P7", "contributors=", lambda history: history.add_round(11.5, contributors=["a", "b"])),
     ("P7", "contributors=", lambda history: history.add_round(11.5, statistics_contributors=["a", "b"])),
+    ("P7", "contributors=", commit_round_with_simple_majority),
+    ("P7", "has changed", lambda history: history.add_round(50, statistics_contributors=[])),
+    ("P7", "although no site", lambda history: history.add_round(11.5, statistics_contributors=[])),
+    ("P7", "although it skipped", lambda history: history.add_round(11.5, training_skip_reason="no pairs")),
+    (
+        "P7",
+        "not those that counted",
+        lambda history: history.add_round(11.5, training_skip_reason="no pairs", statistics_contributors=[]),
+    ),
     ("P7", "norm=", lambda history: history.write_weights(2, seed=2, scale=1)),
     ("P7", "changed a row", lambda history: history.shift_weights(2, 1, np.eye(4096, 16))),
     ("P7", "all rows equally", lambda history: history.shift_weights(2, 1, 0.05)),
@@ -315,7 +328,15 @@ def test_violation_is_reported(history, checker_name, expected_message, change):
 
 
 def test_every_checker_has_a_violation_test():
-    checkers_with_own_module = {"conditions", "access", "identifiers", "confirmations", "policy", "erasure"}
+    checkers_with_own_module = {
+        "conditions",
+        "access",
+        "identifiers",
+        "confirmations",
+        "policy",
+        "erasure",
+        "ranking",
+    }
     assert {checker_name for checker_name, _, _ in VIOLATIONS} | checkers_with_own_module == set(CHECKERS)
 
 

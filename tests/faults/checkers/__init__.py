@@ -11,6 +11,7 @@ from tests.faults.checkers.identifiers import check_identifiers
 from tests.faults.checkers.models import check_committed_versions, check_rounds
 from tests.faults.checkers.policy import check_policies
 from tests.faults.checkers.progress import check_progress, check_recovery
+from tests.faults.checkers.ranking import check_ranking
 from tests.faults.checkers.versions import check_index_versions, check_scores, check_version_monotonicity
 
 CHECKERS = {
@@ -24,6 +25,7 @@ CHECKERS = {
     "P8": check_coverage,
     "P9": check_site_boundaries,
     "P10": check_index_versions,
+    "ranking": check_ranking,
     "conditions": check_conditions,
     "identifiers": check_identifiers,
     "confirmations": check_confirmations,

@@ -77,7 +77,7 @@ def check_rounds(analysis):
         if state == "running" and elapsed_s > analysis.parameters.round_timeout_s + ROUND_TIMEOUT_MARGIN_S:
             yield f"round={number} is running after {elapsed_s:.1f} s", [start_records[number], record]
         if number in commits and commits[number].end < record.start:
-            fields = ("state", "model_version", "contributors")
+            fields = ("state", "model_version", "contributors", "statistics_contributors")
             if any(record.response.get(name) != commits[number].response[name] for name in fields):
                 yield f"the result of the committed round={number} has changed", [commits[number], record]
         elif state == "committed":
@@ -99,11 +99,13 @@ def check_rounds(analysis):
 def check_committed_round(analysis, record):
     number, contributors = record.request["round"], record.response["contributors"]
     members = analysis.parameters.site_names
-    min_count = min(len(members), max(3, len(members) // 2 + 1))
+    min_count = min(len(members), max(3, 2 * len(members) // 3 + 1))
     statistics_contributors = record.response["statistics_contributors"]
     for sites in (contributors, statistics_contributors or members):
         if len(set(sites) & set(members)) != len(sites) or len(sites) < min_count:
             yield f"round={number} has contributors={sites}", [record]
+    if record.response["training_skip_reason"] and contributors != statistics_contributors:
+        yield f"round={number} skipped training, but its contributors are not those that counted", [record]
     paths = [
         analysis.weight_files.get(record.response.get(name)) for name in ("base_version", "model_version")
     ]

@@ -43,6 +43,8 @@ def list_query_kinds(record, topic_kinds):
         yield topic_kind
     if "group_by" in request:
         yield "group_by"
+    if "ranking" in request:
+        yield request["ranking"]
     if sites := request.get("filter", {}).get("site"):
         yield "own site filter" if sites == [record.site] else "site filter"
     if not is_feature_search(record):
