@@ -109,6 +109,9 @@ COORDINATOR_METHODS = {
     "coordinator": "read_coordinator_model",
 }
 
+# These run over a socket pair between one gateway's processes, so no server may accept them.
+LOCAL_METHODS = {each.name: each for each in vars(messages).values() if isinstance(each, Method)}
+
 # No MessagePack value starts with this byte, so a permitted call fails to decode and has no effect.
 UNDECODABLE_BODY = b"\xc1"
 
@@ -153,13 +156,12 @@ def test_every_route_accepts_exactly_its_roles(cluster, server):
 def test_tables_list_every_method():
     methods = list_methods()
     assert set(" ".join([*NODE_METHODS.values(), *COORDINATOR_METHODS.values()]).split()) == methods.keys()
-    # These run over a socket pair between one gateway's processes, which no other process can reach.
-    local_methods = [each for each in vars(messages).values() if isinstance(each, Method)]
+    # An imported method would be counted twice, and hide a definition.
+    assert not any(method is methods.get(name) for name, method in LOCAL_METHODS.items())
     # Any other method that is defined outside `protocol` would escape the tables.
     sources = [path.read_text() for path in Path(tenbridge.__file__).parent.rglob("*.py")]
-    assert sum(len(re.findall(r"(?<!class )\bMethod\(", source)) for source in sources) == len(methods) + len(
-        local_methods
-    )
+    definition_count = sum(len(re.findall(r"(?<!class )\bMethod\(", source)) for source in sources)
+    assert definition_count == len(methods) + len(LOCAL_METHODS)
 
 
 @pytest.mark.parametrize("relation", CALLERS)
@@ -170,7 +172,7 @@ def test_every_method_accepts_exactly_its_callers(cluster, server, table, relati
     async def call_methods():
         codes = {}
         with open_network(cluster, CALLERS[relation]) as network:
-            for name, method in list_methods().items():
+            for name, method in (LOCAL_METHODS | list_methods()).items():
                 result = asyncio.get_running_loop().create_future()
                 network.get_peer(server).start_call(method, UNDECODABLE_BODY, 30, result.set_result)
                 codes[name] = (await asyncio.wait_for(result, 30)).code
@@ -178,5 +180,5 @@ def test_every_method_accepts_exactly_its_callers(cluster, server, table, relati
 
     assert asyncio.run(call_methods()) == {
         name: "invalid_request" if name in table[relation].split() else "permission_denied"
-        for name in list_methods()
+        for name in LOCAL_METHODS | list_methods()
     }

@@ -46,8 +46,9 @@ def get_rejection_reason(*reports):
 def test_noise_between_equal_models_is_not_rejected(query_count):
     generator = np.random.default_rng(query_count)
     for _ in range(300):
-        totals = create_totals(*(1 / generator.integers(1, 6, (2, query_count))))
-        assert get_rejection_reason(create_report(totals, totals)) is None
+        totals = create_ranking_totals(*(1 / generator.integers(1, 6, (2, query_count))))
+        report = EvaluationReport(True, (totals,), totals.arithmetic, totals.arithmetic)
+        assert get_rejection_reason(report) is None
 
 
 def test_certain_but_slight_decline_is_accepted_only_outside_the_default_ranking():
