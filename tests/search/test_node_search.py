@@ -91,9 +91,6 @@ class Node:
         )
         SearchService(self.network, consortium, self, None, self, self, BackgroundBudget())
 
-    def is_policy_current(self, revision):
-        return revision == self.policy.revision
-
     def admit_queries(self, site, query_count):
         return self.policy.is_serving(site)
 

@@ -35,15 +35,17 @@ def test_incomplete_record_needs_bytes(sessions):
     client, server = sessions
     records = client.encrypt_bytes(b"first") + client.encrypt_bytes(bytes(RECORD_BYTES))
     server.store_bytes(records[:-1])
-    assert (server.decrypt_bytes(), server.needs_bytes) == (b"first", True)
+    assert (server.decrypt_bytes(), server.is_ended) == (b"first", False)
     server.store_bytes(records[-1:])
-    assert (server.decrypt_bytes(), server.needs_bytes) == (bytes(RECORD_BYTES), False)
+    assert (server.decrypt_bytes(), server.is_ended) == (bytes(RECORD_BYTES), False)
 
 
 def test_plaintext_before_close_notify_is_returned(sessions):
     client, server = sessions
     server.store_bytes(client.encrypt_bytes(b"last"))
-    client.send_close_notify()
+    with pytest.raises(ssl.SSLWantReadError):
+        client.ssl_object.unwrap()
+    server.store_bytes(client._outgoing.read())
     assert (server.decrypt_bytes(), server.is_ended, server.error) == (b"last", True, None)
 
 

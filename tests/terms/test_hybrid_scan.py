@@ -73,9 +73,7 @@ class Site:
             postings, ((LEXICAL.parse_query(query).content, posting_budget, 50),), (10,), False
         )
         shards = self.index.prepare_scan(self.snapshots, True).shards
-        return native.search(
-            shards, (), ENCODER.encode_queries([query]), ENCODER.dimension, (10,), b"", lexical
-        )
+        return native.search(shards, (), ENCODER.encode_queries([query]), ENCODER.dimension, (10,), lexical)
 
 
 @pytest.fixture(scope="module")

@@ -38,14 +38,12 @@ def search(
     queries: bytes | memoryview | NDArray[np.float32],
     dimension: int,
     limits: tuple[int, ...],
-    floors: bytes = b"",
     lexical: tuple[object, ...] | None = None,
     /,
 ) -> tuple[bytes, int, int]:
     """Return the hit block, and the numbers of postings scanned and rows reranked.
 
-    The rows after the last segment are scanned exactly. `floors` is empty, or holds each query's lowest
-    score as float32. `lexical` is a `LexicalSearch` (`index/hybrid.py`).
+    The rows after the last segment are scanned exactly. `lexical` is a `LexicalSearch` (`index/hybrid.py`).
     """
 
 def assign_lists(

@@ -26,7 +26,7 @@ class Encoder(Protocol):
     configuration: dict[str, str]
     is_fast: bool
     """Whether a few queries may be encoded inside the event loop."""
-    statistics_size: int
+    statistics_size: int = 0
     """The length of the result of `count_statistics`; 0 if the encoder needs no statistics."""
     lexical: LexicalModel | None
     """None in a model that ranks by the inner product alone. `serialize` keeps it."""
@@ -63,6 +63,7 @@ class Encoder(Protocol):
 
     def count_statistics(self, texts: Sequence[str]) -> NDArray[np.uint32]:
         """Return corpus statistics that can be summed over sites."""
+        return np.zeros(self.statistics_size, np.uint32)
 
     def serialize(
         self, parameters: NDArray[np.float32] | None = None, statistics: NDArray[np.uint32] | None = None

@@ -21,7 +21,6 @@ _SAMPLE_TEXT_COUNT, _SAMPLE_TOKEN_COUNT = 3_000, 4
 
 class FrozenEncoder(Encoder):
     is_fast = False
-    statistics_size = 0
     head: Head
 
     def __init__(self, model: ModelFile) -> None:
@@ -64,9 +63,6 @@ class FrozenEncoder(Encoder):
 
     def compute_step(self, mean_update: NDArray[np.float32], contributor_count: int) -> NDArray[np.float32]:
         return self.head.compute_step(mean_update)
-
-    def count_statistics(self, texts: Sequence[str]) -> NDArray[np.uint32]:
-        return np.zeros(self.statistics_size, np.uint32)
 
     def serialize(
         self, parameters: NDArray[np.float32] | None = None, statistics: NDArray[np.uint32] | None = None

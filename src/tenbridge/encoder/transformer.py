@@ -42,7 +42,6 @@ class TransformerEncoder(Encoder):
     """One network for queries and documents, on the GPU if there is one."""
 
     is_fast = False
-    statistics_size = 0
 
     def __init__(self, model: ModelFile) -> None:
         self._options = read_options(model)
@@ -86,9 +85,6 @@ class TransformerEncoder(Encoder):
 
     def compute_step(self, mean_update: NDArray[np.float32], contributor_count: int) -> NDArray[np.float32]:
         return mean_update
-
-    def count_statistics(self, texts: Sequence[str]) -> NDArray[np.uint32]:
-        return np.zeros(self.statistics_size, np.uint32)
 
     def serialize(
         self, parameters: NDArray[np.float32] | None = None, statistics: NDArray[np.uint32] | None = None

@@ -61,17 +61,11 @@ class PreparedScan(NamedTuple):
     dimension: int
 
     def search(
-        self,
-        queries: bytes | memoryview,
-        limits: tuple[int, ...],
-        floors: bytes = b"",
-        lexical: LexicalSearch | None = None,
+        self, queries: bytes | memoryview, limits: tuple[int, ...], lexical: LexicalSearch | None = None
     ) -> bytes:
-        """Like `VersionIndex.search` for float32 `queries`, whose lowest scores `floors` may hold."""
+        """Like `VersionIndex.search`, for the bytes of float32 `queries`."""
         try:
-            return scan.search(self.shards, self.segments, queries, self.dimension, limits, floors, lexical)[
-                0
-            ]
+            return scan.search(self.shards, self.segments, queries, self.dimension, limits, lexical)[0]
         except ValueError as error:
             raise InvalidRequestError(str(error)) from error
 

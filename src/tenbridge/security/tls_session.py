@@ -1,10 +1,8 @@
 """TLS on memory buffers, for a protocol that runs over a plain TCP transport.
 
-The event loop's own TLS layer costs half as much again per exchange (journal/transport-cost.md), and it
-cannot be read on demand.
+The event loop's own TLS layer costs half as much again per exchange (journal/transport-cost.md).
 """
 
-import contextlib
 import ssl
 from collections.abc import Callable
 from typing import Any
@@ -18,8 +16,7 @@ WRITE_PIECE_BYTES = 256 * 1024
 class TlsSession:
     """One end of a connection. Its owner passes received bytes to `store_bytes`.
 
-    After `decrypt_bytes`, `needs_bytes` says whether it stopped inside a record. `is_ended` says whether the
-    other end has closed the session, or the session has failed with `error`.
+    `is_ended` says whether the other end has closed the session, or the session has failed with `error`.
     """
 
     def __init__(
@@ -30,10 +27,9 @@ class TlsSession:
         server_side: bool,
         server_hostname: str | None = None,
     ) -> None:
-        self._incoming, self.outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
-        self.ssl_object = context.wrap_bio(self._incoming, self.outgoing, server_side, server_hostname)
+        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self.ssl_object = context.wrap_bio(self._incoming, self._outgoing, server_side, server_hostname)
         self.store_bytes: Callable[[bytes | memoryview], object] = self._incoming.write
-        self.needs_bytes = False
         self.is_ended = False
         self.error: ssl.SSLError | None = None
         self._write_records = write_records
@@ -46,8 +42,8 @@ class TlsSession:
             return False
         finally:
             # Also after a failure: the alert tells the other end why.
-            if self.outgoing.pending:
-                self._write_records(self.outgoing.read())
+            if self._outgoing.pending:
+                self._write_records(self._outgoing.read())
         return True
 
     def decrypt_bytes(self, expected_bytes: int = RECORD_BYTES) -> bytes:
@@ -55,7 +51,7 @@ class TlsSession:
         parts = []
         # OpenSSL allocates the requested size, and most messages are much smaller than a full record.
         size = min(expected_bytes, RECORD_BYTES) or 1
-        has_unread_plaintext = self.needs_bytes = False
+        has_unread_plaintext = False
         try:
             while has_unread_plaintext or self._incoming.pending:
                 if not (part := self.ssl_object.read(size)):
@@ -65,7 +61,7 @@ class TlsSession:
                 has_unread_plaintext = len(part) == size < RECORD_BYTES
                 size = RECORD_BYTES
         except ssl.SSLWantReadError:
-            self.needs_bytes = True
+            pass  # No complete record remains.
         except ssl.SSLError as error:
             self.is_ended, self.error = True, error
         return b"".join(parts)
@@ -74,14 +70,8 @@ class TlsSession:
         """Return the records that remain to be written. Those of a large `plaintext` are written at once."""
         if len(plaintext) <= WRITE_PIECE_BYTES:
             self.ssl_object.write(plaintext)
-            return self.outgoing.read()
+            return self._outgoing.read()
         for offset in range(0, len(plaintext), WRITE_PIECE_BYTES):
             self.ssl_object.write(plaintext[offset : offset + WRITE_PIECE_BYTES])
-            self._write_records(self.outgoing.read())
+            self._write_records(self._outgoing.read())
         return b""
-
-    def send_close_notify(self) -> None:
-        """Does not wait for the other end's alert."""
-        with contextlib.suppress(ssl.SSLError):
-            self.ssl_object.unwrap()
-        self._write_records(self.outgoing.read())

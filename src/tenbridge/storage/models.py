@@ -27,7 +27,6 @@ logger = logging.getLogger(__name__)
 ModelSource = tuple[Peer, Method[ReadModelRequest, ModelChunk]]
 
 MAX_MODEL_BYTES = 4 * 1024**3
-_TYPICAL_MODEL_BYTES = 16 * 1024**2
 CHUNK_TIMEOUT_S = 10.0
 FIRST_CHUNK_TIMEOUT_S = 3.0
 # An aligned write of 2 MiB is cached as one huge page, which spares the encoder TLB misses.

@@ -72,17 +72,6 @@ static Ranking *create_rankings(const float *queries, size_t dimension, PyObject
     return rankings;
 }
 
-/* `floors` is empty, or holds for each ranking the lowest score that may enter it. */
-static bool apply_floors(const Py_buffer *floors, Ranking *rankings, size_t query_count) {
-    if (floors->len == 0) return true;
-    if (!check_array("floors", floors, query_count, sizeof(float))) return false;
-    for (size_t i = 0; i < query_count; i++) {
-        rankings[i].threshold = ((const float *)floors->buf)[i];
-        if (!REQUIRE(rankings[i].threshold < INFINITY, "floors[%zu] is infinite or not a number", i)) return false;
-    }
-    return true;
-}
-
 static size_t find_tail_start(PyObject *segments, const Shard *shard) {
     if (PyTuple_GET_SIZE(segments) == 0) return 0;
     const Segment *last = get_segment(segments, PyTuple_GET_SIZE(segments) - 1);
@@ -93,10 +82,10 @@ static size_t find_tail_start(PyObject *segments, const Shard *shard) {
 
 PyObject *bind_search(PyObject *Py_UNUSED(module), PyObject *arguments) {
     PyObject *views, *segments, *limits, *lexical = Py_None, *result = NULL;
-    Py_buffer queries, floors = {0};
+    Py_buffer queries;
     Py_ssize_t dimension;
-    if (!PyArg_ParseTuple(arguments, "O!O!y*nO!|y*O", &PyTuple_Type, &views, &PyTuple_Type, &segments, &queries,
-                          &dimension, &PyTuple_Type, &limits, &floors, &lexical))
+    if (!PyArg_ParseTuple(arguments, "O!O!y*nO!|O", &PyTuple_Type, &views, &PyTuple_Type, &segments, &queries,
+                          &dimension, &PyTuple_Type, &limits, &lexical))
         return NULL;
     size_t shard_count = PyTuple_GET_SIZE(views), query_count = PyTuple_GET_SIZE(limits);
     const Shard *shards[MAX_SHARD_COUNT];
@@ -108,7 +97,7 @@ PyObject *bind_search(PyObject *Py_UNUSED(module), PyObject *arguments) {
         (lexical == Py_None || (parse_lexical_batch(lexical, shards, shard_count, query_count, &batch) &&
                                 (hybrid_rankings = create_rankings(queries.buf, dimension, limits)))) &&
         (rankings = create_rankings(queries.buf, dimension, batch.dense_limits)) &&
-        apply_floors(&floors, rankings, query_count) && (workspace = acquire_workspace())) {
+        (workspace = acquire_workspace())) {
         Counters counters = {0};
         PyThreadState *thread = PyEval_SaveThread();
         for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(segments); i++)
@@ -133,6 +122,5 @@ PyObject *bind_search(PyObject *Py_UNUSED(module), PyObject *arguments) {
     PyMem_Free(batch.parts);
     PyMem_Free(batch.queries);
     PyBuffer_Release(&queries);
-    PyBuffer_Release(&floors);
     return result;
 }

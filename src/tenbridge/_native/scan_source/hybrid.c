@@ -194,10 +194,11 @@ static void score_group(Search *search, Candidate *group, size_t count) {
     if (!count) return;
     RowBatch batch;
     batch.count = 0;
-    for (size_t i = 0; i < count; i++) {
-        const TermPart *part = &search->parts[group[i].part];
-        append_row(&batch, part->shard, part->scored.header.start + group[i].row_offset);
-    }
+    do {
+        const Candidate *candidate = &group[batch.count];
+        const TermPart *part = &search->parts[candidate->part];
+        append_row(&batch, part->shard, part->scored.header.start + candidate->row_offset);
+    } while (batch.count < count);
     float scores[ROW_BATCH_SIZE];
     kernels->score_vectors(search->ranking->query, batch.vectors, count, batch.shards[0]->dimension, scores);
     /* As in rank_batch, presence is read after the vector. */

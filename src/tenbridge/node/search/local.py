@@ -137,8 +137,7 @@ class _LocalSearch:
             if len(self._results) == len(self._operations):
                 hits = join_queries([self._results[index] for index in range(len(self._results))])
                 shards = self._searcher.shards
-                # A node that knows of an unrecorded loss has no current policy.
-                if shards.policy.closed_reason or not shards.is_policy_current(shards.policy.revision):
+                if shards.policy.closed_reason or shards.pending_losses:
                     hits = replace(hits, has_lost_data=True)
                 self._send_reply(ShardReply(plan.shards, hits, delay_s, plan.failure, plan.needs_lease))
         elif isinstance(result, TenbridgeError):

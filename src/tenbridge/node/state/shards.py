@@ -221,9 +221,6 @@ class LocalShards:
             self.pending_losses[loss_id] = node_name
             self.report_change()
 
-    def is_policy_current(self, revision: int) -> bool:
-        return revision == self.policy.revision and not self.pending_losses
-
     def require_no_pending_loss(self) -> None:
         if self.pending_losses:
             raise UnavailableError("a node was replaced, and shard 0 has not yet recorded that")
