@@ -84,7 +84,7 @@ class TaskSet:
         task.add_done_callback(self._finish_task)
         return task
 
-    def repeat(
+    def run_periodically(
         self,
         function: Callable[[], Awaitable[object]],
         interval_s: float | Callable[[], float],

@@ -40,7 +40,7 @@ def test_repeated_task_uses_the_retry_interval_only_after_a_failure():
             if len(calls) <= 2:
                 raise TimeoutError
 
-        tasks.repeat(fail_twice, lambda: 600.0, "test", retry_s=0)
+        tasks.run_periodically(fail_twice, lambda: 600.0, "test", retry_s=0)
         async with asyncio.timeout(30):
             while len(calls) < 3:
                 await asyncio.sleep(0.01)

@@ -25,7 +25,7 @@ def test_scrubbing_cycle_depends_on_the_row_count(row_count, expected_cycle_s):
         verified_ranges.append((start, stop)) or ()
     )
     VectorScrubber(shards, tasks)
-    verify_next_range, get_interval, _ = tasks.repeat.call_args.args
+    verify_next_range, get_interval, _ = tasks.run_periodically.call_args.args
 
     async def measure_cycle():
         cycle_s = 0
@@ -42,7 +42,7 @@ def test_scrubbing_cycle_depends_on_the_row_count(row_count, expected_cycle_s):
 def test_accumulated_writes_wake_the_index_maintenance(new_row_count, live_count_change):
     (shards, rows), tasks = create_shards(1_000), Mock()
     IndexMaintenance(shards, Mock(), Mock(), Mock(), Mock(), tasks)
-    arguments = {call.args[2]: call.args for call in tasks.repeat.call_args_list}
+    arguments = {call.args[2]: call.args for call in tasks.run_periodically.call_args_list}
     watch_writes, wake_event = arguments["watch writes"][0], arguments["maintain indexes"][3]
 
     async def count_writes_until_wake_up():

@@ -115,8 +115,8 @@ class AuditLog(AuditRecorder):
         """A `start` record that follows no `stop` record marks a crash, and so a possible loss."""
         tasks = TaskSet()
         self.record_event("start", None, None)
-        tasks.repeat(self.flush, FLUSH_INTERVAL_S, "write audit block")
-        tasks.repeat(self._enforce_retention, RETENTION_INTERVAL_S, "enforce audit retention")
+        tasks.run_periodically(self.flush, FLUSH_INTERVAL_S, "write audit block")
+        tasks.run_periodically(self._enforce_retention, RETENTION_INTERVAL_S, "enforce audit retention")
         try:
             yield
         finally:

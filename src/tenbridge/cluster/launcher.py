@@ -140,7 +140,9 @@ class Launcher:
         for process in stopped:
             if (role := process.description.role) != "etcd":
                 config_file = process.kit_directory / CONFIG_FILE
-                self._spawn(process, [sys.executable, "-P", "-m", f"tenbridge.{role}", str(config_file)])
+                self._spawn_process(
+                    process, [sys.executable, "-P", "-m", f"tenbridge.{role}", str(config_file)]
+                )
         for process in processes:
             self._wait_until_listening(process, processes, timeout_s)
 
@@ -155,7 +157,7 @@ class Launcher:
             if not isinstance(member := process.description, EtcdDescription):
                 continue
             if is_new_cluster:
-                self._spawn(process, build_etcd_command(layout.operator, member))
+                self._spawn_process(process, build_etcd_command(layout.operator, member))
             else:
                 with self._hold_lock("etcd"):
                     self._restart_etcd_member(layout, process, member, timeout_s)
@@ -171,10 +173,10 @@ class Launcher:
             lambda: all(map(membership.is_serving, peers)), _ETCD_ELECTION_TIMEOUT_S
         )
         if not has_quorum:
-            self._spawn(process, command)
+            self._spawn_process(process, command)
             return
         if _has_etcd_log(process):
-            self._spawn(process, command)
+            self._spawn_process(process, command)
             child = self._children[process.name]
             poll_until(lambda: child.poll() is not None or membership.is_serving(member), timeout_s)
             if child.poll() is None:
@@ -182,9 +184,9 @@ class Launcher:
             # etcd exits when its log is older than what it acknowledged. The quorum has every entry.
             shutil.rmtree(process.data_directory / "member")
         membership.replace_member(peers[0])
-        self._spawn(process, [*command, "--initial-cluster-state=existing"])
+        self._spawn_process(process, [*command, "--initial-cluster-state=existing"])
 
-    def _spawn(self, process: LocalProcess, command: Sequence[str]) -> None:
+    def _spawn_process(self, process: LocalProcess, command: Sequence[str]) -> None:
         with self._hold_lock("cluster"):
             state = load_cluster_state(self.directory)
             for record in state.processes:

@@ -53,12 +53,14 @@ class Leader:
     async def start(self) -> None:
         await self.rollout.advance_rollout()
         self.rollout.start(self._tasks)
-        self._tasks.repeat(self._start_scheduled_round, SCHEDULE_CHECK_INTERVAL_S, "schedule rounds")
-        self._tasks.repeat(self._remove_unused_weights, CLEANUP_INTERVAL_S, "remove unused weights")
+        self._tasks.run_periodically(
+            self._start_scheduled_round, SCHEDULE_CHECK_INTERVAL_S, "schedule rounds"
+        )
+        self._tasks.run_periodically(self._remove_unused_weights, CLEANUP_INTERVAL_S, "remove unused weights")
 
     async def confirm_leadership(self) -> None:
         """Return only if this term was the newest, and its registry intact, when the call began."""
-        await self.history.lease.confirm()
+        await self.history.lease.confirm_leadership()
         interruption_count = self.history.lease.interruption_count
         if self._context.has_standby and interruption_count > self._checked_interruption_count:
             await self._witnesses.confirm_epoch()
@@ -198,7 +200,7 @@ class Leader:
 
         if self._pending_command_count >= MAX_PENDING_COMMANDS:
             raise OverloadedError(f"{MAX_PENDING_COMMANDS} commands are already waiting")
-        self.history.lease.check()
+        self.history.lease.require_leadership()
         self._pending_command_count += 1
         task = self._tasks.spawn(run_in_order(), "command")
         await asyncio.wait([task])

@@ -41,13 +41,19 @@ class RolloutDriver:
         self._offer_events = {site: asyncio.Event() for site in context.sites}
 
     def start(self, tasks: TaskSet) -> None:
-        tasks.repeat(self.advance_rollout, SLOW_POLL_INTERVAL_S, "advance the rollout", self._step_event)
-        tasks.repeat(self._fetch_served_weights, SLOW_POLL_INTERVAL_S, "fetch weights")
+        tasks.run_periodically(
+            self.advance_rollout, SLOW_POLL_INTERVAL_S, "advance the rollout", self._step_event
+        )
+        tasks.run_periodically(self._fetch_served_weights, SLOW_POLL_INTERVAL_S, "fetch weights")
         for site in self._context.sites:
-            tasks.repeat(partial(self._poll_and_wait, site), 0, f"poll {site}")
+            tasks.run_periodically(partial(self._poll_and_wait, site), 0, f"poll {site}")
             offer_record = partial(self._offer_record, site)
-            tasks.repeat(offer_record, SLOW_POLL_INTERVAL_S, f"update {site}", self._offer_events[site])
-            tasks.repeat(partial(self._repair_witness, site), SLOW_POLL_INTERVAL_S, f"repair {site}")
+            tasks.run_periodically(
+                offer_record, SLOW_POLL_INTERVAL_S, f"update {site}", self._offer_events[site]
+            )
+            tasks.run_periodically(
+                partial(self._repair_witness, site), SLOW_POLL_INTERVAL_S, f"repair {site}"
+            )
 
     async def advance_rollout(self) -> None:
         """Commit and announce every record that the reports and manifests allow."""

@@ -34,7 +34,7 @@ T = TypeVar("T")
 CALL_TIMEOUT_S = 5.0
 # A site downloads the weights before it answers.
 # How long a takeover waits for the remaining sites once a majority has answered.
-READ_GRACE_S = 0.5
+STRAGGLER_TIMEOUT_S = 0.5
 MAX_RESERVATION_ATTEMPTS = 5
 
 
@@ -95,7 +95,7 @@ class Witnesses:
         return True
 
     async def read_quorum(self) -> dict[str, WitnessReport]:
-        return await self._call_quorum("read the version history", self.read_site, READ_GRACE_S)
+        return await self._call_quorum("read the version history", self.read_site, STRAGGLER_TIMEOUT_S)
 
     async def confirm_epoch(self) -> None:
         """Return only if no later leader has taken over."""
@@ -161,7 +161,7 @@ class Witnesses:
             raise self._lease.revoke(f"site={site} has reserved epoch={reply.highest_number} > {self.epoch}")
 
     async def _call_quorum(
-        self, purpose: str, call_site: Callable[[str], Awaitable[T]], grace_s: float = 0.0
+        self, purpose: str, call_site: Callable[[str], Awaitable[T]], straggler_timeout_s: float = 0.0
     ) -> dict[str, T]:
         """Call every site, and return once a majority has answered. The remaining calls continue."""
         replies: dict[str, T] = {}
@@ -182,6 +182,6 @@ class Witnesses:
                 reasons = ", ".join(f"{site}: {error.code}" for site, error in sorted(errors.items()))
                 raise UnavailableError(f"cannot {purpose} at a majority of sites ({reasons})")
             _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-        if pending and grace_s:
-            await asyncio.wait(pending, timeout=grace_s)
+        if pending and straggler_timeout_s:
+            await asyncio.wait(pending, timeout=straggler_timeout_s)
         return dict(replies)

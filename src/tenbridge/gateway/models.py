@@ -33,7 +33,7 @@ class EncoderSlots:
         self._fetch_model = fetch_model
 
     def start(self, tasks: TaskSet) -> None:
-        tasks.repeat(
+        tasks.run_periodically(
             self._load_models,
             FALLBACK_INTERVAL_S,
             "load models",
@@ -90,7 +90,7 @@ class ModelSlots(EncoderSlots):
     def start(self, tasks: TaskSet) -> None:
         for peer, event in self._heartbeat_events.items():
             send_heartbeat = partial(self._send_heartbeat, peer)
-            tasks.repeat(
+            tasks.run_periodically(
                 send_heartbeat,
                 HEARTBEAT_INTERVAL_S,
                 f"heartbeat to {peer.name}",

@@ -18,7 +18,7 @@ class SiteIdWitness:
         self._site = site
         self._path = directory / "site-id"
         self._site_id = self._path.read_text(encoding="latin-1") if self._path.exists() else ""
-        tasks.repeat(
+        tasks.run_periodically(
             self._verify_site_id,
             lambda: VERIFY_INTERVAL_S if self._site_id else RETRY_INTERVAL_S,
             "verify site id",

@@ -168,19 +168,19 @@ class Calibrator:
 
     def _measure_effort(self, group: _QueryGroup, effort: Effort) -> tuple[float, float]:
         """Return a lower confidence bound of the recall, and the estimated seconds per query."""
-        scores, seconds = self._search(group.queries, (self._create_view(effort),))
+        scores, seconds = self._run_queries(group.queries, (self._create_view(effort),))
         recalls = np.mean(scores >= group.last_scores[:, None] - _TIE_TOLERANCE, axis=1)
         return float(recalls.mean() - _STANDARD_ERROR_COUNT * recalls.std() / np.sqrt(len(recalls))), seconds
 
     def _create_group(self, queries: NDArray[np.floating], miss_share: float) -> _QueryGroup:
         vectors = queries.astype(np.float32)
-        return _QueryGroup(vectors, self._search(vectors, ())[0][:, -1], miss_share)
+        return _QueryGroup(vectors, self._run_queries(vectors, ())[0][:, -1], miss_share)
 
     def _scale_last_scores(self, group: _QueryGroup) -> NDArray[np.float64]:
         """Return the last scores in the units of centroid scores."""
         return (group.last_scores - group.queries @ self._codebook.mean) / self._spread
 
-    def _search(
+    def _run_queries(
         self, queries: NDArray[np.float32], segments: tuple[scan.SegmentView, ...]
     ) -> tuple[NDArray[np.float64], float]:
         limits, dimension = (CALIBRATED_RANK,) * len(queries), self._codebook.dimension

@@ -130,7 +130,7 @@ async def _run_services(
         logger.info("listening on %s with shards %s", config.listen_address, sorted(shards.replicas))
         await stop_requested.wait()
         if not replication.done():
-            await leadership.hand_over()
+            await leadership.transfer_leadership()
         has_failed = replication.done()
     finally:
         network.close()

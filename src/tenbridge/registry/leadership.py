@@ -60,10 +60,10 @@ class Lease:
         entries = await self._registry.read_prefix("")
         if not entries.get(LEADER_KEY, b"").startswith(self._id.encode()):
             raise self.revoke(_FENCE_MISMATCH)
-        await self.confirm()
+        await self.confirm_leadership()
         return entries
 
-    async def confirm(self) -> None:
+    async def confirm_leadership(self) -> None:
         """Return only if nobody else has changed the registry since this leader's last write."""
         async with self._lock:
             start_time = read_clock()
@@ -85,7 +85,7 @@ class Lease:
                     await self._is_lost.wait()
             await self.commit({})
 
-    def check(self) -> None:
+    def require_leadership(self) -> None:
         """Raise if the lease is already known to be lost."""
         if self._is_lost.is_set():
             raise LeadershipLostError(self._loss_reason)

@@ -394,5 +394,5 @@ class ReplicaCore:
             self._session.send_ack(is_heartbeat, now, outbox)
         log.evict_payloads(consumed_index)
         self.lease.send_probes(now, is_heartbeat, self._get_probe_index(), outbox)
-        self.lease.renew(log.applied_index)
+        self.lease.extend_expiry(log.applied_index)
         return outbox

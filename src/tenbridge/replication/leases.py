@@ -137,7 +137,7 @@ class ReadLease:
         expiry = self._probe_expiries[probe_id - self._probe_id - 1]
         unsatisfied.append(_AnsweredProbe(probe_id, target_index, expiry))
 
-    def renew(self, applied_index: int) -> None:
+    def extend_expiry(self, applied_index: int) -> None:
         """Extend the lease by the probes that `applied_index` satisfies."""
         while self._unsatisfied and self._unsatisfied[0].target_index <= applied_index:
             self.satisfied_id, _, self.granted_expiry = self._unsatisfied.popleft()

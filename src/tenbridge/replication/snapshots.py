@@ -18,7 +18,7 @@ RunBlocking = Callable[..., Awaitable[Any]]
 
 _WINDOW_CHUNKS = 8
 _RETRY_INTERVAL_S = 0.5
-_SILENCE_TIMEOUT_S = 10.0
+_RECEIVE_TIMEOUT_S = 10.0
 
 
 def list_file_sizes(directory: Path) -> dict[str, int]:
@@ -124,8 +124,8 @@ class SnapshotDownload:
             ):
                 del outstanding[key]
                 progress_time = read_clock()
-            if read_clock() - progress_time > _SILENCE_TIMEOUT_S:
-                raise UnreachableError(f"no valid snapshot chunk arrived for {_SILENCE_TIMEOUT_S} s")
+            if read_clock() - progress_time > _RECEIVE_TIMEOUT_S:
+                raise UnreachableError(f"no valid snapshot chunk arrived for {_RECEIVE_TIMEOUT_S} s")
         return False
 
     def _list_chunks(self) -> Iterator[ChunkRequest]:

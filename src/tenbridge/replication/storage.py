@@ -81,7 +81,7 @@ class ReplicaStorage:
         async with self._segments_lock:
             index = min(previous_index, self._core.get_compaction_limit(read_clock()))
             if index > self._core.log.base_index:
-                await self._compact(index, erase=False)
+                await self._compact_through(index, erase=False)
         self._is_checkpointing = False
 
     async def erase_applied_entries(self) -> None:
@@ -89,7 +89,7 @@ class ReplicaStorage:
         while self._core.get_compaction_limit(read_clock()) < index:
             await asyncio.sleep(_ERASURE_POLL_INTERVAL_S)
         async with self._segments_lock:
-            await self._compact(max(index, self._core.log.base_index), erase=True)
+            await self._compact_through(max(index, self._core.log.base_index), erase=True)
 
     async def _flush_state_machine(self) -> int:
         async with self._state_machine_lock:
@@ -97,7 +97,7 @@ class ReplicaStorage:
             await self._runtime.run_blocking(self._state_machine.flush)
         return index
 
-    async def _compact(self, index: int, erase: bool) -> None:
+    async def _compact_through(self, index: int, erase: bool) -> None:
         self._core.log.compact(index)
         await self._runtime.run_blocking(self._segments.compact, index, erase)
         self._runtime.schedule(self._core.group)

@@ -13,10 +13,10 @@ from tenbridge.errors import DeadlineExceededError, OverloadedError, TenbridgeEr
 from tenbridge.protocol.method import Method, ReplyT, RequestT
 from tenbridge.transport.peer import Peer
 
-# A node that stays silent this long keeps its attempt, and the next node is asked as well.
-SILENCE_TIMEOUT_S = 0.5
+# A node that does not reply in this time keeps its attempt, and the next node is asked as well.
+HEDGE_DELAY_S = 0.5
 # A large request waits behind others like it, and each further node that is asked must decode it.
-SILENCE_S_PER_BYTE, MAX_SIZE_SILENCE_S = 1e-5, 2.5
+DELAY_S_PER_BYTE, MAX_SIZE_DELAY_S = 1e-5, 2.5
 MIN_RETRY_DELAY_S = 0.02
 MAX_RETRY_DELAY_S = 0.2
 
@@ -77,7 +77,7 @@ async def _call_with_failover(
 ) -> ReplyT:
     deadline = read_clock() + timeout_s
     body = msgspec.msgpack.encode(request)
-    size_silence_s = min(len(body) * SILENCE_S_PER_BYTE, MAX_SIZE_SILENCE_S)
+    size_delay_s = min(len(body) * DELAY_S_PER_BYTE, MAX_SIZE_DELAY_S)
     results: asyncio.Queue[tuple[Peer, ReplyT | TenbridgeError]] = asyncio.Queue()
     attempts: dict[Peer, int] = {}
     candidates = list(order)
@@ -94,11 +94,11 @@ async def _call_with_failover(
             if candidates:
                 for _ in range(len(candidates) if is_concurrent else 1):
                     start_attempt(candidates.pop(0))
-                wait_s = SILENCE_TIMEOUT_S + size_silence_s
+                wait_s = HEDGE_DELAY_S + size_delay_s
             else:
                 wait_s, retry_delay_s = retry_delay_s, min(2 * retry_delay_s, MAX_RETRY_DELAY_S)
                 if attempts:
-                    wait_s += size_silence_s
+                    wait_s += size_delay_s
             try:
                 async with asyncio.timeout(min(wait_s, remaining_s)):
                     peer, result = await results.get()

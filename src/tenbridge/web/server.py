@@ -68,7 +68,7 @@ class HttpsServer:
 
     async def start_serving(self) -> None:
         await self._runner.setup()
-        self._tasks.repeat(self._check_connections, CHECK_INTERVAL_S, "check HTTP connections")
+        self._tasks.run_periodically(self._check_connections, CHECK_INTERVAL_S, "check HTTP connections")
 
     async def start_listening(self, address: str) -> None:
         try:

@@ -121,7 +121,9 @@ class ParentGateway(GatewayProcess):
         channel.register(messages.READ_FIGURES, lambda _: self.read_figures())
         channel.register(messages.RENDER_METRICS, lambda _: self.render_metrics())
         channel.register(messages.EXPIRE_TOKENS, lambda _: self.expire_tokens())
-        tasks.repeat(partial(self._exchange_state, child), SAMPLE_INTERVAL_S, "exchange state with a child")
+        tasks.run_periodically(
+            partial(self._exchange_state, child), SAMPLE_INTERVAL_S, "exchange state with a child"
+        )
 
     def _record_exit(self, child: ChildProcess) -> None:
         self._large_budget.release_bytes(child.large_body_bytes)
@@ -162,7 +164,7 @@ class ParentGateway(GatewayProcess):
             state = child.state = await child.channel.call(messages.EXCHANGE_STATE, own_state)
         except UnavailableError:
             return
-        child.silence_s = 0.0
+        child.report_age_s = 0.0
         child.is_ready |= state.is_connected and state.loaded_digests >= versions.encoders.keys()
         if state.record is not None:
             versions.adopt_record(state.record)

@@ -23,8 +23,8 @@ logger = logging.getLogger(__name__)
 # A process takes seconds to start, so this many run without connections, ready for a step in the load.
 SPARE_PROCESS_COUNT = 3
 RESTART_DELAY_S = 1.0
-# Silence is counted in the parent's samples, so a pause of the whole gateway does not count.
-SILENCE_TIMEOUT_S = 1.0
+# `report_age_s` is counted in the parent's samples, so a pause of the whole gateway does not count.
+RECEIVE_TIMEOUT_S = 1.0
 KILL_TIMEOUT_S = 60.0
 STOP_TIMEOUT_S = 12.0
 
@@ -39,14 +39,14 @@ class ChildProcess:
         self.metrics: list[MetricFamily] = []
         self.large_body_bytes = 0
         self.is_ready = False
-        self.silence_s = 0.0
+        self.report_age_s = 0.0
         self.sampled_cpu_s = 0.0
         self._handoff = handoff
         handoff.setblocking(False)
 
     @property
     def is_available(self) -> bool:
-        return self.is_ready and self.silence_s <= SILENCE_TIMEOUT_S
+        return self.is_ready and self.report_age_s <= RECEIVE_TIMEOUT_S
 
     def transfer_connection(self, client_socket: socket.socket) -> bool:
         """Return False, and leave `client_socket` open, if the child accepts no connection now."""
@@ -85,7 +85,7 @@ class ProcessPool:
         self._sample_time, self._sampled_cpu_s = read_clock(), time.thread_time()
         if max_processes > 1:
             server.dispatch_connection = self._dispatch_connection
-            tasks.repeat(self._scale_processes, SAMPLE_INTERVAL_S, "scale gateway processes")
+            tasks.run_periodically(self._scale_processes, SAMPLE_INTERVAL_S, "scale gateway processes")
 
     async def stop_children(self) -> None:
         """Let the children drain their connections and deliver their audit records."""
@@ -109,8 +109,8 @@ class ProcessPool:
 
     async def _scale_processes(self) -> None:
         for child in self.children:
-            child.silence_s += SAMPLE_INTERVAL_S
-            if child.silence_s > KILL_TIMEOUT_S and child.process.returncode is None:
+            child.report_age_s += SAMPLE_INTERVAL_S
+            if child.report_age_s > KILL_TIMEOUT_S and child.process.returncode is None:
                 child.process.kill()
         available = [child for child in self.children if child.is_available]
         available.sort(key=lambda child: child not in self.active_children)
@@ -119,7 +119,7 @@ class ProcessPool:
         process_count = min(self._scaler.active_count + SPARE_PROCESS_COUNT, self._max_processes)
         while 1 + len(self._supervisors) < process_count:
             self._supervisors.append(
-                self._tasks.repeat(self._run_child, RESTART_DELAY_S, "run a child process")
+                self._tasks.run_periodically(self._run_child, RESTART_DELAY_S, "run a child process")
             )
 
     def _measure_utilization(self) -> float:

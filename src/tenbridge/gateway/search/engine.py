@@ -76,7 +76,7 @@ class SearchEngine:
         self._admissions = [_create_admission(cost_class) for cost_class in CostClass]
         self.prober = VersionProber(lambda: self._contexts[CostClass.SHORT], versions, tasks)
         self.create_routes(network, consortium)
-        tasks.repeat(lambda: self.routes.ping_nodes(), 0.1, "ping nodes")
+        tasks.run_periodically(lambda: self.routes.ping_nodes(), 0.1, "ping nodes")
 
     def create_routes(self, network: Network, consortium: Consortium) -> None:
         """Route to the sites of `consortium`. Batches in flight keep their earlier routes."""

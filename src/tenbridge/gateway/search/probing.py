@@ -29,7 +29,7 @@ class VersionProber:
         self._tasks = tasks
         self._waiter_count = 0
         self._probe_task: asyncio.Task[None] | None = None
-        tasks.repeat(self._collect_retirements, 0, "collect retirements")
+        tasks.run_periodically(self._collect_retirements, 0, "collect retirements")
 
     async def confirm_active_version(self, timeout_s: float) -> tuple[int | None, list[MissingSite]]:
         """Return the version that a search sent now would be answered under, and the sites it would miss.

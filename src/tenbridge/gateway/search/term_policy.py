@@ -32,7 +32,9 @@ class TermPolicy:
             self._sends_terms = self._path.read_bytes() == _FILE_CONTENTS[True]
             self._is_known.set()
         self._saved_value: bool | None = None
-        tasks.repeat(self._read_policy, READ_INTERVAL_S, "read the policy", retry_s=RETRY_INTERVAL_S)
+        tasks.run_periodically(
+            self._read_policy, READ_INTERVAL_S, "read the policy", retry_s=RETRY_INTERVAL_S
+        )
 
     async def allows_terms(self, deadline: float) -> bool:
         if not self._is_known.is_set():

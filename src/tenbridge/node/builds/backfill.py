@@ -38,7 +38,7 @@ BLOCKS_PER_OWNER = JOBS_IN_FLIGHT
 PENDING_REPLY_S = 2.0
 PEER_TIMEOUT_S = 4.0
 # How long an owner may lag behind this node in opening the index or applying the rows.
-OWNER_GRACE_S = 3.0
+OWNER_LAG_TIMEOUT_S = 3.0
 FAILED_PEER_SKIP_S = 10.0
 # Search structures and row checksums, besides the float16 vector.
 OVERHEAD_BYTES_PER_ROW = 128
@@ -60,7 +60,7 @@ class Backfill:
         self._owned_blocks: dict[tuple[int, str, int], asyncio.Task[None]] = {}
         self._skip_until: dict[str, float] = {}
         network.register(GET_VECTORS, self._serve_vectors)
-        tasks.repeat(
+        tasks.run_periodically(
             self._supervise_build, self._get_interval, "supervise backfill", shards.create_change_event()
         )
 
@@ -154,7 +154,7 @@ class Backfill:
 
     async def _copy_block(self, peer_name: str, request: VectorRequest) -> None:
         """Store what the peer delivers. A peer that fails is skipped for a while."""
-        grace_deadline = read_clock() + OWNER_GRACE_S
+        lag_deadline = read_clock() + OWNER_LAG_TIMEOUT_S
         while read_clock() >= self._skip_until.get(peer_name, 0):
             try:
                 reply = await self._network.get_peer(peer_name).call(GET_VECTORS, request, PEER_TIMEOUT_S)
@@ -162,7 +162,7 @@ class Backfill:
                 if isinstance(error, VersionNotReadyError):
                     if not request.embed:
                         return
-                    if read_clock() < grace_deadline:
+                    if read_clock() < lag_deadline:
                         await asyncio.sleep(0.05)
                         continue
                 self._skip_until[peer_name] = read_clock() + FAILED_PEER_SKIP_S

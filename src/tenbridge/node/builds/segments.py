@@ -45,9 +45,11 @@ class IndexMaintenance:
         self._wake_events = [shards.create_change_event() for _ in range(BUILD_JOB_THREAD_COUNT)]
         for event in self._wake_events:
             maintain_indexes = partial(self._maintain_indexes, event)
-            tasks.repeat(maintain_indexes, FALLBACK_INTERVAL_S, "maintain indexes", event, INTERVAL_S)
+            tasks.run_periodically(
+                maintain_indexes, FALLBACK_INTERVAL_S, "maintain indexes", event, INTERVAL_S
+            )
         self._planned_change_count = 0
-        tasks.repeat(self._watch_writes, INTERVAL_S, "watch writes")
+        tasks.run_periodically(self._watch_writes, INTERVAL_S, "watch writes")
 
     async def _watch_writes(self) -> None:
         change_count = sum(2 * rows.row_count - rows.live_count for rows in self._get_snapshots().values())

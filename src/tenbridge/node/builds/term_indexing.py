@@ -57,7 +57,7 @@ class TermMaintenance:
         replica.state.on_records = add_records
         replica.state.on_snapshot = wake_event.set
         maintain_shard = partial(self._maintain_shard, replica, wake_event)
-        tasks.repeat(maintain_shard, COMPACTION_INTERVAL_S, "maintain a term index", wake_event)
+        tasks.run_periodically(maintain_shard, COMPACTION_INTERVAL_S, "maintain a term index", wake_event)
 
     async def _maintain_shard(self, replica: ShardReplica, wake_event: asyncio.Event) -> None:
         await asyncio.sleep(BUILD_DELAY_S)

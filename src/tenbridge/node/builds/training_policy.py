@@ -36,7 +36,7 @@ class TrainingPolicy:
         self.apply_config(config, network.consortium)
         network.register_callback(READ_CONFIGURED_TRAINING, lambda call, _: call.reply(self._configured))
         network.register(IMPORT_TRAINING_SETTINGS, self._import_settings)
-        tasks.repeat(
+        tasks.run_periodically(
             self._report_settings,
             FALLBACK_INTERVAL_S,
             "report training settings",

@@ -49,7 +49,7 @@ class BackupService:
         network.register(READ_EXPORT, self._read_export)
         network.register_callback(CLOSE_EXPORT, lambda _, export_id: self._close_export(export_id))
         network.register(RESTORE_ENTRIES, self._restore_entries)
-        tasks.repeat(self._close_idle_exports, EXPORT_IDLE_TIMEOUT_S / 4, "close idle exports")
+        tasks.run_periodically(self._close_idle_exports, EXPORT_IDLE_TIMEOUT_S / 4, "close idle exports")
 
     async def _open_export(self, caller: Identity, shard: int) -> ExportHandle:
         replica, start_time = self._shards.get_replica(shard), time.time()

@@ -84,7 +84,7 @@ class DocumentService:
         network.register(DELETE_DOCUMENTS, self._delete_documents)
         network.register(ADD_TRAINING_PAIRS, self._add_pairs)
         network.register(GET_DOCUMENT, self._get_document)
-        tasks.repeat(self._advance_key_epochs, 60.0, "expire idempotency keys")
+        tasks.run_periodically(self._advance_key_epochs, 60.0, "expire idempotency keys")
 
     async def _put_documents(self, caller: Identity, request: PutRequest) -> PutReply:
         replica = self._shards.get_replica(request.shard)

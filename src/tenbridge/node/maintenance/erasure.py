@@ -69,7 +69,7 @@ class ErasureService:
         )
         eraser.refuse_older_segments(self._state.marks)
         network.register(ERASE_DEAD_ROWS, self._handle_request)
-        tasks.repeat(self._run_due_pass, CHECK_INTERVAL_S, "erase dead rows", self._wake_event)
+        tasks.run_periodically(self._run_due_pass, CHECK_INTERVAL_S, "erase dead rows", self._wake_event)
 
     @property
     def overdue_s(self) -> float:

@@ -1,4 +1,4 @@
-"""Keeps each shard's leadership at its preferred replica, and hands it over before a shutdown.
+"""Keeps each shard's leadership at its preferred replica, and transfers it before a shutdown.
 
 A leader embeds its shard's writes, so a site that has all leaders on one node writes at that node's speed.
 """
@@ -13,8 +13,8 @@ from tenbridge.service import TaskSet
 CHECK_INTERVAL_S = 1.0
 # A replica must pass this many consecutive checks before each request, so an unstable node gets no shards.
 REQUIRED_CHECK_COUNT = 10
-HANDOVER_TIMEOUT_S = 1.0
-HANDOVER_POLL_INTERVAL_S = 0.01
+TRANSFER_TIMEOUT_S = 1.0
+TRANSFER_POLL_INTERVAL_S = 0.01
 
 
 class LeadershipBalancer:
@@ -23,15 +23,17 @@ class LeadershipBalancer:
         self._slots = slots
         preferred_shards = [shard for shard, each in shards.replicas.items() if each.log.is_preferred_leader]
         self._passed_check_counts = dict.fromkeys(preferred_shards, 0)
-        self._task = tasks.repeat(self._request_leaderships, CHECK_INTERVAL_S, "balance shard leaders")
+        self._task = tasks.run_periodically(
+            self._request_leaderships, CHECK_INTERVAL_S, "balance shard leaders"
+        )
 
-    async def hand_over(self) -> None:
-        """Return once other replicas lead this node's shards, or after `HANDOVER_TIMEOUT_S`."""
+    async def transfer_leadership(self) -> None:
+        """Return once other replicas lead this node's shards, or after `TRANSFER_TIMEOUT_S`."""
         self._task.cancel()
         logs = [replica.log for replica in self._shards.replicas.values() if replica.log.resign_leadership()]
-        deadline = read_clock() + HANDOVER_TIMEOUT_S
+        deadline = read_clock() + TRANSFER_TIMEOUT_S
         while any(log.is_leader or log.leader is None for log in logs) and read_clock() < deadline:
-            await asyncio.sleep(HANDOVER_POLL_INTERVAL_S)
+            await asyncio.sleep(TRANSFER_POLL_INTERVAL_S)
 
     async def _request_leaderships(self) -> None:
         for shard, previous_count in self._passed_check_counts.items():

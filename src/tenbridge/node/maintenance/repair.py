@@ -29,7 +29,7 @@ class DatabaseRepair:
         self._request_stop = request_stop
         names = {name for replica in shards.replicas.values() for name in replica.members}
         self._peers = [network.get_peer(name) for name in names - {network.identity.name}]
-        tasks.repeat(self._check_databases, CHECK_INTERVAL_S, "check databases")
+        tasks.run_periodically(self._check_databases, CHECK_INTERVAL_S, "check databases")
 
     def is_repair_needed(self) -> bool:
         """A shard's only replica is never replaced: it keeps serving what it can still read."""

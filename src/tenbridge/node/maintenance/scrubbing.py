@@ -20,7 +20,7 @@ class VectorScrubber:
         self._shards = shards
         self._remaining_ranges: list[tuple[int, int]] = []
         self._step_row_count = 0
-        tasks.repeat(self._verify_next_range, self._get_interval, "scrub vectors")
+        tasks.run_periodically(self._verify_next_range, self._get_interval, "scrub vectors")
 
     def _get_interval(self) -> float:
         row_count = sum(replica.rows.row_count for replica in self._shards.replicas.values())

@@ -38,7 +38,7 @@ class DataLossGuard:
         network.register(CLOSE_SITE, lambda _, loss: self._commit_closure(loss))
         network.register(VERIFY_SITE_ID, self._verify_site_id)
         network.register(READ_NODE_HISTORY, self._read_history)
-        tasks.repeat(
+        tasks.run_periodically(
             self._report_replacements,
             FALLBACK_INTERVAL_S,
             "report data loss",
@@ -46,7 +46,7 @@ class DataLossGuard:
             RETRY_INTERVAL_S,
         )
         if 0 in shards.replicas:
-            tasks.repeat(
+            tasks.run_periodically(
                 self._assign_site_id,
                 lambda: FALLBACK_INTERVAL_S if self._get_site_id() else RETRY_INTERVAL_S,
                 "assign site id",

@@ -42,7 +42,9 @@ class PolicyService:
         network.register(COMMIT_ADMIN_ACTION, self._commit_action)
         network.register_callback(ANNOUNCE_POLICY, lambda _, policy: shards.learn_policy(policy))
         network.register_callback(REPORT_QUOTA_USAGE, self._add_peer_usage)
-        tasks.repeat(self._notify_peers, self._get_interval, "spread policy", shards.create_change_event())
+        tasks.run_periodically(
+            self._notify_peers, self._get_interval, "spread policy", shards.create_change_event()
+        )
 
     def admit_queries(self, site: str, query_count: int) -> bool:
         """Return whether the other member `site` is served, and charge its quota."""

@@ -78,15 +78,17 @@ class SiteControl:
         network.register(COMMIT_RECORD, self._commit_record)
         network.register(READ_LOCAL_WITNESS, self._read_witness)
         network.register_callback(ANNOUNCE_RECORD, self._handle_announcement)
-        tasks.repeat(
+        tasks.run_periodically(
             self._adopt_offered_record,
             FALLBACK_INTERVAL_S,
             "adopt offered record",
             self._offer_event,
             retry_s=1.0,
         )
-        tasks.repeat(self._spread_record, 1.0, "spread record", shards.create_change_event(), retry_s=0.5)
-        tasks.repeat(self._maintain_archive, 10.0, "maintain model archive")
+        tasks.run_periodically(
+            self._spread_record, 1.0, "spread record", shards.create_change_event(), retry_s=0.5
+        )
+        tasks.run_periodically(self._maintain_archive, 10.0, "maintain model archive")
 
     def offer_record(self, signed: Signed) -> None:
         """Adopt, in the background, a record that arrived with a search. Raises CorruptionError if forged."""

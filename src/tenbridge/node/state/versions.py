@@ -65,7 +65,9 @@ class VersionSlots:
             (self._save_record, "save record", 2.0),
             (self._update_encoders, "load encoders", 0.5),
         ):
-            tasks.repeat(function, FALLBACK_INTERVAL_S, name, self._shards.create_change_event(), retry_s)
+            tasks.run_periodically(
+                function, FALLBACK_INTERVAL_S, name, self._shards.create_change_event(), retry_s
+            )
 
     def get_encoder(self, sha256: str) -> Encoder:
         if sha256 not in self.encoders:
