@@ -143,7 +143,7 @@ class ModelRound:
             for _ in range(0 if site in silent_sites else send_count):
                 results[site] = self.sites[site].run_step(self.coordinator.create_step(site))
                 self.deliver_result(site, results[site])
-        assert self.coordinator.check_phase(self.coordinator.silence_timeout_s)
+        assert self.coordinator.check_phase(self.coordinator.reply_timeout_s)
         return results
 
     def run_phases(self, last_phase=Phase.UNMASK, dropouts=None, send_count=1):

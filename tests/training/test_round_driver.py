@@ -23,7 +23,7 @@ from tests.support.async_waiting import wait_until
 from tests.training.consortium import create_sample, start_consortium
 from tests.training.support import SITES
 
-SILENCE_S = 2.0
+REPLY_TIMEOUT_S = 2.0
 JOBS_OF_ONE_ROUND = [TrainJob, MaskJob, MaskJob, EvaluateJob]
 
 
@@ -37,8 +37,8 @@ def run_in_event_loop(test):
 
 
 @pytest.fixture(autouse=True)
-def shorten_silence_timeout(monkeypatch):
-    monkeypatch.setattr(coordinator_round, "MAX_SILENCE_S", SILENCE_S)
+def shorten_reply_timeout(monkeypatch):
+    monkeypatch.setattr(coordinator_round, "MAX_REPLY_TIMEOUT_S", REPLY_TIMEOUT_S)
 
 
 async def restart_node(node, **config_changes):
@@ -134,7 +134,7 @@ async def test_dead_site_is_dropped_while_a_slow_site_is_awaited(tmp_path):
         for node in (*consortium.nodes[0], consortium.nodes[1][0]):
             node.network.close()
         consortium.nodes[2][0].job_hook = lambda job: asyncio.sleep(
-            1.5 * SILENCE_S * isinstance(job, TrainJob)
+            1.5 * REPLY_TIMEOUT_S * isinstance(job, TrainJob)
         )
         assert (await consortium.run_round()).contributors == SITES[1:4]
         assert consortium.nodes[1][1].job_types == JOBS_OF_ONE_ROUND

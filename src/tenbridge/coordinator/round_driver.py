@@ -182,7 +182,7 @@ class _PhaseDriver:
             for site in members
         }
         self._download_slots = asyncio.Semaphore(_MAX_DOWNLOADS)
-        self._poll_interval_s = state.silence_timeout_s / 10
+        self._poll_interval_s = state.reply_timeout_s / 10
 
     async def run_phase(self, phase: Phase) -> None:
         state = self.state
@@ -244,7 +244,7 @@ class _PhaseDriver:
         """Any node may train. From its advertisement on, only that node holds the site's secrets."""
         state, peers = self.state, self._peers[site]
         may_fail_over = state.phase is Phase.TRAIN
-        timeout_s = state.silence_timeout_s / (3 if may_fail_over else 1)
+        timeout_s = state.reply_timeout_s / (3 if may_fail_over else 1)
         while True:
             try:
                 reply = await peers[0].call(method, request, timeout_s)

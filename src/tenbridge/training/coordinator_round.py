@@ -41,7 +41,7 @@ from tenbridge.training.statements import StatementVerifier
 
 ResultT = TypeVar("ResultT", bound=StepResult)
 
-MAX_SILENCE_S = 10.0
+MAX_REPLY_TIMEOUT_S = 10.0
 # A failing attempt can itself take many seconds, for example when a shard has no quorum.
 MAX_STEP_FAILURES = 2
 
@@ -79,7 +79,7 @@ class CoordinatorRound:
         self.number = verifier.round_number
         self.kind = verifier.kind
         self.phase = Phase.TRAIN
-        self.silence_timeout_s = min(MAX_SILENCE_S, timeout_s / 4)
+        self.reply_timeout_s = min(MAX_REPLY_TIMEOUT_S, timeout_s / 4)
         self.masked_sum = MaskedSum(base_sha256, layout, verifier)
         self.evaluate_step = EvaluateStep("", "", ())
         self.absence_reasons: dict[str, str] = {}
@@ -176,8 +176,8 @@ class CoordinatorRound:
         Raises RoundFailedError as soon as too few sites remain.
         """
         for site, progress_time in list(self._progress_times.items()):
-            if now - progress_time >= self.silence_timeout_s:
-                self._drop_site(site, f"unreachable for {self.silence_timeout_s:g} s in phase={self.phase}")
+            if now - progress_time >= self.reply_timeout_s:
+                self._drop_site(site, f"unreachable for {self.reply_timeout_s:g} s in phase={self.phase}")
             elif now >= self.get_deadline(self.phase):
                 self._drop_site(site, f"missed the deadline of phase={self.phase}")
         required_count = self.threshold
