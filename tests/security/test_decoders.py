@@ -54,6 +54,8 @@ def create_value(generator, info):
             return create_value(generator, generator.choice(info.types))
         case inspect.Metadata():
             return create_value(generator, info.type)
+        case inspect.EnumType():
+            return generator.choice(list(info.cls))
         case inspect.LiteralType():
             return generator.choice(info.values)
     choices = {
