@@ -52,11 +52,11 @@ groups:
 
       - alert: HedgeRateHigh
         expr: >-
-          sum(rate(tenbridge_hedged_shard_scans_total[5m])) > 0.08 * sum(rate(tenbridge_shard_scans_total[5m]))
+          sum(rate(tenbridge_hedged_shard_scans_total[5m])) > 0.15 * sum(rate(tenbridge_shard_scans_total[5m]))
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "More than 8% of shard scans are hedges"
+          summary: "More than 15% of shard scans are hedges"
           runbook: docs/runbook.md#hedgeratehigh
 
   - name: tenbridge-site

@@ -10,11 +10,11 @@ import pytest
 
 from tenbridge.background_budget import BackgroundBudget
 from tenbridge.config import Settings
-from tenbridge.errors import UnreachableError
+from tenbridge.errors import OverloadedError, UnreachableError
 from tenbridge.index.hits import list_hit_rows, select_hits
 from tenbridge.node.search import documents, local
 from tenbridge.node.search.executor import ScanExecutor
-from tenbridge.node.search.service import SearchService
+from tenbridge.node.search.service import MAX_REQUESTS_PER_TURN, SearchService
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.method import Identity
@@ -353,5 +353,17 @@ def test_block_is_not_reported_while_the_log_is_replayed(run_scenario):
     async def scenario(node):
         node.policy, node.is_replaying = SitePolicy(revision=1, serve_foreign=False), True
         assert (await node.start_search().future).failure == "incomplete"
+
+    run_scenario(scenario)
+
+
+def test_backlog_beyond_one_turn_is_refused_and_the_rest_is_answered(run_scenario):
+    async def scenario(node):
+        calls = [node.start_search() for _ in range(MAX_REQUESTS_PER_TURN)]
+        with pytest.raises(OverloadedError):
+            node.start_search()
+        for call in calls:
+            node.check_reply(await call.future)
+        node.check_reply(await node.start_search().future)
 
     run_scenario(scenario)

@@ -1,5 +1,6 @@
 """A node's search methods: what each caller may ask, and what it gets."""
 
+import asyncio
 import time
 from functools import partial
 
@@ -9,7 +10,7 @@ from tenbridge.audit.log import AuditLog
 from tenbridge.background_budget import BackgroundBudget
 from tenbridge.clock import read_clock
 from tenbridge.config import Consortium
-from tenbridge.errors import InvalidRequestError
+from tenbridge.errors import InvalidRequestError, OverloadedError
 from tenbridge.fanout.routing import MIN_SHARD_HEDGE_DELAY_S, create_hedge_policy
 from tenbridge.index.hits import clear_hit_rows
 from tenbridge.loop_lag import LoopLagMeter
@@ -43,6 +44,10 @@ from tenbridge.protocol.search import (
 from tenbridge.transport.network import IncomingCall, Network
 from tenbridge.transport.server import translate_error
 
+# Bounds the queue in the sockets, where a request's deadline does not run. Without it, an overloaded node
+# answers only requests that their callers have given up (journal/search-path.md).
+MAX_REQUESTS_PER_TURN = 128
+
 
 class SearchService:
     def __init__(
@@ -65,6 +70,7 @@ class SearchService:
         self._budget = budget
         self._searcher = searcher = LocalSearcher(shards, SearchCounters())
         self._readiness = ReadinessMonitor(shards)
+        self._turn_request_count = 0
         self._lag_meter = LoopLagMeter()
         self._backups = BackupRequests(network)
         self._routes = [
@@ -83,7 +89,18 @@ class SearchService:
         network.register_callback(READ_ROWS, self._read_rows)
         network.register_callback(GET_SEARCH_COUNTERS, lambda call, _: call.reply(searcher.counters))
 
+    def _count_request(self) -> None:
+        if not self._turn_request_count:
+            asyncio.get_running_loop().call_soon(self._reset_request_count)
+        self._turn_request_count += 1
+        if self._turn_request_count > MAX_REQUESTS_PER_TURN:
+            raise OverloadedError(f"more than {MAX_REQUESTS_PER_TURN} searches waited for the event loop")
+
+    def _reset_request_count(self) -> None:
+        self._turn_request_count = 0
+
     def _receive_site_request(self, call: IncomingCall, request: SiteRequest) -> None:
+        self._count_request()
         batch = request.batch
         query_count = len(batch.limits)
         if {len(batch.identifiers), len(batch.scored_terms)} - {0, query_count} or len(batch.vectors) % (
@@ -127,6 +144,7 @@ class SearchService:
         return is_admitted
 
     def _search_shards(self, call: IncomingCall, request: ShardRequest) -> None:
+        self._count_request()
         if not request.shards or not self._shards.replicas.keys() >= set(request.shards):
             raise InvalidRequestError(f"this node does not host shards={request.shards}")
         call.on_cancel = self._searcher.start_search(request, call.deadline, call.reply)
