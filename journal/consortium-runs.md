@@ -1,7 +1,7 @@
 # The consortium profile on separate machines
 
 Every run is listed, and each was made once. Current figures are in
-[performance-consortium.md](../docs/performance-consortium.md).
+[performance-consortium.md](../docs/performance-consortium.md). All runs here precede the [rebuilt search path](search-path.md).
 
 ## Third series: faults with ten sites on commit b2d9a5c
 
@@ -336,3 +336,133 @@ cut off from the other sites and the coordinators for 12 s.
 - A cutover waits for a replaced node even when the other two replicas are ready.
 - The etcd member that serves the coordinators logs a warning about an ignored common name for their requests.
 - Not measured: 400M on the present code, and the rate at which 40M starts to shed load.
+
+## Summary at release 0.1.0
+
+The `consortium` [profile](../docs/benchmarks.md) with **40M documents**, a tenth of its size, which is why the driver labels the runs not valid: 40 sites of 0.2M to 2.9M, 8 shards
+x 3 replicas, three coordinators on etcd, seed 2, default security and both stall models. The full
+[400M](#400m-documents-on-an-earlier-commit) ran only on an earlier commit. Each figure is from one run.
+The 40M runs predate the present cost per exchange, and the avoidance of nodes that are catching up. A recent commit ran
+with [10 sites and 4M documents](#ten-sites-and-4m-documents), including the [faults](#faults).
+
+| Through a round, a complete re-embedding and a cutover | Result at 40M | Target at 400M |
+|---|---|---|
+| Queries/s | 3,000, with no miss in 883,750 | 3,000 |
+| p50 / p99 | 91 / **263 ms**; p99 290 ms around the cutover | p99 100 ms: **missed** |
+| Recall@10 | 0.996, and no broken promise | 0.95 |
+| Busy vCPUs | 63 in the servers; 108 with the tunnels and the system | 300 |
+| CPU per query | 21 ms: 12.4 in nodes, 4.9 in gateways, 3.7 in workers | |
+| Re-embedding at the largest site | 11,000 documents/s | 1,667 |
+| Acknowledgement to searchable | p99 274 ms | |
+
+No run with 40 sites met the p99 limit, even at 300 queries/s, so there is no main number. A paused entry node 30 ms away costs two round trips
+and a hedge allowance of 20 ms, before the client's hop, the batch window and the scan.
+
+![Latency through a migration at 3,000 queries/s](images/consortium-migration.png)
+
+### Hardware
+
+124 virtual machines on shared AMD EPYC hosts, 290 vCPUs in all, with 4 GiB per vCPU. Each node has its own machine: 4
+vCPUs at the two largest sites, 3 at the next eight and 2 at the others. 46 gateways share those machines. The banks are
+in seven zones with round trips of 5, 18 and 30 ms. Banks in one zone have no added delay, and neither has the driver.
+
+Traffic passes through user-space tunnels on the machines' own vCPUs, which add about 5 ms between the driver and a gateway.
+Some machines lost up to half a vCPU to other tenants, and every query waits for the slowest site.
+
+### Rates
+
+20 s without migration, at 40M documents. Most of the cost is per batch and site, so it falls per query as the rate rises.
+
+| Queries/s | p50 / p99, ms | Misses | CPU ms per query | Busy vCPUs in the servers | Extra site requests |
+|---|---|---|---|---|---|
+| 300 | 67 / 111 | 0 | 37.6 | 11 | 2% |
+| 1,000 | 73 / 125 | 0 | 23.7 | 23 | 5% |
+| 2,000 | 85 / 195 | 0 | 19.1 | 38 | 8% |
+| 3,000 | 95 / 253 | 0 | 16.5 | 48 | 9% |
+| 4,000 | 124 / 390 | 0 | 14.9 | 59 | 11% |
+| 5,000 | 169 / 593 | 0 | 13.6 | 69 | 10% |
+
+Higher rates were not tried. Keep a gateway off a small machine that holds its site's first node, which receives most searches. With both on 2 vCPUs,
+a run at 3,000 queries/s had a p50 of 288 ms and 2.8% refusals.
+
+### Cost against corpus size and site count
+
+At 1,000 queries/s, ten times the documents cost a third more: 18 ms per query at 4M and 24 ms at 40M. The point at
+400M is from the earlier commit, and does not continue that line.
+
+![CPU per query against corpus size](images/cost-documents.png)
+
+| Sites | Documents | Gateways | CPU ms per query in nodes and gateways |
+|---|---|---|---|
+| 5 | 0.5M | 14 | 5.7 |
+| 10 | 1M | 19 | 7.4 |
+| 20 | 2M | 27 | 11.2 |
+| 40 | 4M | 46 | 18.2 |
+
+Each further site adds about 0.35 ms. The three smaller consortia ran side by side on disjoint subsets of the machines,
+each with its own model and one coordinator, for 20 s at 1,000 queries/s. The last row is the 4M run, on a slightly
+earlier commit and with each gateway on the machine of its site's first node.
+
+![CPU per query against site count](images/cost-sites.png)
+
+### Ten sites and 4M documents
+
+Commit b2d9a5c, sites of 73,000 to 1.1M documents, both stall models and **one coordinator**, without etcd. Each of the 30 nodes
+has its own machine: 2 vCPUs at the five largest sites and 1 at the others. 11 gateways share those machines. The banks are in five
+zones with round trips of 5, 18 and 30 ms. The tunnels and shared hosts are as [above](#hardware).
+
+| Run | Queries/s | p50 / p99, ms | Misses | Recall@10 | CPU ms per query: nodes + gateways + workers |
+|---|---|---|---|---|---|
+| 20 s without migration | 800 | 64 / 107 | 0 | 0.989 | 3.5 + 2.6 + 0 |
+| 99 s with a migration | 1,000 | 66 / 121 | 0 | 0.987 | 4.5 + 2.5 + 2.8 |
+| 230 s with a migration and the faults | 1,000 | 66 / 124 before the partition; 66 / 113 in the last, fault-free 60 s | 8.9%, all from the partition | 0.991 | 4.1 + 2.5 + 1.2 |
+
+The p99 limit of 100 ms is **missed** at this size too.
+
+### Faults
+
+In that run with 10 sites and 4M documents, all 235,455 responses were checked. **No promise was broken**, every write was
+acknowledged, and **only the cut-off site was listed as missing** in responses to the other sites' users.
+
+| Fault | Effect |
+|---|---|
+| The machine of the largest site's first node is destroyed during the round, and an empty one replaces it 43 s later | No site was listed. The round committed without that site. The new node had its 1.1M documents after 17 s, the active index after 20 s and the new version's after 85 s. p99 was 218 ms in its first 12 s. |
+| Power loss, which drops unsynced writes, on one node in each of four sites; restart after 30 s | No site was listed, and p99 stayed below 120 ms. |
+| The coordinator is killed at the cutover, and restarted after 10 s | No query failed because of it. It led again 3 s after the restart. |
+| One site is cut off for 20 s | It was listed until 1 s after the partition ended. Its own users got 503, and three got 429 about 3 s after the end. Other users' p50 was 317 ms for a second and about 115 ms for five more. |
+
+Two cases were measured only with 40 sites and 40M documents, before callers avoided nodes that are catching up:
+
+- With three coordinators on etcd, another one led 4.5 s after the leader was killed at the cutover, and no query failed.
+- At 3,000 queries/s, machines of 2 vCPUs had no spare capacity for the loss of a node during a migration. No promise was broken, but a site
+  with a replaced node was listed in 9,000 of 1.2M responses, and one with a restarted node in 2,200. The run above had spare capacity,
+  so it does not show that the target is met at that load.
+
+### 400M documents on an earlier commit
+
+These figures were measured on commit 735caa6, **before the present scan, model and message path**. At 40M, that code
+needed 74 ms of CPU per query at 1,500 queries/s, against 19 to 24 ms now. The runs had 154 machines with 656 vCPUs, and six
+nodes at each of the ten largest sites.
+
+| Queries/s | Window | p50 / p99, ms | Misses | CPU ms per query | Busy vCPUs in the servers | Recall@10 |
+|---|---|---|---|---|---|---|
+| 400 | 55 s with faults | 84 / - | 22% | 173 | 69 | 0.973 |
+| 600 | 30 s | 92 / 416 | 0 | 189 | 116 | |
+| 1,000 | 25 s | 329 / - | 22% | 188 | 191 | |
+
+Scans were the main cost. A round, a complete re-embedding and a cutover finished, mostly under 600 queries/s, but that
+run has no latency figures. Its write history was lost, so the promise check of the following fault run is inconclusive.
+
+| The largest site: 28.6M documents on six nodes of 5 vCPUs | Result |
+|---|---|
+| Bulk load, with indexing suspended for most of it | 43,200 documents/s |
+| Indexing without queries | About 190 s; 42 core-minutes for the three replicas |
+| Re-embedding and indexing at 600 queries/s | About 700 s, or 40,000 documents/s; 9 core-minutes in each worker |
+| Per document and replica | 304 B of index per version, 473 B of documents, 127 B of term index |
+
+### Commands
+
+[benchmarks.md](../docs/benchmarks.md#separate-machines) has the procedure. The runs used `provision --nodes-per-site 3`, and
+`--seed 2 --documents 40000000` with five or six `--load-processes`; the short ones added `--no-migration --min-duration 20`.
+The runs with ten sites used `--sites 10 --documents 4000000 --rounds 5`, and `provision --max-gateway-share 0.2 --coordinators 1`.
+Faults were injected from outside the driver.
