@@ -120,5 +120,6 @@ async def _call_with_failover(
         for peer, call_id in attempts.items():
             peer.cancel_call(call_id)
     if attempts or last_error is None:
-        raise DeadlineExceededError(f"no node completed method={method.name} in timeout_s={timeout_s:.3g}")
+        message = f"no node completed method={method.name} in timeout_s={timeout_s:.3g}"
+        raise DeadlineExceededError(f"{message}; last error: {last_error}" if last_error else message)
     raise last_error
