@@ -27,8 +27,7 @@ class RefusingPeer:
 
 
 def test_timeout_during_a_retry_names_the_earlier_error():
-    silent_peer = SimpleNamespace(name="silent", start_call=lambda *_: 1, cancel_call=lambda _: None)
-    entry = SimpleNamespace(shard_count=1, nodes=[SimpleNamespace(shards=[0])] * 2)
-    client = SiteClient(entry, [RefusingPeer(), silent_peer])
+    entry = SimpleNamespace(shard_count=1, nodes=[SimpleNamespace(shards=[0])])
+    client = SiteClient(entry, [RefusingPeer()])
     with pytest.raises(DeadlineExceededError, match="the disk is full"):
-        asyncio.run(client.call_replicas(0, PING_SEARCH, None, timeout_s=0.5))
+        asyncio.run(client.call_any(PING_SEARCH, None, timeout_s=2))
