@@ -90,6 +90,6 @@ commits were not alternated on this machine.
 | 8f43377, after a restart | 3,000 | 53 / 76 | 77 | 5.7 | 25 |
 | 8f43377 | 4,500 | 54 / 101 | 141 | 4.6 | |
 
-The runs without a migration in [performance.md](../docs/performance.md) are from 10bbd08, except that of 100 s with pauses. A warm-up at 1,500 queries/s had 55 / 74 ms.
+The runs without a migration in [machine-profile-0.1.0.md](machine-profile-0.1.0.md) are from 10bbd08, except that of 100 s with pauses. A warm-up at 1,500 queries/s had 55 / 74 ms.
 
 The spikes at the cutover and after a restart are explained in [cutover-latency.md](cutover-latency.md).

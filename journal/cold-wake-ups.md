@@ -59,6 +59,6 @@ Seed 1, both stall models, one run each, beside about three cores of other work.
 | Yes | 1,200 | Doubled for 10 s, 8 load processes | 152 / - | Goodput 1,607/s, no recovery in 15 s; led to the utilization fix | 13.7 |
 | No | 1,000 | Migration | 42 / 173 | Valid, but over the limit; worst 10 s 501 ms | 24.1 |
 
-The other runs are in `docs/performance.md`.
+The other runs are in [machine-profile-0.1.0.md](machine-profile-0.1.0.md).
 
 The `baseline` tag is 9c5441c45c4b8ee1c563f74b165ed8a72d1c9f25.

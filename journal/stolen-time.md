@@ -29,7 +29,7 @@ seed 5 at 86cc78b. The seed, the host and the changes since may each have a part
 
 ## The machine profile
 
-[performance.md](../docs/performance.md) has the series with seed 7 at 48fbf6a. Its three runs at 3,000 queries/s had a p99 of 109, 93 and 76 ms with 3.7, 2.3 and 0.1
+[machine-profile-0.1.0.md](machine-profile-0.1.0.md) has the series with seed 7 at 48fbf6a. Its three runs at 3,000 queries/s had a p99 of 109, 93 and 76 ms with 3.7, 2.3 and 0.1
 stolen cores. Warm-ups of 5 to 8 s had 75 ms at 1,500 queries/s, and at 2,400 had 71 ms without stalls, 191 with one hedge and 406 with none.
 
 The main number fell from 4,500, which had met the limit by 2 ms, to 4,000. Without steal, the CPU time per query was 7% to 13% above that of the earlier series.
