@@ -41,7 +41,7 @@ The search path went from 4,245 to 3,164 lines, and from 129 to 67 numeric const
 40 sites, 16M documents, 129 virtual machines with 400 vCPUs, laid out as in the docs. Every figure is one run, mostly of 20 s,
 with both stall models. Variants were switched on the running cluster. **The hypervisor withheld 14 to 30 cores in all, and up to 3 on one
 machine, and that changed from minute to minute.** Equal configurations differed by 30 ms and more at p99, so only the CPU figures and
-the large differences below are evidence. A rehearsal with four sites gave 40 / 132 and 44 / 153 ms. All runs took about 340 core-hours.
+the large differences below are evidence. A rehearsal with four sites gave 40 / 132 and 44 / 153 ms. All runs took about 350 core-hours.
 
 ## First series: commit f731ae9, dense ranking, seed 51
 
@@ -120,6 +120,7 @@ beyond 128 per turn. We reproduced it on one machine, with two nodes on one core
 - Messages are fewer than without batching, but no cheaper. A third of the event-loop time per query was not reached; it needs a native
   exchange path or fewer exchanges. Where all sites share one machine's cores, the path has [much less capacity](../docs/performance.md) than 0.1.0.
 - Further attempts are 45% of the slowest searches. Hedges go to machines that may be slow themselves.
+- The fetch of documents after the merge can meet a second paused node. The gateway's stage is 30% of the slowest searches.
 - Hybrid ranking costs a small site about three times what the same scan costs in one process. Cold caches are our guess.
 - Tied backups and slow-node avoidance need an ablation with alternated repetitions.
 - A gateway needs two seconds to add processes after a step in load.
