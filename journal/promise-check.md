@@ -466,8 +466,53 @@ The product was then changed for each of these four: 528117e for the erasure, b8
 
 **Run 81, progress.** One site acknowledged 97 puts of the required 101. It had one writer, and was down for 46 of 203 s.
 
+## Hybrid ranking, two sums and gateway processes
+
+| Promise in the documentation | Gap in the check | Change |
+|---|---|---|
+| `matched_terms` has the query's words that the document contains | Any content passed, even another site's words. | It is compared with the scored write, without the product's tokenizer. |
+| An owner can withhold it | Never set | Half of the policy changes do. |
+| `"ranking": "dense"` | Never requested | Both rankings are sent to one gateway at once. |
+| Each process of a gateway keeps P5 by itself | A local cluster's gateways have one process, so no run had a child. | `--gateway-processes`, with killed and paused children |
+| A sum needs over two thirds of the sites | A majority passed. | The documented threshold |
+
+**Tests that had become weaker.**
+
+- The recovery stage accepted a round that had skipped training, since its `contributors` are the sites that counted. It now needs all sites in both sums.
+- `document_count` now belongs to the statistics' sum, so it no longer shows a double count of weight updates. Only a remaining mask does.
+  That cannot be repaired from outside; the round simulation compares both sums exactly.
+- The round simulation required over 40 successes in 200 seeds, of which 40 have no faults. The earlier workload needs a third again in each sum, and gives
+  71 and 68 (90 in release 0.1.0, whose threshold was a majority). The workload with sites without pairs has its own test, needs a quarter, and gives 56 and 70.
+- The authorization test exempted a gateway's internal methods without testing that no server accepts them. It now calls them.
+- The benchmark bounds every hit's `dense_score`, but `score` only from below. This stays; sampled answers have both recomputed.
+
+The other changes to the scorer, the benchmark's accuracy check, the P4 and P9 process tests and the release gate's tests were as strict as before.
+
+The machine had 32 cores. Its load average was 5 to 16 when read during runs 86 to 88, and 30 to 64 during the others. Runs 91 and 93 ran beside run 92.
+
+| | Options of `run` | Commit | Faults | Cutovers | Searches answered | Lowest recall of a kind | Verdict |
+|---|---|---|---|---|---|---|---|
+| 86 | As run 82, before these changes | 877ecd2 | 96 | 44 | 58,782 of 68,303 | 0.9985 | No violation |
+| 87 | As run 81, before these changes | 877ecd2 | 29 | 17 | 25,295 of 27,774 | 0.9988 | No violation |
+| 88 | `--seed 26 --duration 240 --sites 3 --nodes-per-site 3 --shards 2 --documents 2000 --writers 2 --gateway-processes 3` | dc85584 | 45 | 33 | 25,420 of 26,072 | 0.9982 | No violation, also with `--staleness 2.75` |
+| 89 | As run 82, with `--seed 27` | c9e37ad, with the C modules of 877ecd2 | 75 | | 452 of 26,192 | | **Failed** P4, `confirmations`, `deadlines`, `recovery` and `progress` (below) |
+| 90 | `--seed 28 --duration 150 --sites 3 --nodes-per-site 6 --shards 4 --documents 3000 --large-k` | The same | | | | | **No verdict.** Stopped once the cause of run 89 was known. |
+| 91 | As run 90 | c9e37ad | 33 | 13 | 18,303 of 19,729 | 0.9969 | No violation |
+| 92 | As run 89 | c9e37ad | 82 | 30 | 45,545 of 49,903 | 0.9987 | **Failed** `deadlines` once (below). All other checks held. |
+| 93 | As run 88, with `--seed 29` | c9e37ad | 32 | 19 | 18,260 of 20,116 | 0.9977 | No violation |
+
+**Run 89, a stale build.** The checkout had been updated without `make install`, so the nodes called an older scan module with newer arguments and
+logged `TypeError` for nearly every search. That was an error in preparing the run. The later runs have the same seeds and rebuilt modules.
+
+**Run 91, late answers.** Of 322 searches that waited for another site, 125 were late or failed. The limit is half, and run 86 had 10 of 267. The machine was
+overloaded, which is the probable cause, but that was not examined.
+
+**Run 92, a search in a burst.** One search with `timeout_ms=300` had no response after 2.4 s, at a site without a fault. It was part of a burst, whose 12 batches
+took 1.4 to 2.2 s. The client measured up to 3.2 s for single searches at that gateway and 0.95 s at the others, and itself stalled for at most 0.4 s. The gateway's highest
+`took_ms` was 1,119, so much of the delay lay outside that figure. The overloaded machine probably contributed, but the cause is not established. The run was not repeated.
+
 ## Not covered
 
 Drifting or frozen clocks on real processes (only steps were injected), network traffic for P9, and corpora beyond
-30,000 documents per site. Backups, quotas, tokens, `trace`, the limits on responses, reads and access requests, erased vectors
+30,000 documents per site. Backups, quotas, tokens, `trace`, `send_terms`, the scaling of gateway processes with load, the limits on responses, reads and access requests, erased vectors
 and the completeness of audit logs have only their own tests.
