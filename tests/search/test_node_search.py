@@ -11,6 +11,7 @@ import pytest
 from tenbridge.background_budget import BackgroundBudget
 from tenbridge.config import Settings
 from tenbridge.errors import OverloadedError, UnreachableError
+from tenbridge.fanout.routing import Target
 from tenbridge.index.hits import list_hit_rows, select_hits
 from tenbridge.node.search import documents, local
 from tenbridge.node.search.executor import ScanExecutor
@@ -120,7 +121,10 @@ class Node:
 
 
 @pytest.fixture
-def run_scenario(indexed_shards):
+def run_scenario(indexed_shards, monkeypatch):
+    # After a scan that a loaded machine delays, the node would route the next search to its peers.
+    monkeypatch.setattr(Target, "record_service_time", lambda target, sample_s: None)
+
     async def run(scenario, max_hedges):
         await scenario(Node(indexed_shards, max_hedges))
 
