@@ -1,8 +1,5 @@
-"""What the stored cluster holds. The stored archive fixes these values, so they never change."""
+"""What the stored clusters hold. The stored archives fix these values, so they never change."""
 
-from pathlib import Path
-
-ARCHIVE_PATH = Path(__file__).with_name("cluster-1.tar.xz")
 PUBLIC_KEY_FILE = "signing-public-key.pem"
 BACKUP_FILE = "site-00.backup"
 

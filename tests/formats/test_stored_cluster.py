@@ -1,4 +1,4 @@
-"""Every release must open the cluster that format version 1 stored. Fix the code, never the archive."""
+"""Every release must open the clusters that earlier ones stored. Fix the code, never the archive."""
 
 import asyncio
 import shutil
@@ -25,10 +25,10 @@ from tests.support import LocalCluster
 LIVE_DOCUMENT_COUNT = content.DOCUMENT_COUNT - 1
 
 
-@pytest.fixture(scope="module")
-def stored_directory(tmp_path_factory):
+@pytest.fixture(scope="module", params=["cluster-1.tar.xz", "cluster-2.tar.xz"])
+def stored_directory(tmp_path_factory, request):
     directory = tmp_path_factory.mktemp("stored")
-    with tarfile.open(content.ARCHIVE_PATH) as archive:
+    with tarfile.open(Path(__file__).with_name(request.param)) as archive:
         archive.extractall(directory, filter="data")
     return directory
 
@@ -73,6 +73,8 @@ def test_stored_vectors_agree_with_the_stored_model(cluster, stored_directory):
     scores = (
         encoder.encode_documents([hit.text for hit in response.hits]) @ encoder.encode_queries([query])[0]
     )
+    assert [hit.dense_score for hit in response.hits] == pytest.approx(scores.tolist(), abs=SCORE_TOLERANCE)
+    scores = encoder.score_documents(query, [hit.text for hit in response.hits])
     assert [hit.score for hit in response.hits] == pytest.approx(scores.tolist(), abs=SCORE_TOLERANCE)
     assert count_embedded_rows(cluster.create_client(content.OWNER)) == 0
 
@@ -97,7 +99,7 @@ def test_term_segments_are_built_again(cluster):
     pattern = f"*/*{FILE_SUFFIX}"
     cluster.wait_until(lambda: len(list(directory.glob(pattern))) == content.TOPOLOGY["shards"])
     assert sum(load_segment(path).stored_count for path in directory.glob(pattern)) > 2_000
-    assert not any(directory.glob("*/*.terms1"))
+    assert {path.suffix for path in directory.glob("*/*.terms?")} == {FILE_SUFFIX}
 
 
 def test_policy_tokens_and_access_requests_are_kept(cluster):

@@ -1,4 +1,4 @@
-"""A shard with term segments of format version 1 finds the spellings that those segments lack."""
+"""A shard with term segments of an earlier format finds the spellings that those segments lack."""
 
 import tarfile
 from pathlib import Path
@@ -20,11 +20,11 @@ TERMS = {
 }
 
 
-@pytest.fixture
-def shard(tmp_path):
-    with tarfile.open(Path(__file__).with_name("shard-1.tar.xz")) as archive:
+@pytest.fixture(params=[1, 2])
+def shard(tmp_path, request):
+    with tarfile.open(Path(__file__).with_name(f"shard-{request.param}.tar.xz")) as archive:
         archive.extractall(tmp_path, filter="data")
-    assert any(tmp_path.glob("terms/*.terms1"))
+    assert any(tmp_path.glob(f"terms/*.terms{request.param}"))
     return TermShard(tmp_path)
 
 
@@ -37,6 +37,7 @@ def test_every_document_is_found_before_and_after_the_rebuild(shard):
     assert list(map(shard.find_word, TERMS.values())) == expected
 
 
+@pytest.mark.parametrize("shard", [1], indirect=True)
 def test_large_shard_is_not_searchable_until_it_is_rebuilt(shard, monkeypatch):
     monkeypatch.setattr(shard_terms, "MAX_PENDING_ROWS", COPY_COUNT)
     assert not shard.terms.get_view().is_searchable
