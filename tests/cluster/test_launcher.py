@@ -14,6 +14,7 @@ from tenbridge.config import load_config, split_address
 from tenbridge.errors import ConfigurationError
 from tests.support import wait_until
 from tests.support.commands import run_command
+from tests.support.local_cluster import DEFAULT_SETTINGS
 
 SINGLE_NODE = {"sites": 1, "shards": 1, "replicas": 1, "nodes_per_site": 1}
 
@@ -66,7 +67,8 @@ def test_cluster_lifecycle(start_cluster):
     assert "shards=2" in run_command("cluster", "up", *directory, "--shards", 4, expected_exit_code=1).stderr
 
     run_command("cluster", "up", *directory, "--set", "min_coverage=0.5")
-    assert tomllib.loads(Path(cluster.state.consortium_file).read_text())["settings"] == {"min_coverage": 0.5}
+    settings = tomllib.loads(Path(cluster.state.consortium_file).read_text())["settings"]
+    assert settings == DEFAULT_SETTINGS | {"min_coverage": 0.5}
     assert cluster.get_process(gateway.name).pid != gateway.pid
     assert cluster.create_client().get_document("a").text == "kept across restarts"
 

@@ -10,6 +10,9 @@ from tenbridge.cluster.launcher import Launcher
 from tenbridge.cluster.state import STATE_FILE, load_cluster_state
 from tests.support.waiting import wait_until
 
+# The round that follows a large load would replace the active version at a time that no test controls.
+DEFAULT_SETTINGS = {"first_round_document_count": 0}
+
 
 class LocalCluster:
     """`with LocalCluster(path, sites=3, shards=2, settings={"min_coverage": 0.6}) as cluster: ...`
@@ -23,7 +26,7 @@ class LocalCluster:
     def __init__(self, directory, settings=None, **topology):
         self.directory = Path(directory)
         self._topology = topology
-        self._settings = settings or {}
+        self._settings = DEFAULT_SETTINGS | (settings or {})
         self._launcher = Launcher(self.directory)
         self._clients = ExitStack()
 
