@@ -14,6 +14,7 @@ MAX_BATCH_K = 2_000
 MAX_RESPONSE_DOCUMENT_BYTES = 16 * 1024 * 1024
 MAX_CASE_IDS = 10_000
 MAX_LOOKUP_IDS = 2_000
+MAX_CANCELLED_ITEMS = 10_000
 MAX_BODY_BYTES = 64 * 1024 * 1024
 
 # One log entry is applied in one event-loop turn, so these bound how long a bulk load delays a search.

@@ -8,7 +8,6 @@ from tenbridge.loading.loader import Loader
 from tenbridge.loading.options import LoadOptions
 from tenbridge.loading.rows import Row
 from tests.loading.support import write_file
-from tests.support import LocalCluster
 from tests.support.commands import run_json_command
 from tests.support.documents import read_texts
 
@@ -17,30 +16,6 @@ PARAGRAPHS = [
 ]
 LONG_TEXT = "\n\n".join(PARAGRAPHS)
 CHUNK_OPTIONS = ("--chunk-size", 100)
-
-
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("loading")
-    with LocalCluster(directory, sites=1, shards=2, replicas=1, nodes_per_site=1) as cluster:
-        yield cluster
-
-
-@pytest.fixture
-def client(cluster):
-    return cluster.create_client(role="loader")
-
-
-@pytest.fixture
-def load_csv(cluster, tmp_path):
-    def load_content(content, *arguments, **options):
-        (tmp_path / "cases.csv").write_text(content)
-        environment = {"TENBRIDGE_DIRECTORY": str(cluster.directory)}
-        return run_json_command(
-            "load", tmp_path / "cases.csv", *arguments, environment=environment, **options
-        )
-
-    return load_content
 
 
 def test_shorter_case_loses_its_old_rows_wherever_they_are(client, load_csv):

@@ -28,6 +28,8 @@ GATEWAY_ROUTES = PUBLIC_ROUTES | {
     "POST /v1/documents": "loader",
     "POST /v1/deletions": "loader",
     "POST /v1/chunk-ids": "loader",
+    "POST /v1/case-documents": "loader",
+    "POST /v1/cancellations": "loader",
     "POST /v1/document-reads": "loader",
     "POST /v1/training-pairs": "loader",
     "GET /v1/status": "analyst loader approver auditor admin",
@@ -84,7 +86,7 @@ NODE_METHODS = {
     """,
     "own_gateway": """
         put_documents delete_documents delete_cases add_pairs get_document search_site ping_search
-        find_chunk_ids read_documents search_site_bulk read_rows await_retirement
+        find_chunk_ids list_case_documents read_documents search_site_bulk read_rows await_retirement
         get_search_counters get_site_status gateway_heartbeat adopt_record read_model
         read_policy describe_policy commit_admin_action read_tokens verify_site_id read_audit
         review_access_request decide_access_request list_access_requests

@@ -36,7 +36,7 @@ def test_deleting_a_case_removes_all_its_chunks_except_the_listed_ones(cluster):
         "number": 81,
         "string": "81",
         "padded": "081",
-        "float": 81.0,
+        "float": 81.5,
         "list": ["long"],
         "prefix": "longer",
     }

@@ -21,6 +21,9 @@ from tenbridge.protocol.api import (
     BatchSearchResponse,
     BatchSearchResult,
     BulkResponse,
+    CancellationRequest,
+    CaseDocumentsRequest,
+    CaseDocumentsResponse,
     ChunkIdsResponse,
     DeletionRequest,
     DeletionResponse,
@@ -38,6 +41,7 @@ from tenbridge.protocol.api import (
     StoredDocument,
     TrainingPairLine,
 )
+from tenbridge.protocol.documents import CaseDocument
 from tenbridge.protocol.overview import CallerIdentity, ConsortiumOverview
 from tenbridge.validation import convert_value
 
@@ -190,6 +194,30 @@ def find_chunk_ids(session: Session, /, document_ids: Iterable[str]) -> Operatio
         call = create_write("POST", "/v1/chunk-ids", encode_json(IdListRequest(batch)))
         chunk_ids += (yield from session.fetch_json(call, ChunkIdsResponse)).ids
     return chunk_ids
+
+
+def list_case_documents(
+    session: Session, /, case_ids: Iterable[str], *, private_only: bool = False
+) -> Operation[list[CaseDocument]]:
+    """Return the ids and markers of the documents of `case_ids`, in any order. Retries as a write."""
+    check_bulk_arguments(case_ids, MAX_LOOKUP_IDS)
+    remaining_ids = iter(case_ids)
+    documents: dict[str, CaseDocument] = {}
+    while batch := list(islice(remaining_ids, MAX_LOOKUP_IDS)):
+        cursor = None
+        while True:
+            body = encode_json(CaseDocumentsRequest(batch, private_only, cursor))
+            call = create_write("POST", "/v1/case-documents", body)
+            response = yield from session.fetch_json(call, CaseDocumentsResponse)
+            documents |= {document.id: document for document in response.documents}
+            if (cursor := response.cursor) is None:
+                break
+    return list(documents.values())
+
+
+def cancel_write(session: Session, /, cancellation: CancellationRequest) -> Operation[None]:
+    """Return once no further part of that write can be applied. Its applied parts stay."""
+    yield from session.fetch_content(create_write("POST", "/v1/cancellations", encode_json(cancellation)))
 
 
 def delete_document(session: Session, /, document_id: str) -> Operation[None]:
@@ -345,6 +373,8 @@ class Client(SyncDriver):
     get_document = create_sync_method(get_document)
     read_documents = create_sync_method(read_documents)
     find_chunk_ids = create_sync_method(find_chunk_ids)
+    list_case_documents = create_sync_method(list_case_documents)
+    cancel_write = create_sync_method(cancel_write)
     delete_document = create_sync_method(delete_document)
     delete_documents = create_sync_method(delete_documents)
     delete_cases = create_sync_method(delete_cases)
@@ -380,6 +410,8 @@ class AsyncClient(AsyncDriver):
     get_document = create_async_method(get_document)
     read_documents = create_async_method(read_documents)
     find_chunk_ids = create_async_method(find_chunk_ids)
+    list_case_documents = create_async_method(list_case_documents)
+    cancel_write = create_async_method(cancel_write)
     delete_document = create_async_method(delete_document)
     delete_documents = create_async_method(delete_documents)
     delete_cases = create_async_method(delete_cases)

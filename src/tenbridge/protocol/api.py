@@ -7,11 +7,21 @@ from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct, field
 
-from tenbridge.limits import MAX_BATCH_SEARCHES, MAX_CASE_IDS, MAX_K, MAX_LOOKUP_IDS, MAX_TIMEOUT_MS
+from tenbridge.limits import (
+    MAX_BATCH_SEARCHES,
+    MAX_BODY_BYTES,
+    MAX_CANCELLED_ITEMS,
+    MAX_CASE_IDS,
+    MAX_K,
+    MAX_LOOKUP_IDS,
+    MAX_TIMEOUT_MS,
+)
+from tenbridge.protocol.documents import CaseDocument
 from tenbridge.protocol.status import BuildProgress, ReplicaStatus
 
 MissingReason = Literal["unreachable", "timeout", "incomplete", "version_not_ready", "overloaded", "refused"]
 Ranking = Literal["hybrid", "dense"]
+CANCELLABLE_PATHS = ("/v1/documents", "/v1/training-pairs", "/v1/deletions")
 DEFAULT_RANKING: Ranking = "hybrid"
 
 
@@ -166,7 +176,7 @@ class DocumentLine(RequestBody, frozen=True):
 
     Without `private`, a live document keeps its flag, and a new one is shared. `is_chunk` says that the
     document `ID#N` continues the text of `ID`, so that `tenbridge load` replaces it together with that row.
-    `source` identifies the file from whose name `tenbridge load` derived the id.
+    `source` tells `tenbridge load` which input the document came from.
     """
 
     id: str
@@ -247,6 +257,35 @@ class DocumentReadResponse(Struct, frozen=True):
 
     documents: list[StoredDocument]
     unread_ids: list[str]
+
+
+class CaseDocumentsRequest(RequestBody, frozen=True):
+    """Lists the documents whose `metadata.case_id` is in `case_ids`. `cursor` is from the previous page."""
+
+    case_ids: Annotated[list[str], Meta(max_length=MAX_LOOKUP_IDS)]
+    private_only: bool = False
+    cursor: list[Annotated[int, Meta(ge=0, le=2**53)] | None] | None = None
+
+
+class CaseDocumentsResponse(Struct, frozen=True):
+    """`cursor` is null on the last page. A document that is overwritten meanwhile may be on two pages."""
+
+    documents: list[CaseDocument]
+    cursor: list[int | None] | None
+
+
+class CancellationRequest(RequestBody, frozen=True):
+    """Identifies a POST whose outcome is unknown. `item_count` is at least the number of its lines or ids."""
+
+    idempotency_key: Annotated[str, Meta(min_length=1)]
+    path: str
+    body_sha256: Annotated[str, Meta(pattern="^[0-9a-f]{64}$")]
+    body_bytes: Annotated[int, Meta(ge=0, le=MAX_BODY_BYTES)]
+    item_count: Annotated[int, Meta(ge=0, le=MAX_CANCELLED_ITEMS)]
+
+    def __post_init__(self) -> None:
+        if self.path not in CANCELLABLE_PATHS:
+            raise ValueError(f"path must be one of {', '.join(CANCELLABLE_PATHS)}")
 
 
 class DeletionRequest(RequestBody, frozen=True):

@@ -71,6 +71,27 @@ class DeleteCasesRequest(Struct, frozen=True):
     dry_run: bool = False
 
 
+class CaseListRequest(Struct, frozen=True):
+    shard: int
+    case_ids: list[str]
+    private_only: bool
+    start_row: int
+
+
+class CaseDocument(Struct, frozen=True, gc=False):
+    id: str
+    case_id: str
+    is_chunk: bool | None
+    source: str | None
+
+
+class CaseListReply(Struct, frozen=True):
+    """`next_row` is the `start_row` of the next page, or None after the last page."""
+
+    documents: list[CaseDocument]
+    next_row: int | None
+
+
 class AddPairsRequest(Struct, frozen=True):
     shard: int
     key: bytes
@@ -108,6 +129,9 @@ class ReadReply(Struct, frozen=True):
 PUT_DOCUMENTS = Method("put_documents", PutRequest, PutReply, Caller.OWN_GATEWAY, bulk=True)
 DELETE_DOCUMENTS = Method("delete_documents", DeleteRequest, Empty, Caller.OWN_GATEWAY)
 DELETE_CASES = Method("delete_cases", DeleteCasesRequest, int, Caller.OWN_GATEWAY, bulk=True)
+LIST_CASE_DOCUMENTS = Method(
+    "list_case_documents", CaseListRequest, CaseListReply, Caller.OWN_GATEWAY, bulk=True
+)
 ADD_TRAINING_PAIRS = Method("add_pairs", AddPairsRequest, AddPairsReply, Caller.OWN_GATEWAY, bulk=True)
 FIND_CHUNK_IDS = Method("find_chunk_ids", LookupRequest, list[str], Caller.OWN_GATEWAY, bulk=True)
 READ_DOCUMENTS = Method("read_documents", LookupRequest, ReadReply, Caller.OWN_GATEWAY, bulk=True)

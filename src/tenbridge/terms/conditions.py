@@ -126,8 +126,10 @@ def encode_case_ranges(case_ids: Iterable[str]) -> bytes:
 
 
 def get_case_id(metadata: bytes) -> str | None:
-    """The integer 81 and the string "81" name the same case."""
+    """The numbers 81 and 81.0 and the string "81" name the same case."""
     case_id = _decode_metadata(metadata).get(CASE_FIELD)
+    if type(case_id) is float and case_id.is_integer():
+        case_id = int(case_id)
     return str(case_id) if type(case_id) in (str, int) else None
 
 

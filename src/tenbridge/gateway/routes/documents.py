@@ -14,6 +14,7 @@ from tenbridge.gateway.writes.bodies import Budget, WriteAdmission, WriteRequest
 from tenbridge.gateway.writes.writer import DocumentWriter
 from tenbridge.protocol.api import (
     BulkResponse,
+    CancellationRequest,
     DeletionRequest,
     DeletionResponse,
     DocumentLine,
@@ -23,13 +24,15 @@ from tenbridge.protocol.api import (
     TrainingPairLine,
 )
 from tenbridge.protocol.documents import GET_DOCUMENT, GetRequest, compute_shard
+from tenbridge.protocol.method import Empty
 from tenbridge.transport.network import SiteClient
-from tenbridge.web.json import JSON_MEDIA_TYPE, create_json_response
+from tenbridge.web.json import JSON_MEDIA_TYPE, create_json_response, decode_json
 from tenbridge.web.routes import Route, annotate_request
 
 NDJSON_MEDIA_TYPE = "application/x-ndjson"
 READ_TIMEOUT_S = 5.0
 MAX_AUDITED_IDS = 1_000
+MAX_CANCELLATION_BYTES = 16 * 1024
 # The id may hold slashes and line breaks.
 _DOCUMENT_PATH = r"/v1/documents/{id:[\s\S]+}"
 
@@ -84,6 +87,15 @@ class DocumentRoutes:
                 "Delete documents or whole cases",
                 DeletionRequest,
                 DeletionResponse,
+            ),
+            Route(
+                "POST",
+                "/v1/cancellations",
+                self._cancel_write,
+                "Keep the rest of an unanswered write from being applied",
+                ("loader",),
+                CancellationRequest,
+                Empty,
             ),
             Route(
                 "GET",
@@ -159,6 +171,11 @@ class DocumentRoutes:
                 write, case_ids, deletion.except_ids, dry_run=dry_run
             )
         return DeletionResponse(id_count, document_count if dry_run else None)
+
+    async def _cancel_write(self, request: web.Request) -> web.Response:
+        async with self._admission.read_request(request, request.path, MAX_CANCELLATION_BYTES) as admitted:
+            await self._writer.cancel_write(decode_json(admitted.body, CancellationRequest))
+        return create_json_response(Empty())
 
     async def _get_document(self, request: web.Request) -> web.Response:
         document_id = _read_path_id(request)

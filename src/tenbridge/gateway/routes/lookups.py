@@ -7,18 +7,35 @@ from collections.abc import Mapping
 import msgspec
 from aiohttp import web
 
+from tenbridge.errors import InvalidRequestError
 from tenbridge.gateway.routes.id_lists import parse_id_list
 from tenbridge.gateway.writes.bodies import WriteAdmission
-from tenbridge.protocol.api import ChunkIdsResponse, DocumentReadResponse, IdListRequest
-from tenbridge.protocol.documents import FIND_CHUNK_IDS, READ_DOCUMENTS, LookupRequest, compute_shard
+from tenbridge.protocol.api import (
+    CaseDocumentsRequest,
+    CaseDocumentsResponse,
+    ChunkIdsResponse,
+    DocumentReadResponse,
+    IdListRequest,
+)
+from tenbridge.protocol.document_limits import check_id
+from tenbridge.protocol.documents import (
+    FIND_CHUNK_IDS,
+    LIST_CASE_DOCUMENTS,
+    READ_DOCUMENTS,
+    CaseListReply,
+    CaseListRequest,
+    LookupRequest,
+    compute_shard,
+)
 from tenbridge.protocol.method import Method, ReplyT
 from tenbridge.transport.network import SiteClient
-from tenbridge.web.json import create_json_response
+from tenbridge.web.json import create_json_response, decode_json
 from tenbridge.web.routes import Route, annotate_request
 
 LOOKUP_TIMEOUT_S = 30.0
 # Bounds the memory of the replies.
 MAX_CONCURRENT_LOOKUPS = 8
+MAX_CASE_LIST_BYTES = 2 * 1024 * 1024
 
 
 class LookupRoutes:
@@ -47,6 +64,15 @@ class LookupRoutes:
                 IdListRequest,
                 DocumentReadResponse,
             ),
+            Route(
+                "POST",
+                "/v1/case-documents",
+                self._list_case_documents,
+                "List the documents of these cases",
+                ("loader",),
+                CaseDocumentsRequest,
+                CaseDocumentsResponse,
+            ),
         ]
 
     async def _find_chunk_ids(self, request: web.Request) -> web.Response:
@@ -71,6 +97,29 @@ class LookupRoutes:
         annotate_request(request, ids=[document["id"] for document in documents])
         unread_ids = [document_id for reply in replies for document_id in reply.unread_ids]
         return create_json_response({"documents": documents, "unread_ids": unread_ids})
+
+    async def _list_case_documents(self, request: web.Request) -> web.Response:
+        """The cursor holds the next row of each shard, or None for a shard that has no more."""
+        async with self._admission.read_request(request, request.path, MAX_CASE_LIST_BYTES) as admitted:
+            query = decode_json(admitted.body, CaseDocumentsRequest)
+        for index, case_id in enumerate(query.case_ids):
+            check_id(case_id, f"case_ids[{index}]")
+        annotate_request(request, id_count=len(query.case_ids))
+        shard_count = self._site.entry.shard_count
+        if query.cursor is not None and len(query.cursor) != shard_count:
+            raise InvalidRequestError(f"cursor has {len(query.cursor)} values; expected {shard_count}")
+
+        async def list_page(shard: int) -> CaseListReply:
+            if (start_row := query.cursor[shard] if query.cursor else 0) is None or not query.case_ids:
+                return CaseListReply([], None)
+            page_request = CaseListRequest(shard, query.case_ids, query.private_only, start_row)
+            return await self._site.call_leader(shard, LIST_CASE_DOCUMENTS, page_request, LOOKUP_TIMEOUT_S)
+
+        async with self._lookup_slots:
+            replies = await asyncio.gather(*map(list_page, range(shard_count)))
+        documents = [document for reply in replies for document in reply.documents]
+        cursor = [reply.next_row for reply in replies]
+        return create_json_response(CaseDocumentsResponse(documents, cursor if any(cursor) else None))
 
     async def _read_ids(self, request: web.Request) -> list[str]:
         async with self._admission.read_request(request, request.path) as admitted:

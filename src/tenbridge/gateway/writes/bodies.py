@@ -73,6 +73,10 @@ class WriteRequest:
         return hashlib.sha256(b"%b/%d/%d" % (self.digest, shard, chunk_number)).digest()[:_KEY_BYTES]
 
 
+def hash_request(client_key: bytes, method: str, path: str, body_sha256: bytes) -> bytes:
+    return hashlib.sha256(msgspec.msgpack.encode((client_key, method, path, body_sha256))).digest()
+
+
 class WriteAdmission:
     def __init__(self, large_budget: Budget | None = None) -> None:
         self._small_budget = ByteBudget(SMALL_BUDGET_BYTES)
@@ -105,8 +109,8 @@ class WriteAdmission:
                 small_bytes = len(body) + REQUEST_OVERHEAD_BYTES
                 body_hash = hashlib.sha256(body)
             client_key = request.headers.get("Idempotency-Key", "").encode(errors="surrogateescape")
-            parts = (client_key or secrets.token_bytes(_KEY_BYTES), request.method, path, body_hash.digest())
-            yield WriteRequest(body, hashlib.sha256(msgspec.msgpack.encode(parts)).digest())
+            client_key = client_key or secrets.token_bytes(_KEY_BYTES)
+            yield WriteRequest(body, hash_request(client_key, request.method, path, body_hash.digest()))
         finally:
             self._large_budget.release_bytes(large_bytes)
             self._small_budget.release_bytes(small_bytes)

@@ -22,10 +22,10 @@ from tenbridge.gateway.parsing import (
     parse_document_line,
     parse_pair_line,
 )
-from tenbridge.gateway.writes.bodies import WriteRequest
+from tenbridge.gateway.writes.bodies import WriteRequest, hash_request
 from tenbridge.gateway.writes.pipeline import Chunk, ItemT, WritePipeline
-from tenbridge.limits import MAX_ENTRY_DOCUMENTS, MAX_ENTRY_ITEMS, MAX_ID_BYTES
-from tenbridge.protocol.api import BulkResponse, LineError
+from tenbridge.limits import MAX_ENTRY_BYTES, MAX_ENTRY_DOCUMENTS, MAX_ENTRY_ITEMS, MAX_ID_BYTES
+from tenbridge.protocol.api import BulkResponse, CancellationRequest, LineError
 from tenbridge.protocol.documents import (
     ADD_TRAINING_PAIRS,
     DELETE_CASES,
@@ -118,6 +118,30 @@ class DocumentWriter:
                 raise result
             document_count += result
         return document_count
+
+    async def cancel_write(self, cancellation: CancellationRequest) -> None:
+        """Commit an empty deletion under every key that the write may have. A shard applies each key once."""
+        client_key, body_sha256 = (
+            cancellation.idempotency_key.encode(),
+            bytes.fromhex(cancellation.body_sha256),
+        )
+        write = WriteRequest(b"", hash_request(client_key, "POST", cancellation.path, body_sha256))
+        # A chunk that is full by size exceeds MAX_ENTRY_BYTES together with the next one, and an item's
+        # size is under 6 times its line's: it includes the metadata, in which 1e15 is written out.
+        chunk_count = (
+            1 + cancellation.item_count // MAX_ENTRY_ITEMS + 12 * cancellation.body_bytes // MAX_ENTRY_BYTES
+        )
+        slots = asyncio.Semaphore(MAX_DELETE_CHUNKS_IN_FLIGHT * self._shard_count)
+
+        async def cancel_chunk(shard: int, number: int) -> None:
+            request = DeleteRequest(shard, write.derive_key(shard, number), [])
+            async with slots:
+                await self._call_leader(shard, DELETE_DOCUMENTS, request, self._delete_timeout_s)
+
+        numbers = [CASE_CHUNK_NUMBER, *range(chunk_count)]
+        await asyncio.gather(
+            *(cancel_chunk(shard, number) for number in numbers for shard in range(self._shard_count))
+        )
 
     async def _send_ids(
         self, ids: Iterable[str], send_chunk: Callable[[Chunk[str]], Awaitable[None]]

@@ -1,4 +1,4 @@
-"""Deletion of all documents of a case from one shard."""
+"""Listing and deletion of all documents of a case from one shard."""
 
 import asyncio
 import secrets
@@ -11,7 +11,14 @@ from numpy.typing import NDArray
 from tenbridge.errors import OverloadedError
 from tenbridge.limits import MAX_ENTRY_ITEMS
 from tenbridge.node.state.shards import LocalShards, ShardReplica
-from tenbridge.protocol.documents import DELETE_CASES, DeleteCasesRequest
+from tenbridge.protocol.documents import (
+    DELETE_CASES,
+    LIST_CASE_DOCUMENTS,
+    CaseDocument,
+    CaseListReply,
+    CaseListRequest,
+    DeleteCasesRequest,
+)
 from tenbridge.protocol.method import Identity
 from tenbridge.storage.commands import DeleteRowsCommand
 from tenbridge.storage.document_store import DocumentReader
@@ -22,6 +29,7 @@ from tenbridge.transport.network import Network
 
 # These entries share one fsync.
 MAX_ENTRIES_IN_FLIGHT = 8
+MAX_PAGE_ROWS = 1_024
 
 _decode_ids = msgspec.msgpack.Decoder(list[str]).decode
 
@@ -32,6 +40,23 @@ class CaseDeletionService:
     def __init__(self, network: Network, shards: LocalShards) -> None:
         self._shards = shards
         network.register(DELETE_CASES, self._delete_cases)
+        network.register(LIST_CASE_DOCUMENTS, self._list_documents)
+
+    async def _list_documents(self, caller: Identity, request: CaseListRequest) -> CaseListReply:
+        replica = self._shards.get_replica(request.shard)
+        await replica.log.confirm_read()
+        # No write is applied between these and the snapshot of `_find_candidates`.
+        shared_rows, reader = replica.shared_rows, replica.open_reader()
+        if request.private_only and shared_rows.live_count == replica.rows.live_count:
+            return CaseListReply([], None)
+        rows = await _find_candidates(replica, request, [])
+        rows = rows[rows >= request.start_row]
+        if request.private_only:
+            rows = rows[~shared_rows.get_live_mask(rows)]
+        page = rows[:MAX_PAGE_ROWS].tolist()
+        documents = await asyncio.to_thread(_verify_rows, reader, page, set(request.case_ids))
+        next_row = int(rows[MAX_PAGE_ROWS]) if len(rows) > MAX_PAGE_ROWS else None
+        return CaseListReply(list(documents.values()), next_row)
 
     async def _delete_cases(self, caller: Identity, request: DeleteCasesRequest) -> int:
         replica = self._shards.get_replica(request.shard)
@@ -40,9 +65,8 @@ class CaseDeletionService:
         document_count = 0
         # A late duplicate must not delete what was written after the first request was acknowledged.
         if not replica.state.is_key_applied(request.key):
-            document_count = await _delete_candidates(
-                replica, request, await _find_candidates(replica, request)
-            )
+            candidates = await _find_candidates(replica, request, request.except_id_slices)
+            document_count = await _delete_candidates(replica, request, candidates)
         if not request.dry_run:
             await replica.commit_command(DeleteRowsCommand(request.key, []), barrier=True)
         return document_count
@@ -57,7 +81,7 @@ async def _delete_candidates(
     for start in range(0, len(candidates), MAX_ENTRY_ITEMS):
         part = candidates[start : start + MAX_ENTRY_ITEMS]
         rows = part[replica.rows.get_live_mask(part)].tolist()
-        rows = await asyncio.to_thread(_verify_rows, replica.open_reader(), rows, case_ids)
+        rows = list(await asyncio.to_thread(_verify_rows, replica.open_reader(), rows, case_ids))
         document_count += len(rows)
         if rows and not request.dry_run:
             commands.append(DeleteRowsCommand(secrets.token_bytes(16), rows))
@@ -67,13 +91,15 @@ async def _delete_candidates(
     return document_count
 
 
-async def _find_candidates(replica: ShardReplica, request: DeleteCasesRequest) -> NDArray[np.int64]:
+async def _find_candidates(
+    replica: ShardReplica, request: DeleteCasesRequest | CaseListRequest, except_id_slices: list[bytes]
+) -> NDArray[np.int64]:
     view, snapshot = replica.terms.get_view(), replica.rows
     if not view.is_searchable:
         raise OverloadedError(f"shard={request.shard} is indexing {view.pending_row_count} rows")
     # A row that is replaced during this loop is not listed, but is no longer live either.
     kept_rows = array("q")
-    for encoded_ids in request.except_id_slices:
+    for encoded_ids in except_id_slices:
         kept_rows.extend(replica.state.store.find_rows(_decode_ids(encoded_ids)).values())
         await asyncio.sleep(0)
     return await asyncio.to_thread(_select_rows, view, snapshot, request.case_ids, np.asarray(kept_rows))
@@ -87,10 +113,12 @@ def _select_rows(
     return rows[~np.isin(rows, kept_rows)]
 
 
-def _verify_rows(reader: DocumentReader, rows: list[int], case_ids: set[str]) -> list[int]:
-    """The term index also matches hash collisions, list elements and floats."""
-    return [
-        row
-        for row, document in zip(rows, reader.read_documents(rows), strict=True)
-        if get_case_id(document.metadata) in case_ids
-    ]
+def _verify_rows(reader: DocumentReader, rows: list[int], case_ids: set[str]) -> dict[int, CaseDocument]:
+    """The term index also matches hash collisions and list elements."""
+    documents = {}
+    for start in range(0, len(rows), MAX_ENTRY_ITEMS):
+        part = rows[start : start + MAX_ENTRY_ITEMS]
+        for row, document in zip(part, reader.read_documents(part), strict=True):
+            if (case_id := get_case_id(document.metadata)) in case_ids:
+                documents[row] = CaseDocument(document.id, case_id, document.is_chunk, document.source)
+    return documents

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from typing import TypeVar
 
 import msgspec
 import numpy as np
@@ -12,7 +13,7 @@ from msgspec.structs import replace
 from tenbridge.clock import read_clock
 from tenbridge.encoder.base import Encoder
 from tenbridge.encoder.head import Features
-from tenbridge.errors import OverloadedError, VersionNotReadyError
+from tenbridge.errors import ConflictError, OverloadedError, VersionNotReadyError
 from tenbridge.node.state.rollout import SiteControl
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.node.state.versions import VersionSlots
@@ -40,6 +41,8 @@ from tenbridge.storage.commands import (
     PutKeepingFlagsCommand,
 )
 from tenbridge.transport.network import Network
+
+T = TypeVar("T")
 
 # A key is remembered for its own epoch and the next, so for at least this long.
 KEY_EPOCH_S = 3_600.0
@@ -70,6 +73,13 @@ def _embed_texts(encoders: dict[str, Encoder], texts: list[str]) -> _Embeddings:
     return vectors, {backbone_id: each.tobytes() for backbone_id, each in features.items()}
 
 
+def _require_result(result: T | None) -> T:
+    """A cancellation uses up the key of a write with an empty deletion, whose result is None."""
+    if result is None:
+        raise ConflictError("the write was cancelled through /v1/cancellations")
+    return result
+
+
 class DocumentService:
     def __init__(
         self, network: Network, shards: LocalShards, slots: VersionSlots, control: SiteControl, tasks: TaskSet
@@ -94,7 +104,7 @@ class DocumentService:
         # A private document may replace a shared one, which must disappear as if it were deleted.
         # An absent flag needs no barrier, because it never hides a shared document.
         first_row = await replica.commit_command(command, barrier=bool(command.private_indexes))
-        return PutReply(first_row + 1)
+        return PutReply(_require_result(first_row) + 1)
 
     async def wait_for_term_index(self, replica: ShardReplica, documents: list[Document]) -> None:
         """A refused request would be sent and decoded again and again, which slows the builds too."""
@@ -150,7 +160,8 @@ class DocumentService:
 
     async def _add_pairs(self, caller: Identity, request: AddPairsRequest) -> AddPairsReply:
         command = AddPairsCommand(request.key, request.pairs)
-        return AddPairsReply(await self._shards.get_replica(request.shard).commit_command(command))
+        result = await self._shards.get_replica(request.shard).commit_command(command)
+        return AddPairsReply(_require_result(result))
 
     async def _get_document(self, caller: Identity, request: GetRequest) -> GetReply:
         replica = self._shards.get_replica(request.shard)

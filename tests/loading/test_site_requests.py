@@ -1,0 +1,55 @@
+"""The requests that a site answers for the loader."""
+
+import hashlib
+
+import pytest
+
+from tenbridge.client.batching import encode_json
+from tenbridge.client.session import create_write
+from tenbridge.errors import ConflictError
+from tenbridge.node.documents.case_deletion import MAX_PAGE_ROWS
+from tenbridge.protocol.api import CancellationRequest
+from tests.support.documents import read_texts
+
+
+def send_after_cancellation(client, path, items, content_type="application/x-ndjson"):
+    body = b"\n".join(map(encode_json, items))
+    call = create_write("POST", path, body, content_type)
+    digest = hashlib.sha256(body).hexdigest()
+    client.cancel_write(CancellationRequest(call.idempotency_key, path, digest, len(body), len(items)))
+    client._run_operation(client._session.fetch_content(call))
+
+
+@pytest.mark.parametrize(("document_count", "word_count"), [(1, 1), (5_000, 1), (30, 40_000)])
+def test_no_part_of_a_cancelled_put_is_applied(client, document_count, word_count):
+    ids = [f"cancelled-{index}" for index in range(document_count)]
+    with pytest.raises(ConflictError, match="cancelled"):
+        send_after_cancellation(
+            client, "/v1/documents", [{"id": each, "text": "wire " * word_count} for each in ids]
+        )
+    assert client.read_documents(ids) == []
+
+
+def test_cancelled_deletion_deletes_nothing(client):
+    client.put_document("kept", "text", {"case_id": "K"})
+    send_after_cancellation(
+        client, "/v1/deletions", [{"ids": ["kept"], "case_ids": ["K"]}], "application/json"
+    )
+    assert read_texts(client, "kept") == ["text"]
+
+
+def test_case_is_listed_in_several_pages(client):
+    ids = [f"listed-{index:04}" for index in range(3 * MAX_PAGE_ROWS)]
+    client.put_documents(
+        {"id": each, "text": "a", "metadata": {"case_id": 7}, "private": each == ids[-1]} for each in ids
+    )
+    client.put_document("other", "a", {"case_id": [7]})
+    assert sorted(each.id for each in client.list_case_documents(["7", "absent"])) == ids
+    assert [each.id for each in client.list_case_documents(["7"], private_only=True)] == ids[-1:]
+
+
+def test_whole_float_names_the_case_of_its_integer(client):
+    client.put_document("float", "a", {"case_id": 78.0})
+    client.put_document("fraction", "a", {"case_id": 78.5})
+    client.delete_cases([78])
+    assert read_texts(client, "float", "fraction") == [None, "a"]
