@@ -60,7 +60,9 @@ def check_scores(cluster, directory):
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("frozen")
     (directory / "source").write_bytes(create_transformer().serialize())
-    with create_cluster(directory / "cluster", {"reembed_rate_limit": 300}, sites=1) as cluster:
+    # Beside a random backbone, the first term statistics lower the held-out MRR almost to the gate's limit.
+    settings = {"reembed_rate_limit": 300, "release_gate_tolerance": 1}
+    with create_cluster(directory / "cluster", settings, sites=1) as cluster:
         put_texts(cluster, OLDER_TEXTS)
         options = ("--freeze-backbone", "--wait", "--directory", cluster.directory)
         assert "query_prefix='q '" in run_command("publish", directory / "source", *options).stderr
