@@ -10,7 +10,7 @@ from tenbridge.encoder.lexical import count_terms
 from tenbridge.protocol.training import SumKind
 from tenbridge.training import identifiers, jobs
 from tenbridge.training.identifiers import IdentifierFilter
-from tenbridge.training.samples import SiteSample, split_pairs
+from tenbridge.training.samples import MAX_TEXT_CHARACTERS, SiteSample, split_pairs
 from tenbridge.training.statistics import create_layouts, split_statistics
 
 BUCKET_COUNT = 1 << 16
@@ -45,6 +45,14 @@ DIMENSION = 16
         "GB29\u200bNWBK\u200b6016\u200b1331\u200b9268\u200b19",
         "411\u200e \u200b\u200e111",
         "AB12.CD34/EF56",
+        "QB71 XD38 ZF59",
+        "a123 b456",
+        "4539    1488    0343    6467",
+        "5172\r\n\t    8841",
+        "5172  |  8841",
+        "GB29    NWBK    6016    1331    9268    19",
+        "\u0930\u093e\u092e\u0942@\u0909\u0926\u093e\u0939\u0930\u0923.\u092d\u093e\u0930\u0924",
+        "jane&john=doe@example.org/john@example.org",
         "jane\u00ad.doe\u200b@example.org",
         "\u2463\u2467\u2461\u2460\u2462\u2468",
     ],
@@ -55,7 +63,7 @@ def test_identifier_is_removed(identifier):
 
 
 @pytest.mark.parametrize(
-    "text", ["3 transfers of 9,500 in 2024", "3D secure form W2 at 10:30", "w123 w456 w78901"]
+    "text", ["3 transfers of 9,500 in 2024", "3D secure form W2 at 10:30", "form W2 and Q3 of FY24"]
 )
 def test_ordinary_text_is_kept(text):
     assert IdentifierFilter().remove_identifiers(text) == text
@@ -131,6 +139,16 @@ def test_model_difference_reveals_a_planted_account_number_only_without_the_filt
     assert find_revealed_words(base.count_statistics(sample.texts)[1:] > 0) == [account_number, "account"]
     assert find_revealed_words(update.reshape(BUCKET_COUNT, DIMENSION).any(axis=1)) == ["account"]
     assert find_revealed_words(statistics[1:] > 0) == ["account"]
+
+
+@pytest.mark.parametrize(
+    "identifier", ["zorblatt.quixnik@bank.example", "Xanthippe Vugelhorst", "9371 5820 46", "\u2463" * 6]
+)
+def test_truncation_leaves_no_part_of_an_identifier(identifier):
+    for offset in range(MAX_TEXT_CHARACTERS - 600, MAX_TEXT_CHARACTERS):
+        text = f"{'x' * (offset - 1)} {identifier} {'x' * 1_000}"[:MAX_TEXT_CHARACTERS]
+        sample = SiteSample([("x", text)], [text]).remove_identifiers(["Xanthippe Vugelhorst"])
+        assert set(sample.texts[0] + sample.pairs[0][1]) <= set("x "), offset
 
 
 def test_pair_of_identifiers_alone_is_left_out():

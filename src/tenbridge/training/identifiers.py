@@ -11,20 +11,21 @@ _Span = tuple[int, int]
 
 # The patterns apply to folded text. Lookbehinds and atomic groups keep them linear in its length. Python
 # before 3.11.5 matches a possessive quantifier on a group wrongly, so those are on single characters only.
-_EMAIL_ADDRESS = re.compile(r"(?<![\w.%+'-])[\w.%+'-]++@[\w.-]++")
+_ADDRESS_CHARACTER = r'[^\s@<>()\[\],;:"\u3001\u3002]'
+_EMAIL_ADDRESS = re.compile(f"(?<!{_ADDRESS_CHARACTER}){_ADDRESS_CHARACTER}++(?:@{_ADDRESS_CHARACTER}++)+")
 _NUMBER = re.compile(
     r"""
     (?<![a-z\d])
     (?:
         # An IBAN of any length. After the bank code, a group of letters must precede another with a digit.
-        [a-z]{2}\d{2} [\s-]?[a-z\d]{4} (?:(?:[\s-]?[a-z]{4})?[\s-]?(?=[a-z]{0,3}\d)[a-z\d]{4}){2,7}
-        # Six or more digits, in any grouping.
-      | [a-z]*+ \d (?>(?:[\W_]{0,3}\d){5,})
+        [a-z]{2}\d{2} [\W_]*+[a-z\d]{4} (?:(?:[\W_]*+[a-z]{4})?[\W_]*+(?=[a-z]{0,3}\d)[a-z\d]{4}){2,7}
+        # Six or more digits, in adjacent words that each have a digit.
+      | [a-z]*+ \d (?>(?:[a-z]*+[\W_]*+[a-z]*+\d){5,})
         # A code that mixes six or more digits with letters and dashes.
       | (?<!-) (?:[a-z-]*+\d){6} [a-z\d-]*+
     )
     # The rest of the word, and any further groups that start with a digit.
-    [a-z\d]*+ (?>(?:[\W_]{1,3}\d[a-z\d]*+)*)
+    [a-z\d]*+ (?>(?:[\W_]++\d[a-z\d]*+)*)
     """,
     re.VERBOSE,
 )

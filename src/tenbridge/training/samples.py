@@ -11,6 +11,11 @@ from tenbridge.training.identifiers import IdentifierFilter
 # (query, document text)
 Pair = tuple[str, str]
 
+# Nodes truncate a sampled document to this length. No rule recognises the start of an identifier that the
+# truncation splits, so the end of such a text is discarded after its identifiers have been removed.
+MAX_TEXT_CHARACTERS = 8_192
+_DISCARDED_CHARACTER_COUNT = 512
+
 _HELD_OUT_HASH_LIMIT = 2**64 // 16
 _MAX_HELD_OUT_SHARE = 0.1
 
@@ -23,7 +28,12 @@ class SiteSample(Struct, frozen=True):
 
     def remove_identifiers(self, excluded_terms: Sequence[str]) -> "SiteSample":
         """Pairs and texts that consist of identifiers alone are left out."""
-        filter_text = IdentifierFilter(excluded_terms).remove_identifiers
+        identifier_filter = IdentifierFilter(excluded_terms)
+
+        def filter_text(text: str) -> str:
+            remainder = identifier_filter.remove_identifiers(text)
+            return remainder[:-_DISCARDED_CHARACTER_COUNT] if len(text) == MAX_TEXT_CHARACTERS else remainder
+
         filtered = {text: filter_text(text) for text in set(self.texts).union(*self.pairs)}
         pairs = [(filtered[query], filtered[document]) for query, document in self.pairs]
         return SiteSample(

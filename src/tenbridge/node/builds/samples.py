@@ -13,11 +13,11 @@ from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.site import SAMPLE_PAIRS, SAMPLE_TEXTS, PairsReply, PairsRequest, TextsRequest
 from tenbridge.storage.rows import RowSnapshot
+from tenbridge.training.samples import MAX_TEXT_CHARACTERS
 from tenbridge.transport.network import Network
 
 # The pairs of one page are listed in one event-loop turn.
 PAGE_SIZE = 64
-MAX_TEXT_CHARACTERS = 8_192
 PAGE_TIMEOUT_S = 10.0
 CALIBRATION_QUERY_COUNT = 512
 
