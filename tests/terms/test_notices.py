@@ -6,9 +6,10 @@ from tenbridge.errors import InvalidRequestError
 from tenbridge.protocol.api import SearchRequest
 from tenbridge.terms.conditions import find_field_kinds
 from tenbridge.terms.filters import create_selection
-from tenbridge.terms.notices import explain_search
+from tenbridge.terms.notices import explain_identifiers, explain_search
 from tenbridge.terms.release import NO_ROWS
 from tenbridge.terms.syntax import find_quoted_phrases
+from tenbridge.terms.text import find_identifiers
 
 
 def list_notices(request, field_kinds=None, ungrouped_sites=()):
@@ -102,6 +103,31 @@ def test_deleted_rows_cause_no_notice(shard):
 )
 def test_syntax_and_options_without_effect_get_a_notice(query, options, expected_codes):
     assert [notice.code for notice in list_notices(SearchRequest(query, **options))] == expected_codes
+
+
+@pytest.mark.parametrize(
+    ("query", "has_hits", "expected_text"),
+    [
+        ("030/12345678", False, "such as '12345678'"),
+        ("(12) 55779911", False, "such as '55779911'"),
+        ("ACC-00481516", False, "such as '00481516'"),
+        ("2345 6789 0123 2024", False, "such as '2345 6789 0123'"),
+        ("654321 765432", False, "such as '654321'"),
+        ("A123456(7)", True, "without its last character"),
+    ],
+)
+def test_ambiguous_identifier_gets_a_notice(query, has_hits, expected_text):
+    (notice,) = explain_identifiers(find_identifiers(query), has_hits)
+    assert notice.code == "ambiguous_identifier" and expected_text in notice.detail
+    assert not list(explain_identifiers(find_identifiers(query), not has_hits))
+
+
+@pytest.mark.parametrize(
+    "query",
+    ["12345678", "123-45-6789", "4417 1234 5678", "+44 7700 900123", "BE68 5390 0754 7034", "12345678 2024"],
+)
+def test_unambiguous_identifier_gets_no_notice(query):
+    assert not list(explain_identifiers(find_identifiers(query), has_hits=False))
 
 
 def test_grouping_notice_names_the_sites():

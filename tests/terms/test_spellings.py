@@ -21,6 +21,7 @@ EQUIVALENT_IDENTIFIERS = [
     ["202.555.0178", "(202) 555-0178", "(202)5550178", "202-555-0178", "+1 (202) 555-0178"],
     ["+12025550178", "(202) 555-0178", "2025550178"],
     ["+79165550178", "+7 916 555-01-78", "8 (916) 555-01-78"],
+    ["+44 7700 900124", "0044 7700 900124", "00447700900124", "00 44 7700 900124"],
     ["+49 30 55501780", "030 55501780", "+493055501780"],
     ["+44 7700 900123", "07700 900123", "+447700900123", "+44 (0)7700 900123", "(07700) 900123"],
     [MALTESE_IBAN, MALTESE_IBAN.lower(), "MT03TEST013000045678CURRENT002A"],
@@ -100,6 +101,50 @@ def test_spellings_of_an_identifier_find_each_other(spellings):
 )
 def test_query_finds_an_identifier_beside_other_text(query, text):
     assert matches_query(query, text)
+
+
+@pytest.mark.parametrize(
+    "identifier",
+    [
+        *["BE0123456789", "BE0123.456.789", "NL123456789B01", "DE123456789", "DK12 34 56 78", "CR20240017"],
+        *["654321", "55779911", "1234 5678 9012", "4417-1234-5678", "ACC-00481516", IBAN, COMPACT_IBAN],
+    ],
+)
+@pytest.mark.parametrize(
+    "template",
+    [
+        *[
+            "{} paid",
+            "{} paid late",
+            "{} 15.03.2024",
+            "{} and 87654321",
+            "{} Q3",
+            "{} AB765432",
+            "{} (2) 765432",
+        ],
+        *[
+            "FY24 acct {}",
+            "NO24 loan {}",
+            "Q3 {}",
+            "3rd {}",
+            "(1) {}",
+            "[2] {}",
+            "charged $500 {}",
+            "EUR 75 {}",
+        ],
+    ],
+)
+def test_adjacent_words_hide_no_identifier(identifier, template):
+    assert matches_query(template.format(identifier), f"The number {identifier}, since closed.")
+
+
+def test_checksum_that_is_valid_by_chance_hides_no_identifier():
+    for number in range(87_654_300, 87_654_400):
+        assert {"DE123456789", str(number)} <= set(find_identifiers(f"DE123456789 and {number}").spellings)
+
+
+def test_card_number_counts_alone_at_any_position():
+    assert matches_query("in 2024 4111 1111 1111 1111", "4111111111111111")
 
 
 @pytest.mark.parametrize(
@@ -183,6 +228,24 @@ def test_terms_match_in_both_directions(first, second):
         ("カード", "カート", False),
         ("$73,710.00", "73,710.50 or 73710.50 or 173,710.00", False),
         ("500.00", "1,500", False),
+        ("250,000 EUR", "1,250,000 EUR or 1.250.000 EUR or 1 250 000 EUR", False),
+        ("USD 9,500", "USD 9,500,000 or USD 9'500'000", False),
+        ("USD 9,500", "USD 9,500.00", True),
+        ("750.50 due", "12,750.50 due", False),
+        ("500 EUR", "9,500 EUR", False),
+        ("$500", "$9,500.00 or $500,000 or $500 000 or 202-500-0143", False),
+        ("$500", "Mar 15 500.00", True),
+        ("$500", "$500-600", True),
+        ("$50", "$12.50", False),
+        ("500", "9,500 or 500,000", False),
+        ("500", "202-500-0143", True),
+        ("$7,627.00", "4417-7627-5678-9012 or 4417 7627 5678 9012 or 7627 4417 5678 9012", False),
+        ("$7627", "4417-5678-7627", False),
+        ("$7,627.00", "15.03.2024 7627", True),
+        ("123,456", "4417-123-456", False),
+        ("mobile +44 7700 900123", "mobile 07700 900123", True),
+        ("07700 900123 or +44 7700 900124", "+447700900123 or 0044 7700 900124", True),
+        ("mobile +44 7700 900123", "mobile +33 7700 900123", False),
         ("9500", "EUR9500", True),
         ("9,500", "9500EUR", True),
         ("9500", "ABC9500 or EUR19500", False),

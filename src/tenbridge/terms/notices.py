@@ -1,13 +1,16 @@
 """Explains the parts of a search request that could not match as typed, or that had no effect."""
 
+import re
 import reprlib
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
+from tenbridge.encoder.folding import fold_text
 from tenbridge.protocol.api import Notice, SearchRequest
 from tenbridge.terms.conditions import VALUE_KINDS, FieldKinds, split_field_kinds
 from tenbridge.terms.filters import list_conditions
 from tenbridge.terms.syntax import find_operators, find_quoted_phrases, has_unquoted_words, has_wildcard
+from tenbridge.terms.text import Identifiers, find_identifiers
 
 _MAX_EXACT_DOUBLE = 2**53
 _KIND_NAMES = {
@@ -24,6 +27,13 @@ _KIND_HINTS = {
     FieldKinds.DATE: "Write a date as 2024-03-31.",
     FieldKinds.BOOLEAN: "Write true or false, in lower case and without quotes.",
 }
+
+# These apply to the folded spelling of an identifier.
+_CHECK_CHARACTER = re.compile(r"\w\(\w\)$")
+# A phone number with "+", an IBAN, or groups of four digits of which neither end can be a year.
+_UNAMBIGUOUS_IDENTIFIER = re.compile(r"\+.*|[a-z]{2}\d\d.*|(?!19|20)(?:\d{4} )+(?!19|20)\d{4}", re.DOTALL)
+_FIRST_GROUP = re.compile(r"^(?:[a-z]+-|[(\[]?[^\W_]+[)\]\s/_])[\W_]*")
+_LAST_GROUP = re.compile(r"(?:-[a-z]+|[\s/_]+[^\W_]+)$")
 
 
 def explain_search(
@@ -51,6 +61,32 @@ def explain_search(
         )
         notices.append(Notice("min_coverage_ignored", detail))
     return notices
+
+
+def explain_identifiers(identifiers: Identifiers, has_hits: bool) -> Iterator[Notice]:
+    """Name the first identifier whose other reading may account for the hits, or for their absence."""
+    for spelling in identifiers.spellings:
+        if not spelling.isalnum() and (detail := _describe_other_reading(spelling, identifiers, has_hits)):
+            yield Notice("ambiguous_identifier", detail)
+            return
+
+
+def _describe_other_reading(spelling: str, identifiers: Identifiers, has_hits: bool) -> str | None:
+    folded = fold_text(spelling).text
+    if has_hits and _CHECK_CHARACTER.search(folded):
+        return (
+            f"{spelling!r} was also searched without its last character, which may be a footnote. "
+            "If it is a check character, write it without brackets to exclude other numbers."
+        )
+    if has_hits or _UNAMBIGUOUS_IDENTIFIER.fullmatch(folded):
+        return None
+    for part in (_LAST_GROUP.sub("", folded), _FIRST_GROUP.sub("", folded)):
+        if (hashes := find_identifiers(part).hashes) and hashes[0] not in identifiers.hashes:
+            return (
+                f"{spelling!r} was searched as one identifier. If its first or last group does not belong "
+                f"to it, search the rest alone, such as {part!r}."
+            )
+    return None
 
 
 def _explain_syntax(query: str, terms: Sequence[str]) -> Iterator[Notice]:

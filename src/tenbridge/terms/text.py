@@ -8,7 +8,7 @@ import re
 from array import array
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from itertools import chain, groupby
+from itertools import chain, groupby, pairwise
 from typing import NamedTuple
 
 from tenbridge._native import terms as native
@@ -18,7 +18,7 @@ from tenbridge.encoder.folding import get_folding_table, list_variants
 SourceKey = tuple[int, int, int]
 
 # Equal to the values in queries.h.
-_NEXT_READING, _WHOLE_AMOUNT = range(2)
+_NEXT_READING, _ALTERNATIVE, _MARKER_COUNT = 0, 4, 5
 _DIGIT = re.compile(r"\d")
 
 
@@ -76,7 +76,7 @@ def list_required_keys(terms: Sequence[Sequence[int]]) -> list[tuple[int, ...]]:
             others = (
                 other for reading, other in zip(readings, substitutes, strict=True) if key not in reading
             )
-            key_sets.append(tuple(sorted({key, *others})))
+            key_sets.append(tuple(sorted(set(chain(key, *others)))))
     return list(dict.fromkeys(key_sets))
 
 
@@ -96,5 +96,13 @@ def _split_readings(term: Sequence[int]) -> list[tuple[int, ...]]:
     return [tuple(values) for is_reading, values in groupby(term, _NEXT_READING.__ne__) if is_reading]
 
 
-def _list_reading_keys(term: Sequence[int]) -> list[list[int]]:
-    return [[value for value in reading if value != _WHOLE_AMOUNT] for reading in _split_readings(term)]
+def _list_reading_keys(term: Sequence[int]) -> list[list[tuple[int, ...]]]:
+    """Return the keys of each reading. A key is its alternative hashes."""
+    readings = []
+    for reading in _split_readings(term):
+        keys: list[tuple[int, ...]] = []
+        for previous, value in pairwise((_NEXT_READING, *reading)):
+            if value >= _MARKER_COUNT:
+                keys.append((*keys.pop(), value) if previous == _ALTERNATIVE and keys else (value,))
+        readings.append(keys)
+    return readings

@@ -1,5 +1,6 @@
 /* Chooses the identifiers of a query. A document has a key for every run of groups, so a query must look up only
  * whole identifiers: a part of one would match different numbers. */
+#include "hash.h"
 #include "patterns.h"
 #include "queries.h"
 
@@ -46,31 +47,51 @@ static bool starts_other_value(const Word *word) {
            read_separate_amount(word, &amount);
 }
 
-const Word *find_run_stop(const Word *first) {
-    const Word *stop = find_iban_stop(first), *next;
-    if (stop) return stop;
-    /* An incomplete IBAN, or one of an unlisted country, still has its bank code. */
-    bool has_bank_code = first->length == 4 && has_iban_prefix(first) && first[1].joint && first[1].is_group &&
-                         !first[1].digit_count && first[2].joint;
-    if (has_bank_code) stop = find_part_stop(first + 2);
-    if (!stop) stop = find_part_stop(first);
+static const Word *find_parts_stop(const Word *first) {
+    const Word *stop = find_part_stop(first), *next;
     while (stop && stop->joint == SPACE_JOINED && !starts_other_value(stop) && (next = find_part_stop(stop)))
         stop = next;
     return stop;
 }
 
-size_t hash_identifier(const Word *first, const Word *stop, uint64_t hashes[2]) {
+static const Word *find_non_iban_stop(const Word *first) {
+    /* An incomplete IBAN, or one of an unlisted country, still has its bank code. */
+    bool has_bank_code = first->length == 4 && has_iban_prefix(first) && first[1].joint && first[1].is_group &&
+                         !first[1].digit_count && first[2].joint;
+    const Word *stop = has_bank_code && !starts_other_value(first + 2) ? find_parts_stop(first + 2) : NULL;
+    return stop ? stop : find_parts_stop(first);
+}
+
+const Word *find_run_stop(const Word *first) {
+    const Word *stop = find_iban_stop(first);
+    return stop ? stop : find_non_iban_stop(first);
+}
+
+/* Words, dates and other identifiers can also add up to an IBAN's length. */
+static bool is_unambiguous_iban(const Word *first, const Word *stop) {
+    if (is_identifier(join_words(first, first + 1))) return stop == first + 1;
+    const Word *word = first + 1;
+    while (word < stop && is_ascii_digit(word->characters[0]) && !starts_other_value(word)) word++;
+    return word == stop || has_iban_checksum(first, stop);
+}
+
+size_t hash_identifier(const Word *first, const Word *stop, uint64_t hashes[MAX_IDENTIFIER_HASHES]) {
     PhoneNumber number;
     if (read_phone_number(first, stop, &number)) {
-        hashes[0] = number.international_hash, hashes[1] = number.domestic_hash;
-        return 2;
+        hashes[0] = number.international_hash, hashes[1] = number.domestic_hash, hashes[2] = number.prefixed_hash;
+        return 3;
     }
     JoinedWords words = join_words(first, stop);
     hashes[0] = words.hash;
     if (first->characters[0] != '0' || words.digit_count < words.length || words.length < MIN_DOMESTIC_PHONE_DIGITS)
         return 1;
     hashes[1] = hash_subscriber_number(first, stop);
-    return 2;
+    if (first->length < 2 || first->characters[1] != '0' || first->characters[2] == '0' ||
+        words.length < 2 + MIN_PHONE_DIGITS)
+        return 2;
+    /* "00" stands for "+". */
+    hashes[2] = extend_word_hash(hash_characters(HASH_SEED, first->characters + 2, first->length - 2), first + 1, stop);
+    return 3;
 }
 
 static void emit_key(const Output *output, uint64_t hash, const Word *first, const Word *stop) {
@@ -93,7 +114,7 @@ static const Word *find_indexed_stop(const Word *first, const Word *stop) {
 
 static void emit_identifier(const Output *output, const Word *first, const Word *stop) {
     if (stop <= first || find_indexed_stop(first, stop) < stop || !is_identifier(join_words(first, stop))) return;
-    uint64_t hashes[2];
+    uint64_t hashes[MAX_IDENTIFIER_HASHES];
     for (size_t count = hash_identifier(first, stop, hashes), i = 0; i < count; i++)
         emit_key(output, hashes[i], first, stop);
 }
@@ -166,21 +187,51 @@ static void emit_identifiers_before_amount(const Output *output, const Word *fir
 static void emit_run(const Output *output, const Word *first, const Word *stop) {
     size_t initial_size = output->keys->size;
     emit_identifier(output, first, stop);
-    if (find_iban_stop(first)) return;
     /* A subscriber number without its area code is another number. A long first part is no calling code. */
     PhoneNumber number;
-    const Word *part_stop = find_part_stop(first);
-    if (!read_phone_number(first, stop, &number) || join_words(first, part_stop).digit_count > MAX_CALLING_CODE_DIGITS)
+    if (!read_phone_number(first, stop, &number) ||
+        join_words(first, find_part_stop(first)).digit_count > MAX_CALLING_CODE_DIGITS)
         emit_standalone_parts(output, first, stop, SPACE_JOINED);
     emit_listed_identifiers(output, first, stop);
-    for (const Word *word = first; stop - word >= CARD_GROUPS && is_card_number(word); word += CARD_GROUPS)
-        emit_identifier(output, word, word + CARD_GROUPS);
+    for (const Word *word = first; stop - word >= CARD_GROUPS; word++)
+        if (is_card_number(word)) emit_identifier(output, word, word + CARD_GROUPS);
     const Word *indexed_stop = find_indexed_stop(first, stop);
     if (indexed_stop < stop && output->keys->size == initial_size && is_identifier(join_words(first, indexed_stop))) {
         emit_identifier(output, first, indexed_stop);
         emit_key(output, join_words(first, stop).hash, first, indexed_stop);
     }
     emit_identifiers_before_amount(output, first, stop);
+}
+
+/* As in "(1) 55779911", which may also be a phone number. */
+static bool is_list_marker(const Word *word) {
+    return is_number(word, 1, 1) && word->characters[0] != '0' && is_any_of(word->characters[1], ")]") &&
+           !is_check_character(word);
+}
+
+/* As "FY24", "3rd" and "EUR500" are. */
+static bool is_label(const Word *word) {
+    return word->digit_count < word->length &&
+           (word->digit_count < MIN_ATTACHED_GROUP_DIGITS || has_attached_currency(word));
+}
+
+/* Returns whether `word` differs in kind from the previous word of its run. */
+static bool starts_subrun(const Word *word) {
+    if (is_list_marker(word) || is_list_marker(word - 1)) return true;
+    return word->joint == SPACE_JOINED && (!is_ascii_digit(word->characters[0]) || is_label(word) ||
+                                           is_label(word - 1) || follows_currency(word - 1));
+}
+
+/* Emits the run, and each of its subruns as a run of its own. A phone number has no subruns. */
+static void emit_run_readings(const Output *output, const Word *first, const Word *stop) {
+    PhoneNumber number;
+    emit_run(output, first, stop);
+    if (read_phone_number(first, stop, &number)) return;
+    for (const Word *start = first, *word = first + 1; start < stop; word++) {
+        if (word < stop && !starts_subrun(word)) continue;
+        if (word - start < stop - first) emit_run(output, start, word);
+        start = word;
+    }
 }
 
 /* "12345678,50" may also be two cells of a table. */
@@ -203,10 +254,14 @@ static const Word *emit_identifiers_at(const Output *output, const Word *first) 
         emit_amount(output, first, &amount);
         return amount.stop;
     }
-    if (first->continues_amount || !(stop = find_run_stop(first))) return first + 1;
-    emit_run(output, first, stop);
+    if ((stop = find_iban_stop(first))) {
+        emit_identifier(output, first, stop);
+        if (is_unambiguous_iban(first, stop)) return stop;
+    }
+    if (first->continues_amount || !(stop = find_non_iban_stop(first))) return first + 1;
+    emit_run_readings(output, first, stop);
     /* A check character may be omitted, or be a footnote's number. */
-    if (stop > first + 1 && is_check_character(stop - 1)) emit_run(output, first, stop - 1);
+    if (stop > first + 1 && is_check_character(stop - 1)) emit_run_readings(output, first, stop - 1);
     if (read_amount(first, &amount) && amount.stop > stop) emit_amount(output, first, &amount);
     return stop;
 }

@@ -2,7 +2,7 @@
 
 #include "hash.h"
 
-enum { MAX_FRACTION_DIGITS = 2, MIN_PHONE_DIGITS = 10, MAX_PHONE_DIGITS = 16, MAX_ENTRY_LENGTH = 7 };
+enum { MAX_PHONE_DIGITS = 16, MAX_ENTRY_LENGTH = 7 };
 
 static const char CURRENCIES[] =
     " aed ars aud bgn brl cad chf clp cny cop czk dkk egp eur gbp hkd huf idr ils inr jpy kes krw kwd kzt mxn myr ngn"
@@ -43,6 +43,11 @@ static bool is_listed(const char *list, const uint32_t *characters, size_t lengt
 
 uint64_t hash_characters(uint64_t hash, const uint32_t *characters, size_t length) {
     for (size_t i = 0; i < length; i++) hash = extend_hash(hash, characters[i]);
+    return hash;
+}
+
+uint64_t extend_word_hash(uint64_t hash, const Word *first, const Word *stop) {
+    for (const Word *word = first; word < stop; word++) hash = hash_characters(hash, word->characters, word->length);
     return hash;
 }
 
@@ -142,12 +147,36 @@ bool precedes_currency(const Word *word) {
     return !is_ascii_digit(next[*next == ' ']);
 }
 
+bool follows_currency(const Word *word) {
+    const uint32_t *end = word->characters - (word->characters[-1] == ' ');
+    return end[-1] == '$' || (word->separator == ' ' && is_listed(CURRENCIES, word[-1].characters, word[-1].length));
+}
+
+bool has_attached_number(const Word *first, const Word *stop) {
+    return (first->joint >= DOT_JOINED && first[-1].digit_count) || (stop->joint >= DOT_JOINED && stop->digit_count);
+}
+
 /* IBANs */
 
 bool has_iban_prefix(const Word *word) {
     const uint32_t *prefix = word->characters;
     return word->length >= 4 && is_ascii_digit(prefix[2]) && is_ascii_digit(prefix[3]) && prefix[0] - 'a' < 26 &&
            prefix[1] - 'a' < 26;
+}
+
+static unsigned extend_iban_checksum(unsigned remainder, const uint32_t *start, const uint32_t *end) {
+    for (const uint32_t *next = start; next < end; next++)
+        remainder = (is_ascii_digit(*next) ? 10 * remainder + *next - '0' : 100 * remainder + *next - 'a' + 10) % 97;
+    return remainder;
+}
+
+/* ISO 7064 MOD 97-10, over the characters after the prefix and then the prefix. */
+bool has_iban_checksum(const Word *first, const Word *stop) {
+    const uint32_t *prefix_end = first->characters + 4;
+    unsigned remainder = extend_iban_checksum(0, prefix_end, first->characters + first->length);
+    for (const Word *word = first + 1; word < stop; word++)
+        remainder = extend_iban_checksum(remainder, word->characters, word->characters + word->length);
+    return extend_iban_checksum(remainder, first->characters, prefix_end) == 1;
 }
 
 const Word *find_iban_stop(const Word *first) {
@@ -157,7 +186,9 @@ const Word *find_iban_stop(const Word *first) {
          word++) {
         length += word->length;
         if (length >= sizeof COUNTRIES_BY_IBAN_LENGTH / sizeof *COUNTRIES_BY_IBAN_LENGTH) break;
-        if (is_listed(COUNTRIES_BY_IBAN_LENGTH[length], first->characters, 2)) return word + 1;
+        if (!is_listed(COUNTRIES_BY_IBAN_LENGTH[length], first->characters, 2)) continue;
+        bool needs_checksum = word > first && is_identifier(join_words(first, first + 1));
+        return !needs_checksum || has_iban_checksum(first, word + 1) ? word + 1 : NULL;
     }
     return NULL;
 }
@@ -244,6 +275,8 @@ bool read_phone_number(const Word *first, const Word *stop, PhoneNumber *number)
     /* North American numbers are written without a trunk prefix, and those of zone 7 with an 8. */
     uint64_t trunk_hash = digits[0] == '1' ? HASH_SEED : extend_hash(HASH_SEED, digits[0] == '7' ? '8' : '0');
     number->international_hash = hash_characters(hash_characters(HASH_SEED, digits, code_length), subscriber, length);
+    uint64_t prefix_hash = hash_characters(hash_characters(HASH_SEED, U"00", 2), digits, code_length);
+    number->prefixed_hash = hash_characters(prefix_hash, subscriber, length);
     number->domestic_hash = hash_characters(trunk_hash, subscriber, length);
     /* Only the trunk prefix 0 is shared by several calling codes. */
     number->subscriber_hash =
@@ -253,7 +286,5 @@ bool read_phone_number(const Word *first, const Word *stop, PhoneNumber *number)
 
 uint64_t hash_subscriber_number(const Word *first, const Word *stop) {
     uint64_t hash = hash_characters(extend_hash(HASH_SEED, '+'), first->characters + 1, first->length - 1);
-    for (const Word *word = first + 1; word < stop; word++)
-        hash = hash_characters(hash, word->characters, word->length);
-    return hash;
+    return extend_word_hash(hash, first + 1, stop);
 }

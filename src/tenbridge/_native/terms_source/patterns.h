@@ -6,6 +6,9 @@
 #include "words.h"
 
 enum { MIN_DIGITS = 4, MIN_LENGTH = 6, MAX_LENGTH = 40, MAX_GROUPS = 12 };
+/* A word with letters and fewer digits, such as "Q3", is no group of a number with letters attached. */
+enum { MIN_ATTACHED_GROUP_DIGITS = 3 };
+enum { MAX_FRACTION_DIGITS = 2, MIN_PHONE_DIGITS = 10 };
 
 typedef struct {
     const Word *integer_stop, *stop;
@@ -18,6 +21,7 @@ typedef struct {
 /* The hashes of a number that starts with "+", in its other spellings. */
 typedef struct {
     uint64_t international_hash; /* Without the "(0)" of "+44 (0)20" */
+    uint64_t prefixed_hash;      /* With "00" for the "+" */
     uint64_t domestic_hash;      /* As it is dialled in its country */
     uint64_t subscriber_hash;    /* See hash_subscriber_number */
 } PhoneNumber;
@@ -28,6 +32,7 @@ typedef struct {
 } JoinedWords;
 
 uint64_t hash_characters(uint64_t hash, const uint32_t *characters, size_t length);
+uint64_t extend_word_hash(uint64_t hash, const Word *first, const Word *stop);
 JoinedWords join_words(const Word *first, const Word *stop);
 
 static inline bool is_identifier(JoinedWords words) {
@@ -43,10 +48,15 @@ bool read_amount(const Word *first, Amount *amount);
 bool has_attached_currency(const Word *word);
 /* Returns whether a currency follows `word` and belongs to no later number. */
 bool precedes_currency(const Word *word);
+bool follows_currency(const Word *word);
+/* Returns whether a dash, dot or slash attaches [first, stop) to a word with a digit. */
+bool has_attached_number(const Word *first, const Word *stop);
 
-/* Two letters and two digits start an IBAN. It ends at the length that its country prescribes. */
+/* Two letters and two digits start an IBAN. It ends at the length that its country prescribes. A word that is an
+ * identifier by itself, such as a VAT number, starts a longer IBAN only if the checksum is valid. */
 bool has_iban_prefix(const Word *word);
 const Word *find_iban_stop(const Word *first);
+bool has_iban_checksum(const Word *first, const Word *stop);
 
 /* A date, a range of two dates, or a time. */
 const Word *find_date_stop(const Word *first);

@@ -2,20 +2,32 @@
 #include "patterns.h"
 #include "queries.h"
 
-enum { FILTER_SIZE = 4096, FULL_DATE_DIGITS = 8 };
+enum { FILTER_SIZE = 4096, FULL_DATE_DIGITS = 8, THOUSANDS_DIGITS = 3 };
 
 static void append_value(Buffer *output, uint64_t value) { append_bytes(output, &value, sizeof value); }
 
 /* "73,710.00" must not match the integer part of "73,710.50". */
 static void append_amount(Buffer *output, const Amount *amount) {
     bool has_zero_fraction = amount->stop > amount->integer_stop && amount->hash == amount->integer_hash;
-    if (has_zero_fraction) append_value(output, WHOLE_AMOUNT);
+    append_value(output, has_zero_fraction ? WHOLE_AMOUNT : SEPARATE_AMOUNT);
     append_value(output, amount->hash);
 }
 
 static void append_words(Buffer *output, const Word *first, const Word *stop) {
     for (const Word *word = first; word < stop; word++) append_value(output, word->hash);
 }
+
+static void append_identifier(Buffer *output, const Word *first, const Word *stop) {
+    uint64_t typed_hash = join_words(first, stop).hash, hashes[MAX_IDENTIFIER_HASHES];
+    append_value(output, typed_hash);
+    for (size_t count = hash_identifier(first, stop, hashes), i = 0; i < count; i++) {
+        if (hashes[i] == typed_hash) continue;
+        append_value(output, ALTERNATIVE);
+        append_value(output, hashes[i]);
+    }
+}
+
+static bool has_adjacent_currency(const Word *word) { return follows_currency(word) || precedes_currency(word); }
 
 /* A term that is one value of another kind than WORDS is not also read as a phrase of its words. */
 typedef enum { WORDS, ADDRESS, AMOUNT, IDENTIFIER } ValueKind;
@@ -39,9 +51,19 @@ static ValueKind append_joined_value(Buffer *output, const Word *first, const Wo
         /* The words of "250,000" would match "1,250,000". "10.30" and "9 500" need not be amounts. */
         return first->digit_count <= 3 && amount.integer_digit_count >= 3 && !amount.is_spaced ? AMOUNT : WORDS;
     }
-    if (is_joined) append_value(output, words.hash);
+    if (is_joined) append_identifier(output, first, *stop);
     else append_words(output, first, *stop);
     return is_joined && words.digit_count >= MIN_LENGTH ? IDENTIFIER : WORDS;
+}
+
+/* An amount stays one value, because the words of "250,000" would match "1 250 000". */
+static void append_words_and_amounts(Buffer *output, const Text *term) {
+    for (const Word *first = term->words, *stop; first < term->end; first = stop) {
+        size_t initial_size = output->size;
+        if (append_joined_value(output, first, &stop) == AMOUNT) continue;
+        output->size = initial_size;
+        append_words(output, first, stop);
+    }
 }
 
 /* As "acc 00481516" is in "ACC00481516". */
@@ -53,19 +75,16 @@ static bool may_be_one_word(const Text *term) {
 
 void hash_term(const Text *term, Buffer *output) {
     if (term->words == term->end) return;
-    const Word *stop;
-    ValueKind kind = append_joined_value(output, term->words, &stop);
-    if (stop == term->end && kind != WORDS) {
-        uint64_t hashes[2];
-        for (size_t count = kind == IDENTIFIER ? hash_identifier(term->words, stop, hashes) : 0; count--;) {
-            append_value(output, NEXT_READING);
-            append_value(output, hashes[count]);
-        }
+    const Word *first = term->words, *stop;
+    if (first + 1 == term->end && is_number(first, 1, has_adjacent_currency(first) ? SIZE_MAX : THOUSANDS_DIGITS)) {
+        append_value(output, has_adjacent_currency(first) ? SEPARATE_AMOUNT : SHORT_NUMBER);
+        append_value(output, first->hash);
         return;
     }
+    if (append_joined_value(output, first, &stop) != WORDS && stop == term->end) return;
     while (stop < term->end) append_joined_value(output, stop, &stop);
     append_value(output, NEXT_READING);
-    append_words(output, term->words, term->end);
+    append_words_and_amounts(output, term);
     if (may_be_one_word(term)) {
         append_value(output, NEXT_READING);
         append_value(output, join_words(term->words, term->end).hash);
@@ -86,19 +105,57 @@ static void collect_key(void *context, WordKey key) {
     if (matcher->filter[key.hash % FILTER_SIZE]) append_bytes(&matcher->keys, &key, sizeof key);
 }
 
+/* As "7627" is in "4417-7627" and in "4417 7627 5678". */
+static bool is_identifier_group(const Word *word) {
+    if (word->digit_count < word->length || has_adjacent_currency(word)) return false;
+    size_t group_count = 1, length = word->length;
+    for (const Word *next = word; group_count < 3 && next->joint && is_number(next - 1, length, length); next--)
+        group_count++;
+    for (const Word *next = word + 1; group_count < 3 && next->joint && is_number(next, length, length); next++)
+        group_count++;
+    return group_count == 3 || has_attached_number(word, word + 1);
+}
+
+/* "15 500.00" may be a day and an amount, but "1 250 000" is taken for one number. */
+static bool is_separate_amount(const Word *first, const Word *stop) {
+    Amount amount;
+    if (!read_amount(first, &amount)) return stop == first + 1 && !is_identifier_group(first);
+    if (amount.integer_stop > stop) return false;
+    return !amount.is_spaced || first->separator != ' ' || first[-1].joint >= DOT_JOINED ||
+           !read_amount(first - 1, &amount);
+}
+
+static bool continues_integer(const Word *word) {
+    return word->continues_amount && (word->digit_count > MAX_FRACTION_DIGITS || word[1].continues_amount);
+}
+
+static bool satisfies_marker(uint64_t marker, const Word *first, const Word *stop) {
+    if (marker != WHOLE_AMOUNT && marker != SEPARATE_AMOUNT) return true;
+    return !first->continues_amount && !(marker == WHOLE_AMOUNT && stop->continues_amount) &&
+           is_separate_amount(first, stop);
+}
+
+static bool contains_value(const uint64_t *first, const uint64_t *stop, uint64_t value) {
+    while (first < stop && *first != value) first++;
+    return first < stop;
+}
+
 static bool match_reading(Matcher *matcher, const uint64_t *first, const uint64_t *stop) {
     const Word *words = matcher->text->words;
     const WordKey *keys = (const WordKey *)matcher->keys.data;
     size_t first_step = matcher->step + 1;
-    for (const uint64_t *value = first; value < stop; value++) {
-        if (*value == WHOLE_AMOUNT) continue;
-        bool is_whole_amount = value > first && value[-1] == WHOLE_AMOUNT, has_match = false;
+    for (const uint64_t *value = first, *step_stop; value < stop; value = step_stop) {
+        step_stop = value + 1;
+        while (step_stop < stop && (step_stop[-1] < MARKER_COUNT || *step_stop == ALTERNATIVE)) step_stop++;
+        bool has_match = false;
         size_t step = ++matcher->step;
         /* In descending order, a key overwrites only entries that no remaining key reads. */
         for (size_t index = matcher->keys.size / sizeof *keys; index--;) {
             WordKey key = keys[index];
-            if (key.hash != *value || (step > first_step && matcher->steps[key.start] != step - 1)) continue;
-            if (is_whole_amount && (words[key.start].continues_amount || words[key.stop].continues_amount)) continue;
+            if (!contains_value(value, step_stop, key.hash)) continue;
+            if (step == first_step ? words[key.start].continues_amount : matcher->steps[key.start] != step - 1) continue;
+            if (step_stop == stop && continues_integer(words + key.stop)) continue;
+            if (!satisfies_marker(*value, words + key.start, words + key.stop)) continue;
             matcher->steps[key.stop] = step;
             has_match = true;
         }

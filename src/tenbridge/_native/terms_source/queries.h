@@ -4,8 +4,17 @@
 #include "keys.h"
 
 /* A term is alternative readings, with NEXT_READING between them. A reading is the hashes of adjacent word keys.
- * After WHOLE_AMOUNT, a hash matches no part of an amount. terms/text.py repeats both values. */
-enum { NEXT_READING, WHOLE_AMOUNT };
+ * Its match neither starts nor ends within the integer part of an amount. The other markers precede a hash.
+ * terms/text.py repeats the values. */
+enum {
+    NEXT_READING,
+    WHOLE_AMOUNT,    /* As SEPARATE_AMOUNT, and no fraction follows the key */
+    SEPARATE_AMOUNT, /* The key is no group of a longer number */
+    SHORT_NUMBER,    /* The key may be a group of an amount, so the index alone cannot decide the term */
+    ALTERNATIVE,     /* The hash may take the place of the previous one */
+    MARKER_COUNT,
+};
+enum { MAX_IDENTIFIER_HASHES = 3 };
 
 /* A key of the word or identifier that the code points [start, stop) of the source text spell. */
 typedef struct {
@@ -19,7 +28,7 @@ void find_identifiers(const Text *query, Buffer *output);
 const Word *find_run_stop(const Word *first);
 
 /* Sets the hashes under which documents have the identifier [first, stop), and returns their number. */
-size_t hash_identifier(const Word *first, const Word *stop, uint64_t hashes[2]);
+size_t hash_identifier(const Word *first, const Word *stop, uint64_t hashes[MAX_IDENTIFIER_HASHES]);
 
 /* Appends the term's values to `output`. */
 void hash_term(const Text *term, Buffer *output);

@@ -3,8 +3,6 @@
 #include "keys.h"
 #include "patterns.h"
 
-enum { MIN_ATTACHED_GROUP_DIGITS = 3 };
-
 typedef struct {
     const Word *words;
     WordKeyConsumer consume;

@@ -128,10 +128,6 @@ static void join_area_code(Word *code) {
     if (gap == opening || classify_joint(gap, opening - gap)) code->joint = DASH_JOINED;
 }
 
-static bool has_attached_number(const Word *first, const Word *stop) {
-    return (first->joint >= DOT_JOINED && first[-1].digit_count) || (stop->joint >= DOT_JOINED && stop->digit_count);
-}
-
 /* A decimal point joins nothing: 1234.56 is not 123456. */
 static void mark_amount(Word *first) {
     Amount amount;

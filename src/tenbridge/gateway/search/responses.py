@@ -13,7 +13,7 @@ from tenbridge.limits import MAX_RESPONSE_DOCUMENT_BYTES
 from tenbridge.protocol.api import Hit, IdentifierSite, Notice, SearchResponse
 from tenbridge.protocol.documents import decode_document
 from tenbridge.terms.conditions import get_case_id
-from tenbridge.terms.notices import explain_search
+from tenbridge.terms.notices import explain_identifiers, explain_search
 
 _decode_metadata = msgspec.json.Decoder(dict).decode
 
@@ -73,6 +73,7 @@ class ResponseBuilder:
             if selected
             else outcome.covered_sites,
         )
+        notices += explain_identifiers(query.identifiers, bool(identifier_hits))
         if limited_sites := list_limited_sites(outcome):
             notices.append(Notice("read_limit", describe_read_limit(limited_sites)))
         for site, site_hits in zip(outcome.covered_sites, outcome.site_hits, strict=True):

@@ -1,0 +1,18 @@
+# A term matched a part of another amount
+
+**Found by** an independent test with realistic exports. `250,000 EUR` matched `1,250,000 EUR`, `$500` matched `$500,000`, and
+`$7,627.00` matched a card's group. `mobile +44 7700 900123` missed `mobile 07700 900123`.
+
+**Cause.** In `phrases.c`, a reading of plain words could start or end anywhere, and a term of one word was never checked against
+the text. An identifier had its other spellings only if it was the whole term.
+
+**Fix.** No match starts within an amount or ends within its integer part. A term's amount is no group of a longer number. Each
+position of a reading can have alternative hashes, which replaces the special case for a lone identifier. Removing an amount's words
+from the index was rejected: it would rebuild every term index, and lose phrases such as `10:30` against `10.30`.
+
+A document's `9 500` still matches `$500`, because statement lines such as `Mar 15 500.00` have the same form.
+
+**Cost.** A term that is an amount, or a number of up to three digits, now reads its candidates as a phrase does. `$500` no longer
+matches a range without a currency beside that number, as in `500-600 EUR`. Terms have new markers, so the wire protocol is `tenbridge/3`.
+
+**Test:** `test_term_matches_only_the_same_value` in `tests/terms/test_spellings.py`.
