@@ -1,15 +1,20 @@
 """Access requests on a running cluster. `site-00` owns the documents."""
 
 import asyncio
+import contextlib
+import http.client
+import json
 import secrets
 import ssl
+from pathlib import Path
 
 import httpx
 import pytest
 
 from tenbridge import AsyncClient, Client
 from tenbridge.errors import ConflictError, InvalidRequestError, NotFoundError, PermissionDeniedError
-from tests.support import LocalCluster
+from tests.audit.support import read_records
+from tests.support import LocalCluster, wait_until
 from tests.support.commands import run_command, run_json_command
 
 OWNER = "site-00"
@@ -320,3 +325,44 @@ def test_request_survives_a_cutover_and_a_restart(cluster, analyst, approver, do
     cluster.restart(*nodes)
     cluster.wait_until_healthy(OWNER)
     assert analyst.get_access_request(request_id).content.text == "the whole case file"
+
+
+def test_approval_is_recorded_before_its_commit_and_after_a_disconnection(
+    cluster, analyst, document, request_id
+):
+    def find_record(kind):
+        directory = Path(cluster.get_process(f"{OWNER}-gateway-0").data_directory, "audit")
+        records = read_records(directory, kind=kind)
+        return next((each for each in records if each.fields["access_request_id"] == request_id), None)
+
+    nodes, access = cluster.list_names("node", OWNER), cluster.state.get_site(OWNER)
+    url, context = httpx.URL(access.gateway_urls[0]), ssl.create_default_context(cafile=cluster.state.ca_file)
+    cluster.pause(*nodes)
+    try:
+        with contextlib.closing(
+            http.client.HTTPSConnection(url.host, url.port, context=context)
+        ) as connection:
+            connection.request(
+                "POST",
+                f"/v1/access-inbox/{request_id}/approval",
+                json.dumps({"revision": document.revision, "full_text": True}),
+                {"Authorization": f"Bearer {access.tokens['approver']}"},
+            )
+            attempt = wait_until(lambda: find_record("access_decision"), 30)
+    finally:
+        cluster.resume(*nodes)
+    assert (attempt.user, attempt.fields["revision"], attempt.fields["full_text"]) == (
+        "approver",
+        document.revision,
+        True,
+    )
+    assert wait_until(lambda: find_record("access_approved"), 30).request_id == attempt.request_id
+    assert analyst.get_access_request(request_id).content.text == "the whole case file"
+    cluster.wait_until_healthy(OWNER)
+
+
+def test_owner_records_a_refused_read(cluster, analyst):
+    with pytest.raises(NotFoundError) as refusal:
+        analyst.get_access_request(f"{OWNER}.0.{'0' * 32}")
+    page = cluster.create_client(OWNER, "auditor").query_audit(request_id=refusal.value.fields["request_id"])
+    assert {(each.kind, each.fields["site"]) for each in page.records} == {("access_read_refused", "site-01")}

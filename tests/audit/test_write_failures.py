@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from tenbridge.errors import InsufficientCoverageError, UnavailableError
+from tests.audit.support import read_records
 from tests.operations.support import read_gateway_metric
 from tests.security.support import get_config_path, open_http_client
 from tests.support import LocalCluster, wait_until
@@ -82,6 +83,35 @@ def test_gateway_refuses_all_but_diagnosis_and_the_withdrawal_of_access(cluster)
         assert len(auditor.query_audit(kind=kind, include_nodes=False).records) == 1
     admin.change_policy(unblock_sites=["site-01"])
     assert cluster.create_client().search("invoice").missing_sites == []
+
+
+@pytest.mark.parametrize(
+    "grant_access",
+    [
+        lambda admin: admin.create_token("cy", "admin"),
+        lambda admin: admin.change_policy(released_fields=["name"]),
+    ],
+    ids=["token", "policy"],
+)
+def test_access_is_not_granted_when_its_record_is_the_first_failed_write(cluster, grant_access):
+    admin = cluster.create_client(role="admin", read_retry_timeout_s=0, write_retry_timeout_s=0)
+    expected_state = admin.list_tokens(), admin.get_policy()
+    directory = Path(cluster.get_process(GATEWAY).data_directory, "audit")
+    request_id = cluster.create_client().search("invoice", timeout_ms=20_000).request_id
+    # From here on, the gateway has nothing to write, and so cannot notice the failure.
+    wait_until(lambda: read_records(directory, request_id=request_id))
+    moved_directory = directory.rename(directory.with_name("moved-audit"))
+    directory.touch()
+    try:
+        with pytest.raises(UnavailableError, match="cannot write its audit log"):
+            grant_access(admin)
+    finally:
+        cluster.pause(GATEWAY)
+        directory.unlink()
+        moved_directory.rename(directory)
+        cluster.resume(GATEWAY)
+        wait_until(admin.get_policy)
+    assert (admin.list_tokens(), admin.get_policy()) == expected_state
 
 
 def test_nodes_refuse_other_sites_but_serve_their_own_gateway(cluster):

@@ -148,6 +148,20 @@ def query_audit(cluster, http, **filters):
     return response.raise_for_status().json()["records"]
 
 
+def test_children_refuse_all_but_revocations_while_the_parent_is_paused(cluster, connections):
+    parent_pid = cluster.get_process(GATEWAY).pid
+    http = connections[max(connections.keys() - {parent_pid})]
+    cluster.create_client(role="admin").create_token("leaver", "analyst")
+    admin_headers = {"Authorization": f"Bearer {cluster.state.sites[0].tokens['admin']}"}
+    os.kill(parent_pid, signal.SIGSTOP)
+    try:
+        wait_until(lambda: "cannot write its audit log" in send_search(http).text, 30)
+        assert http.delete("/v1/tokens/leaver", headers=admin_headers, timeout=60).status_code == 200
+    finally:
+        os.kill(parent_pid, signal.SIGCONT)
+    wait_until(lambda: all(send_search(each).is_success for each in connections.values()))
+
+
 def test_connections_are_spread_evenly(cluster, connections):
     with contextlib.ExitStack() as stack:
         clients = [stack.enter_context(open_connection(cluster)) for _ in range(4 * PROCESS_COUNT)]

@@ -82,7 +82,7 @@ NODE_METHODS = {
         reserve_number store_model read_witness adopt_record read_model store_features read_segment
         announce_policy report_quota_usage read_policy read_configured_training import_training_settings
         read_node_history announce_data_loss close_site verify_site_id search_shards_bulk cancel_backup
-        add_access_request read_access_request list_access_requests
+        add_access_request read_access_request list_access_requests list_requesters
     """,
     "own_gateway": """
         put_documents delete_documents delete_cases add_pairs get_document search_site ping_search
@@ -95,7 +95,7 @@ NODE_METHODS = {
     "foreign_node": "",
     "foreign_gateway": """
         search_site search_site_bulk ping_search await_retirement
-        submit_access_request read_own_access_request list_own_access_requests
+        submit_access_request read_own_access_request list_own_access_requests list_own_requesters
     """,
     "coordinator": """
         get_site_progress run_round_step read_masked_update end_round fence_versions

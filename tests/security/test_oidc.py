@@ -105,11 +105,21 @@ def test_user_acts_in_the_role_that_the_route_allows(issuer, authenticate):
         {"exp": None},
         {"sub": None},
         {"nbf": 1e11},
+        {"typ": "Refresh"},
     ],
 )
 def test_invalid_claims_are_refused(issuer, authenticate, overrides):
     with pytest.raises(AuthenticationError):
         authenticate(issuer.issue_token(**overrides))
+
+
+@pytest.mark.parametrize("email", ["", " ", [], ["a"], {}, False, "\ud800"])
+def test_name_claim_must_identify_one_user(issuer, email):
+    verifier = oidc.OidcVerifier(msgspec.structs.replace(issuer.config, name_claim="email"))
+    with asyncio.Runner() as runner:
+        assert runner.run(verifier.authenticate(issuer.issue_token(email=81), ["analyst"])).name == "oidc:81"
+        with pytest.raises(AuthenticationError, match="claim='email'"):
+            runner.run(verifier.authenticate(issuer.issue_token(email=email), ["analyst"]))
 
 
 def test_token_without_the_issuers_signature_is_refused(issuer, authenticate):
@@ -295,6 +305,14 @@ def test_gateway_accepts_and_audits_an_oidc_user(issuer, start_cluster):
         request_id = wait_until(lambda: client.search("forged invoice")).request_id
         with pytest.raises(PermissionDeniedError):
             client.get_policy()
+    secret = issuer.issue_token(sub="bo", groups=["tellers"])
+    with (
+        Client(state.sites[0].gateway_urls, secret, state.ca_file) as client,
+        pytest.raises(PermissionDeniedError) as refusal,
+    ):
+        client.get_policy()
+    page = cluster.create_client(role="auditor").query_audit(request_id=refusal.value.fields["request_id"])
+    assert [(record.user, record.role) for record in page.records] == [("oidc:bo", None)]
     secret = issuer.issue_token(groups=["compliance", "fraud-team"])
     with Client(state.sites[0].gateway_urls, secret, state.ca_file) as client:
         assert client.get_identity().roles == ["analyst", "auditor"]

@@ -18,7 +18,7 @@ import pytest
 
 from tenbridge import Client, load_encoder
 from tenbridge.config import OPERATOR
-from tenbridge.errors import InvalidRequestError
+from tenbridge.errors import InvalidRequestError, NotFoundError
 from tenbridge.protocol.training import READ_MASKED_UPDATE
 from tenbridge.training.payload import PayloadLayout
 from tenbridge.training.statistics import create_layouts
@@ -83,6 +83,10 @@ def run_workload(cluster, directory):
                     assert {hit.site for hit in hits} == set(cluster.site_names)
                     run.outputs.append(repr([hit for hit in hits if hit.site != site.name]))
                 assert analyst.search(query, terms=["canarydocument"], timeout_ms=TIMEOUT_MS).hits
+                assert analyst.list_access_requests().missing_sites == []
+                for owner in cluster.site_names:
+                    with pytest.raises(NotFoundError):
+                        analyst.get_access_request(f"{owner}.0.{'0' * 32}")
                 with pytest.raises(InvalidRequestError) as refusal:
                     analyst.search(query * 1_000)
                 run.outputs.append(repr(refusal.value))

@@ -60,11 +60,16 @@ class AuditRecorder(ABC):
             return
         self._refused_count += 1
         cause = self.write_failure or f"unwritten records exceed {MAX_PENDING_BYTES} bytes"
-        raise UnavailableError(f"{self.process_name} cannot write its audit log: {cause}")
+        raise self._create_refusal(cause)
 
-    def record_event(self, kind: str, token: Principal | None, request_id: str | None, **fields: Any) -> None:
-        """Record admitted work. `fields` must be JSON-compatible and hold no document text."""
-        user, role = (token.name, token.role) if token else (None, None)
+    def record_event(
+        self, kind: str, token: Principal | str | None, request_id: str | None, **fields: Any
+    ) -> None:
+        """Record admitted work. `fields` must be JSON-compatible and hold no document text.
+
+        A string as `token` is the name of a user without a role.
+        """
+        user, role = (token.name, token.role) if isinstance(token, Principal) else (token, None)
         self.append_records(_encode_record(Event(time.time(), kind, request_id, user, role, fields)))
 
     def add_record(self, batch: ServedBatch) -> None:
@@ -78,9 +83,26 @@ class AuditRecorder(ABC):
         self._pending_count += record_count
         self._refused_count += refused_count
 
+    async def persist_records(self, is_deferrable: bool = False) -> None:
+        """Return once every earlier record is durable, or raise UnavailableError.
+
+        With `is_deferrable`, records that cannot be written stay in memory, and nothing is raised.
+        """
+        cause = self.write_failure
+        if cause is None:
+            try:
+                await asyncio.wait_for(self.flush(), WRITE_TIMEOUT_S)
+            except OSError as error:
+                cause = self.write_failure or error.strerror or type(error).__name__
+        if cause is not None and not is_deferrable:
+            raise self._create_refusal(cause)
+
     @abstractmethod
     async def flush(self) -> None:
         """Return once every earlier record is durable, or raise OSError."""
+
+    def _create_refusal(self, cause: str) -> UnavailableError:
+        return UnavailableError(f"{self.process_name} cannot write its audit log: {cause}")
 
 
 class AuditLog(AuditRecorder):

@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from tenbridge.errors import NotFoundError
 from tenbridge.protocol.access_api import AccessRequest, Approval, Denial, PageQuery
-from tenbridge.protocol.method import Caller, Method
+from tenbridge.protocol.method import Caller, Empty, Method
 
 _REQUEST_ID = re.compile(r"([a-z0-9-]{1,63})\.([0-9]{1,2})\.[0-9a-f]{32}")
 
@@ -43,7 +43,9 @@ class Submission(Struct, frozen=True):
 
 
 class OwnRequestQuery(Struct, frozen=True):
-    requester: str
+    """Without `requester`, it reads the request of any user of the calling site, but not its content."""
+
+    requester: str | None
     audit_id: str
     request_id: str
 
@@ -59,6 +61,11 @@ class ShardPageQuery(Struct, frozen=True):
     shard: int
     requester: tuple[str, str] | None
     page: PageQuery
+
+
+class RequesterQuery(Struct, frozen=True):
+    shard: int
+    requester_site: str
 
 
 class Decision(Struct, frozen=True):
@@ -80,6 +87,8 @@ _FOREIGN, _OWN = Caller.FOREIGN_GATEWAY, Caller.OWN_GATEWAY | Caller.OWN_NODE
 SUBMIT_ACCESS_REQUEST = Method("submit_access_request", Submission, AccessRequest, _FOREIGN)
 READ_OWN_ACCESS_REQUEST = Method("read_own_access_request", OwnRequestQuery, bytes, _FOREIGN)
 LIST_OWN_ACCESS_REQUESTS = Method("list_own_access_requests", OwnPageQuery, list[AccessRequest], _FOREIGN)
+# Returns the names of the calling site's users that have a request here.
+LIST_OWN_REQUESTERS = Method("list_own_requesters", Empty, set[str], _FOREIGN)
 
 # Served by the replicas of one shard. A list holds up to `page.limit + 1` requests.
 ADD_ACCESS_REQUEST = Method("add_access_request", AccessRequest, AccessRequest, Caller.OWN_NODE)
@@ -87,3 +96,4 @@ READ_ACCESS_REQUEST = Method("read_access_request", str, bytes, Caller.OWN_NODE)
 REVIEW_ACCESS_REQUEST = Method("review_access_request", str, bytes, Caller.OWN_GATEWAY)
 DECIDE_ACCESS_REQUEST = Method("decide_access_request", Decision, bytes, Caller.OWN_GATEWAY)
 LIST_ACCESS_REQUESTS = Method("list_access_requests", ShardPageQuery, list[AccessRequest], _OWN)
+LIST_REQUESTERS = Method("list_requesters", RequesterQuery, set[str], Caller.OWN_NODE)

@@ -15,7 +15,8 @@ import msgspec
 
 from tenbridge.clock import read_clock
 from tenbridge.config import OidcConfig, Principal, TokenRole
-from tenbridge.errors import AuthenticationError, ConfigurationError, PermissionDeniedError, UnavailableError
+from tenbridge.errors import AuthenticationError, ConfigurationError, UnavailableError
+from tenbridge.security.tokens import MissingRoleError
 
 logger = logging.getLogger(__name__)
 
@@ -105,10 +106,9 @@ class OidcVerifier:
             raise AuthenticationError(f"the OIDC token is not valid: {error}; expected {expected}") from error
         except (jwt.PyJWTError, ValueError, RecursionError) as error:
             raise AuthenticationError(f"the OIDC token is not valid: {error}") from error
-        if _is_id_token(header, claims):
-            raise AuthenticationError("the OIDC token is an ID token; send an access token")
-        roles = _map_roles(claims, config)
-        return _VerifiedToken(f"oidc:{claims[config.name_claim]}", roles, float(claims["exp"]))
+        _check_token_type(header, claims)
+        user = _read_user_name(claims, config.name_claim)
+        return _VerifiedToken(user, _map_roles(claims, config, user), float(claims["exp"]))
 
     def _decode_claims(self, secret: str, keys: list[jwt.PyJWK]) -> dict[str, Any]:
         for key in keys:
@@ -197,29 +197,42 @@ def _parse_keys(content: bytearray) -> list[jwt.PyJWK]:
     return keys
 
 
-def _is_id_token(header: dict[str, Any], claims: dict[str, Any]) -> bool:
+def _check_token_type(header: dict[str, Any], claims: dict[str, Any]) -> None:
     """RFC 9068 states a token's type in the header, Keycloak in `typ`, and Cognito in `token_use`.
 
     Tokens without a stated type are told apart by the claims that OpenID Connect defines for ID tokens.
     """
     values = (header.get("typ"), claims.get("typ"), claims.get("token_use"))
     types = {str(value).lower().removeprefix("application/") for value in values}
-    if types & {"id", "id_token+jwt"}:
-        return True
+    if other_types := types & {"refresh", "offline", "logout", "logout+jwt"}:
+        raise AuthenticationError(f"the OIDC token has type={min(other_types)!r}; send an access token")
     has_id_claims = any(name in claims for name in ("nonce", "at_hash", "c_hash"))
-    return has_id_claims and not types & {"at+jwt", "bearer", "access"}
+    if types & {"id", "id_token+jwt"} or (has_id_claims and not types & {"at+jwt", "bearer", "access"}):
+        raise AuthenticationError("the OIDC token is an ID token; send an access token")
 
 
-def _map_roles(claims: dict[str, Any], config: OidcConfig) -> list[TokenRole]:
+def _read_user_name(claims: dict[str, Any], name_claim: str) -> str:
+    """Users whose claim is empty or a placeholder, such as `false` or `[]`, would share one identity."""
+    value = claims[name_claim]
+    name = str(value) if type(value) in (str, int) else ""
+    if not name.strip() or name.encode(errors="replace").decode() != name:
+        raise AuthenticationError(
+            f"claim={name_claim!r} of the OIDC token must be a non-blank Unicode string or an integer"
+        )
+    return f"oidc:{name}"
+
+
+def _map_roles(claims: dict[str, Any], config: OidcConfig, user: str) -> list[TokenRole]:
     values = _read_claim(claims, config.role_claim)
     if roles := [role for value, role in config.roles.items() if value in values]:
         return roles
     if any(_read_claim(claims, f"_claim_names.{config.role_claim}")) or f"has{config.role_claim}" in claims:
-        raise PermissionDeniedError(
+        raise MissingRoleError(
             f"the issuer omitted claim={config.role_claim!r} because the user has too many groups (group "
-            "overage); configure it to emit application roles, or only this application's groups"
+            "overage); configure it to emit application roles, or only this application's groups",
+            user=user,
         )
-    raise PermissionDeniedError(f"no value of claim={config.role_claim!r} maps to a role")
+    raise MissingRoleError(f"no value of claim={config.role_claim!r} maps to a role", user=user)
 
 
 def _read_claim(claims: dict[str, Any], name: str) -> list[Any]:

@@ -6,10 +6,14 @@ from collections.abc import Collection, Iterable
 from typing import Protocol
 
 from tenbridge.config import Principal, TokenEntry, TokenRole
-from tenbridge.errors import AuthenticationError
+from tenbridge.errors import AuthenticationError, PermissionDeniedError
 
 BOOTSTRAP_PREFIX = "tb_"
 NAMED_PREFIX = "tbn_"
+
+
+class MissingRoleError(PermissionDeniedError):
+    """The token is valid, but `fields["user"]` has no role."""
 
 
 class Authenticator(Protocol):

@@ -179,6 +179,11 @@ class AccessRequestStore:
         newest = heapq.nlargest(page.limit + 1, matches, key=lambda header: header.cursor)
         return [self._add_remarks(header.request) for header in newest]
 
+    def list_requesters(self, site: str) -> set[str]:
+        return {
+            self._headers[request_id].request.requester for request_id in self._ids_by_member.get(site, ())
+        }
+
     def _read_reviewed_record(self, request: AccessRequest, approval: Approval) -> bytes:
         _, revision = self.find_document(request.document_id) or (None, 0)
         if revision != approval.revision:

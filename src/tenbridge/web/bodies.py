@@ -10,6 +10,7 @@ from aiohttp import HttpVersion11, hdrs, web
 
 from tenbridge.errors import InvalidRequestError, RequestTooLargeError
 from tenbridge.limits import MAX_BODY_BYTES
+from tenbridge.web.authorization import confirm_authorization
 
 _WINDOW_BITS = {
     "identity": None,
@@ -45,6 +46,7 @@ async def read_body(
     """Return the decompressed body. `max_bytes` is inclusive, and also limits the compressed size.
 
     `reserve_memory` is awaited with each size that the body is known to reach, starting with Content-Length.
+    The client decides how long the body takes, so its token is checked again afterwards.
     """
 
     async def admit_size(byte_count: int) -> None:
@@ -64,14 +66,15 @@ async def read_body(
         body = buffer.getvalue()
     if (error := request.content.exception()) is not None:
         raise error
-    if window_bits is None:
-        return body
-    with io.BytesIO() as buffer:
-        for chunk in _decompress_slices(body, window_bits):
-            await admit_size(buffer.tell() + len(chunk))
-            buffer.write(chunk)
-            await asyncio.sleep(0)
-        return buffer.getvalue()
+    if window_bits is not None:
+        with io.BytesIO() as buffer:
+            for chunk in _decompress_slices(body, window_bits):
+                await admit_size(buffer.tell() + len(chunk))
+                buffer.write(chunk)
+                await asyncio.sleep(0)
+            body = buffer.getvalue()
+    await confirm_authorization(request)
+    return body
 
 
 def _get_window_bits(request: web.Request) -> int | None:

@@ -20,6 +20,7 @@ class Route:
 
     Empty `roles` make the route public. The types only document the route: `handler` decodes and encodes.
     A route with `is_audit_deferrable` stays available while the audit log cannot be written.
+    The response of a GET, or of a route with `is_read_only`, is withheld if the token has ended meanwhile.
     `count_refusal` receives the errors that precede `handler`: those of the audit log and of authorization.
     """
 
@@ -37,6 +38,7 @@ class Route:
     query_type: Any = None
     is_audit_deferrable: bool = False
     count_refusal: Callable[[TenbridgeError], None] | None = None
+    is_read_only: bool = False
 
     @property
     def template(self) -> str:

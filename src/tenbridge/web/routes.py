@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Sequence
 from dataclasses import replace
-from functools import cache
+from functools import cache, partial
 from typing import Any
 
 from aiohttp import web
@@ -13,7 +13,8 @@ from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_l
 from tenbridge.audit.log import AuditRecorder
 from tenbridge.config import Principal
 from tenbridge.errors import PermissionDeniedError, TenbridgeError
-from tenbridge.security.tokens import Authenticator, parse_authorization
+from tenbridge.security.tokens import Authenticator, MissingRoleError, parse_authorization
+from tenbridge.web.authorization import set_authorization_check
 from tenbridge.web.bodies import defer_continue, read_body
 from tenbridge.web.json import create_json_response
 from tenbridge.web.openapi import create_openapi_document
@@ -82,16 +83,20 @@ def create_application(
 def _require_role(route: Route, authenticator: Authenticator, audit: AuditRecorder | None) -> Handler:
     """A request that the audit log admits leaves one record, also when it fails or its client disconnects."""
     route_name = f"{route.method} {route.template}"
+    is_read_only = route.is_read_only or route.method in ("GET", "HEAD")
 
     async def handle_request(request: web.Request) -> web.StreamResponse:
         token, is_admitted, is_authorized = None, False, False
+        refused_user: str | None = None
         fields = request[_AUDIT_FIELDS_KEY] = {"route": route_name, "status": None}
         try:
             if audit is not None:
                 audit.admit_request(route.is_audit_deferrable)
             is_admitted = True
             secret = parse_authorization(request.headers.get("Authorization"))
-            token = request[_TOKEN_KEY] = await authenticator.authenticate(secret, route.roles)
+            authorize = partial(authenticator.authenticate, secret, route.roles)
+            set_authorization_check(request, authorize)
+            token = request[_TOKEN_KEY] = await authorize()
             if token.role not in route.roles:
                 raise PermissionDeniedError(
                     f"role={token.role!r} may not call {route_name}; "
@@ -99,10 +104,14 @@ def _require_role(route: Route, authenticator: Authenticator, audit: AuditRecord
                 )
             is_authorized = True
             response = await route.handler(request)
+            if is_read_only:
+                await authorize()
             fields["status"] = response.status
             return response
         except TenbridgeError as error:
             fields.update(status=error.http_status, code=error.code)
+            if isinstance(error, MissingRoleError):
+                refused_user = error.fields["user"]
             if not is_authorized and route.count_refusal is not None:
                 route.count_refusal(error)
             raise
@@ -111,7 +120,11 @@ def _require_role(route: Route, authenticator: Authenticator, audit: AuditRecord
                 if token is not None and request.match_info:
                     fields["path"] = request.rel_url.raw_path.encode(errors="replace").decode()
                 audit.record_event(
-                    "request", token, get_request_id(request), address=request.remote, **fields
+                    "request",
+                    token or refused_user,
+                    get_request_id(request),
+                    address=request.remote,
+                    **fields,
                 )
 
     return handle_request

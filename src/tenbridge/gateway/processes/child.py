@@ -13,7 +13,9 @@ import msgspec
 from tenbridge.audit.log import AuditRecorder
 from tenbridge.clock import read_clock
 from tenbridge.config import GatewayConfig
+from tenbridge.errors import UnavailableError
 from tenbridge.gateway.application import GatewayProcess
+from tenbridge.gateway.authentication import MAX_REVOCATION_DELAY_S
 from tenbridge.gateway.models import EncoderSlots
 from tenbridge.gateway.processes import messages
 from tenbridge.gateway.processes.channel import Channel
@@ -27,6 +29,10 @@ from tenbridge.protocol.status import ProcessFigures
 from tenbridge.service import TaskSet, run_service
 
 AUDIT_FORWARD_DELAY_S = 0.02
+PARENT_CHECK_INTERVAL_S = 1.0
+PARENT_TIMEOUT_S = 5.0
+
+_SILENT_PARENT_DETAIL = f"the parent process has not answered for {PARENT_TIMEOUT_S:g} s"
 
 
 class AuditForwarder(AuditRecorder):
@@ -36,12 +42,20 @@ class AuditForwarder(AuditRecorder):
         super().__init__(process_name)
         self._channel = channel
         self._forwarded_bytes = 0
+        self._state_age_s = 0.0
 
     @property
     def pending_bytes(self) -> int:
         return len(self._pending) + self._forwarded_bytes
 
+    async def check_parent(self) -> None:
+        """The age of the parent's state is counted in calls, so a pause of the whole gateway adds none."""
+        self._state_age_s += PARENT_CHECK_INTERVAL_S
+        if self._state_age_s > PARENT_TIMEOUT_S:
+            self.write_failure = _SILENT_PARENT_DETAIL
+
     def adopt_state(self, state: messages.AuditState) -> None:
+        self._state_age_s = 0.0
         self.write_failure = state.write_failure
         self._forwarded_bytes = state.pending_bytes + self._channel.unsent_bytes
 
@@ -110,19 +124,27 @@ class ChildGateway(GatewayProcess):
         EncoderSlots(self.versions, lambda sha256: channel.call(messages.FETCH_MODEL, sha256)).start(
             self.tasks
         )
+        self.tasks.run_periodically(self.audit.check_parent, PARENT_CHECK_INTERVAL_S, "check the parent")
         channel.register(messages.EXCHANGE_STATE, self._exchange_state)
         channel.register(messages.RELEASE_CONNECTIONS, lambda _: self.server.release_connections())
         channel.register(messages.COLLECT_METRICS, lambda _: asyncio.to_thread(export_metrics, self.registry))
         channel.register(messages.EXPIRE_TOKENS, lambda _: self.named_tokens.expire_copy())
 
     async def expire_tokens(self) -> None:
-        await self._channel.call(messages.EXPIRE_TOKENS, Empty())
+        # After this timeout, every copy has expired by itself.
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(MAX_REVOCATION_DELAY_S):
+                await self._channel.call(messages.EXPIRE_TOKENS, Empty())
 
     async def query_audit(self, query: AuditQuery) -> AuditChunk:
         return await self._channel.call(messages.QUERY_AUDIT, query)
 
     async def read_figures(self) -> ProcessFigures:
-        return await self._channel.call(messages.READ_FIGURES, Empty())
+        try:
+            async with asyncio.timeout(PARENT_TIMEOUT_S):
+                return await self._channel.call(messages.READ_FIGURES, Empty())
+        except TimeoutError:
+            raise UnavailableError(_SILENT_PARENT_DETAIL) from None
 
     async def render_metrics(self) -> bytes:
         return await self._channel.call(messages.RENDER_METRICS, Empty())

@@ -10,7 +10,9 @@ from typing import Any
 import msgspec
 from aiohttp import web
 
+from tenbridge.audit.completion import run_to_completion
 from tenbridge.audit.log import AuditRecorder
+from tenbridge.clock import read_clock
 from tenbridge.errors import InvalidRequestError, PermissionDeniedError, TenbridgeError
 from tenbridge.gateway.parsing import MAX_LINE_BYTES
 from tenbridge.gateway.writes.bodies import MAX_SMALL_BODY_BYTES, WriteAdmission
@@ -37,9 +39,11 @@ from tenbridge.protocol.access_requests import (
 )
 from tenbridge.protocol.api import MissingSite
 from tenbridge.protocol.document_limits import check_id, check_size
+from tenbridge.protocol.method import Empty
 from tenbridge.transport.network import Network
+from tenbridge.web.authorization import confirm_authorization
 from tenbridge.web.json import create_json_response, decode_json, decode_query
-from tenbridge.web.routes import Route, get_request_id, get_token, read_body
+from tenbridge.web.routes import Route, annotate_request, get_request_id, get_token, read_body
 
 CALL_TIMEOUT_S = 8.0
 # A list waits this long for a site that is down, and then names it as missing.
@@ -113,31 +117,52 @@ class AccessRequestRoutes:
             get_token(request).name, get_request_id(request), write.digest, body.id, body.justification
         )
         owner = self._network.get_site(body.site)
-        created = await owner.call_any(methods.SUBMIT_ACCESS_REQUEST, submission, CALL_TIMEOUT_S)
-        self._record_event("access_requested", request, created, site=created.site)
-        return create_json_response(created)
+        # After a timeout, only the `request` record shows what the owner may have received.
+        annotate_request(request, site=body.site, document_id=body.id)
+
+        async def send_submission() -> AccessRequest:
+            created = await owner.call_any(methods.SUBMIT_ACCESS_REQUEST, submission, CALL_TIMEOUT_S)
+            self._record_event("access_requested", request, created, site=created.site)
+            return created
+
+        return create_json_response(await run_to_completion(send_submission()))
 
     async def _read_own_request(self, request: web.Request) -> web.Response:
         request_id = request.match_info["request_id"]
         site_name, _ = parse_request_id(request_id)
         if site_name not in self._foreign_names:
             raise create_unknown_request_error(request_id)
-        query = OwnRequestQuery(get_token(request).name, get_request_id(request), request_id)
-        owner = self._network.get_site(site_name)
-        reply = await owner.call_any(methods.READ_OWN_ACCESS_REQUEST, query, CALL_TIMEOUT_S)
-        found = msgspec.json.decode(reply, type=AccessRequest)
+        owner, user = self._network.get_site(site_name), get_token(request).name
+        deadline = read_clock() + CALL_TIMEOUT_S
+
+        async def read_at_owner(requester: str | None) -> AccessRequest:
+            query = OwnRequestQuery(requester, get_request_id(request), request_id)
+            reply = await owner.call_any(methods.READ_OWN_ACCESS_REQUEST, query, deadline - read_clock())
+            return msgspec.json.decode(reply, type=AccessRequest)
+
+        # Only a site that already has the user's name receives it.
+        found = await read_at_owner(None)
+        if found.requester != user:
+            raise create_unknown_request_error(request_id)
+        if found.state == "approved":
+            found = await read_at_owner(user)
         if found.content is not None:
             self._record_event("access_content_read", request, found, site=found.site)
         return create_json_response(found)
 
     async def _list_own_requests(self, request: web.Request) -> web.Response:
         query = OwnPageQuery(get_token(request).name, decode_query(request, PageQuery))
+        deadline = read_clock() + LIST_TIMEOUT_S
         missing_sites = []
 
         async def list_at_site(name: str) -> list[AccessRequest]:
             try:
                 owner = self._network.get_site(name)
-                return await owner.call_any(methods.LIST_OWN_ACCESS_REQUESTS, query, LIST_TIMEOUT_S)
+                # Only a site that already has the user's name receives it.
+                requesters = await owner.call_any(methods.LIST_OWN_REQUESTERS, Empty(), LIST_TIMEOUT_S)
+                if query.requester not in requesters:
+                    return []
+                return await owner.call_any(methods.LIST_OWN_ACCESS_REQUESTS, query, deadline - read_clock())
             except TenbridgeError as error:
                 is_refused = isinstance(error, PermissionDeniedError)
                 missing_sites.append(MissingSite(name, "refused" if is_refused else "unreachable"))
@@ -176,33 +201,48 @@ class AccessRequestRoutes:
                 "the approval releases nothing: set full_text, excerpt or metadata_fields"
             )
         check_size("excerpt", approval.excerpt or "", MAX_TEXT_BYTES)
-        decided = await self._decide_request(request, approval, None)
-        self._record_event(
-            "access_approved",
+        return await self._decide_request(
             request,
-            decided,
-            site=decided.requester_site,
+            approval,
+            None,
             revision=approval.revision,
             full_text=approval.full_text,
             excerpt_length=len(approval.excerpt or ""),
             metadata_fields=approval.metadata_fields,
         )
-        await self._audit.flush()
-        return create_json_response(decided)
 
     async def _decline_request(self, request: web.Request) -> web.Response:
         denial = decode_json(await read_body(request, MAX_SMALL_BODY_BYTES) or b"{}", Denial)
-        decided = await self._decide_request(request, None, denial)
-        self._record_event("access_declined", request, decided, site=decided.requester_site)
-        return create_json_response(decided)
+        return await self._decide_request(request, None, denial)
 
     async def _decide_request(
-        self, request: web.Request, approval: Approval | None, denial: Denial | None
-    ) -> AccessRequest:
+        self, request: web.Request, approval: Approval | None, denial: Denial | None, **audit_fields: Any
+    ) -> web.Response:
+        """A decision can commit after a timeout or a crash, so the record of its attempt is durable first."""
         request_id, shard = self._locate_inbox_request(request)
+        self._audit.record_event(
+            "access_decision",
+            get_token(request),
+            get_request_id(request),
+            access_request_id=request_id,
+            decision="denial" if approval is None else "approval",
+            **audit_fields,
+        )
+        await self._audit.persist_records(is_deferrable=approval is None)
+        await confirm_authorization(request)
         decision = Decision(request_id, time.time(), approval, denial, get_token(request).name)
-        reply = await self._site.call_leader(shard, methods.DECIDE_ACCESS_REQUEST, decision, CALL_TIMEOUT_S)
-        return msgspec.json.decode(reply, type=AccessRequest)
+
+        async def commit_decision() -> AccessRequest:
+            reply = await self._site.call_leader(
+                shard, methods.DECIDE_ACCESS_REQUEST, decision, CALL_TIMEOUT_S
+            )
+            decided = msgspec.json.decode(reply, type=AccessRequest)
+            kind = "access_declined" if approval is None else "access_approved"
+            self._record_event(kind, request, decided, site=decided.requester_site, **audit_fields)
+            await self._audit.persist_records(is_deferrable=True)
+            return decided
+
+        return create_json_response(await run_to_completion(commit_decision()))
 
     def _locate_inbox_request(self, request: web.Request) -> tuple[str, int]:
         request_id = request.match_info["request_id"]

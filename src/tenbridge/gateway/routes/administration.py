@@ -1,7 +1,6 @@
 """The routes that read and change the site's policy and its named tokens."""
 
 import asyncio
-import logging
 import time
 from collections.abc import Awaitable, Callable
 from datetime import UTC, datetime
@@ -39,10 +38,9 @@ from tenbridge.protocol.method import Empty
 from tenbridge.protocol.policy import StoredToken
 from tenbridge.security.tokens import NAMED_PREFIX, create_secret, hash_token
 from tenbridge.transport.network import Network, SiteClient
+from tenbridge.web.authorization import confirm_authorization
 from tenbridge.web.json import create_json_response, decode_json
 from tenbridge.web.routes import Route, get_request_id, get_token
-
-logger = logging.getLogger(__name__)
 
 MAX_BODY_BYTES = 1024 * 1024
 # A barrier waits for the lease of a silent replica, possibly after an election.
@@ -128,12 +126,13 @@ class AdminRoutes:
         block = PolicyChange(
             block_sites=change.block_sites, serve_foreign=change.serve_foreign, if_revision=change.if_revision
         )
-        self._audit.admit_request(is_deferrable=change == block and change.serve_foreign is not True)
+        is_deferrable = change == block and change.serve_foreign is not True
+        self._audit.admit_request(is_deferrable)
         # Excluded terms are customers' names, and erasure cannot remove them from an audit log.
         recorded = msgspec.to_builtins(change)
         if "excluded_terms" in recorded:
             recorded["excluded_term_count"] = len(recorded.pop("excluded_terms"))
-        await self._record_change("policy_change", request, change=recorded)
+        await self._record_change("policy_change", request, is_deferrable=is_deferrable, change=recorded)
         outcome = await self._commit_action(write, PolicyUpdate(change, self._network.list_foreign_sites()))
         if change.send_terms is not msgspec.UNSET:
             await asyncio.sleep(PROPAGATION_DELAY_S)
@@ -156,12 +155,16 @@ class AdminRoutes:
             expires_at=now + body.lifetime_s,
             created_by=get_token(request).name,
         )
-        await self._record_change("token_creation", request, **msgspec.structs.asdict(body))
+        await self._record_change(
+            "token_creation", request, is_deferrable=False, **msgspec.structs.asdict(body)
+        )
         if (await self._commit_action(write, TokenCreation(token))).token != token:
             raise ConflictError(
                 f"an earlier attempt of this request created name={body.name!r}, and its secret is not "
                 "stored; revoke that token and create another"
             )
+        # The commit may have waited for an election. A caller that was revoked meanwhile gets no secret.
+        await confirm_authorization(request)
         response = TokenResponse(**msgspec.structs.asdict(_describe_token(token)), secret=secret)
         return create_json_response(response, 201)
 
@@ -170,7 +173,7 @@ class AdminRoutes:
         if name in self._bootstrap_names:
             raise ConflictError(f"name={name!r} is a bootstrap token; remove it from the configuration file")
         write = await self._read_write(request)
-        await self._record_change("token_revocation", request, name=name)
+        await self._record_change("token_revocation", request, is_deferrable=True, name=name)
         outcome = await self._commit_action(write, TokenRevocation(name))
         await self._expire_tokens()
         return create_json_response(outcome.token and _describe_token(outcome.token))
@@ -186,11 +189,13 @@ class AdminRoutes:
             raise restore_error(*outcome.refusal, {})
         return outcome
 
-    async def _record_change(self, kind: str, request: web.Request, /, **fields: object) -> None:
-        """The record is durable before the change is attempted. The `request` record holds the outcome."""
+    async def _record_change(
+        self, kind: str, request: web.Request, /, *, is_deferrable: bool, **fields: object
+    ) -> None:
+        """The record is durable before the change is attempted. The `request` record holds the outcome.
+
+        A failed disk must not prevent a block or a revocation, so those have `is_deferrable`.
+        """
         self._audit.record_event(kind, get_token(request), get_request_id(request), **fields)
-        try:
-            await self._audit.flush()
-        except OSError as error:
-            # A full disk must not keep an administrator from blocking a member or revoking a token.
-            logger.error("the audit record of kind=%s is not durable yet: %s", kind, error)
+        await self._audit.persist_records(is_deferrable)
+        await confirm_authorization(request)

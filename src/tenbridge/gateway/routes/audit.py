@@ -40,6 +40,7 @@ class AuditRoutes:
                 AuditQuery,
                 AuditPage,
                 is_audit_deferrable=True,
+                is_read_only=True,
             )
         ]
 

@@ -54,6 +54,7 @@ class LookupRoutes:
                 ("loader",),
                 IdListRequest,
                 ChunkIdsResponse,
+                is_read_only=True,
             ),
             Route(
                 "POST",
@@ -63,6 +64,7 @@ class LookupRoutes:
                 ("loader",),
                 IdListRequest,
                 DocumentReadResponse,
+                is_read_only=True,
             ),
             Route(
                 "POST",
@@ -72,6 +74,7 @@ class LookupRoutes:
                 ("loader",),
                 CaseDocumentsRequest,
                 CaseDocumentsResponse,
+                is_read_only=True,
             ),
         ]
 

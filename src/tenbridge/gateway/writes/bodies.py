@@ -13,6 +13,7 @@ from aiohttp import web
 
 from tenbridge.errors import OverloadedError
 from tenbridge.limits import MAX_BODY_BYTES
+from tenbridge.web.authorization import confirm_authorization
 from tenbridge.web.bodies import read_body
 
 # Small writes have their own budget, so that a delete never queues behind bulk loads.
@@ -108,6 +109,7 @@ class WriteAdmission:
                 await self._small_budget.acquire_bytes(len(body) + REQUEST_OVERHEAD_BYTES)
                 small_bytes = len(body) + REQUEST_OVERHEAD_BYTES
                 body_hash = hashlib.sha256(body)
+            await confirm_authorization(request)
             client_key = request.headers.get("Idempotency-Key", "").encode(errors="surrogateescape")
             client_key = client_key or secrets.token_bytes(_KEY_BYTES)
             yield WriteRequest(body, hash_request(client_key, request.method, path, body_hash.digest()))

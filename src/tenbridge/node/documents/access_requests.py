@@ -6,8 +6,9 @@ import time
 
 import msgspec
 
+from tenbridge.audit.completion import run_to_completion
 from tenbridge.audit.log import AuditLog
-from tenbridge.errors import PermissionDeniedError, TenbridgeError
+from tenbridge.errors import NotFoundError, PermissionDeniedError, TenbridgeError
 from tenbridge.limits import MAX_ID_BYTES
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.protocol import access_requests as methods
@@ -16,6 +17,7 @@ from tenbridge.protocol.access_requests import (
     Decision,
     OwnPageQuery,
     OwnRequestQuery,
+    RequesterQuery,
     ShardPageQuery,
     Submission,
     create_unknown_request_error,
@@ -43,6 +45,7 @@ class ForeignAccessService:
         network.register(methods.SUBMIT_ACCESS_REQUEST, self._submit_request)
         network.register(methods.READ_OWN_ACCESS_REQUEST, self._read_request)
         network.register(methods.LIST_OWN_ACCESS_REQUESTS, self._list_requests)
+        network.register(methods.LIST_OWN_REQUESTERS, self._list_requesters)
 
     async def _submit_request(self, caller: Identity, submission: Submission) -> AccessRequest:
         self._audit.admit_request()
@@ -63,14 +66,38 @@ class ForeignAccessService:
         )
         try:
             await self._require_service(caller)
-            request = await self._site.call_leader(shard, methods.ADD_ACCESS_REQUEST, request, CALL_TIMEOUT_S)
         except TenbridgeError as error:
             self._record_event("access_request_refused", submission.audit_id, request, code=error.code)
             raise
-        self._record_event("access_request_received", submission.audit_id, request)
+        return await run_to_completion(self._add_request(shard, request, submission.audit_id))
+
+    async def _add_request(self, shard: int, request: AccessRequest, audit_id: str) -> AccessRequest:
+        try:
+            request = await self._site.call_leader(shard, methods.ADD_ACCESS_REQUEST, request, CALL_TIMEOUT_S)
+        except TenbridgeError as error:
+            # After a retryable error, the request may still commit.
+            kind = "access_request_unconfirmed" if error.retryable else "access_request_refused"
+            self._record_event(kind, audit_id, request, code=error.code)
+            raise
+        self._record_event("access_request_received", audit_id, request)
         return request
 
     async def _read_request(self, caller: Identity, query: OwnRequestQuery) -> bytes:
+        self._audit.admit_request()
+        try:
+            return await self._serve_request(caller, query)
+        except (NotFoundError, PermissionDeniedError) as error:
+            self._audit.record_event(
+                "access_read_refused",
+                None,
+                query.audit_id,
+                access_request_id=query.request_id[:MAX_ID_BYTES],
+                site=caller.site,
+                code=error.code,
+            )
+            raise
+
+    async def _serve_request(self, caller: Identity, query: OwnRequestQuery) -> bytes:
         await self._require_service(caller)
         _, shard = parse_request_id(query.request_id)
         if shard >= self._site.entry.shard_count:
@@ -79,13 +106,20 @@ class ForeignAccessService:
             methods.READ_ACCESS_REQUEST, query.request_id, CALL_TIMEOUT_S, shard
         )
         request = msgspec.json.decode(reply, type=AccessRequest)
-        if (request.requester_site, request.requester) != (caller.site, query.requester):
+        if request.requester_site != caller.site or query.requester not in (None, request.requester):
             raise create_unknown_request_error(query.request_id)
+        if query.requester is None:
+            return msgspec.json.encode(msgspec.structs.replace(request, content=None))
         if request.content is not None:
             # The read may have waited for a shard whose recovery closed the site.
             await self._require_service(caller)
             self._record_event("access_content_served", query.audit_id, request)
-            await self._audit.flush()
+            try:
+                await self._audit.persist_records()
+            except (TenbridgeError, asyncio.CancelledError):
+                # The first record cannot be withdrawn, since its write may still succeed.
+                self._record_event("access_content_withheld", query.audit_id, request)
+                raise
         return reply
 
     async def _list_requests(self, caller: Identity, query: OwnPageQuery) -> list[AccessRequest]:
@@ -103,6 +137,18 @@ class ForeignAccessService:
             )
         )
         return select_newest((each for requests in shard_lists for each in requests), query.page.limit + 1)
+
+    async def _list_requesters(self, caller: Identity, request: Empty) -> set[str]:
+        await self._require_service(caller)
+        shard_sets = await asyncio.gather(
+            *(
+                self._site.call_any(
+                    methods.LIST_REQUESTERS, RequesterQuery(shard, caller.site), CALL_TIMEOUT_S, shard
+                )
+                for shard in range(self._site.entry.shard_count)
+            )
+        )
+        return set().union(*shard_sets)
 
     async def _require_service(self, caller: Identity) -> None:
         policy = await self._site.call_any(READ_POLICY, Empty(), CALL_TIMEOUT_S, 0)
@@ -132,6 +178,7 @@ class ShardAccessService:
         network.register(methods.READ_ACCESS_REQUEST, self._read_request)
         network.register(methods.REVIEW_ACCESS_REQUEST, self._review_request)
         network.register(methods.LIST_ACCESS_REQUESTS, self._list_requests)
+        network.register(methods.LIST_REQUESTERS, self._list_requesters)
 
     async def _add_request(self, caller: Identity, request: AccessRequest) -> AccessRequest:
         replica = self._get_replica(request.request_id)
@@ -169,6 +216,11 @@ class ShardAccessService:
         replica = self._shards.get_replica(query.shard)
         await replica.log.confirm_read()
         return replica.state.access_requests.list_requests(query.requester, query.page)
+
+    async def _list_requesters(self, caller: Identity, query: RequesterQuery) -> set[str]:
+        replica = self._shards.get_replica(query.shard)
+        await replica.log.confirm_read()
+        return replica.state.access_requests.list_requesters(query.requester_site)
 
     def _get_replica(self, request_id: str) -> ShardReplica:
         return self._shards.get_replica(parse_request_id(request_id)[1])
