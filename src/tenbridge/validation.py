@@ -24,7 +24,11 @@ def describe_validation_error(error: msgspec.ValidationError, document: Any) -> 
         return str(error)
     value = document
     for key, index in _PATH_STEP.findall(location[1].split("[...]")[0]):
-        value = value[key or int(index)]
+        try:
+            value = value[key or int(index)]
+        except (LookupError, TypeError, ValueError):
+            # A repeated field has replaced the value, or the location is part of an unknown field's name.
+            return str(error)
     return f"{location[1].lstrip('.')}={reprlib.repr(value)}: {str(error)[: location.start()]}"
 
 

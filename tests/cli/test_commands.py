@@ -42,6 +42,15 @@ def test_trace_lists_the_stages_and_the_sites(directory):
     assert "site-00" in [row.split()[0] for row in rows]
 
 
+def test_character_that_the_output_encoding_lacks_is_escaped(directory):
+    run_command("load", *directory, "-", stdin=r'{"id": "accent", "text": "caf\u00e9"}')
+    result = run_command("get", *directory, "accent", environment={"PYTHONIOENCODING": "ascii"})
+    document = run_json_command("get", *directory, "accent", environment={"PYTHONIOENCODING": "ascii"})
+    run_command("delete", *directory, "accent")
+    assert document["text"] == "caf\u00e9"
+    assert r"caf\xe9" in result.stdout
+
+
 def test_get_shows_the_private_flag(directory):
     run_command("load", *directory, "-", stdin='{"id": "hidden", "text": "x", "private": true}')
     assert run_command("get", *directory, "hidden").stdout.splitlines()[1].split()[2] == "yes"

@@ -1,6 +1,9 @@
 import os
 import signal
 import subprocess
+import time
+
+import pytest
 
 from tenbridge.cluster.processes import ProcessGroup
 from tenbridge.cluster.state import load_cluster_state
@@ -13,7 +16,8 @@ def test_demo_passes_its_checks(tmp_path):
     assert not any(tmp_path.iterdir())
 
 
-def test_interrupted_demo_leaves_nothing_behind(tmp_path):
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
+def test_interrupted_demo_leaves_nothing_behind(tmp_path, signal_number):
     with subprocess.Popen(
         [*COMMAND, "demo"],
         env=os.environ | {"TMPDIR": str(tmp_path)},
@@ -27,8 +31,11 @@ def test_interrupted_demo_leaves_nothing_behind(tmp_path):
         records = load_cluster_state(directory).processes
         groups = [ProcessGroup(record.pid, f"{record.name}@{directory}") for record in records]
         assert all(group.is_leader_running() for group in groups)
-        demo.send_signal(signal.SIGINT)
+        demo.send_signal(signal_number)
+        while all(group.is_leader_running() for group in groups) and demo.poll() is None:
+            time.sleep(0.001)
+        demo.send_signal(signal_number)
         demo.communicate()
-    assert demo.returncode == 130
+    assert demo.returncode == 128 + signal_number
     assert not any(group.is_leader_running() for group in groups)
     assert not directory.exists()

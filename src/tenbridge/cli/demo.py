@@ -47,7 +47,8 @@ def run_demo() -> None:
             Demo(launcher, state, clients).run_stages()
         finally:
             # A second Ctrl-C must not leave processes behind.
-            signal.signal(signal.SIGINT, signal.SIG_IGN)
+            for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+                signal.signal(signal_number, signal.SIG_IGN)
             if (launcher.directory / STATE_FILE).exists():
                 launcher.stop_processes(grace_period_s=0)
     print_text(f"\nAll checks passed in {time.monotonic() - start_time:.0f} s. All processes have stopped.")

@@ -26,7 +26,7 @@ from tenbridge.cli import (
     status,
     tokens,
 )
-from tenbridge.cli.output import print_diagnostic, print_text
+from tenbridge.cli.output import configure_stdout, print_diagnostic, print_text
 from tenbridge.errors import TenbridgeError
 
 app = typer.Typer(
@@ -88,6 +88,7 @@ def _reduce_process_overhead() -> None:
 
 def main() -> None:
     _reduce_process_overhead()
+    configure_stdout()
     # These signals unwind like Ctrl-C, so that a command stops the processes it has started.
     for signal_number in (signal.SIGTERM, signal.SIGHUP):
         if signal.getsignal(signal_number) == signal.SIG_DFL:

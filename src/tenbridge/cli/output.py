@@ -1,5 +1,6 @@
 """Terminal output. Every string is data: none is parsed as markup or reaches the terminal as an escape."""
 
+import io
 import re
 import sys
 from collections.abc import Iterable, Sequence
@@ -28,7 +29,14 @@ def print_diagnostic(text: str) -> None:
     print(escape_controls(text), file=sys.stderr, flush=True)
 
 
+def configure_stdout(encoding: str | None = None) -> None:
+    """Escape the characters that the encoding lacks. `encoding=None` keeps the locale's."""
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(encoding=encoding, errors="backslashreplace")
+
+
 def print_json(value: object) -> None:
+    configure_stdout("utf-8")
     print_text(msgspec.json.format(msgspec.json.encode(value)).decode())
 
 
