@@ -5,13 +5,17 @@ import sys
 from types import SimpleNamespace
 from urllib.parse import unquote
 
+import httpx
 import numpy as np
 import pytest
 
 import tenbridge
 from tenbridge import errors
 from tenbridge.client.batching import encode_json, split_batches
+from tenbridge.client.gateway import search, search_batch
 from tenbridge.client.session import Call, Session, Sleep
+from tenbridge.protocol.api import BatchSearchRequest
+from tenbridge.web.json import decode_json
 
 SAVED = (200, {"acknowledged": 1, "errors": []})
 UNAVAILABLE = (503, {"code": "unavailable", "detail": "no leader"})
@@ -150,3 +154,68 @@ def test_import_loads_no_heavy_dependency(module):
 def test_numpy_values_are_encoded_as_json():
     value = {"k": np.int64(3), "amounts": np.array([1.5], np.float32), "private": np.True_}
     assert encode_json(value) == b'{"k":3,"amounts":[1.5],"private":true}'
+
+
+@pytest.mark.parametrize("value", [b"note-1", bytearray(b"note-1"), np.bytes_(b"note-1")])
+def test_binary_values_are_refused_and_never_sent_as_base64(start_server, create_client, value):
+    server = start_server()
+    client = create_client(server, read_retry_timeout_s=0, write_retry_timeout_s=0)
+    for method in (client.delete_documents, client.delete_cases, client.read_documents):
+        with pytest.raises(errors.InvalidRequestError, match="decode it"):
+            method([value])
+    with pytest.raises(errors.InvalidRequestError, match="decode it"):
+        client.delete_cases(["case"], [value])
+    documents = [{"id": value, "text": "a"}, {"id": "a", "text": "a", "metadata": {"tags": [value]}}]
+    assert [error.line for error in client.put_documents(documents).errors] == [1, 2]
+    assert server.requests == []
+
+
+@pytest.mark.parametrize("is_batch", [False, True])
+def test_search_is_repeated_if_a_newer_version_overtook_its_response(is_batch):
+    def create_response(version):
+        _, body = create_search_reply(version)
+        return httpx.Response(200, json={"results": [{"response": body}]} if is_batch else body)
+
+    session = Session(["https://gateway.example"], "t", 1, 60, 60)
+    delayed, other = (search_batch(session, ["q"]) if is_batch else search(session, "q") for _ in range(2))
+    next(delayed), next(other)
+    with pytest.raises(StopIteration):
+        other.send(create_response(2))
+    assert b'"min_version":2' in delayed.send(create_response(1)).content
+    with pytest.raises(StopIteration):
+        delayed.send(create_response(2))
+
+
+def test_failed_batch_reports_earlier_rejections_and_progress(start_server, create_client):
+    client = create_client(start_server(SAVED, UNAVAILABLE, SAVED, UNAVAILABLE), write_retry_timeout_s=0)
+    with pytest.raises(errors.UnavailableError) as failure:
+        client.put_documents([{"id": "a"}, {"id": object()}, {"id": "c"}], batch_size=2)
+    assert [error["line"] for error in failure.value.fields["errors"]] == [2]
+    with pytest.raises(errors.UnavailableError) as failure:
+        client.delete_documents(["a", "b"], batch_size=1)
+    assert failure.value.fields["completed_count"] == 1
+
+
+def test_client_keeps_the_gateway_that_answered_with_an_error(start_server, create_client):
+    absent = (404, {"code": "not_found", "detail": "absent"})
+    failing = start_server(UNAVAILABLE, UNAVAILABLE)
+    client = create_client(failing, start_server(absent, absent))
+    for _ in range(2):
+        with pytest.raises(errors.NotFoundError):
+            client.get_document("a")
+    assert len(failing.requests) == 1
+
+
+@pytest.mark.parametrize("value", [1, "x" * 100])
+def test_search_batches_stay_within_the_body_limits(start_server, create_client, value):
+    server = start_server(*[(200, {"results": []})] * 64)
+    create_client(server).search_batch(["q"] * 64, filter={name: [value] * 1_000 for name in "abc"})
+    assert max(len(request.body) for request in server.requests) <= 8 * 2**20
+    batches = [decode_json(request.body, BatchSearchRequest, 150_000) for request in server.requests]
+    assert sum(len(batch.searches) for batch in batches) == 64
+
+
+def test_stalled_upload_is_retried_under_its_key(start_server, create_client):
+    first, second = start_server((408, {"code": "invalid_request", "detail": "stalled"})), start_server(SAVED)
+    assert create_client(first, second).put_documents([{"id": "a"}]).acknowledged == 1
+    assert first.requests[0].headers["Idempotency-Key"] == second.requests[0].headers["Idempotency-Key"]

@@ -3,7 +3,7 @@ import asyncio
 import pytest
 
 from tenbridge import AsyncClient
-from tenbridge.errors import ConfigurationError, InsufficientCoverageError
+from tenbridge.errors import ConfigurationError, InsufficientCoverageError, InvalidRequestError
 from tenbridge.integrations.langchain import TenbridgeRetriever
 from tests.support import LocalCluster
 
@@ -50,6 +50,18 @@ def test_site_that_withholds_a_filter_field_is_never_an_empty_result(cluster):
     assert document.metadata["withheld_sites"] == ["site-01"]
     with pytest.raises(InsufficientCoverageError, match="not searched: site-01"):
         retriever.invoke("loan", filter={"coverage": "none"})
+
+
+@pytest.mark.parametrize("name", ["filter", "terms", "purpose", "min_coverage", "search_kwarg"])
+def test_constructor_refuses_an_argument_that_it_would_discard(name):
+    with pytest.raises(ValueError, match=name):
+        TenbridgeRetriever(**{name: {"site": ["site-00"]}})
+
+
+def test_term_with_an_operator_is_never_an_empty_result(cluster):
+    retriever = TenbridgeRetriever(client=cluster.create_client())
+    with pytest.raises(InvalidRequestError, match="A term has no operators"):
+        retriever.invoke("loan", terms=["loan OR mule"], timeout_ms=10_000)
 
 
 def test_missing_site_is_never_an_empty_result(cluster):

@@ -39,6 +39,7 @@ class Batch:
 
 def encode_json(value: object) -> bytes:
     try:
+        _reject_binary_values(value)
         return msgspec.json.encode(value, enc_hook=_convert_value)
     except (TypeError, ValueError, RecursionError) as error:
         raise InvalidRequestError(f"the value cannot be encoded as JSON: {error}") from error
@@ -91,7 +92,24 @@ def _encode_line(item: object) -> bytes:
 def _convert_value(value: object) -> Any:
     """Data frames yield NumPy scalars and arrays, which are recognised without importing NumPy."""
     if hasattr(value, "tolist"):
-        return value.tolist()
-    if isinstance(value, Mapping):
-        return dict(value)
-    raise TypeError(f"type={type(value).__name__} is not supported")
+        converted_value = value.tolist()
+    elif isinstance(value, Mapping):
+        converted_value = dict(value)
+    else:
+        raise TypeError(f"type={type(value).__name__} is not supported")
+    _reject_binary_values(converted_value)
+    return converted_value
+
+
+def _reject_binary_values(value: object) -> None:
+    """The encoder would send them as Base64, which is another id or text."""
+    if isinstance(value, bytes | bytearray | memoryview):
+        raise TypeError(f"type={type(value).__name__} is not supported; decode it to str")
+    if isinstance(value, msgspec.Struct):
+        value = msgspec.structs.astuple(value)
+    elif isinstance(value, dict):
+        value = [*value, *value.values()]
+    if isinstance(value, list | tuple | set | frozenset):
+        for item in value:
+            if type(item) is not str:
+                _reject_binary_values(item)

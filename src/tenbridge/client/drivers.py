@@ -12,6 +12,7 @@ from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 import httpx
 
+from tenbridge.client.connections import MAX_IDLE_CONNECTIONS, AsyncConnectionPool
 from tenbridge.client.session import AttemptResult, ConnectError, Hedge, Operation, Session, Sleep
 from tenbridge.errors import ConfigurationError, DeadlineExceededError, TenbridgeError, UnreachableError
 
@@ -48,7 +49,9 @@ class SyncDriver(BaseClient):
 
     @cached_property
     def _http(self) -> httpx.Client:
-        return httpx.Client(verify=self._ssl_context, trust_env=False)
+        # The callers' threads bound the connections. A request that leaves httpcore's queue can leak one.
+        limits = httpx.Limits(max_connections=None, max_keepalive_connections=MAX_IDLE_CONNECTIONS)
+        return httpx.Client(verify=self._ssl_context, trust_env=False, limits=limits)
 
     def __enter__(self) -> Self:
         return self
@@ -108,7 +111,7 @@ class AsyncDriver(BaseClient):
 
     @cached_property
     def _http(self) -> httpx.AsyncClient:
-        return httpx.AsyncClient(verify=self._ssl_context, trust_env=False)
+        return httpx.AsyncClient(transport=AsyncConnectionPool(self._ssl_context), trust_env=False)
 
     async def __aenter__(self) -> Self:
         return self

@@ -1,11 +1,14 @@
 """Clients of a site's gateways."""
 
+import operator
 import time
 from collections.abc import Callable, Iterable, Mapping
 from itertools import islice
+from numbers import Real
 from typing import Any, Literal
 from urllib.parse import quote
 
+from msgspec import to_builtins
 from msgspec.structs import replace
 
 from tenbridge.client import access_requests, administration, backup, erasure
@@ -13,8 +16,16 @@ from tenbridge.client.batching import DEFAULT_BATCH_SIZE, check_bulk_arguments, 
 from tenbridge.client.drivers import AsyncDriver, SyncDriver, create_async_method, create_sync_method
 from tenbridge.client.pacing import BatchPacer
 from tenbridge.client.session import Call, Operation, Session, create_write
-from tenbridge.errors import InvalidRequestError, TenbridgeError
-from tenbridge.limits import MAX_BATCH_K, MAX_BATCH_SEARCHES, MAX_CASE_IDS, MAX_LOOKUP_IDS
+from tenbridge.errors import InvalidRequestError, TenbridgeError, UnavailableError
+from tenbridge.limits import (
+    MAX_BATCH_BODY_BYTES,
+    MAX_BATCH_K,
+    MAX_BATCH_SEARCHES,
+    MAX_CASE_IDS,
+    MAX_JSON_VALUES,
+    MAX_LOOKUP_IDS,
+    MAX_TIMEOUT_MS,
+)
 from tenbridge.protocol.api import (
     DEFAULT_RANKING,
     BatchSearchRequest,
@@ -51,6 +62,9 @@ _NDJSON = "application/x-ndjson"
 _DEFAULT_SEARCH_TIMEOUT_MS = 1_000
 # A gateway that is silent this long after the search's own timeout has stalled.
 _SEARCH_TIMEOUT_MARGIN_S = 4
+_MAX_VERSION_ATTEMPTS = 3
+# Covers a search's `min_version` and its share of the enclosing object, in bytes and in JSON values.
+_SEARCH_OVERHEAD = 64
 
 
 def search(
@@ -75,7 +89,6 @@ def search(
     Check `missing_sites`: those sites were not searched. Too many raise InsufficientCoverageError.
     Every hit contains all `terms` and matches `filter`, such as `{"amount": {"gte": 9000}}`.
     """
-    min_version = _get_newest_version(min_version, session.min_version)
     request = SearchRequest(
         query,
         k,
@@ -91,10 +104,14 @@ def search(
         ranking=ranking,
     )
     timeout_s = _compute_timeout(session, request)
-    call = Call("POST", "/v1/search", encode_json(request), timeout_s=timeout_s, is_hedged=not exact)
-    response = yield from session.fetch_json(call, SearchResponse)
-    session.min_version = _get_newest_version(response.model_version, session.min_version)
-    return response
+    # Another thread or task can receive a newer version while this response is in transit.
+    for _ in range(_MAX_VERSION_ATTEMPTS):
+        body = encode_json(_raise_min_version(session, request))
+        call = Call("POST", "/v1/search", body, timeout_s=timeout_s, is_hedged=not exact)
+        response = yield from session.fetch_json(call, SearchResponse)
+        if session.accept_versions([response.model_version]):
+            return response
+    raise _create_version_error(session)
 
 
 def search_batch(
@@ -108,16 +125,7 @@ def search_batch(
     check_bulk_arguments(searches, MAX_BATCH_SEARCHES)
     results: list[BatchSearchResult] = []
     for batch in _split_searches(searches, options):
-        batch = [
-            replace(each, min_version=_get_newest_version(each.min_version, session.min_version))
-            for each in batch
-        ]
-        timeout_s = max(_compute_timeout(session, request) for request in batch)
-        call = Call("POST", "/v1/search/batch", encode_json(BatchSearchRequest(batch)), timeout_s=timeout_s)
-        new_results = (yield from session.fetch_json(call, BatchSearchResponse)).results
-        versions = [result.response.model_version for result in new_results if result.response is not None]
-        session.min_version = _get_newest_version(*versions, session.min_version)
-        results += new_results
+        results += yield from _send_searches(session, batch)
     return results
 
 
@@ -231,10 +239,12 @@ def delete_documents(
     """Delete many documents, with the guarantee of `delete_document`."""
     check_bulk_arguments(document_ids, batch_size)
     remaining_ids = iter(document_ids)
-    acknowledged = 0
+    acknowledged = completed_count = 0
     while batch := list(islice(remaining_ids, batch_size)):
-        call = create_write("POST", "/v1/deletions", encode_json(DeletionRequest(batch)))
-        acknowledged += (yield from session.fetch_json(call, DeletionResponse)).acknowledged
+        acknowledged += (
+            yield from _send_deletion(session, DeletionRequest(batch), completed_count)
+        ).acknowledged
+        completed_count += len(batch)
     return DeletionResponse(acknowledged)
 
 
@@ -254,12 +264,11 @@ def delete_cases(
     check_bulk_arguments(case_ids, MAX_CASE_IDS)
     check_bulk_arguments(except_ids, MAX_CASE_IDS)
     remaining_ids, kept_ids = iter(case_ids), list(except_ids)
-    acknowledged = document_count = 0
+    acknowledged = document_count = completed_count = 0
     while batch := list(islice(remaining_ids, MAX_CASE_IDS)):
-        body = encode_json(DeletionRequest(case_ids=batch, except_ids=kept_ids, dry_run=dry_run))
-        response = yield from session.fetch_json(
-            create_write("POST", "/v1/deletions", body), DeletionResponse
-        )
+        request = DeletionRequest(case_ids=batch, except_ids=kept_ids, dry_run=dry_run)
+        response = yield from _send_deletion(session, request, completed_count)
+        completed_count += len(batch)
         acknowledged += response.acknowledged
         document_count += response.document_count or 0
     return DeletionResponse(acknowledged, document_count if dry_run else None)
@@ -278,6 +287,28 @@ def get_consortium(session: Session, /) -> Operation[ConsortiumOverview]:
 def get_identity(session: Session, /) -> Operation[CallerIdentity]:
     """Return the site, name and role of the client's token."""
     return session.fetch_json(Call("GET", "/v1/identity"), CallerIdentity)
+
+
+def _send_searches(session: Session, batch: list[SearchRequest]) -> Operation[list[BatchSearchResult]]:
+    timeout_s = max(_compute_timeout(session, request) for request in batch)
+    for _ in range(_MAX_VERSION_ATTEMPTS):
+        body = encode_json(BatchSearchRequest([_raise_min_version(session, request) for request in batch]))
+        call = Call("POST", "/v1/search/batch", body, timeout_s=timeout_s)
+        results = (yield from session.fetch_json(call, BatchSearchResponse)).results
+        if session.accept_versions([result.response.model_version for result in results if result.response]):
+            return results
+    raise _create_version_error(session)
+
+
+def _send_deletion(
+    session: Session, request: DeletionRequest, completed_count: int
+) -> Operation[DeletionResponse]:
+    try:
+        call = create_write("POST", "/v1/deletions", encode_json(request))
+        return (yield from session.fetch_json(call, DeletionResponse))
+    except TenbridgeError as error:
+        error.fields["completed_count"] = completed_count
+        raise
 
 
 def _send_lines(
@@ -302,7 +333,7 @@ def _send_lines(
         except TenbridgeError as error:
             if pacer is not None:
                 pacer.record_failure()
-            error.fields["completed_count"] = batch.offset
+            error.fields |= {"completed_count": batch.offset, "errors": to_builtins(errors)}
             raise
         response = batch.merge_response(response)
         acknowledged += response.acknowledged
@@ -313,8 +344,9 @@ def _send_lines(
 
 
 def _compute_timeout(session: Session, request: SearchRequest) -> float:
-    if request.timeout_ms:
-        return max(request.timeout_ms, 0) / 1000 + _SEARCH_TIMEOUT_MARGIN_S
+    # The gateway refuses any other value, and names the cause.
+    if isinstance(request.timeout_ms, Real) and 0 < request.timeout_ms <= MAX_TIMEOUT_MS:
+        return request.timeout_ms / 1000 + _SEARCH_TIMEOUT_MARGIN_S
     return (
         session.timeout_s if request.exact else _DEFAULT_SEARCH_TIMEOUT_MS / 1000
     ) + _SEARCH_TIMEOUT_MARGIN_S
@@ -323,7 +355,9 @@ def _compute_timeout(session: Session, request: SearchRequest) -> float:
 def _split_searches(
     searches: Iterable[str | Mapping[str, Any]], options: Mapping[str, Any]
 ) -> list[list[SearchRequest]]:
+    limits = (MAX_BATCH_SEARCHES, MAX_BATCH_K, MAX_BATCH_BODY_BYTES, MAX_JSON_VALUES)
     batches: list[list[SearchRequest]] = []
+    totals = list(limits)
     for index, item in enumerate(searches):
         try:
             request = convert_value(
@@ -331,12 +365,13 @@ def _split_searches(
             )
         except ValueError as error:
             raise InvalidRequestError(f"searches[{index}]: {error}") from error
-        if (
-            not batches
-            or len(batches[-1]) == MAX_BATCH_SEARCHES
-            or sum(each.k for each in batches[-1]) + request.k > MAX_BATCH_K
-        ):
+        content = encode_json(request)
+        value_count = sum(map(content.count, b",[{"))
+        sizes = [1, request.k, len(content) + _SEARCH_OVERHEAD, value_count + _SEARCH_OVERHEAD]
+        totals = list(map(operator.add, totals, sizes))
+        if any(map(operator.gt, totals, limits)):
             batches.append([])
+            totals = sizes
         batches[-1].append(request)
     return batches
 
@@ -352,8 +387,16 @@ def _get_document_path(document_id: str) -> str:
     return f"/v1/documents/{encoded_id.replace('.', '%2E')}"
 
 
-def _get_newest_version(*versions: int | None) -> int | None:
-    return max((version for version in versions if version is not None), default=None)
+def _raise_min_version(session: Session, request: SearchRequest) -> SearchRequest:
+    versions = [version for version in (request.min_version, session.min_version) if version is not None]
+    return replace(request, min_version=max(versions, default=None))
+
+
+def _create_version_error(session: Session) -> UnavailableError:
+    return UnavailableError(
+        f"{_MAX_VERSION_ATTEMPTS} responses were older than model_version={session.min_version}, "
+        "which this client has seen"
+    )
 
 
 class Client(SyncDriver):

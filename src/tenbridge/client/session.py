@@ -7,8 +7,9 @@ perform the steps, so the synchronous and asynchronous clients share every decis
 import logging
 import random
 import secrets
+import threading
 import time
-from collections.abc import Callable, Generator, Sequence
+from collections.abc import AsyncIterator, Callable, Generator, Iterator, Sequence
 from dataclasses import dataclass
 from http import HTTPStatus
 from typing import Any, NamedTuple, TypeVar
@@ -21,6 +22,8 @@ from tenbridge.client.pacing import BatchPacer
 from tenbridge.errors import (
     ConfigurationError,
     CorruptionError,
+    DeadlineExceededError,
+    InvalidRequestError,
     NotLeaderError,
     TenbridgeError,
     UnavailableError,
@@ -40,11 +43,27 @@ _INITIAL_BACKOFF_S = 0.1
 _MAX_BACKOFF_S = 2.0
 _RETRY_WARNING_DELAY_S = 5.0
 _MAX_REDIRECTS = 3
+_WRITE_BYTES = 64 * 1024
 _PROBLEM_MEMBERS = ("type", "title", "status", "code", "detail")
 
 
 class ConnectError(UnreachableError):
     """No connection was established, so this attempt had no effect."""
+
+
+class _SlicedBody(httpx.SyncByteStream, httpx.AsyncByteStream):
+    """The write timeout applies to each slice, so it limits silence and not the whole upload."""
+
+    def __init__(self, content: bytes) -> None:
+        self._content = content
+
+    def __iter__(self) -> Iterator[bytes]:
+        for start in range(0, len(self._content), _WRITE_BYTES):
+            yield self._content[start : start + _WRITE_BYTES]
+
+    async def __aiter__(self) -> AsyncIterator[bytes]:
+        for content in self:
+            yield content
 
 
 class Sleep(NamedTuple):
@@ -113,6 +132,7 @@ class Session:
             )
         self.timeout_s = timeout_s
         self.min_version: int | None = None
+        self._version_lock = threading.Lock()
         self.document_pacer = BatchPacer()
         self._urls = [_check_url(url) for url in urls]
         self._preferred_index = 0
@@ -121,6 +141,13 @@ class Session:
         self._token = token
         self._read_retry_timeout_s = read_retry_timeout_s
         self._write_retry_timeout_s = write_retry_timeout_s
+
+    def accept_versions(self, versions: Sequence[int]) -> bool:
+        """Raise `min_version` to the newest of `versions`. Return False if one was below it already."""
+        with self._version_lock:
+            previous_version = self.min_version or 0
+            self.min_version = max([previous_version, *versions]) or None
+        return all(version >= previous_version for version in versions)
 
     def fetch_json(self, call: Call, response_type: type[T]) -> Operation[T]:
         content = yield from self.fetch_content(call)
@@ -148,12 +175,13 @@ class Session:
                     return result
             for offset, attempt in enumerate(attempts):
                 result = results[offset] if offset in results else (yield from attempt)
-                if isinstance(result, bytes):
-                    self._preferred_index = indexes[offset]
-                    return result
-                if not _allows_failover(result):
+                if isinstance(result, TenbridgeError) and _allows_failover(result):
+                    errors.append(result)
+                    continue
+                self._preferred_index = indexes[offset]
+                if isinstance(result, TenbridgeError):
                     raise result
-                errors.append(result)
+                return result
             # A server's own refusal explains more than another server's refused connection.
             error = min(errors, key=lambda error: (not error.retryable, isinstance(error, UnreachableError)))
             retry_after_s = max(error.fields.get("retry_after_s", 0) for error in errors)
@@ -188,13 +216,12 @@ class Session:
         if call.idempotency_key is not None:
             headers["Idempotency-Key"] = call.idempotency_key
         for _ in range(_MAX_REDIRECTS + 1):
-            request = httpx.Request(
-                call.method,
-                url,
-                content=call.body,
-                headers=headers,
-                extensions={"timeout": timeout.as_dict()},
-            )
+            try:
+                request = httpx.Request(call.method, url, content=call.body, headers=headers)
+            except httpx.InvalidURL as error:
+                return InvalidRequestError(f"the path has {len(call.path)} characters: {error}")
+            request.extensions = {"timeout": timeout.as_dict()}
+            request.stream = _SlicedBody(request.content)
             response: httpx.Response | TenbridgeError = yield request
             if not isinstance(response, ConnectError):
                 self._has_reached_server = True
@@ -222,6 +249,8 @@ def _decode_problem(response: httpx.Response) -> TenbridgeError:
     if request_id := response.headers.get("X-Request-Id"):
         fields["request_id"] = request_id
     detail = problem.get("detail") or f"host={response.url.host} answered status={response.status_code}"
+    if response.status_code == HTTPStatus.REQUEST_TIMEOUT:
+        return DeadlineExceededError(str(detail), **fields)
     error = restore_error(str(problem.get("code")), str(detail), fields)
     if type(error) is not TenbridgeError:
         return error

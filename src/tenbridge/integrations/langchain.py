@@ -12,13 +12,13 @@ from tenbridge.client import AsyncClient, Client
 from tenbridge.errors import ConfigurationError, InsufficientCoverageError, InvalidRequestError
 from tenbridge.protocol.api import Hit, SearchResponse
 
-# With one of these notices, matching documents may have been excluded.
-_EXCLUSION_CODES = frozenset(
-    ("unknown_field", "type_mismatch", "other_spelling", "rounded_number", "wildcard_ignored", "data_loss")
+# With any other notice, matching documents may have been excluded from `hits`.
+_INFORMATIONAL_CODES = frozenset(
+    ("quotes_ignored", "min_coverage_ignored", "ambiguous_identifier", "phrase_required")
 )
 
 
-class TenbridgeRetriever(BaseRetriever):
+class TenbridgeRetriever(BaseRetriever, extra="forbid"):
     """Searches the consortium. Every document's metadata names the model version and the coverage.
 
     `search_kwargs` are passed to `Client.search`; keyword arguments of `invoke` override them and `k`.
@@ -81,7 +81,7 @@ def _check_empty_result(response: SearchResponse, summary: dict[str, Any]) -> No
         raise InsufficientCoverageError(
             f"no hits, but these sites were not searched: {', '.join(sites)}", **summary
         )
-    if details := [notice.detail for notice in response.notices if notice.code in _EXCLUSION_CODES]:
+    if details := [notice.detail for notice in response.notices if notice.code not in _INFORMATIONAL_CODES]:
         raise InvalidRequestError(f"no hits as typed: {' '.join(details)}", **summary)
 
 

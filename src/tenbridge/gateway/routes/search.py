@@ -11,7 +11,7 @@ from tenbridge.gateway.parsing import check_query
 from tenbridge.gateway.search.engine import SearchEngine
 from tenbridge.gateway.search.metrics import SearchMetrics
 from tenbridge.gateway.search.responses import ResponseBudget
-from tenbridge.limits import MAX_BATCH_K
+from tenbridge.limits import MAX_BATCH_BODY_BYTES, MAX_BATCH_K, MAX_JSON_VALUES
 from tenbridge.protocol.api import (
     BatchSearchRequest,
     BatchSearchResponse,
@@ -25,8 +25,6 @@ from tenbridge.web.json import create_json_response, decode_json
 from tenbridge.web.routes import Route, annotate_request, get_request_id, get_token, read_body
 
 MAX_SEARCH_BODY_BYTES = 1024 * 1024
-MAX_BATCH_BODY_BYTES = 8 * 1024 * 1024
-MAX_JSON_VALUES = 150_000
 MAX_SHORT_QUERY_CHARACTERS = 2_048
 
 
