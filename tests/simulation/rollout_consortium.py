@@ -67,8 +67,11 @@ class MemoryModelStore:
     def get_path(self, sha256):
         return sha256
 
-    async def fetch(self, sha256, sources):
+    async def fetch(self, sha256, sources, max_age_s):
         return sha256
+
+    async def repair_files(self, fetch_file, served_digests, archived_digests):
+        pass
 
     def remove_except(self, digests, min_age_s):
         pass

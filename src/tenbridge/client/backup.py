@@ -28,7 +28,7 @@ def create_backup(session: Session, /, path: str | os.PathLike[str]) -> Operatio
     """Write a backup of the client's site. `path` must be new, and appears only once it is complete."""
     destination = Path(path).absolute()
     _require_new_path(destination)
-    summary = BackupSummary()
+    summary, weights = BackupSummary(), backup.WeightsVerifier()
     descriptor, temporary_name = tempfile.mkstemp(".partial", f"{destination.name}.", destination.parent)
     try:
         with open(descriptor, "wb") as file:
@@ -38,7 +38,9 @@ def create_backup(session: Session, /, path: str | os.PathLike[str]) -> Operatio
                 page, frame = backup.read_frame(io.BytesIO(content))
                 file.write(frame)
                 summary.add_page(page, frame)
+                weights.add_page(page)
                 query = page.next_cursor and urlencode({"cursor": page.next_cursor})
+            weights.check_digests()
             file.flush()
             os.fsync(descriptor)
         _require_new_path(destination)
@@ -56,7 +58,7 @@ def restore_backup(session: Session, /, path: str | os.PathLike[str]) -> Operati
     """
     restored_count = skipped_count = 0
     with Path(path).open("rb") as file:
-        backup.verify_backup(file)
+        backup.verify_backup(file, check_weights=False)
         file.seek(0)
         pacer = BatchPacer()
         for frame, cost in _split_frames(file, pacer):

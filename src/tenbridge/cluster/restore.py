@@ -8,7 +8,7 @@ import fcntl
 import shutil
 import time
 from collections import defaultdict
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 import msgspec
@@ -18,7 +18,13 @@ from tenbridge.cluster.launcher import Launcher
 from tenbridge.cluster.organisation import CONFIG_FILE
 from tenbridge.cluster.state import load_cluster_state
 from tenbridge.config import Consortium, NodeConfig, load_config, load_consortium
-from tenbridge.errors import ConfigurationError, ConflictError, TenbridgeError, UnavailableError
+from tenbridge.errors import (
+    ConfigurationError,
+    ConflictError,
+    CorruptionError,
+    TenbridgeError,
+    UnavailableError,
+)
 from tenbridge.files import sync_path
 from tenbridge.protocol.backup import (
     READ_VERSION_HISTORY,
@@ -66,7 +72,7 @@ def plan_restore(backup_path: Path, config_path: Path, *, use_coordinator: bool 
     config = load_config(config_path, NodeConfig)
     consortium = load_consortium(config)
     with backup_path.open("rb") as file:
-        summary = verify_backup(file)
+        summary = verify_backup(file, check_weights=False)
     site = consortium.get_site(config.site)
     if (summary.site, summary.shard_count) != (site.name, site.shard_count):
         raise ConfigurationError(
@@ -206,7 +212,9 @@ def _unpack_backup(
     for path in [*directory.iterdir(), directory]:
         sync_path(path)
     for sha256, parts in model_parts.items():
-        models.add(b"".join(parts), sha256)
+        # A node downloads the weights that it lacks from a coordinator.
+        with suppress(CorruptionError):
+            models.add(b"".join(parts), sha256)
 
 
 def _update_control(encoded: bytes, shard: int, plan: RestorePlan) -> bytes:

@@ -25,6 +25,7 @@ from tenbridge.rollout.progress import estimate_remaining_time, list_blockers
 from tenbridge.rollout.signing import sign_message
 from tenbridge.rollout.state import RolloutState
 from tenbridge.service import TaskSet
+from tenbridge.storage.models import REPAIR_INTERVAL_S, SERVED_VERIFICATION_INTERVAL_S
 
 SCHEDULE_CHECK_INTERVAL_S = 0.25
 CLEANUP_INTERVAL_S = 600.0
@@ -57,6 +58,7 @@ class Leader:
             self._start_scheduled_round, SCHEDULE_CHECK_INTERVAL_S, "schedule rounds"
         )
         self._tasks.run_periodically(self._remove_unused_weights, CLEANUP_INTERVAL_S, "remove unused weights")
+        self._tasks.run_periodically(self._repair_archive, REPAIR_INTERVAL_S, "repair the model archive")
 
     async def confirm_leadership(self) -> None:
         """Return only if this term was the newest, and its registry intact, when the call began."""
@@ -98,6 +100,11 @@ class Leader:
 
     async def fetch_weights(self, version: int) -> Path:
         return await self._witnesses.fetch_weights(self._get_manifest(version).model.sha256)
+
+    async def fetch_committed_weights(self, sha256: str) -> None:
+        """Prepare a node's download. Sites cannot call each other, so the leader relays their weights."""
+        if sha256 in self._list_committed_digests():
+            await self._witnesses.fetch_weights(sha256, SERVED_VERIFICATION_INTERVAL_S)
 
     def describe_history(self) -> VersionHistory:
         return VersionHistory(
@@ -178,11 +185,17 @@ class Leader:
         elif follows_first_load:
             await self._run_command(lambda: self.rounds.start_round(None, is_preemptible=True), None)
 
+    def _list_committed_digests(self) -> set[str]:
+        return {manifest.model.sha256 for manifest in self.history.manifests.values()}
+
+    async def _repair_archive(self) -> None:
+        digests = self._list_committed_digests()
+        await self._context.models.repair_files(self._witnesses.fetch_weights, (), digests)
+
     async def _remove_unused_weights(self) -> None:
         """Remove the candidates of failed rounds. Younger files may be about to get a manifest."""
-        digests = {manifest.model.sha256 for manifest in self.history.manifests.values()}
         min_age_s = self._context.consortium.settings.round_timeout_s + CLEANUP_INTERVAL_S
-        self._context.models.remove_except(digests, min_age_s)
+        self._context.models.remove_except(self._list_committed_digests(), min_age_s)
 
     async def _run_command(self, command: Callable[[], Awaitable[int]], request_key: str | None) -> int:
         """Run commands one at a time, each to its end even if its client disconnects."""

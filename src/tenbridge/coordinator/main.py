@@ -62,13 +62,13 @@ async def serve(config_path: Path, stop_requested: asyncio.Event) -> None:
         tasks = TaskSet()
         resources.push_async_callback(tasks.close)
         reloader = Reloader(config_path, config, network, tasks)
-        network.register(READ_COORDINATOR_MODEL, models.read_chunk)
-        await network.listen(config.listen_address)
 
         context = CoordinatorContext(config.name, consortium, network, models, signing_key)
         service = CoordinatorService(context, registry)
+        network.register(READ_COORDINATOR_MODEL, service.read_model_chunk)
         network.register(READ_VERSION_HISTORY, service.read_version_history)
         network.register(GET_OVERVIEW, partial(describe_consortium, service))
+        await network.listen(config.listen_address)
         proxy = LeaderProxy(consortium, service.election)
         resources.push_async_callback(proxy.close)
 

@@ -16,6 +16,7 @@ from tenbridge.rollout.progress import FAST_POLL_INTERVAL_S, SLOW_POLL_INTERVAL_
 from tenbridge.rollout.signing import sign_message
 from tenbridge.rollout.state import RolloutState, SiteReport
 from tenbridge.service import TaskSet
+from tenbridge.storage.models import SERVED_VERIFICATION_INTERVAL_S
 
 logger = logging.getLogger(__name__)
 
@@ -177,7 +178,7 @@ class RolloutDriver:
     async def _fetch_served_weights(self) -> None:
         """Late sites download the record's models from the coordinators."""
         for model in self.state.record.models:
-            await self._witnesses.fetch_weights(model.sha256)
+            await self._witnesses.fetch_weights(model.sha256, SERVED_VERIFICATION_INTERVAL_S)
 
 
 def _log_record(record: RolloutRecord) -> None:

@@ -11,6 +11,7 @@ from tenbridge.coordinator.witnesses import Witnesses
 from tenbridge.errors import NotLeaderError, TenbridgeError, UnavailableError
 from tenbridge.protocol.backup import VersionHistory
 from tenbridge.protocol.method import Empty, Identity
+from tenbridge.protocol.versions import ModelChunk, ReadModelRequest
 from tenbridge.registry.base import Registry
 from tenbridge.registry.leadership import TAKEOVER_TIMEOUT_S, Election, Lease
 from tenbridge.service import TaskSet
@@ -75,6 +76,11 @@ class CoordinatorService:
     async def read_version_history(self, caller: Identity, request: Empty) -> VersionHistory:
         """Serve a site that is being restored from nothing."""
         return (await self.get_leader()).describe_history()
+
+    async def read_model_chunk(self, caller: Identity, request: ReadModelRequest) -> ModelChunk:
+        if self.leader is not None and caller.role == "node" and request.offset == 0:
+            await self.leader.fetch_committed_weights(request.sha256)
+        return await self.context.models.read_chunk(caller, request)
 
     async def _run_term(self, lease: Lease, tasks: TaskSet) -> None:
         """Lead, and return only to resign."""

@@ -138,7 +138,7 @@ class Witnesses:
         if site in self.stored_versions:
             self.stored_versions[site].add(decode_signed(signed, Manifest).model.version)
 
-    async def fetch_weights(self, sha256: str) -> Path:
+    async def fetch_weights(self, sha256: str, max_age_s: float = 0.0) -> Path:
         """Return the local weights file, copying it from a site or another coordinator if needed."""
         network = self._context.network
         sources: list[ModelSource] = [
@@ -151,7 +151,7 @@ class Witnesses:
         ]
         # A paused peer costs a timeout, so those that answered most recently are asked first.
         sources.sort(key=lambda source: source[0].last_receive_time, reverse=True)
-        return await self._context.models.fetch(sha256, sources)
+        return await self._context.models.fetch(sha256, sources, max_age_s)
 
     async def _fence_site(self, site: str) -> None:
         client = self._context.network.get_site(site)

@@ -18,7 +18,8 @@ def load_encoder(path: str | os.PathLike[str], *, for_server: bool = False) -> E
     """Open a model file.
 
     With `for_server`, a transformer runs in a child process, so that it cannot stall the caller's event loop.
-    Raises InvalidModelError for unusable content, and OSError if the file cannot be read.
+    Raises InvalidModelError for unusable content, CorruptionError if a file named `DIGEST.safetensors` has
+    another SHA-256 digest, and OSError if the file cannot be read.
     """
     try:
         model = map_model_file(Path(path))

@@ -1,6 +1,7 @@
 """The model file: safetensors, with the encoder's configuration as JSON in one metadata entry."""
 
-import mmap
+import hashlib
+import re
 from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
@@ -15,10 +16,12 @@ from numpy.typing import DTypeLike, NDArray
 from tenbridge.encoder.base import InvalidModelError
 from tenbridge.encoder.head import Head
 from tenbridge.encoder.lexical import LexicalModel
+from tenbridge.errors import CorruptionError
 
 HEAD_TENSOR, INITIAL_HEAD_TENSOR = "head.weights", "head.initial_weights"
 
 _CONFIGURATION_KEY = "tenbridge"
+_STORED_FILE_NAME = re.compile(r"[0-9a-f]{64}\.safetensors")
 _HEADER_LENGTH_BYTES = 8
 _CACHE_LINE_BYTES = 64
 _LEXICAL_PARAMETERS, _LEXICAL_IDF = "lexical.parameters", "lexical.idf"
@@ -94,12 +97,11 @@ class ModelFile:
         return b"".join([len(header).to_bytes(_HEADER_LENGTH_BYTES, "little"), header, content[data_offset:]])
 
 
-def read_configuration(path: Path) -> dict[str, str]:
-    """Validate the file's header, and read no tensor."""
+def _validate_header(path: Path) -> None:
     try:
         with safetensors.safe_open(path, framework="numpy") as validated_file:
             metadata = validated_file.metadata() or {}
-        return msgspec.json.decode(metadata[_CONFIGURATION_KEY], type=dict[str, str])
+        msgspec.json.decode(metadata[_CONFIGURATION_KEY], type=dict[str, str])
     except safetensors.SafetensorError as error:
         raise InvalidModelError(f"not a valid safetensors file: {error}") from error
     except (KeyError, msgspec.DecodeError) as error:
@@ -109,10 +111,24 @@ def read_configuration(path: Path) -> dict[str, str]:
 
 
 def map_model_file(path: Path) -> ModelFile:
-    """Validate the file and map it read-only, so that all processes of a machine share its pages."""
-    read_configuration(path)
+    """Validate the file and return views of a private copy, which later damage to the file cannot change.
+
+    If the file is named by a digest, as in a `ModelStore`, a copy with another digest raises CorruptionError.
+    """
+    content = _read_aligned_copy(path)
+    if _STORED_FILE_NAME.fullmatch(path.name) and hashlib.sha256(content).hexdigest() != path.stem:
+        raise CorruptionError(f"model file {path.name} does not have the SHA-256 digest in its name")
+    _validate_header(path)
+    return _parse_model_file(content)
+
+
+def _read_aligned_copy(path: Path) -> memoryview:
+    size = path.stat().st_size
+    # NumPy requests huge pages for a large array, which spares the encoder TLB misses.
+    buffer = np.empty(size + _CACHE_LINE_BYTES, np.uint8)
+    content = buffer.data[-buffer.ctypes.data % _CACHE_LINE_BYTES :][:size]
     with path.open("rb") as file:
-        return _parse_model_file(memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)))
+        return content[: file.readinto(content)].toreadonly()
 
 
 def replace_lexical_model(content: bytes, lexical: LexicalModel | None) -> bytes:

@@ -15,6 +15,7 @@ import threading
 import time
 import weakref
 from collections.abc import Sequence
+from copy import deepcopy
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -131,8 +132,9 @@ class ProcessEncoder(Encoder):
         self.dimension = attributes.dimension
         self.configuration = attributes.configuration
         model = map_model_file(path)
-        self.lexical = model.read_lexical_model()
-        self.head = model.read_head() if "backbone_id" in self.configuration else None
+        # A view would keep the whole file in this process's memory.
+        self.lexical = deepcopy(model.read_lexical_model())
+        self.head = deepcopy(model.read_head()) if "backbone_id" in self.configuration else None
         self.statistics_size = attributes.statistics_size
 
     @property

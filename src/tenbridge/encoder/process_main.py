@@ -16,6 +16,7 @@ from tenbridge.encoder import process_protocol as protocol
 from tenbridge.encoder.base import Encoder, InvalidModelError
 from tenbridge.encoder.loading import load_encoder
 from tenbridge.encoder.process_protocol import pack_array, receive_frame, send_message, unpack_texts
+from tenbridge.errors import CorruptionError
 from tenbridge.logs import configure_logging
 
 logger = logging.getLogger(__name__)
@@ -76,7 +77,7 @@ def main() -> None:
     connections = [socket.socket(fileno=int(descriptor)) for descriptor in descriptors]
     try:
         encoder = load_encoder(path)
-    except (InvalidModelError, OSError) as error:
+    except (InvalidModelError, CorruptionError, OSError) as error:
         send_message(connections[0], protocol.Failure(str(error)))
         return
     # A full collection over PyTorch's modules would delay a query by hundreds of milliseconds.

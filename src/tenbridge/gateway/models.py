@@ -13,7 +13,7 @@ from tenbridge.gateway.search.versions import VersionTracker
 from tenbridge.protocol.status import SEND_GATEWAY_HEARTBEAT, GatewayHeartbeat
 from tenbridge.protocol.versions import READ_MODEL, Signed
 from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
-from tenbridge.storage.models import ModelStore
+from tenbridge.storage.models import REPAIR_INTERVAL_S, ModelStore
 from tenbridge.storage.record_file import RecordFile
 from tenbridge.transport.network import Peer, SiteClient
 
@@ -97,7 +97,12 @@ class ModelSlots(EncoderSlots):
                 event,
                 HEARTBEAT_RETRY_INTERVAL_S,
             )
+        tasks.run_periodically(self._repair_weights, REPAIR_INTERVAL_S, "repair weights")
         super().start(tasks)
+
+    async def _repair_weights(self) -> None:
+        """The files are read again when this gateway, one of its processes or an encoder restarts."""
+        await self._store.repair_files(self.fetch_model, list(self._versions.encoders))
 
     async def _send_heartbeat(self, peer: Peer) -> None:
         heartbeat = GatewayHeartbeat(list(filter(self._is_loaded_by_children, self._versions.encoders)))

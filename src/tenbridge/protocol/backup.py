@@ -119,10 +119,33 @@ class BackupSummary(Struct):
                 self.pair_count += len(entries) if section == "pairs" else 0
 
 
-def verify_backup(source: BinaryIO) -> BackupSummary:
-    summary = BackupSummary()
+class WeightsVerifier:
+    """Checks a backup's weights against their digests. A frame's checksum covers only what a node sent."""
+
+    def __init__(self) -> None:
+        self._hashes: dict[str, hashlib._Hash] = {}
+
+    def add_page(self, page: Page) -> None:
+        if isinstance(part := page.content, ModelPart):
+            self._hashes.setdefault(part.sha256, hashlib.sha256()).update(part.content)
+
+    def check_digests(self) -> None:
+        for expected_sha256, content_hash in self._hashes.items():
+            if (sha256 := content_hash.hexdigest()) != expected_sha256:
+                raise CorruptionError(
+                    f"the backup's weights have sha256={sha256}, expected {expected_sha256}; "
+                    "create a new backup"
+                )
+
+
+def verify_backup(source: BinaryIO, *, check_weights: bool = True) -> BackupSummary:
+    """A restore omits `check_weights`: weights can be fetched elsewhere, and documents cannot."""
+    summary, weights = BackupSummary(), WeightsVerifier()
     for page, frame in read_frames(source):
         summary.add_page(page, frame)
+        weights.add_page(page)
+    if check_weights:
+        weights.check_digests()
     return summary
 
 

@@ -118,8 +118,11 @@ class WitnessReport(Struct, frozen=True):
 
 
 class ReadModelRequest(Struct, frozen=True):
+    """With `needs_verification`, a node first verifies its file, and replaces a damaged one."""
+
     sha256: str
     offset: int
+    needs_verification: bool = False
 
 
 class ModelChunk(Struct, frozen=True):

@@ -1,14 +1,17 @@
 """Weights files, named by their SHA-256 digest."""
 
 import asyncio
+import errno
 import hashlib
 import logging
+import math
 import re
 import time
-from collections.abc import AsyncIterator, Collection, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Sequence
 from pathlib import Path
 
 from tenbridge.background_budget import TaskPacer
+from tenbridge.clock import read_clock
 from tenbridge.errors import (
     CorruptionError,
     InvalidRequestError,
@@ -29,15 +32,20 @@ ModelSource = tuple[Peer, Method[ReadModelRequest, ModelChunk]]
 MAX_MODEL_BYTES = 4 * 1024**3
 CHUNK_TIMEOUT_S = 10.0
 FIRST_CHUNK_TIMEOUT_S = 3.0
-# An aligned write of 2 MiB is cached as one huge page, which spares the encoder TLB misses.
 CHUNKS_PER_WRITE = 2 * 1024**2 // TRANSFER_CHUNK_BYTES
+# How often the files of the active and building versions, and those of the others, are verified again.
+SERVED_VERIFICATION_INTERVAL_S = 30.0
+ARCHIVE_VERIFICATION_INTERVAL_S = 3_600.0
+REPAIR_INTERVAL_S = 10.0
+VERIFIED_FILES_PER_PASS = 4
 
 
 class ModelStore:
     def __init__(self, directory: Path, pacer: TaskPacer | None = None) -> None:
         self._pacer = pacer
         self._directory = directory
-        self._verified_digests: set[str] = set()
+        self._verification_times: dict[str, float] = {}
+        self._repair_times: dict[str, float] = {}
         self._downloads: dict[str, asyncio.Task[None]] = {}
         directory.mkdir(parents=True, exist_ok=True)
         for path in directory.glob("*.tmp"):
@@ -51,9 +59,10 @@ class ModelStore:
     def contains(self, sha256: str) -> bool:
         return self.get_path(sha256).exists()
 
-    def is_verified(self, sha256: str) -> bool:
-        """Return whether the file exists and this process has checked its digest."""
-        return sha256 in self._verified_digests and self.contains(sha256)
+    def is_verified(self, sha256: str, max_age_s: float) -> bool:
+        """Return whether the file exists and this process has checked its digest within `max_age_s`."""
+        age_s = read_clock() - self._verification_times.get(sha256, -math.inf)
+        return age_s < max_age_s and self.contains(sha256)
 
     def add(self, content: bytes, expected_sha256: str | None = None) -> str:
         """Store `content` durably and return its digest. Blocks."""
@@ -61,18 +70,39 @@ class ModelStore:
         _check_digest(sha256, expected_sha256)
         self._directory.mkdir(parents=True, exist_ok=True)
         write_atomically(self.get_path(sha256), content)
-        self._verified_digests.add(sha256)
+        self._verification_times[sha256] = read_clock()
         return sha256
 
-    async def fetch(self, sha256: str, sources: Sequence[ModelSource]) -> Path:
-        """Return the path of the verified file, downloading it from the first source that has it."""
-        if not self.is_verified(sha256):
+    async def fetch(self, sha256: str, sources: Sequence[ModelSource], max_age_s: float = 0.0) -> Path:
+        """Return the path of the verified file, downloading it from the first source that has it.
+
+        A verification within the last `max_age_s` is not repeated.
+        """
+        if not self.is_verified(sha256, max_age_s):
             download = self._downloads.get(sha256)
             if download is None or download.done():
                 download = self._downloads[sha256] = asyncio.create_task(self._obtain_file(sha256, sources))
                 download.add_done_callback(lambda task: task.cancelled() or task.exception())
             await asyncio.shield(download)
         return self.get_path(sha256)
+
+    async def repair_files(
+        self,
+        fetch_file: Callable[[str], Awaitable[object]],
+        served_digests: Collection[str],
+        archived_digests: Collection[str] = (),
+    ) -> None:
+        """Call `fetch_file` for some of the files whose verification is due, and for the absent ones."""
+        intervals = dict.fromkeys(archived_digests, ARCHIVE_VERIFICATION_INTERVAL_S)
+        intervals |= dict.fromkeys(served_digests, SERVED_VERIFICATION_INTERVAL_S)
+        due = [sha256 for sha256, interval_s in intervals.items() if not self.is_verified(sha256, interval_s)]
+        # A failure ends the pass. In this order, weights that no source delivers cannot block the others.
+        due.sort(key=lambda sha256: self._repair_times.get(sha256, 0.0))
+        present = sorted(filter(self.contains, due), key=lambda sha256: sha256 not in served_digests)
+        absent = [sha256 for sha256 in due if not self.contains(sha256)]
+        for sha256 in present[:VERIFIED_FILES_PER_PASS] + absent:
+            self._repair_times[sha256] = read_clock()
+            await fetch_file(sha256)
 
     async def read_chunk(self, caller: Identity, request: ReadModelRequest) -> ModelChunk:
         try:
@@ -92,10 +122,15 @@ class ModelStore:
         path = self.get_path(sha256)
         if not path.exists():
             return False
-        with path.open("rb") as file:
-            is_intact = hashlib.file_digest(file, "sha256").hexdigest() == sha256
+        try:
+            with path.open("rb") as file:
+                is_intact = hashlib.file_digest(file, "sha256").hexdigest() == sha256
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            is_intact = False
         if is_intact:
-            self._verified_digests.add(sha256)
+            self._verification_times[sha256] = read_clock()
         else:
             logger.warning("removing the corrupt weights file %s", path.name)
             path.unlink()
@@ -143,7 +178,7 @@ class ModelStore:
             await asyncio.to_thread(install_file)
         finally:
             temporary_path.unlink(missing_ok=True)
-        self._verified_digests.add(sha256)
+        self._verification_times[sha256] = read_clock()
 
 
 def _check_digest(sha256: str, expected_sha256: str | None) -> None:

@@ -146,11 +146,10 @@ class BackupRoutes:
         if cursor.model_index >= len(export.model_digests):
             raise UnavailableError("the site has not yet received its first model")
         sha256 = export.model_digests[cursor.model_index]
+        request = ReadModelRequest(sha256, cursor.model_offset, needs_verification=True)
         for peer in sorted(self._site.peers, key=lambda peer: peer.name != export.node):
             try:
-                chunk = await peer.call(
-                    READ_MODEL, ReadModelRequest(sha256, cursor.model_offset), CALL_TIMEOUT_S
-                )
+                chunk = await peer.call(READ_MODEL, request, CALL_TIMEOUT_S)
             except TenbridgeError:
                 continue
             part, offset = ModelPart(sha256, chunk.content), cursor.model_offset + len(chunk.content)

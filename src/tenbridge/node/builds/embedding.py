@@ -3,6 +3,7 @@
 import asyncio
 import math
 import shutil
+from functools import lru_cache
 from pathlib import Path
 
 import numpy as np
@@ -11,7 +12,7 @@ from numpy.typing import NDArray
 from tenbridge.background_budget import BackgroundBudget
 from tenbridge.clock import read_clock
 from tenbridge.config import Settings
-from tenbridge.encoder.model_file import read_configuration
+from tenbridge.encoder.model_file import map_model_file
 from tenbridge.errors import UnavailableError, VersionNotReadyError
 from tenbridge.index.bitmaps import get_bits
 from tenbridge.index.version_index import VersionIndex
@@ -20,6 +21,7 @@ from tenbridge.node.state.models import NodeModels
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.node.worker.client import WorkerClient
 from tenbridge.node.worker.jobs import EMBED_JOB_THREAD_COUNT, EmbedJob, ProjectionJob
+from tenbridge.storage.models import SERVED_VERIFICATION_INTERVAL_S
 from tenbridge.transport.network import Network
 
 # The records of one job are encoded in one event-loop turn.
@@ -30,6 +32,11 @@ MAX_THROTTLED_JOB_S = 0.15
 JOBS_IN_FLIGHT = EMBED_JOB_THREAD_COUNT + 2
 # A build never takes the last of the disk from the log and the document store.
 RESERVED_DISK_BYTES = 256 * 1024 * 1024
+
+
+@lru_cache(maxsize=2)
+def _read_backbone_id(model_path: Path) -> str | None:
+    return map_model_file(model_path).configuration.get("backbone_id")
 
 
 class RowEmbedder:
@@ -75,8 +82,8 @@ class RowEmbedder:
 
     async def embed_rows(self, replica: ShardReplica, sha256: str, rows: NDArray[np.int64]) -> None:
         """Embed and store those of `rows` that are still live when their turn comes."""
-        model_path = await self._models.fetch(sha256)
-        backbone_id = read_configuration(model_path).get("backbone_id")
+        model_path = await self._models.fetch(sha256, SERVED_VERIFICATION_INTERVAL_S)
+        backbone_id = await asyncio.to_thread(_read_backbone_id, model_path)
         while len(rows):
             async with self._job_semaphore:
                 row_count = await self._wait_for_rate_limit(min(len(rows), MAX_JOB_ROWS))

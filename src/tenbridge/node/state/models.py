@@ -14,15 +14,15 @@ from tenbridge.protocol.versions import (
     READ_COORDINATOR_MODEL,
     READ_MODEL,
     STORE_MODEL_TIMEOUT_S,
+    ModelChunk,
     ModelReference,
+    ReadModelRequest,
 )
-from tenbridge.storage.models import ModelSource, ModelStore
+from tenbridge.storage.models import SERVED_VERIFICATION_INTERVAL_S, ModelSource, ModelStore
 from tenbridge.transport.network import Network
 
 # From this many sites on, one node per site keeps a retired model. Below it, all nodes of shard 0 do.
 MIN_SITES_FOR_SINGLE_COPY = 9
-# Each archived file is verified once after a start, and replaced if it is corrupt.
-VERIFIED_FILES_PER_PASS = 2
 
 
 class NodeModels:
@@ -52,13 +52,13 @@ class NodeModels:
         ]
         self._is_small_consortium = len(consortium.sites) < MIN_SITES_FOR_SINGLE_COPY
         self._min_age_s = consortium.settings.round_timeout_s
-        network.register(READ_MODEL, self.store.read_chunk)
+        network.register(READ_MODEL, self._handle_read)
         network.register(FETCH_MODEL, self._handle_fetch)
 
-    async def fetch(self, sha256: str) -> Path:
+    async def fetch(self, sha256: str, max_age_s: float = 0.0) -> Path:
         """Return the verified file. It is kept for at least the duration of a round."""
         random.shuffle(self._site_sources)
-        path = await self.store.fetch(sha256, self._site_sources + self._coordinator_sources)
+        path = await self.store.fetch(sha256, self._site_sources + self._coordinator_sources, max_age_s)
         os.utime(path)
         return path
 
@@ -70,13 +70,8 @@ class NodeModels:
             if model.version >= active_version or self._is_archived_here(model.version)
         }
         await asyncio.to_thread(self._remove_weights, {model.sha256 for model in models} - digests, digests)
-        absent = [sha256 for sha256 in digests if not self.store.contains(sha256)]
-        unverified = [sha256 for sha256 in digests.difference(absent) if not self.store.is_verified(sha256)]
-        # The order is random, so that weights that no source delivers cannot block the others.
-        random.shuffle(absent)
-        random.shuffle(unverified)
-        for sha256 in unverified[:VERIFIED_FILES_PER_PASS] + absent:
-            await self.fetch(sha256)
+        served_digests = {model.sha256 for model in models if model.version >= active_version}
+        await self.store.repair_files(self.fetch, served_digests, digests)
 
     def _remove_weights(self, retired_digests: set[str], kept_digests: set[str]) -> None:
         """Blocks: unlinking a file frees its cached pages."""
@@ -87,6 +82,11 @@ class NodeModels:
     def _is_archived_here(self, version: int) -> bool:
         names = self._archive_names
         return self._name in (names if self._is_small_consortium else [names[version % len(names)]])
+
+    async def _handle_read(self, caller: Identity, request: ReadModelRequest) -> ModelChunk:
+        if request.needs_verification:
+            await self.fetch(request.sha256, SERVED_VERIFICATION_INTERVAL_S if request.offset else 0.0)
+        return await self.store.read_chunk(caller, request)
 
     async def _handle_fetch(self, caller: Identity, sha256: str) -> Empty:
         await self.fetch(sha256)

@@ -32,6 +32,7 @@ from tenbridge.protocol.versions import (
 from tenbridge.rollout.signing import Verifier, decode_signed
 from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
 from tenbridge.storage.commands import AdoptRecordCommand, FenceCommand, ReserveCommand, StoreManifestCommand
+from tenbridge.storage.models import REPAIR_INTERVAL_S
 from tenbridge.transport.network import IncomingCall, Network
 
 # Upper bounds only: a handler is cancelled when its caller stops waiting.
@@ -88,7 +89,7 @@ class SiteControl:
         tasks.run_periodically(
             self._spread_record, 1.0, "spread record", shards.create_change_event(), retry_s=0.5
         )
-        tasks.run_periodically(self._maintain_archive, 10.0, "maintain model archive")
+        tasks.run_periodically(self._maintain_archive, REPAIR_INTERVAL_S, "maintain model archive")
 
     def offer_record(self, signed: Signed) -> None:
         """Adopt, in the background, a record that arrived with a search. Raises CorruptionError if forged."""
