@@ -48,9 +48,41 @@ def test_row_with_displaced_cells_is_rejected(tmp_path, content, expected_lines)
 @pytest.mark.parametrize("last_columns", ["", ",branch", ",branch,note"])
 def test_fragment_of_a_private_row_is_not_shared(tmp_path, text, last_columns):
     text = text.replace(",\n", "," * (1 + last_columns.count(",")) + "\n")
-    lines = ["id,text,private", "1,a,", "2,b,no", f"3,{text},true", "4,d,"]
+    lines = ["id,text,private", "1,a,", "2,b,yes", f"3,{text},true", "4,d,"]
     rows, _ = read_table(tmp_path, "".join(f"{line}{last_columns}\n" for line in lines))
-    assert rows == [("1", "a", None), ("2", "b", False), ("4", "d", None)]
+    assert rows == [("1", "a", None), ("2", "b", True), ("4", "d", None)]
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "id,text,private\nn1,Frozen account 4417,\nwe paid, late,true\n",
+        "id,text,private\nn1,Frozen account 4417,\nDear Ms Lopez, as discussed,\nit stays frozen,true\n",
+        "id,text,private\nn1,Frozen account 4417,no\n12,13,\nit stays frozen,true\n",
+        "id,text,private\nn1,Frozen account 4417,\nwe paid, late, twice,true\n",
+        "id,private,text\nn1,true,Asked about it\nHe said, no, use 4417\n",
+        "id,private,text\nn1,true,Asked about it\n12,no,use 4417\nand hung up\n",
+        pytest.param(
+            "id,text,private\nn1,Frozen account 4417,\nn7,late,true\n",
+            marks=pytest.mark.xfail(strict=True, reason="the same bytes are a valid export of two rows"),
+        ),
+    ],
+)
+def test_fragment_with_all_columns_is_not_shared(tmp_path, content):
+    rows, _ = read_table(tmp_path, content + "n2,no,no\n")
+    assert [row_id for row_id, _, private in rows if not private] == ["n2"]
+
+
+@pytest.mark.parametrize(
+    ("content", "settings"),
+    [
+        ("id, text, private\nn1, a, \nnote two, b, yes\n", {}),
+        ("id,text,private\nn1,a,\nn2, b,yes\n", {}),
+        ("id,text,private\nn1,a,\nnote two, b,yes\n", {"quoting": "standard"}),
+    ],
+)
+def test_space_after_a_delimiter_is_no_fragment(tmp_path, content, settings):
+    assert read_table(tmp_path, content, **settings)[1] == []
 
 
 def test_short_row_is_rejected_between_valid_rows(tmp_path):

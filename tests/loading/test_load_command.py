@@ -1,5 +1,6 @@
 import csv
 import json
+from dataclasses import replace
 
 import pytest
 
@@ -34,7 +35,7 @@ def test_shorter_case_loses_its_old_rows_wherever_they_are(client, load_csv):
 
 def test_shorter_text_loses_its_old_chunks(client, load_csv):
     assert load_csv(f'id,text\nlong,"{LONG_TEXT}"\n', "--chunk-size", 100)["acknowledged"] == 3
-    assert client.get_document("long#3").metadata == {"case_id": "long"}
+    assert client.get_document("long#3").metadata == {"case_id": "row:long"}
     load_csv("id,text\nlong,short\n", "--chunk-size", 100)
     assert read_texts(client, "long", "long#2", "long#3") == ["short", None, None]
 
@@ -86,30 +87,30 @@ class InterruptedClient:
         return self._client.put_documents(lines)
 
 
-@pytest.mark.parametrize(("changed_index", "first_resent_index"), [(None, 6), (3, 2)])
-def test_resumed_load_sends_only_what_is_missing_or_changed(
-    client, tmp_path, changed_index, first_resent_index
-):
+@pytest.mark.parametrize("change", [None, "input", "lost", "overwritten"])
+def test_resumed_load_sends_only_what_is_missing_or_changed(client, change):
+    client.delete_cases(["G"])
     client.put_document("g-old", "old", {"case_id": "G"})
     ids = [f"g{index}" for index in range(10)]
-    rows = [Row("a.csv", 1, {"id": row_id, "case_id": "G", "text": "first"}) for row_id in ids]
+    rows = [Row("a.csv", 1, {"id": each, "case_id": "G", "text": "first", "private": True}) for each in ids]
     rows[0].values |= {"case_id": "H", "text": "x" * 300_000}
-    options, checkpoint_path = (
-        LoadOptions(batch_size=2, concurrency=1, replace_cases=True),
-        tmp_path / "checkpoint",
-    )
+    options = LoadOptions(batch_size=2, concurrency=1, replace_cases=True)
     with pytest.raises(UnavailableError):
-        Loader(InterruptedClient(client, "g7"), options, lambda _: None).load_rows(rows, checkpoint_path)
+        Loader(InterruptedClient(client, "g7"), options, lambda _: None).load_rows(rows)
     assert read_texts(client, "g-old") == ["old"]
 
-    if changed_index:
-        rows[changed_index].values["text"] = "changed"
+    if change == "input":
+        rows[3].values["text"] = "changed"
+    elif change == "lost":
+        client.delete_document("g3")
+    elif change == "overwritten":
+        client.put_document("g3", "first", {"case_id": "G"}, private=False)
     recorder, rejections = InterruptedClient(client), []
-    summary = Loader(recorder, options, rejections.append).load_rows(rows, checkpoint_path, resume=True)
-    assert recorder.sent_ids == ids[first_resent_index:]
+    summary = Loader(recorder, replace(options, resume=True), rejections.append).load_rows(rows)
+    assert recorder.sent_ids == ["g3"] * bool(change) + ids[6:]
     assert (summary.acknowledged, [rejection.id for rejection in rejections]) == (9, ["g0"])
+    assert summary.resumed_count == 9 - len(recorder.sent_ids)
     assert read_texts(client, "g-old", *ids[1:]) == [None, *(row.values["text"] for row in rows[1:])]
-    assert not checkpoint_path.exists()
 
 
 def read_flags(client, *document_ids):
@@ -158,12 +159,14 @@ def test_chunk_and_row_with_the_same_id_are_both_kept(client, load_csv, step):
 def test_text_files_with_one_name_are_both_kept(client, cluster, tmp_path):
     def load_directories(*names):
         environment = {"TENBRIDGE_DIRECTORY": str(cluster.directory)}
-        run_json_command("load", *(tmp_path / name for name in names), environment=environment)
+        run_json_command(
+            "load", *(tmp_path / name for name in names), "--replace-cases", environment=environment
+        )
 
     for month in ("jan", "feb"):
         (tmp_path / month).mkdir()
         (tmp_path / month / "notes.txt").write_text(month)
-    client.put_document("notes", "feb", private=True)
+    client.put_document("notes", "feb", {"case_id": "notes"}, private=True)
     load_directories("jan", "feb")
     assert read_texts(client, "notes", "feb/notes.txt") == ["jan", "feb"]
     (tmp_path / "feb" / "notes.txt").write_text("changed")

@@ -143,3 +143,17 @@ def test_table_with_a_transaction_log_is_refused(tmp_path):
     (tmp_path / "_delta_log").mkdir()
     with pytest.raises(InvalidRequestError, match="deleted rows"):
         map_input(tmp_path)
+
+
+@pytest.mark.parametrize("subpath", ["day=1", "day=1/a.csv"])
+def test_part_of_a_table_with_a_transaction_log_is_refused(tmp_path, subpath):
+    write_file(tmp_path / "day=1/a.csv", "id,text\n1,a\n")
+    (tmp_path / "_delta_log").mkdir()
+    with pytest.raises(InvalidRequestError, match="deleted rows"):
+        map_input(tmp_path / subpath)
+
+
+def test_numbers_in_names_are_ordered_by_value(tmp_path):
+    for day in ("10", "9", "08"):
+        write_file(tmp_path / f"day={day}/a.csv", f"id,text\n1,{day}\n")
+    assert [document["text"] for document in map_input(tmp_path)[0]] == ["08", "9", "10"]

@@ -1,87 +1,14 @@
-"""Loads into a site in memory, which can fail after any write and hold the first release's documents."""
+"""A loaded row replaces its own documents, and no others."""
 
-import threading
-from contextlib import suppress
 from decimal import Decimal
 
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from tenbridge.errors import UnavailableError
 from tenbridge.loading.documents import decode_line
-from tenbridge.loading.loader import Loader
-from tenbridge.loading.options import LoadOptions
-from tenbridge.loading.rows import Row
-from tenbridge.protocol.api import BulkResponse, DeletionResponse, StoredDocument
-from tenbridge.protocol.chunk_ids import get_chunk_id, get_parent_id
-
-
-class MemorySite:
-    def __init__(self):
-        self.documents = {}
-        self.remaining_write_count = float("inf")
-        self._lock = threading.Lock()
-
-    def put_documents(self, lines):
-        with self._lock:
-            for line in map(decode_line, reversed(lines)):
-                self._count_write()
-                old = self.documents.get(line.id)
-                private = bool(old and old.private) if line.private is None else line.private
-                self.documents[line.id] = StoredDocument(
-                    line.id, line.text, line.metadata or {}, private, line.is_chunk
-                )
-        return BulkResponse(len(lines), [])
-
-    def delete_documents(self, ids):
-        with self._lock:
-            for document_id in ids:
-                self._count_write()
-                self.documents.pop(document_id, None)
-
-    def delete_cases(self, case_ids, except_ids, dry_run=False):
-        ids = {each.id for each in self.documents.values() if each.metadata.get("case_id") in case_ids}
-        self.delete_documents(() if dry_run else ids - except_ids)
-        return DeletionResponse(len(case_ids), len(ids - except_ids))
-
-    def read_documents(self, ids):
-        with self._lock:
-            return [self.documents[each] for each in ids if each in self.documents]
-
-    def find_chunk_ids(self, ids):
-        ids = set(ids)
-        with self._lock:
-            return [each for each in self.documents if get_parent_id(each) in ids]
-
-    def store_unmarked_row(self, row_id, chunks, metadata, private=False):
-        for index, chunk in enumerate(chunks):
-            chunk_id = get_chunk_id(row_id, index)
-            self.documents[chunk_id] = StoredDocument(chunk_id, chunk, metadata, private, None)
-
-    def load_rows(self, *rows, **options):
-        """Return the rejections."""
-        rejections = []
-        loader = Loader(self, LoadOptions(**{"chunk_size": 100, **options}), rejections.append)
-        loader.load_rows(Row("a.csv", line, values) for line, values in enumerate(rows, 1))
-        return rejections
-
-    def list_contents(self):
-        return sorted((document.text, document.private) for document in self.documents.values())
-
-    def _count_write(self):
-        if self.remaining_write_count == 0:
-            raise UnavailableError("the site is down")
-        self.remaining_write_count -= 1
-
-
-def create_chunks(name, chunk_count):
-    return [f"{name} {index} ".ljust(70, "x") for index in range(chunk_count)]
-
-
-def create_text(name, chunk_count):
-    return "\n\n".join(create_chunks(name, chunk_count))
-
+from tenbridge.protocol.chunk_ids import get_chunk_id
+from tests.loading.memory_site import MemorySite, create_chunks, create_text
 
 ROWS = st.tuples(
     st.sampled_from(["a", "a#2", "a#02", "a#3", "a#2#2", "b"]), st.integers(1, 4), st.none() | st.booleans()
@@ -106,31 +33,64 @@ def test_site_holds_exactly_the_last_version_of_each_row(loads, batch_size):
 
 
 @pytest.mark.parametrize("write_count", range(9))
-@pytest.mark.parametrize("chunk_count", [1, 2, 5])
-@pytest.mark.parametrize("row_id", ["r1", Decimal("81.0000")], ids=["same id", "changed id"])
+@pytest.mark.parametrize(
+    ("name", "chunk_count", "replace_cases"),
+    [("new", 1, True), ("new", 2, True), ("new", 5, True), ("old", 3, False), ("old", 5, False)],
+)
+@pytest.mark.parametrize("row_id", ["r1", Decimal("81.0000")], ids=["string", "decimal"])
 def test_interrupted_reload_of_unmarked_chunks_shares_nothing_and_is_completed(
-    row_id, chunk_count, write_count
+    row_id, name, chunk_count, replace_cases, write_count
 ):
     site = MemorySite()
     site.store_unmarked_row(str(row_id), create_chunks("old", 3), {"case_id": "A"}, private=True)
-    row = {"id": row_id, "case_id": "B", "text": create_text("new", chunk_count)}
-    site.remaining_write_count = write_count
-    with suppress(UnavailableError):
-        site.load_rows(row)
+    row = {"id": row_id, "case_id": "A" if replace_cases else "B", "text": create_text(name, chunk_count)}
+    site.interrupt_load(write_count, row, replace_cases=replace_cases)
+    assert site.load_rows(row, replace_cases=replace_cases) == [] and not site.shared_texts
+    assert site.list_contents() == [(chunk, True) for chunk in create_chunks(name, chunk_count)]
+
+
+@pytest.mark.parametrize("other_case", ["A", "B", "INV"])
+@pytest.mark.parametrize("dry_run", [False, True])
+def test_unmarked_document_that_may_be_a_chunk_rejects_the_row(other_case, dry_run):
+    site = MemorySite()
+    site.store_unmarked_row("INV", ["x" * 70], {"case_id": "A"})
+    site.store_unmarked_row("INV#2", ["forged"], {"case_id": other_case})
+    (rejection,) = site.load_rows({"id": "INV", "case_id": "A", "text": "x" * 70}, dry_run=dry_run)
+    assert "id='INV#2'" in rejection.detail and site.documents["INV#2"].text == "forged"
+
+
+@pytest.mark.xfail(strict=True, reason="a chunk that 0.1.0 left in another case equals a row of its own")
+def test_private_row_hides_its_unmarked_chunk_in_another_case():
+    site = MemorySite()
+    site.store_unmarked_row("note", create_chunks("old", 2), {"case_id": "A"})
+    site.store_unmarked_row("note", ["Withdrawn"], {"case_id": "B"}, private=True)
+    site.load_rows({"id": "note", "case_id": "B", "text": "Withdrawn", "private": True})
     assert all(private for _, private in site.list_contents())
-    site.remaining_write_count = float("inf")
-    site.load_rows(row)
-    assert site.list_contents() == [(chunk, True) for chunk in create_chunks("new", chunk_count)]
+
+
+@pytest.mark.parametrize("batch_size", [1, 10])
+@pytest.mark.parametrize("step", [1, -1])
+def test_unmarked_rows_that_resemble_chunks_are_reloaded_together(batch_size, step):
+    site, texts = MemorySite(), create_chunks("row", 2)
+    site.store_unmarked_row("INV", texts, {"case_id": "A"})
+    rows = [
+        {"id": get_chunk_id("INV", index), "case_id": "A", "text": text} for index, text in enumerate(texts)
+    ]
+    assert site.load_rows(*rows[::step], batch_size=batch_size) == []
+    assert site.load_rows(rows[0]) == []
+    assert site.list_contents() == [(text, False) for text in texts]
+
+
+def test_row_does_not_overwrite_an_unmarked_chunk():
+    site = MemorySite()
+    site.store_unmarked_row("INV", create_chunks("old", 2), {"case_id": "A"})
+    assert len(site.load_rows({"id": "INV#2", "text": "real"})) == 1
+    assert site.list_contents() == [(text, False) for text in create_chunks("old", 2)]
 
 
 @pytest.mark.parametrize(
     ("first_text", "first_metadata", "other_metadata"),
-    [
-        ("x" * 70, {}, {}),
-        ("x" * 70, {"case_id": "A", "day": "1"}, {"case_id": "A", "day": "2"}),
-        ("x" * 70, {"case_id": "INV"}, {"case_id": "INV#2"}),
-        ("short", {"case_id": "A"}, {"case_id": "A"}),
-    ],
+    [("x" * 70, {}, {}), ("x" * 70, {"case_id": "INV"}, {"case_id": "INV#2"})],
 )
 def test_unmarked_document_that_is_no_chunk_is_kept(first_text, first_metadata, other_metadata):
     site = MemorySite()
@@ -165,7 +125,7 @@ def test_private_numbered_row_is_not_shared_at_another_position():
 @pytest.mark.parametrize(
     ("former_id", "row", "options", "expected_id"),
     [
-        ("81.00", {"id": Decimal("81.00")}, {}, "81"),
+        ("81.00", {"id": Decimal("81.00")}, {}, "81.00"),
         ("81.0/1", {"case_id": "81.0"}, {}, "81/1"),
         ("81.0/1", {"case_id": "81.0", "text": "changed"}, {"replace_cases": True}, "81/1"),
         ("c1/1", {"id": "n1", "case_id": "c1"}, {"encoding": "utf-8"}, "n1"),
@@ -173,6 +133,58 @@ def test_private_numbered_row_is_not_shared_at_another_position():
 )
 def test_copy_under_a_former_id_is_replaced(former_id, row, options, expected_id):
     site = MemorySite()
-    site.store_unmarked_row(former_id, ["note"], {"case_id": row.get("case_id")}, private=True)
+    metadata = {"case_id": row.get("case_id"), **({"\ufeffid": "n1"} if "encoding" in options else {})}
+    site.store_unmarked_row(former_id, ["note"], metadata, private=True)
     assert site.load_rows({"text": "note", **row}, **options) == []
     assert [(each.id, each.private) for each in site.documents.values()] == [(expected_id, True)]
+
+
+@pytest.mark.parametrize("is_marked", [False, True])
+def test_encoding_option_keeps_another_row_with_the_same_text(is_marked):
+    site = MemorySite()
+    site.store_unmarked_row("K/1", ["Reviewed."], {"case_id": "K"})
+    if is_marked:
+        site.load_rows({"id": "K/1", "case_id": "K", "text": "Reviewed."})
+    assert site.load_rows({"id": "K/3", "case_id": "K", "text": "Reviewed."}, encoding="cp1252") == []
+    assert sorted(site.documents) == ["K/1", "K/3"]
+
+
+@pytest.mark.parametrize("write_count", range(3))
+def test_interrupted_move_of_a_chunk_leaves_one_copy(write_count):
+    site, row = MemorySite(), {"id": "b#2", "text": "real"}
+    site.load_rows({"id": "b", "text": create_text("b", 2)})
+    site.interrupt_load(write_count, row)
+    site.load_rows(row)
+    assert sorted(site.documents) == ["b", "b#02", "b#2"]
+
+
+@pytest.mark.parametrize("is_chunk_private", [False, True])
+def test_row_and_its_detached_chunk_are_private_together(is_chunk_private):
+    site, row = MemorySite(), {"id": "a", "text": create_text("a", 2)}
+    site.load_rows(row)
+    site.store_document("a#2", site.documents["a#2"].text, private=is_chunk_private)
+    site.load_rows(row if is_chunk_private else {**row, "private": True})
+    assert all(private for _, private in site.list_contents())
+
+
+@pytest.mark.parametrize("chunk_count", [1, 2, 4])
+def test_row_that_a_concurrent_load_has_mixed_is_reported(chunk_count):
+    site, other_site = MemorySite(), MemorySite()
+    other_site.documents = site.documents
+
+    def put_after_other_load(lines):
+        if lines and decode_line(lines[0]).id == "r":
+            other_site.load_rows({"id": "r", "text": create_text("other", 3)})
+        return other_site.put_documents(lines)
+
+    site.put_documents = put_after_other_load
+    (rejection,) = site.load_rows({"id": "r", "text": create_text("own", chunk_count)})
+    assert "another command changed" in rejection.detail
+
+
+@pytest.mark.xfail(strict=True, reason="the chunks of a row are on several shards, which share no log")
+def test_interrupted_load_leaves_one_version_of_a_row():
+    site = MemorySite()
+    site.load_rows({"id": "r", "text": create_text("old", 3)})
+    site.interrupt_load(1, {"id": "r", "text": create_text("new", 3)})
+    assert len({text.split()[0] for text, _ in site.list_contents()}) == 1

@@ -7,6 +7,7 @@ import pytest
 from tenbridge.client.batching import encode_json
 from tenbridge.client.session import create_write
 from tenbridge.errors import ConflictError
+from tenbridge.loading.pending_writes import PendingWrites
 from tenbridge.node.documents.case_deletion import MAX_PAGE_ROWS
 from tenbridge.protocol.api import CancellationRequest
 from tests.support.documents import read_texts
@@ -53,3 +54,22 @@ def test_whole_float_names_the_case_of_its_integer(client):
     client.put_document("fraction", "a", {"case_id": 78.5})
     client.delete_cases([78])
     assert read_texts(client, "float", "fraction") == [None, "a"]
+
+
+def test_load_cancels_the_requests_of_an_interrupted_load_only(client, load_csv):
+    pending_writes = PendingWrites("https://another-gateway")
+    abandoned, running = (
+        create_write(
+            "POST", "/v1/documents", encode_json({"id": each, "text": "late"}), "application/x-ndjson"
+        )
+        for each in ("abandoned", "running")
+    )
+    with pytest.raises(KeyboardInterrupt), pending_writes.record_call(abandoned):
+        raise KeyboardInterrupt
+    with pending_writes.record_call(running):
+        load_csv("id,text\nabandoned,late\n", "--resume")
+        client._run_operation(client._session.fetch_content(running))
+    client.delete_document("abandoned")
+    with pytest.raises(ConflictError):
+        client._run_operation(client._session.fetch_content(abandoned))
+    assert read_texts(client, "abandoned", "running") == [None, "late"]

@@ -71,7 +71,7 @@ def test_number_spelling(tmp_path, text, expected):
     assert document["metadata"] == {"value": expected}
 
 
-@pytest.mark.parametrize("text", ["12 MIO", "12.50 DR", "12€50", "$12 $50", "EUR"])
+@pytest.mark.parametrize("text", ["12 MIO", "12.50 DR", "12€50", "$12 $50", "EUR", "12 50", "9500\n12"])
 def test_uncertain_number_is_rejected(tmp_path, text):
     documents, (rejection,) = map_value(tmp_path, text, number_columns=("value",))
     assert documents == [] and "not a number" in rejection.detail
@@ -118,3 +118,9 @@ def test_repeated_private_field_is_rejected(tmp_path):
     path = write_file(tmp_path / "a.jsonl", '{"id":1,"text":"a","private":true,"private":false}')
     documents, (rejection,) = map_input(path)
     assert documents == [] and "appears twice" in rejection.detail
+
+
+def test_date_option_converts_integers_lists_and_nested_fields(tmp_path):
+    line = '{"id":1,"text":"a","a":20240315,"b":["15.03.2024"],"metadata":{"C":"15MAR2024"}}'
+    (document,), _ = map_input(write_file(tmp_path / "a.jsonl", line), date_columns=("a", "b", "c"))
+    assert document["metadata"] == {"a": "2024-03-15", "b": ["2024-03-15"], "C": "2024-03-15"}

@@ -4,7 +4,7 @@ import dataclasses
 import io
 import sys
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -43,11 +43,15 @@ def load_files(
     paths: Annotated[
         list[Path], typer.Argument(exists=True, allow_dash=True, help="Files or directories; - is stdin.")
     ],
-    id_column: Annotated[str | None, Option("--id", metavar=_COLUMN, help="Unique id. Default: id.")] = None,
+    id_column: Annotated[
+        list[str] | None, Option("--id", metavar=_COLUMN, help="Unique id. Default: id.")
+    ] = None,
     text: Annotated[list[str] | None, Option(metavar=_COLUMN, help="Repeatable. Default: text.")] = None,
-    case_id: Annotated[str | None, Option(metavar=_COLUMN, help="Default: case_id, if present.")] = None,
+    case_id: Annotated[
+        list[str] | None, Option(metavar=_COLUMN, help="Default: case_id, if present.")
+    ] = None,
     private: Annotated[
-        str | None,
+        list[str] | None,
         Option(metavar=_COLUMN, help="True hides a row from other sites. Default: private, if present."),
     ] = None,
     metadata: Annotated[
@@ -74,7 +78,7 @@ def load_files(
     ] = False,
     append: Annotated[bool, Option("--append", help="Keep those documents, which is the default.")] = False,
     dry_run: Annotated[bool, Option("--dry-run", help="Report the counts, and change nothing.")] = False,
-    resume: Annotated[bool, Option("--resume", help="Skip what an interrupted run has saved.")] = False,
+    resume: Annotated[bool, Option("--resume", help="Skip the rows that the site already holds.")] = False,
     rejects: Annotated[
         Path | None, Option(dir_okay=False, help="Write all rejected rows to this CSV.")
     ] = None,
@@ -99,24 +103,22 @@ def load_files(
     A row replaces the stored row with its id, with all of its chunks. Valid rows are saved even when others
     are rejected; the exit code is then 1.
     """
-    from tenbridge.loading.checkpoints import get_checkpoint_path
     from tenbridge.loading.loader import Loader
+    from tenbridge.loading.pending_writes import PendingWrites
     from tenbridge.loading.readers import InputReader, is_repeatable
 
     _check_arguments(paths, encoding, rejects)
     if append and replace_cases:
         raise typer.BadParameter("it contradicts --replace-cases", param_hint="--append")
-    if resume and not is_repeatable(paths):
-        raise typer.BadParameter("a pipe cannot be resumed; pass files or directories", param_hint="--resume")
     options = LoadOptions(
         input_format=input_format,
         encoding=encoding,
         quoting=quoting,
         training_pairs=training_pairs,
-        id_column=id_column and normalize_name(id_column),
+        id_column=_select_column(id_column, "--id"),
         text_columns=_normalize_names(text),
-        case_column=case_id and normalize_name(case_id),
-        private_column=private and normalize_name(private),
+        case_column=_select_column(case_id, "--case-id"),
+        private_column=_select_column(private, "--private"),
         metadata_columns=_normalize_names(metadata),
         number_columns=_normalize_names(number),
         date_columns=_normalize_names(date),
@@ -125,23 +127,28 @@ def load_files(
         chunk_size=chunk_size,
         replace_cases=replace_cases,
         dry_run=dry_run,
+        resume=resume,
         batch_size=batch_size,
         concurrency=concurrency,
     )
     reader = InputReader(paths, options)
     errors: list[Rejection] = []
     with ExitStack() as stack:
-        client = stack.enter_context(connection.open_gateway("loader"))
-        target = connection.identify_gateway()
-        checkpoint_path = get_checkpoint_path(target, paths) if is_repeatable(paths) and not dry_run else None
+        pending_writes = None if dry_run else PendingWrites(connection.identify_gateway())
+        wrap_call = pending_writes.record_call if pending_writes else nullcontext
+        client = stack.enter_context(connection.open_gateway("loader", wrap_call=wrap_call))
+        if pending_writes:
+            pending_writes.cancel_abandoned_writes(client)
         record_rejection = stack.enter_context(_collect_rejections(errors, rejects))
         loader = Loader(client, options, record_rejection, stack.enter_context(_show_progress(reader)))
         try:
-            summary = loader.load_rows(reader.read_rows(), checkpoint_path, resume)
+            summary = loader.load_rows(reader if is_repeatable(paths) else reader.read_rows())
         except BaseException:
             if not dry_run and (saved_count := loader.summary.acknowledged):
-                advice = " Repeat the command with --resume to continue." if checkpoint_path else ""
-                print_diagnostic(f"Stopped after saving at least {saved_count:,} items.{advice}")
+                print_diagnostic(
+                    f"Stopped after saving at least {saved_count:,} items. "
+                    "Repeat the command with --resume to continue."
+                )
             raise
     if not (summary.acknowledged or errors):
         print_diagnostic("warning: the input has no rows")
@@ -155,6 +162,12 @@ def load_files(
 
 def _normalize_names(columns: list[str] | None) -> tuple[str, ...]:
     return tuple(map(normalize_name, columns or ()))
+
+
+def _select_column(columns: list[str] | None, option: str) -> str | None:
+    if len(names := set(_normalize_names(columns))) > 1:
+        raise typer.BadParameter(f"expected one column, got {columns}", param_hint=option)
+    return next(iter(names), None)
 
 
 def _check_arguments(paths: list[Path], encoding: str, report_path: Path | None) -> None:
@@ -202,7 +215,8 @@ def _print_summary(
     summary: "LoadSummary", errors: "list[Rejection]", options: LoadOptions, report_path: Path | None
 ) -> None:
     for error in errors[:_MAX_PRINTED_ERRORS]:
-        print_diagnostic(f"{error.file}:{error.line}: {error.detail}")
+        location = f"{error.file}:{error.line}" if error.line else error.file
+        print_diagnostic(f"{location}: {error.detail}")
     if (omitted_count := summary.rejected_count - _MAX_PRINTED_ERRORS) > 0:
         print_diagnostic(f"{omitted_count:,} more errors; {report_path or '--rejects FILE'} lists them all.")
     noun = "training pairs" if options.training_pairs else "documents"

@@ -7,13 +7,22 @@ import threading
 import time
 from collections.abc import Callable, Coroutine, Sequence
 from concurrent import futures
+from contextlib import nullcontext
 from functools import cached_property, wraps
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 import httpx
 
 from tenbridge.client.connections import MAX_IDLE_CONNECTIONS, AsyncConnectionPool
-from tenbridge.client.session import AttemptResult, ConnectError, Hedge, Operation, Session, Sleep
+from tenbridge.client.session import (
+    AttemptResult,
+    CallWrapper,
+    ConnectError,
+    Hedge,
+    Operation,
+    Session,
+    Sleep,
+)
 from tenbridge.errors import ConfigurationError, DeadlineExceededError, TenbridgeError, UnreachableError
 
 P = ParamSpec("P")
@@ -30,14 +39,17 @@ class BaseClient:
         timeout_s: float = 60,
         read_retry_timeout_s: float = 5,
         write_retry_timeout_s: float = 120,
+        wrap_call: CallWrapper = nullcontext,
     ) -> None:
         """`url` is one server or a list of equivalent ones. `ca_file` replaces the system's trust roots.
 
         `timeout_s` limits the silence within one attempt. A call tries every server once, and then
-        repeats that until its retry timeout has passed.
+        repeats that until its retry timeout has passed. `wrap_call` returns a context around all attempts.
         """
         urls = [url] if isinstance(url, str) else url
-        self._session = Session(urls, token, timeout_s, read_retry_timeout_s, write_retry_timeout_s)
+        self._session = Session(
+            urls, token, timeout_s, read_retry_timeout_s, write_retry_timeout_s, wrap_call
+        )
         try:
             self._ssl_context = ssl.create_default_context(cafile=ca_file)
         except OSError as error:

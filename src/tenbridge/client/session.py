@@ -10,6 +10,7 @@ import secrets
 import threading
 import time
 from collections.abc import AsyncIterator, Callable, Generator, Iterator, Sequence
+from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass
 from http import HTTPStatus
 from typing import Any, NamedTuple, TypeVar
@@ -105,6 +106,9 @@ class Call:
     is_hedged: bool = False
 
 
+CallWrapper = Callable[[Call], AbstractContextManager[object]]
+
+
 def create_write(
     method: str, path: str, body: bytes | None = None, content_type: str = Call.content_type
 ) -> Call:
@@ -121,6 +125,7 @@ class Session:
         timeout_s: float,
         read_retry_timeout_s: float,
         write_retry_timeout_s: float,
+        wrap_call: CallWrapper = nullcontext,
     ) -> None:
         if not urls:
             raise ConfigurationError("url=[] must list at least one server")
@@ -139,6 +144,7 @@ class Session:
         self._hedger = SearchHedger()
         self._has_reached_server = False
         self._token = token
+        self._wrap_call = wrap_call
         self._read_retry_timeout_s = read_retry_timeout_s
         self._write_retry_timeout_s = write_retry_timeout_s
 
@@ -157,6 +163,10 @@ class Session:
             raise CorruptionError(f"{call.method} {call.path}: unexpected response: {error}") from error
 
     def fetch_content(self, call: Call) -> Operation[bytes]:
+        with self._wrap_call(call):
+            return (yield from self._retry_call(call))
+
+    def _retry_call(self, call: Call) -> Operation[bytes]:
         """Try every server, starting with the last that answered; then back off and repeat."""
         start_time = time.monotonic()
         backoff_s = _INITIAL_BACKOFF_S

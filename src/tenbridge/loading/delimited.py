@@ -41,6 +41,12 @@ def read_csv(file: InputFile, lines: Iterator[str], options: LoadOptions) -> Ite
             if len(record.cells) < header.min_width:
                 defect = _describe_short_row(record.cells, (previous.cells, following.cells), header)
             values = {name: cell or None for name, cell in zip_longest(header.columns, record.cells) if name}
+            if (index := header.id_index) is not None and values[options.id_name]:
+                # A stored document may have the id with its padding.
+                written_id = record.raw_cells[index]
+                values[options.id_name] = (
+                    written_id if written_id.strip() == record.cells[index] else record.cells[index]
+                )
             yield Row(file.name, record.line, values, defect=defect)
         previous = record
 

@@ -1,106 +1,187 @@
-"""Checks derived ids against the site: a position or a file name may also be that of another row."""
+"""Checks ids against the site: a position, a file name or a spelling may also be that of another row."""
 
 import os
+from collections.abc import Iterable, Iterator
+from itertools import islice
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from tenbridge.client import Client
 from tenbridge.errors import ConflictError
-from tenbridge.limits import MAX_ID_BYTES
-from tenbridge.loading.documents import IdSource, Item, decode_line, get_positional_id
-from tenbridge.loading.inventory import Inventory
+from tenbridge.limits import MAX_LOOKUP_IDS
+from tenbridge.loading.documents import (
+    IdSource,
+    Item,
+    decode_items,
+    decode_line,
+    defer_row,
+    reject_row,
+)
+from tenbridge.loading.identifiers import is_within_id_limit, normalize_case_id
+from tenbridge.loading.inventory import Deferral, Inventory
 from tenbridge.loading.options import CASE_FIELD
+from tenbridge.loading.private_texts import PrivateTexts
 from tenbridge.loading.rows import Rejection
-from tenbridge.loading.stored_rows import StoredRows
+from tenbridge.loading.spellings import IdSpellings
+from tenbridge.loading.stored_rows import StoredRows, get_stored_case_id, list_row_ids
 from tenbridge.protocol.api import StoredDocument
 from tenbridge.protocol.chunk_ids import get_chunk_id
 
 MappedRow = list[Item] | Rejection
 
-_FIRST_PROBE_ROWS = 32
-
 
 class DerivedIdResolver:
-    """Must see the rows of one load in their order."""
+    """Must see the rows of one load in their order. Records each row in `inventory`."""
 
     def __init__(self, client: Client, inventory: Inventory, *, replace_cases: bool) -> None:
         self._client = client
         self._inventory = inventory
         self._replace_cases = replace_cases
-        # For the cases in which rows may have changed their positions: whether a stored row is private.
-        self._has_private_rows: dict[str | None, bool] = {}
+        self._private_texts = PrivateTexts(client, inventory)
+        # The cases of the previous batch whose private rows are all in the input.
+        self._cleared_case_ids: set[str] = set()
 
     def resolve_ids(self, rows: list[MappedRow]) -> list[MappedRow]:
+        """The result lacks the rows that are left to `resolve_deferred_rows`."""
         first_items = [row[0] for row in rows if isinstance(row, list)]
         ids = [stored_id for item in first_items for stored_id in _list_ids_to_check(item)]
-        if not ids:
-            return rows
-        stored = StoredRows(self._client)
+        stored, spellings = StoredRows(self._client), IdSpellings(self._client, first_items)
         stored.fetch_rows(ids, ids)
-        numbered_items = [item for item in first_items if item.id_source is IdSource.POSITION]
-        changed_ids = {
-            item.id
-            for item in numbered_items
-            if any(
-                _would_lose_content(item, stored.list_documents(each)) for each in _list_ids_to_check(item)
-            )
-        }
-        excluded_cases = self._inventory.select_excluded_cases({str(item.case_id) for item in numbered_items})
-        self._probe_cases(
-            [item for item in numbered_items if item.id in changed_ids or item.case_id in excluded_cases]
+        sources = self._inventory.select_id_sources(
+            {*ids, *spellings.other_spellings, *(item.id for item in first_items)}
         )
-        return [self._resolve_row(row, stored, changed_ids) if isinstance(row, list) else row for row in rows]
+        resolved_rows: list[MappedRow] = []
+        new_rows = []
+        for row in rows:
+            if isinstance(row, Rejection):
+                resolved_rows.append(row)
+                continue
+            try:
+                items, reasons = self._resolve_row(row, stored, spellings, sources)
+            except ConflictError as error:
+                resolved_rows.append(reject_row(self._inventory, row[0], error.detail))
+                continue
+            if reasons == Deferral.MAY_BE_PRIVATE:
+                new_rows.append(items)
+            elif reasons:
+                defer_row(self._inventory, items, reasons)
+            else:
+                resolved_rows.append(self._accept_row(items))
+        return [*resolved_rows, *self._resolve_new_rows(new_rows)]
 
-    def _resolve_row(self, items: list[Item], stored: StoredRows, changed_ids: set[str]) -> MappedRow:
-        first = items[0]
-        try:
-            if first.id_source is IdSource.FILE_NAME:
-                return self._name_text_file(items, stored)
-            if first.id_source is IdSource.POSITION:
-                self._check_position(first, stored, first.id in changed_ids)
-            elif first.former_id_source is IdSource.POSITION and not _has_former_copy(first, stored):
-                first.former_id = None
-        except ConflictError as error:
-            self._inventory.exclude_case(str(first.case_id))
-            return Rejection(first.file, first.line, first.id, error.code, error.detail)
+    def resolve_deferred_rows(self) -> Iterator[MappedRow]:
+        """No numbered row of a case with a rejected row is overwritten: it may be that row's only copy."""
+        inventory = self._inventory
+        case_ids = inventory.list_deferred_cases(Deferral.MAY_BE_PRIVATE)
+        while batch := list(islice(case_ids, MAX_LOOKUP_IDS)):
+            for case_id in self._find_cases_with_moved_private_rows(batch):
+                inventory.exclude_case(case_id, needs_flags=True)
+        for _, content in inventory.list_deferred_rows(Deferral.HAS_PRIVATE_TEXT):
+            first = decode_items(content)[0]
+            if private_row := self._private_texts.find_row(first.row_text):
+                for case_id in filter(None, (first.case_id, private_row[1])):
+                    inventory.exclude_case(case_id)
+        for reasons, content in inventory.list_deferred_rows(~Deferral.UNMARKED_CHUNK):
+            items = decode_items(content)
+            case_id = str(items[0].case_id)
+            if Deferral.MAY_BE_PRIVATE in reasons and inventory.needs_flags(case_id):
+                detail = (
+                    f"case_id={case_id!r} has private rows, and this row may be one of them at another "
+                    "position; give it a private value"
+                )
+                yield reject_row(inventory, items[0], detail)
+            elif Deferral.HAS_PRIVATE_TEXT in reasons and (
+                private_row := self._private_texts.find_row(items[0].row_text)
+            ):
+                detail = (
+                    f"the text starts like that of the private id={private_row[0]!r}, which may have moved "
+                    "here; give it a private value"
+                )
+                yield reject_row(inventory, items[0], detail)
+            elif Deferral.OVERWRITES_ROW in reasons and not inventory.is_case_complete(case_id):
+                detail = (
+                    f"id={items[0].id!r}, derived from the row's position, may hold the only copy of a "
+                    "rejected row; fix the other rejected rows"
+                )
+                yield reject_row(inventory, items[0], detail)
+            else:
+                yield self._accept_row(items)
+
+    def _accept_row(self, items: list[Item]) -> list[Item]:
+        self._inventory.add_row(items[0].id, items[0].case_id, items[0].id_source.value)
         return items
 
-    def _check_position(self, item: Item, stored: StoredRows, is_changed: bool) -> None:
-        if is_changed and not self._replace_cases:
+    def _resolve_row(
+        self, items: list[Item], stored: StoredRows, spellings: IdSpellings, sources: dict[str, int]
+    ) -> tuple[list[Item], Deferral]:
+        first, reasons = items[0], Deferral(0)
+        if first.id_source is IdSource.FILE_NAME:
+            items = self._name_text_file(items, stored)
+        elif first.id_source is IdSource.POSITION:
+            reasons = self._check_position(first, stored)
+        else:
+            if first.former_id and not _has_former_copy(first, stored):
+                first.former_id = None
+            if (row_id := spellings.select_id(first, sources)) != first.id:
+                items = _rename_row(items, row_id, first.private)
+        if sources.setdefault(items[0].id, first.id_source.value) != first.id_source.value:
+            raise ConflictError(
+                f"id={items[0].id!r} is also that of an earlier row, and one of the two is derived from a "
+                "position or a file name; add an id column, or rename the file"
+            )
+        is_new_file = first.id_source is IdSource.FILE_NAME and not stored.list_documents(items[0].id)
+        would_be_shared = (is_new_file and items[0].private is None) or Deferral.MAY_BE_PRIVATE in reasons
+        if would_be_shared and self._private_texts.find_row(first.row_text):
+            reasons |= Deferral.HAS_PRIVATE_TEXT
+        return items, reasons
+
+    def _check_position(self, item: Item, stored: StoredRows) -> Deferral:
+        reasons, documents = Deferral(0), []
+        for row_id in _list_ids_to_check(item):
+            stored.identify_chunks(row_id, item)
+            documents += (row_documents := stored.list_documents(row_id))
+            if _would_lose_content(item, row_documents):
+                reasons = Deferral.OVERWRITES_ROW
+        if any(get_stored_case_id(document) != item.case_id for document in documents):
+            raise ConflictError(
+                f"id={item.id!r}, derived from the row's position, holds a row outside its case; "
+                "add an id column"
+            )
+        if reasons and not self._replace_cases:
             raise ConflictError(
                 f"id={item.id!r}, derived from the row's position, holds another row; "
                 "add an id column, or pass --replace-cases if the input holds whole cases"
             )
-        documents = [each for row_id in _list_ids_to_check(item) for each in stored.list_documents(row_id)]
-        keeps_flag = documents and (not is_changed or any(document.private for document in documents))
-        if item.private is None and not keeps_flag and self._has_private_rows.get(item.case_id):
-            raise ConflictError(
-                f"case_id={item.case_id!r} has private rows, and this row may be one of them at another "
-                "position; give it a private value"
-            )
+        keeps_flag = documents and (not reasons or any(document.private for document in documents))
+        return reasons | Deferral.MAY_BE_PRIVATE if item.private is None and not keeps_flag else reasons
 
-    def _probe_cases(self, items: list[Item]) -> None:
-        """Read ranges of row numbers that double in size, until one is empty or has a private row."""
-        case_ids_by_spelling = {
-            row_id.rpartition("/")[0]: item.case_id
-            for item in items
-            if item.case_id not in self._has_private_rows
-            for row_id in _list_ids_to_check(item)
-        }
-        case_ids = set(case_ids_by_spelling.values())
-        self._has_private_rows.update(dict.fromkeys(case_ids, False))
-        numbers = range(1, _FIRST_PROBE_ROWS)
-        while case_ids:
-            cases = {
-                get_positional_id(spelling, number): case_id
-                for spelling, case_id in case_ids_by_spelling.items()
-                if case_id in case_ids
-                for number in numbers
-            }
-            documents = self._client.read_documents(filter(_is_within_limit, cases))
-            private_case_ids = {cases[document.id] for document in documents if document.private}
-            self._has_private_rows.update(dict.fromkeys(private_case_ids, True))
-            case_ids = {cases[document.id] for document in documents} - private_case_ids
-            numbers = range(numbers.stop, 2 * numbers.stop)
+    def _resolve_new_rows(self, rows: list[list[Item]]) -> Iterator[list[Item]]:
+        """`rows` have no flag, and nothing is stored at their positions."""
+        case_ids = {str(items[0].case_id) for items in rows}
+        uncertain_case_ids = self._find_cases_with_moved_private_rows(case_ids - self._cleared_case_ids)
+        self._cleared_case_ids = case_ids - uncertain_case_ids
+        for items in rows:
+            if items[0].case_id in uncertain_case_ids:
+                defer_row(self._inventory, items, Deferral.MAY_BE_PRIVATE)
+            else:
+                yield self._accept_row(items)
+
+    def _find_cases_with_moved_private_rows(self, case_ids: Iterable[str]) -> set[str]:
+        """Return the cases with a stored private row that the input so far does not have under its id.
+
+        A row with an id of its own counts only if the input holds whole cases.
+        """
+        spellings = self._inventory.select_case_spellings(case_ids)
+        documents = [
+            document
+            for document in self._client.list_case_documents(list(spellings), private_only=True)
+            if self._replace_cases or document.id.startswith(f"{document.case_id}/")
+        ]
+        saved_ids = self._inventory.select_saved_ids(
+            {row_id for each in documents for row_id in list_row_ids(each)}
+        )
+        return {spellings[each.case_id] for each in documents if saved_ids.isdisjoint(list_row_ids(each))}
 
     def _name_text_file(self, items: list[Item], stored: StoredRows) -> list[Item]:
         """A file whose id an earlier file has takes its qualified id, and keeps that in later loads."""
@@ -108,13 +189,13 @@ class DerivedIdResolver:
         path, qualified_id = os.path.abspath(first.file), _get_qualified_id(first)
         if (other_path := self._inventory.claim_file_id(qualified_id, path)) != path:
             raise ConflictError(f"id={first.id!r} is also that of {other_path}; load their common directory")
-        is_stored = qualified_id in stored.documents
+        is_stored = bool(stored.list_documents(qualified_id)) and not _has_same_source(
+            first, stored.list_documents(first.id)
+        )
         if not is_stored and self._inventory.claim_file_id(first.id, path) == path:
-            self._check_source(first, stored.list_documents(first.id))
+            self._check_source(first, stored)
             return items
-        if not _is_within_limit(get_chunk_id(qualified_id, len(items) - 1)):
-            raise ConflictError(f"id={first.id!r} is also that of another file; rename one of them")
-        self._check_source(first, stored.list_documents(qualified_id))
+        self._check_source(replace(first, id=qualified_id), stored)
         private = first.private
         # Until the qualified id is stored, the file's previous version may be under the other one.
         if (
@@ -123,37 +204,46 @@ class DerivedIdResolver:
             and any(each.private for each in stored.list_documents(first.id))
         ):
             private = True
-        metadata = {**(decode_line(first.content).metadata or {}), CASE_FIELD: qualified_id}
-        return [
-            item.change_document(get_chunk_id(qualified_id, index), private, metadata=metadata)
-            for index, item in enumerate(items)
-        ]
+        metadata = {**(decode_line(first.content).metadata or {}), CASE_FIELD: first.case_id or qualified_id}
+        return _rename_row(items, qualified_id, private, metadata=metadata)
 
-    def _check_source(self, item: Item, documents: list[StoredDocument]) -> None:
+    def _check_source(self, item: Item, stored: StoredRows) -> None:
         """A file at another path is either a new version of the stored one, or unrelated to it."""
-        if (
-            documents
-            and not self._replace_cases
-            and documents[0].source not in (None, decode_line(item.content).source)
-            and not _has_same_text(item, documents)
-        ):
-            raise ConflictError(
-                f"id={documents[0].id!r} holds other text, from a file at another path; rename this file, "
-                "or pass --replace-cases if it is a new version of that one"
-            )
+        stored.identify_chunks(item.id, item)
+        documents = stored.list_documents(item.id)
+        if not documents or _has_same_source(item, documents):
+            return
+        advice = "rename this file"
+        if get_stored_case_id(documents[0]) == normalize_case_id(item.case_id or item.id):
+            if _has_same_text(item, documents) or (
+                self._replace_cases and not self._inventory.select_rejected_ids([item.id])
+            ):
+                return
+            advice += ", or pass --replace-cases if it is a new version of that one"
+        elif get_stored_case_id(documents[0]) in (None, item.id) and _has_same_text(item, documents):
+            return
+        self._inventory.release_file_id(item.id)
+        raise ConflictError(
+            f"id={item.id!r} holds other text or another case, not known to be from this path; {advice}"
+        )
+
+
+def _rename_row(items: list[Item], row_id: str, private: bool | None, **fields: object) -> list[Item]:
+    if not is_within_id_limit(get_chunk_id(row_id, len(items) - 1)):
+        raise ConflictError(f"id={items[0].id!r} must be stored as id={row_id!r}, which is too long")
+    return [
+        item.change_document(get_chunk_id(row_id, index), private, **fields)
+        for index, item in enumerate(items)
+    ]
 
 
 def _list_ids_to_check(item: Item) -> list[str]:
     ids = [] if item.id_source is IdSource.COLUMN else [item.id]
     if item.id_source is IdSource.FILE_NAME:
         ids.append(_get_qualified_id(item))
-    elif item.former_id and item.former_id_source is IdSource.POSITION:
+    elif item.former_id:
         ids.append(item.former_id)
-    return ids and list(filter(_is_within_limit, ids))
-
-
-def _is_within_limit(document_id: str) -> bool:
-    return len(document_id.encode()) <= MAX_ID_BYTES
+    return ids and list(filter(is_within_id_limit, ids))
 
 
 def _get_qualified_id(item: Item) -> str:
@@ -161,23 +251,29 @@ def _get_qualified_id(item: Item) -> str:
     return "/".join(Path(os.path.abspath(item.file)).parts[-item.id.count("/") - 2 :])
 
 
+def _has_same_source(item: Item, documents: list[StoredDocument]) -> bool:
+    """One document suffices, because an interrupted load may have written only that one."""
+    return item.source is not None and any(document.source == item.source for document in documents)
+
+
 def _would_lose_content(item: Item, documents: list[StoredDocument]) -> bool:
-    if not documents:
+    if not documents or _has_same_source(item, documents):
         return False
     old_metadata, metadata = documents[0].metadata, decode_line(item.content).metadata or {}
-    # The id implies the case, however it was spelled.
+    # The case may be spelled in another way.
     metadata[CASE_FIELD] = old_metadata.get(CASE_FIELD)
     return not (_has_same_text(item, documents) and old_metadata.items() <= metadata.items())
 
 
 def _has_former_copy(item: Item, stored: StoredRows) -> bool:
-    """An id column after a BOM was stored as metadata, with the BOM in its name."""
-    documents = stored.list_documents(item.former_id) if item.former_id else []
-    return bool(documents) and (
-        _has_same_text(item, documents)
-        or any(
-            name.lower().endswith("id") and not name.isascii() and value == item.id
-            for name, value in documents[0].metadata.items()
+    """The first release stored an id column after a BOM as metadata, with the BOM in its name."""
+    document = stored.documents.get(item.former_id or "")
+    return (
+        document is not None
+        and document.is_chunk is None
+        and any(
+            name.encode("ascii", "ignore").strip(b'"') == b"id" and not name.isascii() and value == item.id
+            for name, value in document.metadata.items()
         )
     )
 

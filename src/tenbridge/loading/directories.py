@@ -21,12 +21,37 @@ FORMATS_BY_SUFFIX = {
     ".md": InputFormat.TEXT,
 }
 
+_NUMBER = re.compile(r"0*([0-9]+)")
 _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 _UNCOMMITTED_DIRECTORY = re.compile(r"_(temporary|temp|tmp|\w*staging)")
 _TRANSACTION_LOGS = {"_delta_log": "Delta Lake", ".hoodie": "Hudi"}
 
 
-def list_files(path: Path, is_auxiliary: bool = False) -> Iterator[Path]:
+def list_files(path: Path) -> Iterator[Path]:
+    """Raise InvalidRequestError for a table with a transaction log, or a part of one."""
+    if path != STDIN_PATH:
+        for directory in {*Path(os.path.abspath(path)).parents, *path.resolve().parents}:
+            _check_table(directory)
+    return _list_entries(path, is_auxiliary=False)
+
+
+def is_uncommitted(path: Path, path_count: int) -> bool:
+    """Return whether a pattern such as `output/*` may have selected the uncommitted output of a batch job."""
+    return "_temporary" in path.parts or (
+        path_count > 1 and bool(_UNCOMMITTED_DIRECTORY.fullmatch(path.name))
+    )
+
+
+def _check_table(directory: Path) -> None:
+    for name, table_format in _TRANSACTION_LOGS.items():
+        if os.path.isdir(directory / name):
+            raise InvalidRequestError(
+                f"{directory} is a {table_format} table, whose files include deleted rows; "
+                "export it as Parquet"
+            )
+
+
+def _list_entries(path: Path, is_auxiliary: bool) -> Iterator[Path]:
     """Skip hidden entries and the uncommitted output of batch jobs. No directory link is followed.
 
     A name that starts with `_` is auxiliary, as is all below it. Parquet files there are not part of the
@@ -35,19 +60,20 @@ def list_files(path: Path, is_auxiliary: bool = False) -> Iterator[Path]:
     if path == STDIN_PATH or not path.is_dir():
         yield path
         return
-    for name, table_format in _TRANSACTION_LOGS.items():
-        if (path / name).is_dir():
-            raise InvalidRequestError(
-                f"{path} is a {table_format} table, whose files include deleted rows; export it as Parquet"
-            )
-    for child in sorted(path.iterdir()):
+    _check_table(path)
+    for child in sorted(path.iterdir(), key=_get_sort_key):
         if child.name.startswith(".") or _UNCOMMITTED_DIRECTORY.fullmatch(child.name):
             continue
         is_child_auxiliary = is_auxiliary or (child.name.startswith("_") and "=" not in child.name)
         if child.is_dir() and not child.is_symlink():
-            yield from list_files(child, is_child_auxiliary)
+            yield from _list_entries(child, is_child_auxiliary)
         elif not is_child_auxiliary or find_format(child) not in (None, InputFormat.PARQUET):
             yield child
+
+
+def _get_sort_key(path: Path) -> tuple[str, str]:
+    """Numbers compare by value, so that `day=10` follows `day=9`."""
+    return _NUMBER.sub(lambda match: f"{len(match[1]):03}{match[1]}", path.name), path.name
 
 
 def find_format(path: PurePath) -> InputFormat | None:

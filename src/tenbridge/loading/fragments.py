@@ -11,47 +11,93 @@ MAX_ROW_CHARACTERS = 64 * 1024
 
 
 def reject_fragments(records: Iterable[Record], header: Header) -> Iterator[Record]:
-    """If the flag follows the text, a broken row ends in a short line that has the flag further left."""
-    if header.private_index is None or header.private_index < header.text_index:
+    """Once a line may belong to a broken private row, every line that may be part of that row is rejected."""
+    if header.private_index is None:
         yield from records
         return
-    flag_offset = len(header.columns) - header.private_index
+    finder_type = _TrailingFlagFinder if header.private_index > header.text_index else _LeadingFlagFinder
+    finder = finder_type(header)
     pending: deque[Record] = deque()
     character_count = 0
     for record in records:
-        cells = record.cells
-        if flag_offset < len(cells) < len(header.columns) and BOOLEANS.get(cells[-flag_offset].lower()):
-            for fragment in _find_fragments(record, reversed(pending), header, flag_offset):
-                fragment.defect = fragment.defect or (
-                    f"the line may be a fragment of the private row that ends at line={record.line}; "
-                    "quote values that contain a line break"
-                )
+        finder.add_record(record)
         while character_count > MAX_ROW_CHARACTERS:
             character_count -= sum(map(len, pending[0].cells))
+            if finder.candidates and finder.candidates[0] is pending[0]:
+                finder.candidates.popleft()
             yield pending.popleft()
         pending.append(record)
-        character_count += sum(map(len, cells))
+        character_count += sum(map(len, record.cells))
     yield from pending
 
 
-def _find_fragments(
-    last: Record, earlier_records: Iterable[Record], header: Header, flag_offset: int
-) -> list[Record]:
-    """Return the records from `last` back to the row's first line. `earlier_records` has the nearest first.
+class _TrailingFlagFinder:
+    """The flag follows the text. `candidates` are the lines since the end of the previous private row."""
 
-    That line reaches the text column, and follows the previous private row. Of such lines, it is the nearest
-    without a valid flag cell, or else the nearest short one, or else the nearest.
-    """
-    if get_flag_cell(last.cells, header) in BOOLEANS:
-        return []
-    candidates = [last]
-    starts = []
-    for record in earlier_records:
-        cells, flag = record.cells, get_flag_cell(record.cells, header)
-        if BOOLEANS.get(flag) or (len(cells) > flag_offset and BOOLEANS.get(cells[-flag_offset].lower())):
-            break
-        candidates.append(record)
-        if len(cells) > header.text_index:
-            has_flag_cell = len(cells) > len(header.columns) - flag_offset and (not flag or flag in BOOLEANS)
-            starts.append((has_flag_cell, has_flag_cell and len(cells) >= header.min_width, len(candidates)))
-    return candidates[: min(starts)[-1]] if starts else []
+    def __init__(self, header: Header) -> None:
+        self.candidates: deque[Record] = deque()
+        self._header = header
+        self._flag_offset = len(header.columns) - (header.private_index or 0)
+
+    def add_record(self, record: Record) -> None:
+        cells, flag = record.cells, BOOLEANS.get(get_flag_cell(record.cells, self._header))
+        is_shifted = len(cells) > len(self._header.columns) or (
+            flag is None and len(cells) > self._flag_offset
+        )
+        if flag:
+            fragments = [record]
+            for candidate in reversed(self.candidates) if record.has_spaced_delimiter else ():
+                fragments.append(candidate)
+                if _continues_prose(record, candidate):
+                    _reject_records(fragments, record)
+                if not candidate.has_spaced_delimiter and len(candidate.cells) > 1:
+                    break
+        elif is_shifted and BOOLEANS.get(cells[-self._flag_offset].lower()):
+            _reject_records([*self.candidates, record] if self.candidates else [], record)
+        else:
+            self.candidates.append(record)
+            return
+        self.candidates.clear()
+
+
+class _LeadingFlagFinder:
+    """The flag precedes the text. `candidates` are the lines since the last known part of a private row."""
+
+    def __init__(self, header: Header) -> None:
+        self.candidates: deque[Record] = deque()
+        self._header = header
+        self._private_record: Record | None = None
+
+    def add_record(self, record: Record) -> None:
+        start, flag = self._private_record, get_flag_cell(record.cells, self._header)
+        is_prose = start is not None and _continues_prose(record, start)
+        if BOOLEANS.get(flag) and not is_prose:
+            self._private_record = record
+            self.candidates.clear()
+        elif start is not None:
+            self.candidates.append(record)
+            if is_prose or 0 < len(record.cells) <= self._header.text_index:
+                _reject_records(self.candidates, start)
+                self.candidates.clear()
+
+
+def _continues_prose(record: Record, start: Record) -> bool:
+    """Return whether `record` starts like `He said, no`, whereas `start` starts like `n1,true`."""
+    return (
+        record.has_spaced_delimiter
+        and not start.has_spaced_delimiter
+        and len(start.cells) > 1
+        and _classify_cell(record.cells[0]) != _classify_cell(start.cells[0])
+    )
+
+
+def _classify_cell(cell: str) -> tuple[bool, bool]:
+    return " " in cell, any(map(str.isdigit, cell))
+
+
+def _reject_records(records: Iterable[Record], private_record: Record) -> None:
+    for record in records:
+        record.defect = record.defect or (
+            f"the line may be a fragment of the private row whose flag is at line={private_record.line}; "
+            "quote values that contain a line break"
+        )

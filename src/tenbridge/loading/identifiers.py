@@ -5,11 +5,14 @@ import reprlib
 from decimal import Decimal
 
 from tenbridge.limits import MAX_ID_BYTES
-from tenbridge.loading.rows import Row
+from tenbridge.loading.options import DecimalSeparator, normalize_name
+from tenbridge.loading.rows import Row, read_nested_fields
 
 # What a spreadsheet makes of a long number, after dropping its last digits.
 _ROUNDED_NUMBER = re.compile(r"-?\d([.,]\d+)?[Ee]\+\d+")
-_ZERO_FRACTION = re.compile(r"(-?\d+)\.0+")
+# Either a zero fraction, or a group of thousands.
+WHOLE_THOUSANDS = re.compile(r"([1-9]\d{0,2})\.000")
+_ZERO_FRACTION = re.compile(r"(?![1-9]\d{0,2}\.000$)(-?\d+)\.0+")
 _NULL_IDS = frozenset(("", "null", "(null)", "<null>", "[null]", "\\n", "n/a", "#n/a", "<na>", "nan"))
 # These may be real ids, but as a case id they would join unrelated rows.
 _NULL_CASE_IDS = _NULL_IDS | {"-", "na", "none", "nil"}
@@ -19,23 +22,49 @@ _MAX_EXACT_FLOAT = 2**53
 def read_row_id(row: Row, name: str) -> str | None:
     if row.is_text_file:
         return _check_size(name, row.values[name])
-    row_id = _format_identifier(name, row.values.get(name))
-    return None if row_id.strip().lower() in _NULL_IDS else row_id
+    row_id = normalize_row_id(_format_identifier(name, row.values.get(name)))
+    return None if row_id.lower() in _NULL_IDS else row_id
 
 
-def read_case_id(row: Row, name: str) -> str | None:
-    """A data frame writes the case 81 as `81.0` if another row has no case."""
-    case_id = _format_identifier(name, get_case_value(row, name))
-    if match := _ZERO_FRACTION.fullmatch(case_id):
+def normalize_row_id(text: str) -> str:
+    """A database pads the values of a CHAR column."""
+    return text.strip()
+
+
+def respell_number(row_id: str) -> str | None:
+    """Return `81.0` for `81`, and `81` for `81.0`."""
+    if match := _ZERO_FRACTION.fullmatch(row_id):
         return match[1]
-    return None if case_id.strip().lower() in _NULL_CASE_IDS else case_id
+    return f"{row_id}.0" if row_id.removeprefix("-").isdecimal() else None
+
+
+def normalize_case_id(text: str) -> str:
+    """A data frame writes the case 81 as `81.0` if another row has no case."""
+    case_id = normalize_row_id(text)
+    return match[1] if (match := _ZERO_FRACTION.fullmatch(case_id)) else case_id
+
+
+def read_case_id(row: Row, name: str, separator: DecimalSeparator | None) -> str | None:
+    case_id = normalize_case_id(_format_identifier(name, get_case_value(row, name)))
+    if match := WHOLE_THOUSANDS.fullmatch(case_id):
+        if separator is None:
+            raise ValueError(f"{name}={case_id!r} is ambiguous; pass --decimal-separator point or comma")
+        return match[1] if separator == DecimalSeparator.POINT else case_id
+    return None if case_id.lower() in _NULL_CASE_IDS else case_id
 
 
 def get_case_value(row: Row, name: str) -> object:
-    value = row.values.get(name)
-    if value in (None, "") and isinstance(metadata := row.values.get("metadata"), dict):
-        return metadata.get(name)
-    return value
+    for column in (name, f"metadata.{name}"):
+        if (value := row.values.get(column)) not in (None, ""):
+            return value
+    fields = read_nested_fields(row.values.get("metadata"))
+    return fields.get(
+        name, next((fields[each] for each in fields if normalize_name(str(each)) == name), None)
+    )
+
+
+def is_within_id_limit(document_id: str) -> bool:
+    return len(document_id.encode(errors="replace")) <= MAX_ID_BYTES
 
 
 def _format_identifier(name: str, value: object) -> str:
@@ -48,7 +77,7 @@ def _format_identifier(name: str, value: object) -> str:
         return str(int(value))
     if not isinstance(value, str):
         raise ValueError(f"{name}={reprlib.repr(value)} must be a string or an integer")
-    if _ROUNDED_NUMBER.fullmatch(value):
+    if _ROUNDED_NUMBER.fullmatch(value.strip()):
         raise ValueError(
             f"{name}={reprlib.repr(value)} was rounded by a spreadsheet; export that column as text"
         )

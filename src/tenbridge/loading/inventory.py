@@ -1,20 +1,39 @@
 """The ids and cases of one load. A temporary database holds them, because 30 million exceed memory."""
 
-import json
 import sqlite3
-from collections.abc import Iterator
-from itertools import groupby
+from collections.abc import Iterable, Iterator
+from enum import Flag, auto
+from itertools import groupby, islice
 from operator import itemgetter
+from typing import Any
 
 _SCHEMA = """
 PRAGMA journal_mode = OFF;
 PRAGMA cache_size = -32768;
-CREATE TABLE rows (id TEXT NOT NULL, case_id TEXT);
+CREATE TABLE rows (id TEXT NOT NULL, case_id TEXT, id_source INTEGER NOT NULL);
+CREATE INDEX rows_by_id ON rows (id);
+CREATE TABLE rejected_rows (id TEXT PRIMARY KEY, may_be_private INTEGER NOT NULL) WITHOUT ROWID;
+CREATE TABLE deferred_rows (id TEXT NOT NULL, case_id TEXT, id_source INTEGER, reason INTEGER, content BLOB);
+CREATE INDEX deferred_rows_by_id ON deferred_rows (id);
+CREATE TABLE private_rows (id TEXT PRIMARY KEY, last_index INTEGER NOT NULL) WITHOUT ROWID;
+CREATE TABLE derived_cases (case_id TEXT PRIMARY KEY) WITHOUT ROWID;
+CREATE TABLE private_texts (prefix TEXT, id TEXT, case_id TEXT, PRIMARY KEY (prefix, id)) WITHOUT ROWID;
 CREATE TABLE row_numbers (case_id TEXT PRIMARY KEY, number INTEGER NOT NULL) WITHOUT ROWID;
-CREATE TABLE excluded_cases (case_id TEXT PRIMARY KEY) WITHOUT ROWID;
+CREATE TABLE case_spellings (case_id TEXT, spelling TEXT, PRIMARY KEY (case_id, spelling)) WITHOUT ROWID;
+CREATE TABLE excluded_cases (case_id TEXT PRIMARY KEY, needs_flags INTEGER NOT NULL) WITHOUT ROWID;
 CREATE TABLE file_ids (id TEXT PRIMARY KEY, path TEXT NOT NULL) WITHOUT ROWID;
 """
 _INSERT_BATCH_ROWS = 1_000
+_MAX_PARAMETERS = 500
+
+
+class Deferral(Flag):
+    """Why only the rest of the input can tell whether a row may be saved."""
+
+    UNMARKED_CHUNK = auto()
+    OVERWRITES_ROW = auto()
+    MAY_BE_PRIVATE = auto()
+    HAS_PRIVATE_TEXT = auto()
 
 
 class Inventory:
@@ -22,7 +41,9 @@ class Inventory:
 
     def __init__(self) -> None:
         self.has_unattributed_rejection = False
-        self._pending_rows: list[tuple[str, str | None]] = []
+        self.has_private_rows = False
+        self._has_private_rejection = False
+        self._pending_rows: list[tuple[str, str | None, int]] = []
         # SQLite keeps a database without a name in an unlinked temporary file.
         self._database = sqlite3.connect("")
         self._database.executescript(_SCHEMA)
@@ -41,18 +62,110 @@ class Inventory:
         statement = "INSERT INTO file_ids VALUES (?, ?) ON CONFLICT DO UPDATE SET path = path RETURNING path"
         return str(self._database.execute(statement, [row_id, path]).fetchone()[0])
 
-    def add_row(self, row_id: str, case_id: str | None) -> None:
-        self._pending_rows.append((row_id, case_id))
+    def release_file_id(self, row_id: str) -> None:
+        self._database.execute("DELETE FROM file_ids WHERE id = ?", [row_id])
+
+    def add_row(self, row_id: str, case_id: str | None, id_source: int) -> None:
+        self._pending_rows.append((row_id, case_id, id_source))
         if len(self._pending_rows) == _INSERT_BATCH_ROWS:
             self._flush_rows()
 
-    def exclude_case(self, case_id: str) -> None:
-        """Keep the other documents of a case: one of them may be the only copy of a rejected row."""
-        self._database.execute("INSERT OR IGNORE INTO excluded_cases VALUES (?)", [case_id])
+    def select_saved_ids(self, row_ids: Iterable[str]) -> set[str]:
+        return {row[0] for row in self._select_rows("SELECT id FROM rows WHERE id", row_ids)}
 
-    def select_excluded_cases(self, case_ids: set[str]) -> set[str]:
-        statement = "SELECT value FROM json_each(?) WHERE value IN excluded_cases"
-        return {row[0] for row in self._database.execute(statement, [json.dumps(list(case_ids))])}
+    def select_id_sources(self, row_ids: set[str]) -> dict[str, int]:
+        """Return how each of the ids that a saved or deferred row has was derived."""
+        statements = (f"SELECT id, id_source FROM {table} WHERE id" for table in ("rows", "deferred_rows"))
+        return dict(row for statement in statements for row in self._select_rows(statement, row_ids))
+
+    def count_rows(self, row_id: str) -> int:
+        return len(self._select_rows("SELECT id FROM rows WHERE id", [row_id]))
+
+    def add_private_row(self, row_id: str, index: int) -> None:
+        """`index` is the row's position in the whole input."""
+        self.has_private_rows = True
+        self._database.execute("INSERT OR REPLACE INTO private_rows VALUES (?, ?)", [row_id, index])
+
+    def has_later_private_row(self, row_id: str, index: int) -> bool:
+        statement = "SELECT 1 FROM private_rows WHERE id = ? AND last_index > ?"
+        return self._database.execute(statement, [row_id, index]).fetchone() is not None
+
+    def add_derived_case(self, case_id: str) -> None:
+        """Record a case that has rows with derived ids."""
+        self._database.execute("INSERT OR IGNORE INTO derived_cases VALUES (?)", [case_id])
+
+    def list_derived_cases(self) -> Iterator[str]:
+        return map(itemgetter(0), self._database.execute("SELECT case_id FROM derived_cases"))
+
+    def add_private_text(self, prefix: str, row_id: str, case_id: str) -> None:
+        self._database.execute(
+            "INSERT OR IGNORE INTO private_texts VALUES (?, ?, ?)", [prefix, row_id, case_id]
+        )
+
+    def find_private_text(self, prefix: str) -> tuple[str, str] | None:
+        """Return the id and case of a stored private row with `prefix`, unless a saved row has that id."""
+        statement = "SELECT id, case_id FROM private_texts WHERE prefix = ? LIMIT 1"
+        while row := self._database.execute(statement, [prefix]).fetchone():
+            if not self.count_rows(row[0]):
+                return row[0], row[1]
+            self._database.execute("DELETE FROM private_texts WHERE prefix = ? AND id = ?", [prefix, row[0]])
+        return None
+
+    def add_rejected_row(self, row_id: str, *, may_be_private: bool = False) -> None:
+        self._has_private_rejection |= may_be_private
+        statement = """INSERT INTO rejected_rows VALUES (?, ?)
+                       ON CONFLICT DO UPDATE SET may_be_private = may_be_private OR excluded.may_be_private"""
+        self._database.execute(statement, [row_id, may_be_private])
+
+    def select_rejected_ids(self, row_ids: Iterable[str]) -> set[str]:
+        return {row[0] for row in self._select_rows("SELECT id FROM rejected_rows WHERE id", row_ids)}
+
+    def has_private_rejection(self, row_id: str) -> bool:
+        statement = "SELECT id FROM rejected_rows WHERE may_be_private AND id = ?"
+        return self._has_private_rejection and bool(self._database.execute(statement, [row_id]).fetchone())
+
+    def defer_row(
+        self, row_id: str, case_id: str | None, id_source: int, reason: Deferral, content: bytes
+    ) -> None:
+        values = [row_id, case_id, id_source, reason.value, content]
+        self._database.execute("INSERT INTO deferred_rows VALUES (?, ?, ?, ?, ?)", values)
+
+    def list_deferred_cases(self, reasons: Deferral) -> Iterator[str]:
+        statement = "SELECT DISTINCT case_id FROM deferred_rows WHERE reason & ?"
+        return map(itemgetter(0), self._database.execute(statement, [reasons.value]))
+
+    def list_deferred_rows(self, reasons: Deferral) -> Iterator[tuple[Deferral, bytes]]:
+        """Yield the rows with any of `reasons`, in the order of their deferral."""
+        statement = "SELECT reason, content FROM deferred_rows WHERE reason & ? ORDER BY rowid"
+        for reason, content in self._database.execute(statement, [reasons.value]):
+            yield Deferral(reason), content
+
+    def add_case_spelling(self, case_id: str, spelling: str) -> None:
+        self._database.execute("INSERT OR IGNORE INTO case_spellings VALUES (?, ?)", [case_id, spelling])
+
+    def select_case_spellings(self, case_ids: Iterable[str]) -> dict[str, str]:
+        """Map `case_ids`, and their spellings in the input, to the case id."""
+        spellings = {case_id: case_id for case_id in case_ids}
+        statement = "SELECT spelling, case_id FROM case_spellings WHERE case_id"
+        return spellings | dict(self._select_rows(statement, spellings))
+
+    def exclude_case(self, case_id: str, *, needs_flags: bool = False) -> None:
+        """Keep the other documents of a case: one of them may be the only copy of a rejected row.
+
+        `needs_flags` says that a stored private row of the case may be at another position in the input.
+        """
+        statement = """INSERT INTO excluded_cases VALUES (?, ?)
+                       ON CONFLICT DO UPDATE SET needs_flags = needs_flags OR excluded.needs_flags"""
+        self._database.execute(statement, [case_id, needs_flags])
+
+    def needs_flags(self, case_id: str) -> bool:
+        return bool(
+            self._select_rows("SELECT 1 FROM excluded_cases WHERE needs_flags AND case_id", [case_id])
+        )
+
+    def is_case_complete(self, case_id: str) -> bool:
+        statement = "SELECT 1 FROM excluded_cases WHERE case_id"
+        return not (self.has_unattributed_rejection or self._select_rows(statement, [case_id]))
 
     def count_duplicate_rows(self) -> int:
         return self._query_count(
@@ -60,9 +173,12 @@ class Inventory:
         )
 
     def count_incomplete_cases(self) -> int:
-        """Count the cases that have saved rows and keep their other documents."""
-        condition = "1" if self.has_unattributed_rejection else "case_id IN excluded_cases"
-        return self._query_count(f"SELECT count(DISTINCT case_id) FROM rows WHERE {condition}")
+        """Count the cases that have valid rows and keep their other documents."""
+        condition = (
+            "1" if self.has_unattributed_rejection else "case_id IN (SELECT case_id FROM excluded_cases)"
+        )
+        cases = "SELECT case_id FROM rows UNION SELECT case_id FROM deferred_rows"
+        return self._query_count(f"SELECT count(case_id) FROM ({cases}) WHERE {condition}")
 
     def list_complete_cases(self) -> Iterator[tuple[str, list[str]]]:
         """Yield each case without a rejected row, and the ids of its rows."""
@@ -71,16 +187,24 @@ class Inventory:
         self._flush_rows()
         rows = self._database.execute(
             """SELECT case_id, id FROM rows
-               WHERE case_id IS NOT NULL AND case_id NOT IN excluded_cases
+               WHERE case_id IS NOT NULL AND case_id NOT IN (SELECT case_id FROM excluded_cases)
                GROUP BY case_id, id ORDER BY case_id, id"""
         )
         for case_id, case_rows in groupby(rows, itemgetter(0)):
             yield case_id, [row[1] for row in case_rows]
+
+    def _select_rows(self, statement: str, values: Iterable[str]) -> list[Any]:
+        """`statement` ends with the column that must have one of `values`."""
+        self._flush_rows()
+        remaining_values, rows = iter(values), []
+        while part := list(islice(remaining_values, _MAX_PARAMETERS)):
+            rows += self._database.execute(f"{statement} IN ({','.join('?' * len(part))})", part).fetchall()
+        return rows
 
     def _query_count(self, statement: str) -> int:
         self._flush_rows()
         return int(self._database.execute(statement).fetchone()[0])
 
     def _flush_rows(self) -> None:
-        self._database.executemany("INSERT INTO rows VALUES (?, ?)", self._pending_rows)
+        self._database.executemany("INSERT INTO rows VALUES (?, ?, ?)", self._pending_rows)
         self._pending_rows.clear()

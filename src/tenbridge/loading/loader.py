@@ -1,35 +1,38 @@
 """Sends rows in concurrent batches and, on request, deletes the other documents of their cases."""
 
-import hashlib
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing
 from dataclasses import dataclass, field
 from multiprocessing.pool import AsyncResult, ThreadPool
 from operator import itemgetter
-from pathlib import Path
 
 from tenbridge.client import Client
-from tenbridge.loading.checkpoints import Checkpoints
+from tenbridge.errors import InvalidRequestError
+from tenbridge.loading.case_replacement import plan_replacements
 from tenbridge.loading.derived_ids import DerivedIdResolver, MappedRow
-from tenbridge.loading.documents import Item
-from tenbridge.loading.inventory import Inventory
+from tenbridge.loading.documents import Item, decode_items, defer_row, reject_row
+from tenbridge.loading.inventory import Deferral, Inventory
+from tenbridge.loading.lookahead import hide_superseded_rows
 from tenbridge.loading.mapping import RowMapper
 from tenbridge.loading.options import LoadOptions
-from tenbridge.loading.row_writer import write_rows
+from tenbridge.loading.row_writer import WriteOutcome, write_rows
 from tenbridge.loading.rows import Rejection, Row, UnreadableRow
-from tenbridge.loading.stored_rows import StoredRows
-from tenbridge.protocol.api import BulkResponse
+from tenbridge.loading.spellings import encode_pairs
+from tenbridge.loading.stored_rows import UnmarkedChunkError
+from tenbridge.protocol.api import DeletionResponse, LineError
 from tenbridge.protocol.chunk_ids import get_parent_id, remove_leading_zeros
 
 # Below the SDK's own target, so that a batch is usually one request.
 BATCH_BYTES = 3 * 1024 * 1024
-CASE_BATCH_IDS = 5_000
+
+# The errors are those of training pairs.
+_BatchResult = tuple[WriteOutcome, list[LineError]]
 
 
 @dataclass
 class LoadSummary:
-    """`acknowledged` includes `resumed_count`, the items that an interrupted run had saved.
+    """`acknowledged` includes `resumed_count`, the items that were stored already.
 
     `deleted_count` counts the documents of replaced cases that the input lacks.
     """
@@ -47,8 +50,6 @@ class LoadSummary:
 class _Batch:
     """A rejection is paired with the number of rows before it, to report all errors in input order."""
 
-    number: int
-    digest: bytes = b""
     rows: list[list[Item]] = field(default_factory=list)
     rejections: list[tuple[int, Rejection]] = field(default_factory=list)
     ids: set[str] = field(default_factory=set)
@@ -81,112 +82,126 @@ class Loader:
         self._on_progress = on_progress
         self._inventory = Inventory()
 
-    def load_rows(
-        self, rows: Iterable[Row | UnreadableRow], checkpoint_path: Path | None = None, resume: bool = False
-    ) -> LoadSummary:
+    def load_rows(self, rows: Iterable[Row | UnreadableRow]) -> LoadSummary:
         """Cases are replaced after all input is saved, so an interruption never leaves a case empty."""
-        is_finished = False
+        options = self._options
+        resolver = DerivedIdResolver(self._client, self._inventory, replace_cases=options.replace_cases)
+        if not options.training_pairs:
+            rows = hide_superseded_rows(rows, options, self._inventory)
+        groups = _group_rows(map(RowMapper(options, self._inventory).map_row, rows), options.batch_size)
         # Unlike an executor, this pool does not delay Ctrl-C until the requests in flight have ended.
-        with closing(self._inventory), ThreadPool(self._options.concurrency) as pool:
-            checkpoints = Checkpoints(checkpoint_path)
-            try:
-                self._send_batches(self._create_batches(rows), pool, checkpoints, resume)
-                self.summary.duplicate_count = self._inventory.count_duplicate_rows()
-                if self._options.replace_cases:
-                    self._replace_cases(pool)
-                is_finished = True
-            finally:
-                checkpoints.close(is_finished=is_finished)
+        with closing(self._inventory), ThreadPool(options.concurrency) as pool:
+            self._send_batches(groups if options.training_pairs else map(resolver.resolve_ids, groups), pool)
+            self._send_batches(
+                _group_rows(self._list_rows_to_retry(), options.batch_size), pool, is_final=True
+            )
+            self._send_batches(
+                _group_rows(resolver.resolve_deferred_rows(), options.batch_size), pool, is_final=True
+            )
+            self.summary.duplicate_count = self._inventory.count_duplicate_rows()
+            if options.replace_cases:
+                self._replace_cases(pool)
         return self.summary
 
-    def _create_batches(self, rows: Iterable[Row | UnreadableRow]) -> Iterator[_Batch]:
-        resolver = DerivedIdResolver(self._client, self._inventory, replace_cases=self._options.replace_cases)
-        mapped_rows = map(RowMapper(self._options, self._inventory).map_row, rows)
-        input_hash = hashlib.sha256()
-        for number, group in enumerate(_group_rows(mapped_rows, self._options.batch_size)):
-            batch = _Batch(number)
-            for row in resolver.resolve_ids(group):
-                if isinstance(row, Rejection):
-                    batch.rejections.append((len(batch.rows), row))
-                    continue
-                batch.add_row(row)
-                if not self._options.training_pairs:
-                    self._inventory.add_row(row[0].id, row[0].case_id)
-                for item in row:
-                    input_hash.update(item.content)
-            batch.digest = input_hash.digest()
-            yield batch
+    def _list_rows_to_retry(self) -> Iterator[MappedRow]:
+        """The unmarked documents that are rows of the input have been replaced by now."""
+        for _, content in self._inventory.list_deferred_rows(Deferral.UNMARKED_CHUNK):
+            items = decode_items(content)
+            first = items[0]
+            if self._inventory.count_rows(first.id) > 1:
+                detail = (
+                    f"id={first.id!r} may have chunks of release 0.1.0, and is repeated; load one row for it"
+                )
+                yield reject_row(self._inventory, first, detail)
+                continue
+            if self._options.replace_cases and first.case_id is not None:
+                first.replaces_case = self._inventory.is_case_complete(first.case_id)
+            yield items
 
     def _send_batches(
-        self, batches: Iterator[_Batch], pool: ThreadPool, checkpoints: Checkpoints, resume: bool
+        self, groups: Iterable[list[MappedRow]], pool: ThreadPool, is_final: bool = False
     ) -> None:
-        in_flight: deque[tuple[_Batch, AsyncResult[BulkResponse]]] = deque()
+        in_flight: deque[tuple[_Batch, AsyncResult[_BatchResult]]] = deque()
 
         def finish_oldest_batch() -> None:
             batch, result = in_flight.popleft()
-            response = result.get()
-            checkpoints.add_response(batch.number, batch.digest, response)
-            self._count_batch(batch, response)
+            self._count_batch(batch, *result.get(), is_final)
 
-        is_sending = False
-        for batch in batches:
-            if not is_sending:
-                if resume and (response := checkpoints.find_response(batch.number, batch.digest)):
-                    self.summary.resumed_count += response.acknowledged
-                    self._count_batch(batch, response)
-                    continue
-                checkpoints.discard_from(batch.number)
-                is_sending = True
-            # Of two rows with one id the later must win, so they are never in flight together.
-            while in_flight and (
-                len(in_flight) == self._options.concurrency
-                or in_flight[0][1].ready()
-                or any(batch.conflicts_with(other) for other, _ in in_flight)
-            ):
+        try:
+            for batch in map(_create_batch, groups):
+                # Of two rows with one id the later must win, so they are never in flight together.
+                while in_flight and (
+                    len(in_flight) == self._options.concurrency
+                    or in_flight[0][1].ready()
+                    or any(batch.conflicts_with(other) for other, _ in in_flight)
+                ):
+                    finish_oldest_batch()
+                in_flight.append((batch, pool.apply_async(self._save_rows, [batch.rows])))
+        except (InvalidRequestError, OSError):
+            # Unreadable input must not leave the earlier rows partly replaced.
+            while in_flight:
                 finish_oldest_batch()
-            in_flight.append((batch, pool.apply_async(self._save_rows, [batch.rows])))
+            raise
         while in_flight:
             finish_oldest_batch()
 
-    def _save_rows(self, rows: list[list[Item]]) -> BulkResponse:
-        if self._options.dry_run:
-            return BulkResponse(sum(map(len, rows)), [])
-        if self._options.training_pairs:
-            return self._client.put_training_pairs([items[0].content for items in rows])
-        return write_rows(self._client, rows)
+    def _save_rows(self, rows: list[list[Item]]) -> _BatchResult:
+        client, options = self._client, self._options
+        if not options.training_pairs:
+            return write_rows(client, rows, dry_run=options.dry_run, resume=options.resume), []
+        lines = [] if options.dry_run else encode_pairs(client, [items[0] for items in rows])
+        return WriteOutcome(), client.put_training_pairs(lines).errors
 
-    def _count_batch(self, batch: _Batch, response: BulkResponse) -> None:
-        rejections = batch.rejections
-        for error in response.errors:
-            item = batch.rows[error.line - 1][0]
-            rejection = Rejection(item.file, item.line, item.id, error.code, error.detail)
-            rejections.append((error.line - 1, rejection))
-        for _, rejection in sorted(rejections, key=itemgetter(0)):
-            self._on_rejection(rejection)
-        self.summary.acknowledged += response.acknowledged
-        self.summary.rejected_count += len(rejections)
+    def _count_batch(
+        self, batch: _Batch, outcome: WriteOutcome, errors: list[LineError], is_final: bool
+    ) -> None:
+        rejections, errors_by_index = batch.rejections, {error.line - 1: error for error in errors}
+        for index, items in enumerate(batch.rows):
+            first = items[0]
+            if error := errors_by_index.get(index):
+                rejections.append(
+                    (index, Rejection(first.file, first.line, first.id, error.code, error.detail))
+                )
+            elif (conflict := outcome.conflicts.get(first.id)) is None:
+                self.summary.acknowledged += len(items)
+                self.summary.resumed_count += len(items) if first.id in outcome.unchanged_ids else 0
+            elif isinstance(conflict, UnmarkedChunkError) and not is_final:
+                defer_row(self._inventory, items, Deferral.UNMARKED_CHUNK)
+            else:
+                rejections.append((index, reject_row(self._inventory, first, conflict.detail)))
+        self._report_rejections(rejection for _, rejection in sorted(rejections, key=itemgetter(0)))
         self._on_progress(self.summary)
+
+    def _report_rejections(self, rejections: Iterable[Rejection]) -> None:
+        for rejection in rejections:
+            self.summary.rejected_count += 1
+            self._on_rejection(rejection)
 
     def _replace_cases(self, pool: ThreadPool) -> None:
         self.summary.incomplete_case_count = self._inventory.count_incomplete_cases()
-        in_flight: deque[AsyncResult[int]] = deque()
-        for case_ids, row_ids in _group_cases(self._inventory.list_complete_cases()):
+        in_flight: deque[AsyncResult[DeletionResponse]] = deque()
+        for replacement in plan_replacements(self._client, self._inventory):
             if len(in_flight) == self._options.concurrency:
-                self.summary.deleted_count += in_flight.popleft().get()
-            in_flight.append(pool.apply_async(self._delete_other_documents, [case_ids, row_ids]))
-            self.summary.replaced_case_count += len(case_ids)
-        self.summary.deleted_count += sum(result.get() for result in in_flight)
+                in_flight.popleft().get()
+            # Also without documents, because the barrier of an interrupted run may be incomplete.
+            if not self._options.dry_run:
+                arguments = [replacement.case_ids, replacement.kept_ids]
+                in_flight.append(pool.apply_async(self._client.delete_cases, arguments))
+            self.summary.replaced_case_count += replacement.case_count
+            self.summary.deleted_count += replacement.deleted_count
+            self._report_rejections(replacement.rejections)
+        for result in in_flight:
+            result.get()
 
-    def _delete_other_documents(self, case_ids: list[str], row_ids: list[str]) -> int:
-        """Count first: a deletion that is retried would count only its remainder."""
-        stored = StoredRows(self._client)
-        stored.fetch_rows(row_ids)
-        kept_ids = {*row_ids, *(each.id for row_id in row_ids for each in stored.list_documents(row_id))}
-        document_count = self._client.delete_cases(case_ids, kept_ids, dry_run=True).document_count or 0
-        # Also without documents, because the barrier of an interrupted run may be incomplete.
-        if not self._options.dry_run:
-            self._client.delete_cases(case_ids, kept_ids)
-        return document_count
+
+def _create_batch(rows: list[MappedRow]) -> _Batch:
+    batch = _Batch()
+    for row in rows:
+        if isinstance(row, Rejection):
+            batch.rejections.append((len(batch.rows), row))
+        else:
+            batch.add_row(row)
+    return batch
 
 
 def _group_rows(rows: Iterable[MappedRow], max_items: int) -> Iterator[list[MappedRow]]:
@@ -201,17 +216,3 @@ def _group_rows(rows: Iterable[MappedRow], max_items: int) -> Iterator[list[Mapp
             yield group
             group, item_count, byte_count = [], 0, 0
     yield group
-
-
-def _group_cases(cases: Iterator[tuple[str, list[str]]]) -> Iterator[tuple[list[str], list[str]]]:
-    """A case is never divided: a request would delete the documents that only the other one lists."""
-    case_ids: list[str] = []
-    document_ids: list[str] = []
-    for case_id, case_document_ids in cases:
-        if case_ids and len(document_ids) + len(case_document_ids) > CASE_BATCH_IDS:
-            yield case_ids, document_ids
-            case_ids, document_ids = [], []
-        case_ids.append(case_id)
-        document_ids += case_document_ids
-    if case_ids:
-        yield case_ids, document_ids

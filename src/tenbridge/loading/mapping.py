@@ -1,28 +1,25 @@
 """Maps rows to the NDJSON lines of the gateway's API."""
 
-import re
 import reprlib
 from collections.abc import Callable
-from difflib import SequenceMatcher
-from functools import lru_cache, partial
+from functools import partial
 from typing import Any, TypeVar
 
 from tenbridge.errors import InvalidRequestError
 from tenbridge.loading.dates import parse_date
 from tenbridge.loading.documents import DocumentFactory, Item, encode_line
+from tenbridge.loading.flag_columns import find_misplaced_flag
 from tenbridge.loading.identifiers import read_case_id, read_row_id
 from tenbridge.loading.inventory import Inventory
 from tenbridge.loading.options import LoadOptions, normalize_name
-from tenbridge.loading.rows import Rejection, Row, UnreadableRow
-from tenbridge.loading.values import parse_boolean, parse_number
+from tenbridge.loading.rows import FlagOverride, Rejection, Row, UnreadableRow
+from tenbridge.loading.values import may_be_true, parse_boolean, parse_number
 from tenbridge.protocol.api import TrainingPairLine
+from tenbridge.protocol.chunk_ids import get_parent_id
 
 T = TypeVar("T")
 
 _MISSING_VALUES = frozenset(("", "-", "n/a", "na", "#n/a", "nan", "null"))
-_FLAG_AFFIXES = re.compile(r"^(is|has)_?|_?(flag|ind|indicator|yn)$|\W")
-# One wrong, missing or transposed letter of "private" scores at least 0.85, and "pirate" 0.77.
-_MIN_NAME_SIMILARITY = 0.8
 
 
 class RowMapper:
@@ -44,17 +41,17 @@ class RowMapper:
             *options.number_columns,
             *options.date_columns,
         )
+        self._named_columns = {*self._used_columns, *self._selected_columns}
 
     def map_row(self, row: Row | UnreadableRow) -> list[Item] | Rejection:
         if isinstance(row, UnreadableRow):
-            if not row.is_own_case:
-                self._inventory.has_unattributed_rejection = True
+            self._inventory.has_unattributed_rejection = True
             return Rejection(row.file, row.line, None, InvalidRequestError.code, row.detail)
         options = self._options
         row_id = case_id = None
         try:
             if not options.training_pairs:
-                case_id = read_case_id(row, options.case_name)
+                case_id = read_case_id(row, options.case_name, options.decimal_separator)
             row_id = read_row_id(row, options.id_name)
             # A rejected row takes its number too, so that the later rows keep their ids.
             if case_id is not None and not (options.id_column or "id" in row.values):
@@ -64,17 +61,33 @@ class RowMapper:
                 raise ValueError(row.defect)
             if options.training_pairs:
                 pair = TrainingPairLine(self._read_text(row.values), row_id)
-                return [Item(row.file, row.line, row_id, None, encode_line(pair))]
+                spelling = str(row.values[options.id_name])
+                written_id = None if spelling == row_id else spelling
+                return [Item(row.file, row.line, row_id, None, encode_line(pair), written_id=written_id)]
             text, metadata = self._read_text(row.values), self._read_metadata(row)
             private = self._read_private_flag(row.values)
+            if private is None and self._inventory.has_private_rejection(row_id):
+                raise ValueError("the row would keep the flag of a rejected row with its id; fix that row")
+            if row.flag_override is not None:
+                private = private or row.flag_override is FlagOverride.PRIVATE or None
+            if row.values.get("is_chunk") is True and get_parent_id(row_id):
+                raise ValueError("is_chunk=true marks a part of a row; load the whole row, or use the API")
             return self._factory.create_items(row, row_id, case_id, text, metadata, private)
         except (InvalidRequestError, ValueError, TypeError, RecursionError) as error:
-            if case_id is not None and not row.defect:
-                self._inventory.exclude_case(case_id)
-            elif not row.is_text_file:
-                self._inventory.has_unattributed_rejection = True
+            self._record_rejection(row, row_id, case_id)
             code = error.code if isinstance(error, InvalidRequestError) else InvalidRequestError.code
             return Rejection(row.file, row.line, row_id, code, row.defect or str(error))
+
+    def _record_rejection(self, row: Row, row_id: str | None, case_id: str | None) -> None:
+        """Without its id, the stored copy of a row that has changed its case cannot be found."""
+        if row_id is not None:
+            has_flag = may_be_true(row.values.get(self._options.private_name))
+            is_flag_unknown = row.defect is not None and not row.is_text_file
+            self._inventory.add_rejected_row(row_id, may_be_private=has_flag or is_flag_unknown)
+        if case_id is not None:
+            self._inventory.exclude_case(case_id)
+        if row_id is None or (not row.is_text_file and (case_id is None or row.defect)):
+            self._inventory.has_unattributed_rejection = True
 
     def _read_text(self, values: dict[str, Any]) -> str:
         parts = []
@@ -97,44 +110,42 @@ class RowMapper:
         if isinstance(metadata.get("metadata"), dict | None):
             nested_fields = metadata.pop("metadata", None) or {}
             metadata |= nested_fields
-        for name, parse in self._parsers.items():
-            if not isinstance(value := metadata.get(name), str):
+        for name in list(metadata) if self._parsers else ():
+            if (parse := self._parsers.get(normalize_name(str(name)))) is None:
                 continue
-            if value.strip().lower() in _MISSING_VALUES:
+            if isinstance(value := metadata[name], list):
+                metadata[name] = [
+                    self._convert_value(name, each, parse) for each in value if not _is_missing(each)
+                ]
+            elif _is_missing(value):
                 del metadata[name]
             else:
-                metadata[name] = _parse_value(name, value, parse)
+                metadata[name] = self._convert_value(name, value, parse)
         return metadata
+
+    def _convert_value(self, name: str, value: object, parse: Callable[[str], object]) -> object:
+        is_numeric_date = type(value) is int and normalize_name(str(name)) in self._options.date_columns
+        if is_numeric_date and len(str(value)) != len("YYYYMMDD"):
+            raise ValueError(f"{name}={value} is not a date such as 20240315")
+        return _parse_value(name, str(value), parse) if isinstance(value, str) or is_numeric_date else value
 
     def _read_private_flag(self, values: dict[str, Any]) -> bool | None:
         """None keeps the stored flag. A misspelled column is an error: a new document would be shared."""
         name = self._options.private_name
-        if name not in values:
-            if self._options.private_column:
-                raise ValueError(f"{name} is missing")
-            self._reject_misplaced_flag(values)
-        if (value := values.get(name)) in (None, ""):
-            return None
-        return _parse_value(name, str(value), parse_boolean)
-
-    def _reject_misplaced_flag(self, values: dict[str, Any]) -> None:
-        for name in filter(_resembles_private, values):
-            if name not in self._used_columns and name not in self._selected_columns:
-                raise ValueError(
-                    f"column={reprlib.repr(name)} resembles 'private', and the row would be shared; "
-                    "select it with --private, or with --metadata if it is not that flag"
-                )
-        if isinstance(nested := values.get("metadata"), dict) and "metadata" not in self._selected_columns:
-            for name in filter(_resembles_private, nested):
-                raise ValueError(
-                    f"metadata field={reprlib.repr(name)} does not hide the row; add a top-level 'private'"
-                )
+        if (value := values.get(name)) not in (None, ""):
+            return _parse_value(name, str(value), parse_boolean)
+        if self._options.private_column and name not in values:
+            raise ValueError(f"{name} is missing")
+        if name == "private" and (column := find_misplaced_flag(values, self._named_columns)):
+            raise ValueError(
+                f"column={reprlib.repr(column)} resembles 'private', and the row would be shared; add a "
+                "top-level 'private', or select it with --private, or with --metadata if it is no flag"
+            )
+        return None
 
 
-@lru_cache(maxsize=4_096)
-def _resembles_private(name: str) -> bool:
-    stem = _FLAG_AFFIXES.sub("", normalize_name(name[:100]))
-    return SequenceMatcher(None, stem, "private").ratio() >= _MIN_NAME_SIMILARITY
+def _is_missing(value: object) -> bool:
+    return isinstance(value, str) and value.strip().lower() in _MISSING_VALUES
 
 
 def _parse_value(name: str, value: str, parse: Callable[[str], T]) -> T:

@@ -6,6 +6,8 @@ from enum import StrEnum
 from functools import cached_property, lru_cache
 
 CASE_FIELD = "case_id"
+# With its id, the case of a split row that has no case. Row ids and case ids are often both numbers.
+OWN_CASE_PREFIX = "row:"
 DEFAULT_CHUNK_SIZE = 2_000
 MIN_CHUNK_SIZE = 100
 # A character takes at most four bytes, so every chunk is within the limit on text.
@@ -60,6 +62,7 @@ class LoadOptions:
     chunk_size: int | None = None
     replace_cases: bool = False
     dry_run: bool = False
+    resume: bool = False
     batch_size: int = 2_000
     concurrency: int = 4
 
@@ -79,8 +82,20 @@ class LoadOptions:
     def private_name(self) -> str:
         return self.private_column or "private"
 
+    def list_optional_columns(self) -> list[str]:
+        """Return the columns that options name, and without which a row is still valid."""
+        return [
+            *(self.text_columns if len(self.text_columns) > 1 else ()),
+            *filter(None, [self.case_column]),
+            *self.metadata_columns,
+            *self.number_columns,
+            *self.date_columns,
+        ]
+
     def find_missing_columns(self, columns: list[str]) -> list[str]:
         """Return the columns that a table lacks. A case id can replace the default id column."""
+        if f"metadata.{self.case_name}" in columns:
+            columns = [*columns, self.case_name]
         can_derive_id = not (self.id_column or self.training_pairs) and self.case_name in columns
         expected = [
             *([] if can_derive_id else [self.id_name]),

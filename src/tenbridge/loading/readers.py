@@ -6,8 +6,10 @@ import io
 import sys
 import zlib
 from collections.abc import Iterator, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
+from itertools import chain
 from pathlib import Path, PurePath
+from tempfile import SpooledTemporaryFile
 from typing import IO, Any
 
 import msgspec
@@ -19,12 +21,14 @@ from tenbridge.loading.directories import (
     FORMATS_BY_SUFFIX,
     STDIN_PATH,
     find_format,
+    is_uncommitted,
     list_files,
     read_partitions,
     remove_gzip_suffix,
 )
+from tenbridge.loading.identifiers import get_case_value
 from tenbridge.loading.options import InputFormat, LoadOptions, normalize_name
-from tenbridge.loading.rows import InputFile, Row, UnreadableRow
+from tenbridge.loading.rows import InputFile, Row, UnreadableRow, read_nested_fields
 from tenbridge.loading.values import BOOLEANS
 from tenbridge.validation import check_unique_field
 
@@ -40,6 +44,8 @@ _ENCODINGS_BY_MARK = {
 }
 _WORKBOOK_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")
 
+_MAX_HELD_BYTES = 16 * 1024 * 1024
+
 _decode_object = msgspec.json.Decoder(dict[str, Any]).decode
 
 
@@ -51,6 +57,9 @@ class InputReader:
         self._options = options
         self._finished_bytes = 0
         self._current_file: IO[bytes] | None = None
+
+    def __iter__(self) -> Iterator[Row | UnreadableRow]:
+        return self.read_rows()
 
     def measure_total_bytes(self) -> int | None:
         """Return None when an input is a pipe."""
@@ -64,23 +73,27 @@ class InputReader:
 
     def read_rows(self) -> Iterator[Row | UnreadableRow]:
         """Raise InvalidRequestError, naming the file, when the rest of a table cannot be read."""
+        self._finished_bytes = 0
         for root in self._paths:
+            if is_uncommitted(root, len(self._paths)):
+                detail = "the path is named like the uncommitted output of a batch job; omit or rename it"
+                yield UnreadableRow(_format_path(root), 1, detail)
+                continue
             is_directory = root != STDIN_PATH and root.is_dir()
             for path in list_files(root):
                 name = remove_gzip_suffix(path.relative_to(root) if is_directory else PurePath(path.name))
                 input_format = self._options.input_format or find_format(path)
-                # A file name need not be valid Unicode, but reports are.
-                file = str(path).encode(errors="backslashreplace").decode()
+                file = _format_path(path)
                 if is_directory and not (input_format and path.is_file()):
                     detail = f"expected a regular file with a suffix of {', '.join(FORMATS_BY_SUFFIX)}"
-                    yield UnreadableRow(file, 1, detail, is_own_case=True)
+                    yield UnreadableRow(file, 1, detail)
                     continue
                 try:
                     yield from self._read_file(path, file, name, input_format or InputFormat.JSONL)
                 except InvalidRequestError as error:
                     if input_format != InputFormat.TEXT:
                         raise type(error)(f"{file}: {error}") from error
-                    yield UnreadableRow(file, 1, error.detail, is_own_case=True)
+                    yield UnreadableRow(file, 1, error.detail)
 
     def _read_file(
         self, path: Path, file_name: str, name: PurePath, input_format: InputFormat
@@ -89,16 +102,39 @@ class InputReader:
         with ExitStack() as stack:
             stream: Any = sys.stdin.buffer if path == STDIN_PATH else stack.enter_context(path.open("rb"))
             self._current_file = stream
-            if path.suffix.lower() == ".gz":
-                stream = stack.enter_context(gzip.open(stream))
-            try:
-                for row in _read_stream(file, name, stream, input_format, self._options):
-                    if file.partitions and isinstance(row, Row):
-                        _add_partitions(row, file, self._options)
-                    yield row
-            except (EOFError, gzip.BadGzipFile, zlib.error) as error:
-                raise InvalidRequestError(f"invalid gzip data: {error}") from error
+            for row in self._read_content(file, name, stream, input_format, path.suffix.lower() == ".gz"):
+                if file.partitions and isinstance(row, Row):
+                    _add_partitions(row, file, self._options)
+                yield row
         self._finished_bytes += path.stat().st_size if path.is_file() else 0
+
+    def _read_content(
+        self, file: InputFile, name: PurePath, stream: Any, input_format: InputFormat, is_gzip: bool
+    ) -> Iterator[Row | UnreadableRow]:
+        """An unreadable text file is a row with a defect, because its id and its case are known."""
+        try:
+            with _decompress_stream(stream) if is_gzip else nullcontext(stream) as content:
+                yield from _read_stream(file, name, content, input_format, self._options)
+        except InvalidRequestError as error:
+            if input_format != InputFormat.TEXT or _selects_columns(self._options) or not name.name:
+                raise
+            yield Row(file.name, 1, {"id": _get_file_id(name)}, is_text_file=True, defect=error.detail)
+
+
+@contextmanager
+def _decompress_stream(stream: io.BufferedReader) -> Iterator[Any]:
+    try:
+        if not stream.peek(1):
+            raise EOFError("the file has 0 bytes")
+        with gzip.open(stream) as content:
+            yield content
+    except (EOFError, gzip.BadGzipFile, zlib.error) as error:
+        raise InvalidRequestError(f"invalid gzip data: {error}") from error
+
+
+def _format_path(path: Path) -> str:
+    """A file name need not be valid Unicode, but reports are."""
+    return str(path).encode(errors="backslashreplace").decode()
 
 
 def is_repeatable(paths: Sequence[Path]) -> bool:
@@ -128,7 +164,9 @@ def _read_stream(
             elif input_format == InputFormat.CSV:
                 yield from read_csv(file, _read_lines(text), options)
             else:
-                yield from _read_json_lines(file.name, _read_lines(text), options)
+                yield from _read_json_lines(
+                    file.name, _check_fields(file, _read_lines(text), options), options
+                )
     except UnicodeError as error:
         raise InvalidRequestError(
             f"the file is not text in encoding={encoding}; save it as UTF-8, "
@@ -148,7 +186,8 @@ def _select_encoding(prefix: bytes, options: LoadOptions) -> str:
 def _add_partitions(row: Row, file: InputFile, options: LoadOptions) -> None:
     """Fill in the values that `row` lacks. Its own private flag must agree with that of the path."""
     for name, value in file.partitions.items():
-        if (own_value := row.values.get(name)) in (None, ""):
+        own_value = get_case_value(row, name) if name == options.case_name else row.values.get(name)
+        if own_value in (None, ""):
             row.values[name] = value
         elif (
             name == options.private_name
@@ -175,15 +214,46 @@ def _read_lines(text: IO[str]) -> Iterator[str]:
         yield (_check_text(line) if line_number == 1 else line).removeprefix("\ufeff")
 
 
+def _selects_columns(options: LoadOptions) -> bool:
+    return bool(options.training_pairs or options.id_column or options.text_columns or options.case_column)
+
+
+def _get_file_id(name: PurePath) -> str:
+    return name.with_suffix("").as_posix()
+
+
 def _read_text_file(file: str, name: PurePath, text: IO[str], options: LoadOptions) -> Row:
-    if options.training_pairs or options.id_column or options.text_columns or options.case_column:
+    if _selects_columns(options):
         raise InvalidRequestError("a text file has no columns; pass --format csv if it is a table")
     if not name.name or name.name == STDIN_PATH.name:
         raise InvalidRequestError("a text file is identified by its name, so it cannot be stdin")
     content = _check_text(text.read(MAX_ROW_CHARACTERS + 1))
     if len(content) > MAX_ROW_CHARACTERS:
         raise LimitExceededError(f"the file exceeds the limit of {MAX_ROW_CHARACTERS} characters")
-    return Row(file, 1, {"id": name.with_suffix("").as_posix(), "text": content.strip()}, is_text_file=True)
+    return Row(file, 1, {"id": _get_file_id(name), "text": content.strip()}, is_text_file=True)
+
+
+def _check_fields(file: InputFile, lines: Iterator[str], options: LoadOptions) -> Iterator[str]:
+    """Hold `lines` back until each field that an option names has appeared, since a line may omit a null."""
+    missing_names = set(options.list_optional_columns()) - file.partitions.keys()
+    has_rows = False
+    with SpooledTemporaryFile(_MAX_HELD_BYTES, "w+", encoding="utf-8", newline="\n") as held_lines:
+        while missing_names and (line := next(lines, None)) is not None:
+            held_lines.write(line)
+            with suppress(ValueError, RecursionError):
+                values = _decode_fields(line, options.private_name)
+                nested_names = set(map(normalize_name, read_nested_fields(values.get("metadata"))))
+                missing_names -= {*values, *(nested_names - {*options.text_names, *options.metadata_columns})}
+                if f"metadata.{options.case_name}" in values:
+                    missing_names.discard(options.case_name)
+                has_rows = True
+        if missing_names and has_rows:
+            raise InvalidRequestError(
+                f"no line has a field named {' or '.join(map(repr, sorted(missing_names)))}; "
+                "correct the option, or write the field as null"
+            )
+        held_lines.seek(0)
+        yield from chain(held_lines, lines)
 
 
 def _read_json_lines(file: str, lines: Iterator[str], options: LoadOptions) -> Iterator[Row | UnreadableRow]:

@@ -33,15 +33,21 @@ class Header:
         self.text_index = min(indexes.get(name, 0) for name in options.text_names)
         self.private_index = indexes.get(options.private_name)
         id_name = options.id_name if options.id_name in indexes else options.case_name
+        self.id_index = indexes.get(options.id_name)
         self.key_columns = {id_name, *options.text_names}
 
 
 class Record(Struct, gc=False):
-    """`defect` says why the line has no usable cells."""
+    """`defect` says why the line has no usable cells. `raw_cells` keep their trailing whitespace.
+
+    `has_spaced_delimiter` says that a space follows the first delimiter, as in prose.
+    """
 
     line: int
     cells: list[str]
     defect: str | None = None
+    raw_cells: list[str] = []
+    has_spaced_delimiter: bool = False
 
 
 def create_reader(lines: Iterable[str], delimiter: str, quoting: Quoting | None) -> "Reader":
@@ -87,9 +93,10 @@ def read_records(lines: Iterator[str], header: Header, quoting: Quoting | None) 
             if may_be_dump and len(rows[0]) < header.min_width:
                 literal_rows = _split_lines(record_lines, header)
                 rows = literal_rows if all(_is_complete(cells, header) for cells in literal_rows) else rows
+        is_spaced = quoting != Quoting.STANDARD and record_lines[0].partition(header.delimiter)[2][:1] == " "
         for line_number, raw_cells in enumerate(rows, first_line):
             if any(cells := [_clean_cell(cell) for cell in raw_cells]):
-                yield Record(line_number, cells)
+                yield Record(line_number, cells, None, raw_cells, is_spaced)
 
 
 def _absorbs_rows(quoted_cells: list[str], lines: list[str], header: Header) -> bool:

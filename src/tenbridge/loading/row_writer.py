@@ -1,15 +1,24 @@
 """Saves rows, each in place of all chunks that it had."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
 from tenbridge.client import Client
-from tenbridge.errors import InvalidRequestError
-from tenbridge.loading.documents import Item, encode_line
+from tenbridge.errors import ConflictError, InvalidRequestError
+from tenbridge.loading.documents import Item, decode_line, encode_line
 from tenbridge.loading.stored_rows import StoredRows
-from tenbridge.protocol.api import BulkResponse, DocumentLine
-from tenbridge.protocol.chunk_ids import find_unused_chunk_id, get_parent_id
+from tenbridge.protocol.api import DocumentLine, StoredDocument
+from tenbridge.protocol.chunk_ids import find_unused_chunk_id, get_parent_id, remove_leading_zeros
+
+
+@dataclass
+class WriteOutcome:
+    """Both are keyed by row id. The rows of `unchanged_ids` were stored already, and not sent."""
+
+    conflicts: dict[str, ConflictError] = field(default_factory=dict)
+    unchanged_ids: set[str] = field(default_factory=set)
 
 
 @dataclass
@@ -20,17 +29,32 @@ class _WritePlan:
     former_ids: list[str] = field(default_factory=list)
 
 
-def write_rows(client: Client, rows: list[list[Item]]) -> BulkResponse:
-    """A row's first chunk is replaced last: it holds the row's flag and identifies unmarked chunks.
+def write_rows(client: Client, rows: list[list[Item]], *, dry_run: bool, resume: bool) -> WriteOutcome:
+    """Unmarked chunks are marked first, while their first chunk still identifies them.
 
-    The same holds for a first chunk under a former id. So a repetition completes an interrupted write.
+    A first chunk, also under a former id, is replaced last, because it holds the row's flag. So a repetition
+    completes an interrupted write. With `resume`, the rows that the site holds are not sent.
     """
-    plan = _plan_writes(client, _merge_duplicates(rows))
+    rows_by_id, outcome = _merge_duplicates(rows), WriteOutcome()
+    stored = _fetch_stored_rows(client, rows_by_id, reads_all=resume)
+    outcome.conflicts = _find_conflicts(stored, rows_by_id)
+    rows_by_id = {row_id: items for row_id, items in rows_by_id.items() if row_id not in outcome.conflicts}
+    if dry_run:
+        return outcome
+    if resume:
+        outcome.unchanged_ids = {row_id for row_id, items in rows_by_id.items() if _is_stored(items, stored)}
+        rows_by_id = {key: items for key, items in rows_by_id.items() if key not in outcome.unchanged_ids}
+    plan = _plan_writes(stored, rows_by_id)
+    _put_lines(client, [_encode_chunk(stored.documents[each], None) for each in stored.unmarked_chunk_ids])
     _put_lines(client, plan.further_chunks)
     client.delete_documents(plan.deleted_ids)
     _put_lines(client, plan.first_chunks)
     client.delete_documents(plan.former_ids)
-    return BulkResponse(sum(map(len, rows)), [])
+    for row_id in _find_mixed_rows(client, rows_by_id):
+        outcome.conflicts[row_id] = ConflictError(
+            f"another command changed id={row_id!r} meanwhile, so its chunks may be mixed; load it again"
+        )
+    return outcome
 
 
 def _put_lines(client: Client, lines: list[bytes]) -> None:
@@ -50,21 +74,78 @@ def _merge_duplicates(rows: list[list[Item]]) -> dict[str, list[Item]]:
     return rows_by_id
 
 
-def _plan_writes(client: Client, rows: dict[str, list[Item]]) -> _WritePlan:
-    former_ids = {items[0].former_id for items in rows.values() if items[0].former_id} - rows.keys()
-    chunk_like_ids = list(filter(get_parent_id, rows))
-    inheriting_ids = [row_id for row_id, items in rows.items() if len(items) > 1 and items[0].private is None]
-    stored = StoredRows(client)
-    stored.fetch_rows([*rows, *former_ids], [*former_ids, *chunk_like_ids, *inheriting_ids])
+def _list_former_ids(rows: dict[str, list[Item]]) -> set[str]:
+    return {items[0].former_id for items in rows.values() if items[0].former_id} - rows.keys()
 
-    displaced_ids = []
+
+def _fetch_stored_rows(client: Client, rows: dict[str, list[Item]], *, reads_all: bool) -> StoredRows:
+    former_ids = _list_former_ids(rows)
+    chunk_like_ids = list(filter(get_parent_id, rows))
+    first_ids = [
+        row_id for row_id, items in rows.items() if reads_all or (len(items) > 1 and items[0].private is None)
+    ]
+    stored = StoredRows(client)
+    stored.fetch_rows([*rows, *former_ids], [*former_ids, *chunk_like_ids, *first_ids])
     for row_id in stored.documents.keys() & chunk_like_ids:
         document = stored.documents[row_id]
         if document.is_chunk is None and rows[row_id][0].row_text.startswith(document.text):
             # This unmarked document is the row's own copy, however much it resembles a chunk.
-            stored.documents[row_id] = replace(document, is_chunk=False)
-        elif stored.is_chunk(document) and get_parent_id(row_id) not in rows:
-            displaced_ids.append(row_id)
+            stored.own_copy_ids.add(row_id)
+    return stored
+
+
+def _find_conflicts(stored: StoredRows, rows: dict[str, list[Item]]) -> dict[str, ConflictError]:
+    conflicts = {}
+    for row_id, items in rows.items():
+        try:
+            for stored_id in filter(None, (row_id, items[0].former_id)):
+                stored.identify_chunks(stored_id, items[0], rows)
+        except ConflictError as error:
+            conflicts[row_id] = error
+    for row_id in rows.keys() & stored.documents.keys():
+        try:
+            stored.check_overwrite(row_id)
+        except ConflictError as error:
+            conflicts[row_id] = error
+    return conflicts
+
+
+def _has_chunks(items: list[Item], documents: list[StoredDocument]) -> bool:
+    """Return whether `documents` are what saving `items` leaves."""
+    if len(items) != len(documents):
+        return False
+    private = documents[0].private if items[0].private is None else items[0].private
+    lines = (decode_line(item.content) for item in items)
+    return all(
+        document.is_chunk is not None
+        and (document.text, document.private, document.source) == (line.text, private, line.source)
+        and encode_line(document.metadata) == encode_line(line.metadata or {})
+        for line, document in zip(lines, documents, strict=True)
+    )
+
+
+def _is_stored(items: list[Item], stored: StoredRows) -> bool:
+    has_former_copy = items[0].former_id and stored.list_documents(items[0].former_id)
+    return not has_former_copy and _has_chunks(items, stored.list_documents(items[0].id))
+
+
+def _find_mixed_rows(client: Client, rows: dict[str, list[Item]]) -> Iterator[str]:
+    """Of concurrent loads of one row, the one that writes last reads the final state here."""
+    stored = StoredRows(client)
+    stored.fetch_rows(list(rows))
+    for row_id, items in rows.items():
+        documents = stored.list_documents(row_id)
+        if max(len(items), len(documents)) > 1 and not _has_chunks(items, documents):
+            yield row_id
+
+
+def _plan_writes(stored: StoredRows, rows: dict[str, list[Item]]) -> _WritePlan:
+    former_ids = _list_former_ids(rows)
+    displaced_ids = [
+        row_id
+        for row_id in stored.documents.keys() & rows.keys()
+        if stored.is_chunk(stored.documents[row_id]) and get_parent_id(row_id) not in rows
+    ]
     stored.fetch_rows(filter(None, map(get_parent_id, displaced_ids)))
 
     plan = _WritePlan()
@@ -77,12 +158,15 @@ def _plan_writes(client: Client, rows: dict[str, list[Item]]) -> _WritePlan:
         old_documents = stored.list_documents(row_id)
         if (former_id := items[0].former_id) in former_ids:
             old_documents += stored.list_documents(former_id)
-        # An unmarked document that is taken for a chunk may be the row's previous version instead.
-        if (same_id := stored.documents.get(row_id)) and same_id.is_chunk is None:
-            old_documents.append(same_id)
+        detached_chunks = [each for each in stored.list_detached_chunks(items[0]) if each.id not in rows]
         private = items[0].private
-        if private is None and any(document.private for document in old_documents):
+        if private is None and any(document.private for document in (*old_documents, *detached_chunks)):
             private = True
+        plan.further_chunks += [
+            encode_line(DocumentLine(each.id, each.text, each.metadata, True, False, each.source))
+            for each in detached_chunks
+            if private and not each.private
+        ]
         new_ids = {row_id}
         for item in items[1:]:
             new_ids.add(chunk_id := find_unused_chunk_id(item.id, other_ids))
@@ -98,7 +182,17 @@ def _move_chunks(plan: _WritePlan, stored: StoredRows, chunk_ids: list[str], use
     """Give other ids to the stored chunks whose ids belong to loaded rows."""
     for chunk_id in chunk_ids:
         chunk = stored.documents[chunk_id]
-        used_ids.add(new_id := find_unused_chunk_id(chunk_id, used_ids))
-        line = DocumentLine(new_id, chunk.text, chunk.metadata, chunk.private, is_chunk=True)
-        plan.further_chunks.append(encode_line(line))
         plan.deleted_ids.append(chunk_id)
+        # An interrupted load may have made the copy.
+        if not any(
+            each.id not in chunk_ids
+            and remove_leading_zeros(each.id) == remove_leading_zeros(chunk_id)
+            and each.text == chunk.text
+            for each in stored.list_documents(get_parent_id(chunk_id) or "")
+        ):
+            used_ids.add(new_id := find_unused_chunk_id(chunk_id, used_ids))
+            plan.further_chunks.append(_encode_chunk(replace(chunk, id=new_id), chunk.private))
+
+
+def _encode_chunk(chunk: StoredDocument, private: bool | None) -> bytes:
+    return encode_line(DocumentLine(chunk.id, chunk.text, chunk.metadata, private, True, chunk.source))

@@ -1,9 +1,11 @@
 """What readers produce."""
 
 import reprlib
+from contextlib import suppress
+from enum import Enum, auto
 from typing import Any
 
-from msgspec import Struct
+from msgspec import Struct, json
 
 from tenbridge.errors import InvalidRequestError
 from tenbridge.loading.options import LoadOptions
@@ -14,6 +16,13 @@ class InputFile(Struct, frozen=True):
 
     name: str
     partitions: dict[str, str | None]
+
+
+class FlagOverride(Enum):
+    """PRIVATE is for a row with a later private version, and KEEP_PRIVATE for one before unreadable input."""
+
+    PRIVATE = auto()
+    KEEP_PRIVATE = auto()
 
 
 class Row(Struct, gc=False):
@@ -29,10 +38,11 @@ class Row(Struct, gc=False):
     is_text_file: bool = False
     has_explicit_nulls: bool = False
     defect: str | None = None
+    flag_override: FlagOverride | None = None
 
 
 class Rejection(Struct, frozen=True):
-    """A row that was not saved."""
+    """A row that was not saved, or with `line` 0, a stored row that was not deleted."""
 
     file: str
     line: int
@@ -42,12 +52,19 @@ class Rejection(Struct, frozen=True):
 
 
 class UnreadableRow(Struct, frozen=True):
-    """Input without usable values. It may belong to any case, unless `is_own_case` says that it is a file."""
+    """Input without usable values. It may belong to any case."""
 
     file: str
     line: int
     detail: str
-    is_own_case: bool = False
+
+
+def read_nested_fields(value: object) -> dict[Any, Any]:
+    """Return the fields of an object, also if a table holds it as JSON text. Other values have none."""
+    if isinstance(value, str) and value.startswith("{"):
+        with suppress(ValueError, RecursionError):
+            value = json.decode(value)
+    return value if isinstance(value, dict) else {}
 
 
 def check_columns(file: InputFile, columns: list[str], options: LoadOptions) -> None:

@@ -14,6 +14,8 @@ _CURRENCY_CODES = (
 _CURRENCY = rf"(?:{_CURRENCY_CODES}|[A-Z]{{0,2}}\$|[\u00a3\u00a5\u20a0-\u20bf])"
 _CURRENCY_AFFIX = re.compile(rf"(?<!\d){_CURRENCY}|{_CURRENCY}(?!\d)")
 _GROUP_SPACING = re.compile(r"[\s'\u2019]")
+_SPACED_DIGITS = re.compile(r"(?<!\d)\d++(?:[\s'\u2019]++\d++)+")
+_SPACED_GROUPS = re.compile(r"\d{1,3}([ '\u2019]\d\d)*([ '\u2019]\d{3})+")
 _NUMBER_PATTERNS = {
     DecimalSeparator.POINT: re.compile(
         r"(\d+|[1-9]\d{0,2}(,\d{3})+|[1-9]\d?(,\d\d)+,\d{3}|(?=\.\d))(\.\d+)?", re.ASCII
@@ -34,8 +36,16 @@ def parse_boolean(text: str) -> bool:
     return value
 
 
+def may_be_true(flag: object) -> bool:
+    """An unknown word may mean true."""
+    return flag not in (None, "") and BOOLEANS.get(str(flag).strip().lower()) is not False
+
+
 def parse_number(text: str, separator: DecimalSeparator | None) -> int | float:
-    compact_text = _GROUP_SPACING.sub("", normalize_unicode(text))
+    text = normalize_unicode(text)
+    if not all(map(_SPACED_GROUPS.fullmatch, _SPACED_DIGITS.findall(text))):
+        raise ValueError("is not a number: a space must be followed by a group of three digits")
+    compact_text = _GROUP_SPACING.sub("", text)
     digits = _CURRENCY_AFFIX.sub("", compact_text, count=1).removeprefix("+")
     # The accounting format of spreadsheets writes zero as "$ -".
     if digits == "-" and _CURRENCY_AFFIX.search(compact_text):

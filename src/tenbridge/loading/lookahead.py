@@ -1,0 +1,67 @@
+"""Reads the input once before it is saved, so that no earlier version of a private row is shared."""
+
+import gzip
+import pickle
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from tempfile import TemporaryFile
+
+from msgspec.structs import replace
+
+from tenbridge.errors import InvalidRequestError
+from tenbridge.loading.identifiers import read_case_id, read_row_id
+from tenbridge.loading.inventory import Inventory
+from tenbridge.loading.options import LoadOptions
+from tenbridge.loading.rows import FlagOverride, Row, UnreadableRow
+from tenbridge.loading.values import may_be_true
+
+
+def hide_superseded_rows(
+    rows: Iterable[Row | UnreadableRow], options: LoadOptions, inventory: Inventory
+) -> Iterator[Row | UnreadableRow]:
+    """Yield `rows`, with a `flag_override` for each that a later row with its id may make private.
+
+    The first reading also records the cases with derived ids.
+    An iterator cannot be read twice, so it is copied to a temporary file.
+    """
+    with TemporaryFile() as file:
+        is_copied, row_count, read_error = isinstance(rows, Iterator), 0, None
+        with gzip.open(file, "wb", compresslevel=1) as copy:
+            try:
+                for row in rows:
+                    if is_copied:
+                        pickle.dump(row, copy)
+                    has_flag = isinstance(row, Row) and may_be_true(row.values.get(options.private_name))
+                    if has_flag and (row_id := _find_row_id(row, options)):
+                        inventory.add_private_row(row_id, row_count)
+                    if isinstance(row, Row) and (row.is_text_file or options.id_name not in row.values):
+                        _record_derived_case(row, options, inventory)
+                    row_count += 1
+            except InvalidRequestError as error:
+                read_error = error
+        file.seek(0)
+        with gzip.open(file) as copy:
+            for index, row in enumerate((pickle.load(copy) for _ in range(row_count)) if is_copied else rows):
+                row_id = _find_row_id(row, options) if inventory.has_private_rows else None
+                if isinstance(row, Row) and row_id and inventory.has_later_private_row(row_id, index):
+                    yield replace(row, flag_override=FlagOverride.PRIVATE)
+                elif isinstance(row, Row) and read_error:
+                    yield replace(row, flag_override=FlagOverride.KEEP_PRIVATE)
+                else:
+                    yield row
+    if read_error:
+        raise read_error
+
+
+def _record_derived_case(row: Row, options: LoadOptions, inventory: Inventory) -> None:
+    with suppress(ValueError):
+        if case_id := read_case_id(row, options.case_name, options.decimal_separator):
+            inventory.add_derived_case(case_id)
+
+
+def _find_row_id(row: Row | UnreadableRow, options: LoadOptions) -> str | None:
+    """Text files with one id are no versions of each other."""
+    if isinstance(row, Row) and not row.is_text_file:
+        with suppress(ValueError):
+            return read_row_id(row, options.id_name)
+    return None
