@@ -267,6 +267,10 @@ def test_invalid_input_is_named(cluster, analyst, approver, document, request_id
         ("limit=", lambda: analyst.list_access_requests(limit=0)),
         ("state=", lambda: approver.list_access_inbox("open")),
         ("releases nothing", lambda: approver.approve_access_request(request_id, revision)),
+        (
+            "releases nothing",
+            lambda: approver.approve_access_request(request_id, revision, excerpt="[redacted] "),
+        ),
         ("'iban'", lambda: approver.approve_access_request(request_id, revision, metadata_fields=["iban"])),
     ]:
         with pytest.raises(InvalidRequestError, match=expected_text):

@@ -3,6 +3,9 @@
 import pytest
 from playwright.sync_api import expect
 
+from tests.console.support import click_button
+from tests.support import wait_until
+
 OWNER, REQUESTER = "site-01", "site-00"
 
 
@@ -41,6 +44,55 @@ def test_double_click_sends_one_review_and_opens_one_dialog(open_console, reques
     page.get_by_role("button", name="Cancel").last.click()
     expect(page.locator("dialog")).to_have_count(0)
     assert sum(url.endswith(request_id) for url in urls) == 1
+
+
+def test_approval_without_a_response_is_not_shown_as_pending(open_console, request_id):
+    page = open_console(OWNER, "approver")
+    page.route("**/approval", lambda route: (route.fetch(), route.abort()))
+    page.set_viewport_size({"width": 900, "height": 400})
+    click_button(page, "Review")
+    page.get_by_label("The full text").check()
+    click_button(page, "Approve and release")
+    expect(page.get_by_role("alert")).to_contain_text("may have taken effect")
+    expect(page.get_by_role("alert")).to_be_in_viewport(ratio=0.9)
+    click_button(page, "Decline")
+    expect(page.get_by_role("alert")).to_contain_text("Its content is released")
+    click_button(page, "Cancel")
+    expect(page.get_by_text("No pending requests.")).to_be_visible()
+
+
+def test_failure_is_shown_after_its_dialog_was_closed(open_console, request_id):
+    page, routes = open_console(OWNER, "approver"), []
+    page.route("**/denial", lambda route: routes.append(route))
+    click_button(page, "Review")
+    click_button(page, "Decline")
+    page.keyboard.press("Escape")
+    expect(page.locator("dialog")).to_have_count(0)
+    wait_until(lambda: page.title() and routes)[0].abort()
+    expect(page.get_by_role("alert")).to_contain_text("The decision was not confirmed")
+
+
+def test_review_shows_the_new_text_of_a_changed_document(cluster, open_console, request_id):
+    page = open_console(OWNER, "approver")
+    click_button(page, "Review")
+    page.get_by_label("The full text").check()
+    cluster.create_client(OWNER, "loader").put_document("case", "corrected account")
+    click_button(page, "Approve and release")
+    expect(page.get_by_text("corrected account")).to_be_visible()
+    expect(page.locator("dialog")).to_have_count(1)
+    expect(page.get_by_role("alert")).to_contain_text("nothing was released")
+    expect(page.get_by_label("The full text")).not_to_be_checked()
+
+
+def test_older_requests_can_be_asked_for_again_after_a_failure(cluster, open_console, request_id):
+    for index in range(50):
+        cluster.create_client(REQUESTER).request_access(OWNER, "case", f"reason {index}")
+    page = open_console(OWNER, "approver")
+    page.route("**/v1/access-inbox?*cursor=*", lambda route: route.abort(), times=1)
+    click_button(page, "Show older requests")
+    expect(page.get_by_role("alert")).to_be_in_viewport()
+    click_button(page, "Show older requests")
+    expect(page.get_by_role("button", name="Review")).to_have_count(51)
 
 
 def test_requester_sees_why_a_request_ended(cluster, open_console, request_id):

@@ -51,6 +51,7 @@ def list_notices(cluster, site, **options):
         ([("amount", "is", "9.000")], "9.000 was read as 9."),
         ([("amount", "at least", "10000"), ("amount", "at most", "8000")], "is an empty range"),
         ([("fee", "at least", "9000")], "'fee' holds text"),
+        ([("kind", "is", "aml, fraud")], "was read as one value"),
         ([("kind", "is", "Fraud")], "only in letter case"),
         ([("knid", "is", "fraud")], "no document has a value in the field 'knid'"),
     ],
@@ -104,6 +105,72 @@ def test_console_shows_the_hits_of_a_sentence_with_a_number_first(open_console):
     assert page.get_by_text("No match").count() == 0
     submit_query(page, "250000")
     expect(page.get_by_role("region").first).to_contain_text("250000No match at any bank.")
+
+
+def test_console_keeps_the_line_breaks_of_a_pasted_list(open_console):
+    page = open_console("site-00", "analyst")
+    submit_query(page, f"4417 1234 5678\n{CARD_NUMBER.replace('-', ' ')}")
+    expect(page.get_by_text("Showing 10 of 14 documents at 3 banks.")).to_be_visible()
+
+
+def test_absent_identifier_is_qualified_by_the_filter(cluster, open_console):
+    page = open_console("site-00", "analyst")
+    add_filter(page, "kind", "is", "aml")
+    for query in (f"payments to {CARD_NUMBER}", CARD_NUMBER):
+        submit_query(page, query)
+        expect(page.get_by_role("region").first).to_contain_text("that match the filter on kind")
+    output = run_search(cluster, f"payments to {CARD_NUMBER}", "--filter", "kind=aml").stdout
+    assert "Only documents that match the filters and terms were searched" in output
+
+
+def test_blocked_search_leaves_no_earlier_answer(open_console):
+    page = open_console("site-00", "analyst")
+    submit_query(page, "250000")
+    expect(page.get_by_text("No match at any bank.")).to_be_visible()
+    click_button(page, "Add filter")
+    submit_query(page, CARD_NUMBER)
+    assert page.get_by_text("No match").count() == page.locator(".notice.good").count() == 0
+
+
+def test_metadata_is_shown_and_filtered_as_stored(cluster, open_console):
+    metadata = {"ids": [6222020000123456789, {"long": 10**400}], "address": "1  Main St\nDover"}
+    cluster.create_client("site-00", "loader").put_document("exact", "quagga", metadata)
+    page = open_console("site-00", "analyst")
+    add_filter(page, "address", "is", metadata["address"])
+    submit_query(page, "quagga")
+    expect(page.locator("dd")).to_have_count(2)
+    expected = [f'[6222020000123456789,{{"long":{10**400}}}]', metadata["address"]]
+    assert page.locator("dd").all_inner_texts() == expected
+
+
+@pytest.mark.parametrize("query", ["  ", "???", '""'])
+def test_console_refuses_a_query_without_a_word(open_console, query):
+    page = open_console("site-00", "analyst")
+    submit_query(page, query)
+    expect(page.get_by_role("status")).to_contain_text("no letter or digit")
+
+
+def test_grouped_case_is_listed_once_beside_an_identifier(cluster, open_console):
+    for document_id, text in (("z1", "zebu 99887766"), ("z2", "99887766"), ("z3", "zebu yak gnu")):
+        cluster.create_client("site-00", "loader").put_document(document_id, text, {"case_id": "Z"})
+    page = open_console("site-00", "analyst")
+    page.get_by_label("Best hit of each case").check()
+    submit_query(page, "zebu yak gnu 99887766")
+    expect(page.get_by_text("Only the best hit of each case is listed.")).to_be_visible()
+    assert len({"z1", "z2", "z3"} & set(page.locator("li bdi").all_inner_texts())) == 1
+
+
+def test_holder_of_large_documents_is_listed(cluster, open_console):
+    text = "77665544 " + "x" * 410 + "\U0001f600" + "." * 250_000
+    loader = cluster.create_client("site-00", "loader")
+    loader.put_documents({"id": f"large-{index}", "text": text} for index in range(70))
+    page = open_console("site-00", "analyst")
+    submit_query(page, "77665544")
+    click_button(page, "site-00: 70 documents")
+    section = page.get_by_role("region", name="Documents with this identifier")
+    expect(section.locator("li bdi").nth(30)).to_be_visible()
+    expect(section.locator("p.content").first).to_contain_text("x\u2026")
+    loader.delete_documents(f"large-{index}" for index in range(70))
 
 
 def test_command_lists_every_holder_of_an_identifier(cluster):

@@ -57,6 +57,42 @@ def test_back_button_does_not_restore_a_signed_out_page(open_console):
     expect_sign_in_page(page)
 
 
+def test_back_button_shows_the_next_user_nothing_of_the_previous_one(cluster, open_console):
+    token = cluster.create_client("site-00", "admin").create_token("next-user", "analyst").secret
+    page = open_search_results(open_console)
+    url = page.url
+    page.evaluate("() => { window.isOriginalPage = true; }")
+    page.goto(f"{url}readyz")
+    page.goto(url)
+    click_button(page, "Sign out")
+    page.get_by_label("Token").fill(token)
+    click_button(page, "Sign in")
+    expect(page.get_by_text("next-user")).to_be_visible()
+    for _ in range(2):
+        page.go_back(wait_until="commit")
+    page.wait_for_function("() => window.isOriginalPage && document.querySelector('[role=search]')")
+    assert CASE_TEXT not in page.evaluate("() => document.body.textContent")
+    assert page.evaluate("() => document.querySelector('[role=search]').elements[0].value") == ""
+
+
+def test_failed_check_during_a_reload_keeps_the_token(open_console):
+    page = open_search_results(open_console)
+    page.route("**/v1/identity", lambda route: route.abort(), times=1)
+    page.reload()
+    click_button(page, "Retry")
+    expect(page.get_by_label("Query")).to_be_visible()
+
+
+def test_slow_review_does_not_open_over_another_page(open_console):
+    page = open_console("site-00", "approver")
+    routes = hold_review_requests(page)
+    click_button(page, "Review")
+    page.get_by_role("link", name="Consortium").click()
+    expect(page.get_by_role("heading", level=1)).to_have_text("Consortium")
+    release_requests(page, routes)
+    assert page.locator("dialog").count() == 0
+
+
 def test_sign_out_ends_the_session_of_every_tab(open_console):
     first_page, second_page, third_page = (open_search_results(open_console) for _ in range(3))
     third_page.goto(f"{first_page.url}readyz")

@@ -92,7 +92,7 @@ def search_documents(
     if as_json:
         print_json(response)
     else:
-        print_search_response(response)
+        print_search_response(response, bool(conditions or terms or find_quoted_phrases(text)))
 
 
 @app.command("search-batch")
@@ -129,14 +129,16 @@ def search_batch(
         for query, result in zip(queries, results, strict=True):
             print_text(f"\nQuery: {query}")
             if result.response is not None:
-                print_search_response(result.response)
+                print_search_response(
+                    result.response, bool(conditions or terms or find_quoted_phrases(query))
+                )
             elif result.error is not None:
                 print_text(f"FAILED ({result.error.code}): {result.error.detail}")
     if any(result.error is not None for result in results):
         raise typer.Exit(1)
 
 
-def print_search_response(response: "SearchResponse") -> None:
+def print_search_response(response: "SearchResponse", is_restricted: bool = False) -> None:
     if response.identifier_hits:
         _print_identifier_hits(response, response.identifier_hits)
         print_text()
@@ -151,6 +153,8 @@ def print_search_response(response: "SearchResponse") -> None:
     if response.identifiers and not response.identifier_hits:
         identifiers = " or ".join(response.identifiers)
         print_text(f"None of the searched documents contains the identifier {identifiers}.")
+        if is_restricted:
+            print_text("Only documents that match the filters and terms were searched.")
     coverage = response.coverage
     unsearched_sites = {missing.site for missing in response.missing_sites}.union(response.withheld_sites)
     print_text(

@@ -40,5 +40,6 @@ export async function callApi(path, { body, headers } = {}) {
 
 // An account number stored as a JSON number can have more digits than a double.
 function keepLargeInteger(_key, value, context) {
-  return Number.isInteger(value) && !Number.isSafeInteger(value) && context ? context.source : value;
+  const isLarge = typeof value === "number" && Math.abs(value) > Number.MAX_SAFE_INTEGER;
+  return isLarge && context ? JSON.rawJSON(context.source) : value;
 }

@@ -5,6 +5,7 @@ import { createConsortiumPage } from "./consortium.js";
 import {
   createButton,
   createElement,
+  createError,
   createField,
   createForm,
   createNotice,
@@ -14,7 +15,7 @@ import {
 import { createInboxPage } from "./inbox.js";
 import { createRequestsPage } from "./requests.js";
 import { createSearchPage } from "./search.js";
-import { clearToken, endSession, getToken, setToken } from "./session.js";
+import { clearToken, endSession, getSessionId, getToken, setToken } from "./session.js";
 
 // The gateway enforces the roles. Here they only select the pages that are offered.
 const PAGES = [
@@ -28,12 +29,14 @@ const main = document.querySelector("main");
 const navigation = document.querySelector("nav");
 const account = document.querySelector("#account");
 const keptPages = new Map();
+// The session id and token under which `keptPages` were filled.
+let keptSession = null;
 let identity = null;
 
 function showContent(title, content) {
   document.title = `${title} · Tenbridge`;
   setChildren(main, content);
-  main.querySelector("input[type=search], input[type=password]")?.focus();
+  main.querySelector("[role=searchbox], input[type=password]")?.focus();
   if (!main.contains(document.activeElement)) main.querySelector("h1").focus();
 }
 
@@ -51,6 +54,9 @@ function showPage() {
 
 async function startSession() {
   identity = await callApi("v1/identity");
+  const session = `${getSessionId()} ${getToken()}`;
+  if (session !== keptSession) keptPages.clear();
+  keptSession = session;
   const description = createText(
     "span",
     createText("b", identity.name),
@@ -61,8 +67,21 @@ async function startSession() {
 }
 
 function resumeSession() {
-  if (getToken()) startSession().catch((error) => showSignIn(error.message));
+  if (getToken()) startSession().catch(showSessionError);
   else showSignIn();
+}
+
+/** Only a refusal shows that the token is invalid. */
+function showSessionError(error) {
+  if (error.problem?.status === 401 || !getToken()) return showSignIn(error.message);
+  const buttons = [createButton("Sign out", signOut), createButton("Retry", resumeSession)];
+  const content = createText(
+    "section.card.sign-in.stack",
+    createText("h1", "Not connected"),
+    createError("Your token could not be checked", error),
+    createText("div.buttons", buttons),
+  );
+  showContent("Not connected", content);
 }
 
 function signOut() {

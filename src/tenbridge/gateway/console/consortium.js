@@ -22,7 +22,7 @@ export function createConsortiumPage(identity) {
       replaceKeepingPosition(content, createOverview(overview.value, identity));
     }
     content.classList.toggle("stale", !overview.value);
-    const outage = overview.reason && createOutage(overview.reason, lastUpdateTime);
+    const outage = overview.reason && createOutage(overview.reason, status.value, lastUpdateTime);
     // Rewriting an unchanged status region would make a screen reader repeat it.
     if (notice.textContent !== (outage?.textContent ?? "")) setChildren(notice, outage);
     setChildren(ownBank, status.value && (outage || !status.value.healthy) && createOwnStatus(status.value));
@@ -50,12 +50,15 @@ function replaceKeepingPosition(content, children) {
   });
 }
 
-function createOutage(error, lastUpdateTime) {
+/** Without `status`, the own bank does not answer either, so the error says nothing about the coordinator. */
+function createOutage(error, status, lastUpdateTime) {
   const age = lastUpdateTime
     ? `The figures below are from ${formatTime(lastUpdateTime)} and may be out of date.`
     : "The other banks' versions, rounds and quality cannot be shown.";
+  if (!status)
+    return createNotice("bad", "Your bank is unavailable", createText("p", error.message), createText("p", age));
   if (error.problem?.code !== "unavailable") return createNotice("bad", error.message, createText("p", age));
-  const effect = "Searching and loading continue. Training and rollouts wait for it.";
+  const effect = `${status.healthy ? "Searching and loading continue. " : ""}Training and rollouts wait for it.`;
   return createNotice("warning", "The coordinator is unavailable", createText("p", `${effect} ${age}`));
 }
 
@@ -93,14 +96,24 @@ function createOverview(overview, identity) {
       ["Version", "State", "Origin", "Held-out queries", "Identifier queries"],
       models.map(createModelRow),
       "Mean reciprocal rank from 0 to 1, measured inside the banks on n queries. " +
-        "The change is against the model that the round started from.",
+        "Held-out queries compare with the best earlier version, and identifier queries with the one " +
+        "that the round started from.",
     ),
     createSection(
       "Rounds",
       ["Round", "State", "Started", "Participation", "Result"],
-      rounds.map((round) => createRoundRow(round, sites)),
+      rounds.map((round) => createRoundRow(round, sites, models)),
     ),
   ];
+}
+
+/** The overview's time is an estimate only if every bank expects to finish by then. */
+function describeCutover({ sites, building_version: version, estimated_remaining_s: remainingSeconds }) {
+  const isOnTime = (build) =>
+    build.version === version && (build.ready || (build.estimated_remaining_s ?? Infinity) <= remainingSeconds);
+  if (remainingSeconds === null || sites.every((site) => site.reachable && site.builds.some(isOnTime)))
+    return `Cutover ${formatFinish(remainingSeconds)}`;
+  return `The cutover waits for late banks. The rollout timeout ends that ${formatFinish(remainingSeconds)}`;
 }
 
 function createTiles(overview) {
@@ -128,7 +141,7 @@ function createTiles(overview) {
       ? createTile(
           "Next version",
           building,
-          `${describeReadiness(building)}. Cutover ${formatFinish(overview.estimated_remaining_s)}`,
+          `${describeReadiness(building)}. ${describeCutover(overview)}`,
         )
       : createTile("Next version", "None", "No index is being built"),
     running
@@ -194,7 +207,9 @@ function createQuality(evaluation, name) {
   return createText("span.meter", bar, score.toFixed(3), createText("span.muted", detail));
 }
 
-function createRoundRow(round, sites) {
+function createRoundRow(round, sites, models) {
+  const rejection = models.find(({ version }) => version === round.model_version)?.rejection_reason;
+  const skipReason = round.training_skip_reason;
   const absentNames = sites.map(({ site }) => site).filter((name) => !round.contributors.includes(name));
   const participation = [
     formatCount(round.contributors.length, "bank"),
@@ -202,9 +217,13 @@ function createRoundRow(round, sites) {
   ];
   return [
     String(round.round),
-    createBadge(ROUND_TONES[round.state], round.state),
+    rejection ? createBadge("bad", "rejected") : createBadge(ROUND_TONES[round.state], round.state),
     round.start_time ? formatTime(round.start_time) : "–",
     round.state === "committed" ? participation : "–",
-    round.model_version ? `Version ${round.model_version}` : (round.failure_reason ?? round.phase),
+    [
+      round.model_version ? `Version ${round.model_version}` : (round.failure_reason ?? round.phase),
+      rejection && createText("p.muted", rejection),
+      skipReason && createText("p.muted", `Statistics only: ${skipReason}`),
+    ],
   ];
 }

@@ -34,6 +34,16 @@ export const createField = (label, control) => createText("label.field", createT
 
 export const createButton = (text, onclick) => createElement("button", { type: "button", onclick }, text);
 
+/** Unlike an input element, it keeps pasted line breaks. Enter submits its form, and Shift+Enter adds a line. */
+export function createMultilineInput(attributes) {
+  function onkeydown(event) {
+    if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+    event.preventDefault();
+    event.target.form.requestSubmit();
+  }
+  return createElement("textarea.multiline", { ...attributes, rows: 1, onkeydown });
+}
+
 export function createTable(label, headers, rows) {
   const createRow = ([first, ...others]) =>
     createText(
@@ -73,15 +83,24 @@ export function createForm(failureTitle, submit, ...children) {
       await submit(event.submitter);
     } catch (error) {
       setChildren(failure, createError(failureTitle, error));
+      if (failure.isConnected) failure.scrollIntoView({ block: "nearest" });
+      else if (error.problem?.code !== "signed_out") openErrorDialog(failure);
     } finally {
       fields.disabled = false;
-      event.submitter?.focus();
+      event.submitter?.focus({ preventScroll: true });
     }
   }
   return createElement("form.stack", { onsubmit }, fields, failure);
 }
 
-/** Show a modal dialog. `createContent(close)` returns its children. */
+/** Shows the error of a form that was closed while it was being sent. */
+function openErrorDialog(failure) {
+  openDialog("Error", (close) =>
+    createText("div.stack", failure, createText("div.buttons", createButton("Close", close))),
+  );
+}
+
+/** Show and return a modal dialog. `createContent(close)` returns its children. */
 export function openDialog(title, createContent) {
   const dialog = createElement("dialog", { "aria-label": title, onclose: () => dialog.remove() });
   setChildren(
@@ -91,4 +110,5 @@ export function openDialog(title, createContent) {
   );
   document.querySelector("main").append(dialog);
   dialog.showModal();
+  return dialog;
 }

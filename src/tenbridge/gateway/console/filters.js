@@ -1,11 +1,12 @@
 // The search form's controls for `filter` and `group_by`. Active conditions are always visible.
 
-import { createButton, createElement, createField, createText, setChildren } from "./dom.js";
+import { createButton, createElement, createField, createMultilineInput, createText, setChildren } from "./dom.js";
 
 const OPERATOR_LABELS = { in: "is", gte: "at least", gt: "above", lte: "at most", lt: "below" };
 const JSON_SCALAR = /^(true|false|null|-?(0|[1-9]\d*)(\.\d+)?)$/;
 const AMBIGUOUS_NUMBER = /^-?[1-9]\d{0,2}\.\d{3}$/;
 const ZERO_FRACTION = /\.0+$/;
+const LIST_SEPARATOR = /[,;\n\t]/;
 const FIELD_LIST_ID = "field-names";
 
 export function createFilterControls() {
@@ -27,6 +28,8 @@ export function createFilterControls() {
     condition.field.focus();
   }
   const addButton = createButton("Add filter", addCondition);
+  const findValues = (pattern) =>
+    [...conditions].map(({ value }) => value.value.trim()).filter((text) => pattern.test(text));
 
   return {
     element: createText(
@@ -47,13 +50,15 @@ export function createFilterControls() {
     }),
     /** Return notices about spellings that the gateway cannot see, because it receives the parsed number. */
     listNotices: () =>
-      [...conditions]
-        .map(({ value }) => value.value.trim())
-        .filter((text) => AMBIGUOUS_NUMBER.test(text))
-        .map((text) => ({
-          code: "ambiguous_number",
-          detail: `${text} was read as ${Number(text)}. If you mean ${text.replace(".", "")}, omit the point.`,
-        })),
+      findValues(AMBIGUOUS_NUMBER).map((text) => ({
+        code: "ambiguous_number",
+        detail: `${text} was read as ${Number(text)}. If you mean ${text.replace(".", "")}, omit the point.`,
+      })),
+    listEmptyResultNotices: () =>
+      findValues(LIST_SEPARATOR).map((text) => ({
+        code: "value_list",
+        detail: `"${text}" was read as one value. For alternatives, add one "is" filter for each.`,
+      })),
     suggestFields(hits) {
       for (const hit of hits) Object.keys(hit.metadata).forEach((name) => fieldNames.add(name));
       setChildren(
@@ -67,7 +72,7 @@ export function createFilterControls() {
 function createCondition(onRemove) {
   const attributes = { required: true, autocomplete: "off", spellcheck: "false" };
   const field = createElement("input", { ...attributes, list: FIELD_LIST_ID, placeholder: "As on a hit" });
-  const value = createElement("input", { ...attributes, placeholder: "Text, 9000 or 2024-03-31" });
+  const value = createMultilineInput({ ...attributes, placeholder: "Text, 9000 or 2024-03-31" });
   const operator = createText(
     "select",
     Object.entries(OPERATOR_LABELS).map(([name, label]) => createElement("option", { value: name }, label)),
@@ -95,7 +100,7 @@ function buildFilter(conditions, siteNames) {
     const scalar = parseValue(text);
     if (operator.value === "in") {
       // A text input does not tell the number 81 from the string "81", so both match.
-      (operands.in ??= []).push(...new Set([scalar, text]));
+      (operands.in ??= []).push(...new Set([scalar, text, value.value]));
     } else if (operator.value in operands) {
       throw new Error(`The field ${name} has two "${OPERATOR_LABELS[operator.value]}" filters. Remove one.`);
     } else {

@@ -55,7 +55,8 @@ function createPreview(text) {
   const paragraph = createText("p.content", text);
   if (text.length > PREVIEW_LENGTH) {
     const showAll = createButton("Show all", () => setChildren(paragraph, text));
-    setChildren(paragraph, `${text.slice(0, PREVIEW_LENGTH)}… `, showAll);
+    const { index } = new Intl.Segmenter().segment(text).containing(PREVIEW_LENGTH);
+    setChildren(paragraph, `${text.slice(0, index)}… `, showAll);
   }
   return paragraph;
 }

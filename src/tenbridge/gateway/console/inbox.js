@@ -4,6 +4,7 @@ import { callApi } from "./api.js";
 import {
   createButton,
   createElement,
+  createError,
   createField,
   createForm,
   createNotice,
@@ -31,23 +32,28 @@ const describeRequester = (request) => [
   ` at ${request.requester_site}`,
 ];
 
-function openReview({ request, document: reviewed }, reload) {
+function openReview({ request, document: reviewed }, reload, notice = null) {
   // Another approver has declined the request, or the document was removed, since the list was loaded.
   if (!reviewed) return reload();
   const isPending = request.state === "pending";
   const selection = isPending && createSelection(reviewed);
   const note = createElement("input", { maxlength: 2000, placeholder: "Optional; the requester sees it" });
-  openDialog("Review request", (close) => {
+  const path = `${PATH}/${encodeURIComponent(request.request_id)}`;
+  const dialog = openDialog("Review request", (close) => {
     async function sendDecision({ value: decision }) {
       const fields = decision === "approval" ? selection.read() : { if_state: request.state };
       const body = { note: note.value || undefined, ...fields };
       try {
-        await callApi(`${PATH}/${encodeURIComponent(request.request_id)}/${decision}`, { body });
+        await callApi(`${path}/${decision}`, { body });
       } catch (error) {
-        const state = error.problem?.state;
-        if (!state) throw error;
+        const { code, status, state } = error.problem;
+        if (code === "signed_out" || status === 400) throw error;
         reload();
-        throw new Error(`The request was ${state} after you opened it. Your decision changed nothing.`);
+        // The decision may take effect after this reload.
+        dialog.addEventListener("close", reload);
+        if (status !== 409 || state || !dialog.open) throw new Error(describeFailedDecision(error.problem));
+        const title = "The document has changed, and nothing was released. Review its new content.";
+        openReview(await callApi(path), reload, createError(title, error));
       }
       close();
       reload();
@@ -55,6 +61,7 @@ function openReview({ request, document: reviewed }, reload) {
     const form = createForm(
       "The decision was not confirmed",
       sendDecision,
+      notice,
       createText(
         "p",
         createText("bdi.name", request.document_id),
@@ -77,6 +84,14 @@ function openReview({ request, document: reviewed }, reload) {
     });
     return form;
   });
+}
+
+function describeFailedDecision({ status, state, detail }) {
+  if (state) {
+    const release = state === "approved" ? " Its content is released; review it again to withdraw that." : "";
+    return `The request was ${state} after you opened it. This decision changed nothing.${release}`;
+  }
+  return status < 500 ? detail : `${detail} The decision may have taken effect: check the request's state.`;
 }
 
 /** Return the controls, and `read`, which returns the fields of an approval. */

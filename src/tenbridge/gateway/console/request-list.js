@@ -47,19 +47,26 @@ export function createRequestList({ path, initialState, describeParty, getAction
     loadPage(elements, new Map(), null);
   }
 
-  async function loadPage(elements, missingSites, cursor) {
+  /** `more` is the list item whose button asked for the page at `cursor`. */
+  async function loadPage(elements, missingSites, cursor, more = null) {
     const { status, list } = elements;
     const parameters = new URLSearchParams(
       Object.entries({ state: state.value, cursor }).filter(([, value]) => value),
     );
-    setChildren(status, createText("p.muted", "Loading…"));
+    const progress = more ?? status;
+    setChildren(progress, createText("p.muted", "Loading…"));
+    const createMoreButton = (nextCursor, item) =>
+      createButton("Show older requests", () => loadPage(elements, missingSites, nextCursor, item));
     let page;
     try {
       page = await callApi(`${path}?${parameters}`);
     } catch (error) {
-      setChildren(status, createError("The requests could not be loaded", error));
+      const retry = more && createMoreButton(cursor, more);
+      setChildren(progress, createError("The requests could not be loaded", error), retry);
+      progress.scrollIntoView({ block: "nearest" });
       return;
     }
+    more?.remove();
     for (const missing of page.missing_sites) missingSites.set(missing.site, missing);
     list.append(...page.requests.map(createItem));
     const title = "Incomplete: your requests to these banks are not shown";
@@ -71,12 +78,9 @@ export function createRequestList({ path, initialState, describeParty, getAction
         !list.childElementCount && createText("p.card.empty", `No ${state.value} requests.`),
       );
     if (page.next_cursor) {
-      const showOlder = () => {
-        more.remove();
-        loadPage(elements, missingSites, page.next_cursor);
-      };
-      const more = createText("li", createButton("Show older requests", showOlder));
-      list.append(more);
+      const item = createElement("li");
+      item.append(createMoreButton(page.next_cursor, item));
+      list.append(item);
     }
   }
 
@@ -88,7 +92,8 @@ export function createRequestList({ path, initialState, describeParty, getAction
       isOpening = true;
       try {
         setChildren(failure);
-        action.open(await callApi(`${path}/${encodeURIComponent(request.request_id)}`), reload);
+        const details = await callApi(`${path}/${encodeURIComponent(request.request_id)}`);
+        if (container.isConnected) action.open(details, reload);
       } catch (error) {
         setChildren(failure, createError("The request could not be opened", error));
       } finally {

@@ -1,7 +1,7 @@
 // The outcome of a search. It states its coverage first, so "not searched" never reads as "no match".
 
 import { callApi } from "./api.js";
-import { createButton, createElement, createNotice, createText, setChildren } from "./dom.js";
+import { createButton, createElement, createNotice, createText, formatValue, setChildren } from "./dom.js";
 import { createMissingList, formatCount } from "./format.js";
 import { createHitList } from "./hits.js";
 
@@ -47,7 +47,8 @@ export function createFailure(error) {
 
 export function createResults(response, request, identity) {
   const { identifiers = [], identifier_hits: identifierHits = [] } = response;
-  const getKey = (hit) => `${hit.site}/${hit.id}`;
+  const getKey = ({ site, id, metadata: { case_id: caseId = null } }) =>
+    request.group_by && caseId !== null ? `${site} ${formatValue(caseId)}` : `${site}/${id}`;
   const shownKeys = new Set(identifierHits.map(getKey));
   const otherHits = response.hits.filter((hit) => !shownKeys.has(getKey(hit)));
   const phrases = request.terms?.map((term) => `“${term}”`).join(" and ");
@@ -56,7 +57,9 @@ export function createResults(response, request, identity) {
   // A number in a sentence may be an amount, so its absence is not the answer to the query.
   const hasOtherWords = countAlphanumerics(request.query) > countAlphanumerics(identifiers.join(""));
   if (!response.identifier_hits || (hasOtherWords && !identifierHits.length)) {
-    const note = `None of the searched documents contains the identifier ${identifiers.join(" or ")}.`;
+    const note =
+      `None of the searched documents contains the identifier ${identifiers.join(" or ")}.` +
+      `${describeRestriction(request)}${describeUnsearchedSites(response)}`;
     return createSection(title, identifiers.length > 0 && createText("p.muted", note), similarHits);
   }
   return [
@@ -73,12 +76,33 @@ const createSection = (title, ...children) =>
 const createHitsOrAbsence = (hits, response, request, identity) =>
   hits.length ? createHitList(hits, identity, response.ranking) : createText("p.card.empty", describeAbsence(response, request));
 
-function describeAbsence(response, request) {
+function describeUnsearchedSites(response) {
   const missingNames = listUnsearchedSites(response).map(({ site }) => site);
-  const unknown = missingNames.length ? ` Unknown for ${missingNames.join(", ")}: not searched.` : "";
+  return missingNames.length ? ` Unknown for ${missingNames.join(", ")}: not searched.` : "";
+}
+
+function describeRestriction({ filter = {}, terms = [] }) {
+  const describeKey = (key) =>
+    key === "site" ? "the filter on banks" : `the filter on ${key.replace("metadata.", "")}`;
+  const restrictions = [...Object.keys(filter).map(describeKey), ...terms.map((term) => `“${term}”`)];
+  return restrictions.length ? ` Only documents that match ${restrictions.join(" and ")} were searched.` : "";
+}
+
+function describeAbsence(response, request) {
+  const unknown = describeUnsearchedSites(response);
   if (response.notices?.length) return `No hits as typed. See the notice above for a possible cause.${unknown}`;
   if (unknown) return `No match at the banks that were searched.${unknown}`;
   return `No match at any ${getBankNoun(request)}.`;
+}
+
+/** Large documents can exceed the size limit of a response, so `k` is halved until they fit. */
+async function searchWithinSizeLimit(body) {
+  try {
+    return await callApi("v1/search", { body });
+  } catch (error) {
+    if (error.problem?.code !== "limit_exceeded" || body.k === 1) throw error;
+    return searchWithinSizeLimit({ ...body, k: Math.floor(body.k / 2) });
+  }
 }
 
 /** One bank can fill the top k, so every holder has a button that lists its own documents. */
@@ -91,9 +115,11 @@ function createIdentifierSection(response, request, identity) {
     const documentCount = sites.reduce((sum, site) => sum + site.document_count, 0);
     const banks = sites.length === 1 ? sites[0].site : formatCount(sites.length, "bank");
     const counts = `${hits.length.toLocaleString()} of ${formatCount(documentCount, "document")}`;
+    const grouping = request.group_by ? " Only the best hit of each case is listed." : "";
     return [
-      hits.length > 0 && createText("p.muted", `Showing ${counts} at ${banks}.`),
+      hits.length > 0 && createText("p.muted", `Showing ${counts} at ${banks}.${grouping}`),
       createHitsOrAbsence(hits, listedResponse, listedRequest, identity),
+      request.filter && createText("p.muted", describeRestriction(request)),
     ];
   }
 
@@ -103,7 +129,7 @@ function createIdentifierSection(response, request, identity) {
     setChildren(container, listing);
     const body = { ...request, filter: { ...request.filter, site }, k: MAX_HIT_COUNT };
     try {
-      setChildren(listing, createListing(await callApi("v1/search", { body }), body));
+      setChildren(listing, createListing(await searchWithinSizeLimit(body), body));
     } catch (error) {
       setChildren(listing, createFailure(error));
     }

@@ -1,7 +1,7 @@
 // The search form.
 
 import { callApi } from "./api.js";
-import { createButton, createElement, createField, createText, setChildren } from "./dom.js";
+import { createButton, createElement, createField, createMultilineInput, createText, setChildren } from "./dom.js";
 import { createFilterControls } from "./filters.js";
 import { createCoverage, createFailure, createResults } from "./results.js";
 
@@ -10,10 +10,11 @@ const SEARCH_TIMEOUT_MS = 5_000;
 // Equal to the patterns in terms/syntax.py.
 const QUOTED_PHRASE = /["“”„]([^"“”„]*)["“”]/g;
 const QUOTE = /["“”„]/g;
+const LETTER_OR_DIGIT = /[\p{L}\p{N}]/u;
 
 export function createSearchPage(identity) {
-  const query = createElement("input", {
-    type: "search",
+  const query = createMultilineInput({
+    role: "searchbox",
     required: true,
     autocomplete: "off",
     spellcheck: "false",
@@ -29,11 +30,17 @@ export function createSearchPage(identity) {
   const results = createElement("div.stack");
   let searchNumber = 0;
 
+  function clearAnswer() {
+    searchNumber++;
+    setChildren(summary);
+    setChildren(results);
+  }
+
   async function onsubmit(event) {
     event.preventDefault();
-    const ownNumber = ++searchNumber;
+    clearAnswer();
+    const ownNumber = searchNumber;
     setChildren(summary, createText("p.muted", "Searching…"));
-    setChildren(results);
     try {
       const body = {
         ...parseQuery(query.value),
@@ -43,8 +50,10 @@ export function createSearchPage(identity) {
         timeout_ms: SEARCH_TIMEOUT_MS,
       };
       const filterNotices = filters.listNotices();
+      const emptyResultNotices = filters.listEmptyResultNotices();
       const response = await callApi("v1/search", { body });
       if (ownNumber !== searchNumber) return;
+      if (!response.hits.length) filterNotices.push(...emptyResultNotices);
       response.notices = [...filterNotices, ...(response.notices ?? [])];
       const retry =
         response.notices.some(({ code }) => code === "phrase_required") &&
@@ -71,16 +80,20 @@ export function createSearchPage(identity) {
     createText("button.primary", "Search"),
     createText(
       "p.muted",
-      'Put a "phrase in quotes" to require it. Identifiers also match with spaces or dashes.',
+      'Put a "phrase in quotes" to require it. Identifiers also match with spaces or dashes. ' +
+        "Every searched bank records the purpose.",
     ),
     filters.element,
   );
+  // The browser blocks an invalid form without a submit event. The previous answer is not the answer to it.
+  form.addEventListener("invalid", clearAnswer, { capture: true });
   return createText("div.stack", form, summary, results);
 }
 
 /** The quotes stay in the query, from which the gateway derives its notices about phrases and operators. */
 function parseQuery(query) {
+  if (!LETTER_OR_DIGIT.test(query)) throw new Error("The query has no letter or digit.");
   const phrases = [...query.matchAll(QUOTED_PHRASE)].map((match) => match[1].trim());
-  const terms = phrases.filter((phrase) => /[\p{L}\p{N}]/u.test(phrase));
+  const terms = phrases.filter((phrase) => LETTER_OR_DIGIT.test(phrase));
   return { query, terms: terms.length ? terms : undefined };
 }

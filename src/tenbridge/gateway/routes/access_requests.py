@@ -19,6 +19,7 @@ from tenbridge.gateway.writes.bodies import MAX_SMALL_BODY_BYTES, WriteAdmission
 from tenbridge.limits import MAX_TEXT_BYTES
 from tenbridge.protocol import access_requests as methods
 from tenbridge.protocol.access_api import (
+    REDACTION_MARKER,
     AccessRequest,
     AccessRequestPage,
     AccessReview,
@@ -196,7 +197,8 @@ class AccessRequestRoutes:
         approval = decode_json(await read_body(request, MAX_LINE_BYTES), Approval)
         if approval.full_text and approval.excerpt is not None:
             raise InvalidRequestError("full_text=true and excerpt exclude each other")
-        if not (approval.full_text or approval.excerpt or approval.metadata_fields):
+        passages = (approval.excerpt or "").replace(REDACTION_MARKER, "").strip()
+        if not (approval.full_text or passages or approval.metadata_fields):
             raise InvalidRequestError(
                 "the approval releases nothing: set full_text, excerpt or metadata_fields"
             )
