@@ -244,3 +244,15 @@ def test_restarted_gateway_serves_other_sites_while_its_own_is_down(cluster, sen
         assert (status["healthy"], [node["reachable"] for node in status["nodes"]]) == (False, [False] * 3)
     finally:
         cluster.start()
+
+
+def test_query_parameters_are_refused_and_change_nothing(send_request):
+    path = "/v1/documents/queried"
+    send_request("loader", "PUT", path, json={"text": "first"}).raise_for_status()
+    responses = [
+        send_request("loader", "PUT", f"{path}?private=true", json={"text": "second"}),
+        send_request("loader", "POST", "/v1/deletions?dry_run=true", json={"ids": ["queried"]}),
+        send_request("loader", "DELETE", f"{path}?suffix"),
+    ]
+    assert [response.status_code for response in responses] == [400] * 3
+    assert send_request("loader", "GET", path).json()["text"] == "first"

@@ -58,6 +58,14 @@ def test_constructor_refuses_an_argument_that_it_would_discard(name):
         TenbridgeRetriever(**{name: {"site": ["site-00"]}})
 
 
+def test_filter_of_one_search_keeps_the_shared_site_filter(cluster):
+    client, options = cluster.create_client(), {"filter": {"site": ["site-00"]}, "timeout_ms": 10_000}
+    retriever = TenbridgeRetriever(client=client, search_kwargs=options)
+    (document,) = retriever.invoke("loan", filter={"coverage": "full"})
+    (result,) = client.search_batch([{"query": "loan", "filter": {"coverage": "full"}}], **options)
+    assert document.metadata["coverage"]["site_count"] == result.response.coverage.site_count == 1
+
+
 def test_term_with_an_operator_is_never_an_empty_result(cluster):
     retriever = TenbridgeRetriever(client=cluster.create_client())
     with pytest.raises(InvalidRequestError, match="A term has no operators"):

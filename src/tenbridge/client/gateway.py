@@ -97,7 +97,7 @@ def search(
         timeout_ms=timeout_ms,
         exact=exact,
         purpose=purpose,
-        terms=None if terms is None else [terms] if isinstance(terms, str) else list(terms),
+        terms=None if terms is None else _list_terms(terms),
         filter=None if filter is None else dict(filter),
         group_by=group_by,
         trace=trace,
@@ -127,6 +127,16 @@ def search_batch(
     for batch in _split_searches(searches, options):
         results += yield from _send_searches(session, batch)
     return results
+
+
+def merge_search_options(shared: Mapping[str, Any], own: Mapping[str, Any]) -> dict[str, Any]:
+    """`own` overrides `shared`, but adds to its terms and filter, which may keep a query from sites."""
+    options = {**shared, **own}
+    if shared.get("filter"):
+        options["filter"] = {**shared["filter"], **(own.get("filter") or {})}
+    if shared.get("terms"):
+        options["terms"] = _list_terms(shared["terms"]) + _list_terms(own.get("terms") or ())
+    return options
 
 
 def put_documents(
@@ -289,6 +299,10 @@ def get_identity(session: Session, /) -> Operation[CallerIdentity]:
     return session.fetch_json(Call("GET", "/v1/identity"), CallerIdentity)
 
 
+def _list_terms(terms: Iterable[str]) -> list[str]:
+    return [terms] if isinstance(terms, str) else list(terms)
+
+
 def _send_searches(session: Session, batch: list[SearchRequest]) -> Operation[list[BatchSearchResult]]:
     timeout_s = max(_compute_timeout(session, request) for request in batch)
     for _ in range(_MAX_VERSION_ATTEMPTS):
@@ -360,10 +374,9 @@ def _split_searches(
     totals = list(limits)
     for index, item in enumerate(searches):
         try:
-            request = convert_value(
-                {**options, **(item if isinstance(item, Mapping) else {"query": item})}, SearchRequest
-            )
-        except ValueError as error:
+            arguments = merge_search_options(options, item if isinstance(item, Mapping) else {"query": item})
+            request = convert_value(arguments, SearchRequest)
+        except (TypeError, ValueError) as error:
             raise InvalidRequestError(f"searches[{index}]: {error}") from error
         content = encode_json(request)
         value_count = sum(map(content.count, b",[{"))

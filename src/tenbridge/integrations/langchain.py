@@ -9,6 +9,7 @@ from langchain_core.retrievers import BaseRetriever
 from langchain_core.runnables import run_in_executor
 
 from tenbridge.client import AsyncClient, Client
+from tenbridge.client.gateway import merge_search_options
 from tenbridge.errors import ConfigurationError, InsufficientCoverageError, InvalidRequestError
 from tenbridge.protocol.api import Hit, SearchResponse
 
@@ -21,7 +22,8 @@ _INFORMATIONAL_CODES = frozenset(
 class TenbridgeRetriever(BaseRetriever, extra="forbid"):
     """Searches the consortium. Every document's metadata names the model version and the coverage.
 
-    `search_kwargs` are passed to `Client.search`; keyword arguments of `invoke` override them and `k`.
+    `search_kwargs` are passed to `Client.search`; keyword arguments of `invoke` override them and `k`,
+    but add to their `filter` and `terms`.
     `ainvoke` uses `async_client`, or else `client` in a thread. The caller closes the clients.
     """
 
@@ -51,7 +53,7 @@ class TenbridgeRetriever(BaseRetriever, extra="forbid"):
     def _merge_options(self, options: dict[str, Any]) -> dict[str, Any]:
         # `verbose` is an option of LangChain's callbacks, which it passes on.
         options.pop("verbose", None)
-        return {"k": self.k, **self.search_kwargs, **options}
+        return merge_search_options({"k": self.k, **self.search_kwargs}, options)
 
 
 def _convert_response(response: SearchResponse) -> list[Document]:

@@ -12,7 +12,7 @@ from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_l
 
 from tenbridge.audit.log import AuditRecorder
 from tenbridge.config import Principal
-from tenbridge.errors import PermissionDeniedError, TenbridgeError
+from tenbridge.errors import InvalidRequestError, PermissionDeniedError, TenbridgeError
 from tenbridge.security.tokens import Authenticator, MissingRoleError, parse_authorization
 from tenbridge.web.authorization import set_authorization_check
 from tenbridge.web.bodies import defer_continue, read_body
@@ -103,6 +103,8 @@ def _require_role(route: Route, authenticator: Authenticator, audit: AuditRecord
                     f"allowed roles: {', '.join(sorted(route.roles))}"
                 )
             is_authorized = True
+            if route.query_type is None and request.query_string:
+                raise InvalidRequestError(f"{route_name} takes no query parameters; a '?' in an id is %3F")
             response = await route.handler(request)
             if is_read_only:
                 await authorize()
