@@ -5,7 +5,7 @@ import random
 import secrets
 import shutil
 import string
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import numpy as np
@@ -17,6 +17,7 @@ from tenbridge.index.segment import open_segment
 from tenbridge.protocol.erasure import ErasureIncompleteError
 from tenbridge.storage.database import open_database, scan_prefix
 from tenbridge.terms.segment import load_segment
+from tests.process.support import apply_patches
 from tests.support import LocalCluster
 from tests.support.commands import run_command, run_json_command
 
@@ -34,6 +35,20 @@ def cluster(tmp_path_factory):
 def create_canary():
     """Random letters do not compress, so RocksDB's LZ4 blocks hold them literally."""
     return "".join(secrets.choice(string.ascii_letters) for _ in range(96))
+
+
+@contextmanager
+def hold_passes(cluster, *names):
+    """Delay the passes of nodes that start within this context, or were started with the same patch."""
+    paths = [Path(cluster.get_process(name).data_directory, "hold-erasure") for name in names]
+    for path in paths:
+        path.touch()
+    try:
+        with apply_patches("hold_erasure_pass"):
+            yield
+    finally:
+        for path in paths:
+            path.unlink()
 
 
 def find_files(cluster, content):
@@ -163,9 +178,10 @@ def test_database_copied_from_a_peer_is_erased_again(cluster):
     cluster.kill(node)
     for name in ("documents", "log"):
         shutil.rmtree(Path(cluster.get_process(node).data_directory) / name)
-    cluster.restart(node)
-    cluster.wait_until_healthy(SITE)
-    assert any(node in path.parts for path in find_files(cluster, text))
+    with hold_passes(cluster, node):
+        cluster.restart(node)
+        cluster.wait_until_healthy(SITE)
+        assert any(node in path.parts for path in find_files(cluster, text))
 
     assert "is complete" in run_command("erase", "--directory", cluster.directory).stdout
     assert find_files(cluster, text) == []

@@ -1,13 +1,15 @@
 """Erasure beside abandoned readers and leftover files, and the report of a missed deadline."""
 
 import shutil
+import time
 from pathlib import Path
 
 import pytest
 
-from tests.erasure.test_erasure import SETTINGS, SITE, create_canary, find_files
+from tenbridge.errors import TenbridgeError
+from tests.erasure.test_erasure import SETTINGS, SITE, create_canary, find_files, hold_passes
 from tests.operations.support import read_gateway_metric
-from tests.process.support import apply_patches, get_data_directory
+from tests.process.support import Gateway, apply_patches, get_data_directory
 from tests.support import LocalCluster
 
 NODE = f"{SITE}-node-0"
@@ -81,11 +83,50 @@ def test_second_copy_from_a_peer_is_erased_although_its_directory_has_the_same_n
     cluster.wipe(*peers)
     for name in peers:
         shutil.copytree(tmp_path / name, get_data_directory(cluster, name))
-    cluster.start()
-    assert any(NODE in path.parts for path in find_files(cluster, text))
-    cluster.restart(NODE)
+    with hold_passes(cluster, NODE):
+        cluster.start()
+        assert any(NODE in path.parts for path in find_files(cluster, text))
+        cluster.restart(NODE)
 
     admin.erase_deleted_documents()
+    assert find_files(cluster, text) == []
+
+
+def test_receipt_waits_for_the_sample_of_a_node_without_dead_rows(cluster):
+    admin = cluster.create_client(SITE, "admin")
+    admin.erase_deleted_documents()
+    round_directory = get_data_directory(cluster, NODE) / "training/round-1"
+    round_directory.mkdir(parents=True)
+    with pytest.raises(TenbridgeError, match=NODE):
+        admin.erase_deleted_documents(timeout_s=3)
+    round_directory.rmdir()
+    admin.erase_deleted_documents()
+
+
+def test_node_that_copies_an_unerased_database_after_its_pass_erases_again(start_cluster):
+    with apply_patches("shorten_log", "shorten_catch_up", "hold_erasure_pass"):
+        cluster = start_cluster(settings=SETTINGS, sites=1, shards=1)
+    loader, text = cluster.create_client(SITE, "loader"), create_canary()
+    loader.put_document("a", text)
+    cluster.create_client(SITE, "admin").erase_deleted_documents()
+    loader.delete_document("a")
+    peers = [name for name in cluster.list_names("node") if name != NODE]
+
+    def request_erasure():
+        return Gateway(cluster).send("POST", "/v1/erasures", "admin", {"erasure_id": "0" * 32}).json()
+
+    with hold_passes(cluster, *peers):
+        cluster.wait_until(lambda: [node["name"] for node in request_erasure()["pending_nodes"]] == peers)
+        with hold_passes(cluster, NODE):
+            cluster.pause(NODE)
+            # More flushes would start a compaction, which removes the text.
+            for index in range(2):
+                time.sleep(3)
+                loader.put_document(f"large-{index}", "-" * 200_000)
+            time.sleep(3)
+            cluster.resume(NODE)
+            cluster.wait_until(lambda: any(NODE in path.parts for path in find_files(cluster, text)))
+    cluster.wait_until(lambda: request_erasure()["receipt"])
     assert find_files(cluster, text) == []
 
 

@@ -28,6 +28,26 @@ def retain_readers():
     DocumentStore.open_reader = open_retained_reader
 
 
+def hold_erasure_pass():
+    """A node starts no pass while its data directory holds a file named `hold-erasure`."""
+    from tenbridge.node.maintenance.erasure_pass import Eraser
+
+    run_pass = Eraser.run_pass
+
+    async def run_held_pass(self, *arguments):
+        await self._wait_for_removal("the test", [self._directory / "hold-erasure"])
+        return await run_pass(self, *arguments)
+
+    Eraser.run_pass = run_held_pass
+
+
+def shorten_catch_up():
+    """A leader retains its log for a silent follower for one second only."""
+    from tenbridge.replication.settings import Timing
+
+    Timing.catch_up_timeout_s = property(lambda self: 1.0, lambda self, value: None)
+
+
 def shorten_log():
     """Flush the database and truncate the log after kilobytes, so that a small shard needs snapshots."""
     from tenbridge.replication import host

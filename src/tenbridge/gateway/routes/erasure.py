@@ -40,10 +40,16 @@ class ErasureRoute:
     async def _erase_rows(self, request: web.Request) -> web.Response:
         body = decode_json(await read_body(request, MAX_SMALL_BODY_BYTES) or b"{}", ErasureRequest)
         erasure_id = body.erasure_id or secrets.token_hex(16)
-        results = await asyncio.gather(*(_request_erasure(peer, erasure_id) for peer in self._site.peers))
-        if pending_nodes := [result for result in results if isinstance(result, PendingNode)]:
-            return create_json_response(ErasureResponse(erasure_id, None, pending_nodes), 202)
-        nodes = [result for result in results if isinstance(result, NodeReceipt)]
+        # A node that has finished can copy a database from one that has not, and then withdraws its receipt.
+        # Two equal answers of every node show that all were free of the dead rows at the same time.
+        nodes: list[NodeReceipt] = []
+        peers = self._site.peers
+        while nodes != (
+            results := await asyncio.gather(*(_request_erasure(peer, erasure_id) for peer in peers))
+        ):
+            if pending_nodes := [result for result in results if isinstance(result, PendingNode)]:
+                return create_json_response(ErasureResponse(erasure_id, None, pending_nodes), 202)
+            nodes = [result for result in results if isinstance(result, NodeReceipt)]
         self._audit.record_event(
             "erasure_receipt", get_token(request), get_request_id(request), erasure_id=erasure_id
         )

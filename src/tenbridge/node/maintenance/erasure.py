@@ -102,6 +102,9 @@ class ErasureService:
         return state
 
     async def _handle_request(self, caller: Identity, erasure_id: str) -> ErasureProgress:
+        previous = self._erasures.get(erasure_id)
+        if previous is not None and previous.done() and self._eraser.has_unerased_copy(self._state.marks):
+            del self._erasures[erasure_id]
         if erasure_id not in self._erasures:
             if len(self._erasures) >= MAX_REMEMBERED_ERASURES:
                 oldest_id, oldest = next(iter(self._erasures.items()))
@@ -125,7 +128,10 @@ class ErasureService:
         waiting = [erasure for erasure in self._erasures.values() if not erasure.done()]
         is_scheduled = not 0 <= started_at - self._state.scheduled_at < self._interval_s
         is_incomplete = self._state.covered_at < self._state.scheduled_at
-        if not (waiting or is_scheduled or is_incomplete):
+        is_replaced = self._eraser.has_replaced_database(self._state.marks)
+        if is_replaced:
+            self._erasures = {key: erasure for key, erasure in self._erasures.items() if not erasure.done()}
+        if not (waiting or is_scheduled or is_incomplete or is_replaced):
             return
         self._eraser.is_urgent = bool(waiting)
         covered_at = started_at

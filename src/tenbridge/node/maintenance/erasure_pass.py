@@ -84,6 +84,19 @@ class Eraser:
         """Keep a copy of a peer's segment from bringing back the rows that were dead at `marks`."""
         self._sharing.erased_row_counts = {shard: mark.dead_row_count for shard, mark in marks.items()}
 
+    def has_replaced_database(self, marks: Mapping[int, ErasureMark]) -> bool:
+        """Return whether a peer's copy, which may hold dead rows, has replaced a database since `marks`."""
+        replicas = self._shards.replicas
+        return any(not marks[shard].covers_database(replicas[shard]) for shard in marks.keys() & replicas)
+
+    def has_unerased_copy(self, marks: Mapping[int, ErasureMark]) -> bool:
+        """As `has_replaced_database`, but a copy that is still in transit counts too."""
+        return (
+            bool(self._list_snapshots())
+            or any(map(_list_other_databases, self._shards.replicas.values()))
+            or self.has_replaced_database(marks)
+        )
+
     async def run_pass(
         self, marks: Mapping[int, ErasureMark]
     ) -> tuple[dict[int, ErasureMark], list[ErasedReplica]]:
@@ -105,15 +118,13 @@ class Eraser:
             for target in changed:
                 await self._compact_database(target)
             await self._erase_vectors(changed)
-            await self._wait_for_removal(
-                "snapshot transfers", self._directory.glob("log/shard-*/snapshots/*")
-            )
-            await self._wait_for_removal("a training round", round_directories)
+        # These files can hold rows that this node has erased already, or never stored.
+        await self._wait_for_removal("snapshot transfers", self._list_snapshots())
+        await self._wait_for_removal("a training round", round_directories)
         for target in targets:
             await asyncio.to_thread(target.replica.state.directory.remove_old_generations)
-            current_path = target.replica.state.directory.current_path
             await self._wait_for_removal(
-                "the removal of replaced databases", set(current_path.parent.glob("[0-9]*")) - {current_path}
+                "the removal of replaced databases", _list_other_databases(target.replica)
             )
         if any(target.replica.state.store is not target.store for target in targets):
             raise UnavailableError("a snapshot replaced a database during the erasure")
@@ -121,6 +132,9 @@ class Eraser:
             ErasedReplica(target.replica.shard, target.mark.log_index, target.mark.dead_row_count)
             for target in targets
         ]
+
+    def _list_snapshots(self) -> list[Path]:
+        return list(self._directory.glob("log/shard-*/snapshots/*"))
 
     async def _revoke_readers(self, targets: list[_Target]) -> None:
         """Call it after the term indexes are purged: until then their pending rows need their readers."""
@@ -189,6 +203,11 @@ class Eraser:
         self.step = f"waiting for {subject}"
         while is_blocked():
             await asyncio.sleep(POLL_INTERVAL_S)
+
+
+def _list_other_databases(replica: ShardReplica) -> set[Path]:
+    current_path = replica.state.directory.current_path
+    return set(current_path.parent.glob("[0-9]*")) - {current_path}
 
 
 def _create_target(replica: ShardReplica, previous: ErasureMark | None) -> _Target:
