@@ -225,3 +225,26 @@ def test_text_file_in_utf_16_without_a_mark_needs_its_encoding(tmp_path):
     documents, (rejection,) = map_input(path)
     assert documents == [] and "--encoding" in rejection.detail
     assert map_input(path, encoding="utf-16-le")[0][0]["text"] == "wire"
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "id,text,kind\n1,a,aml\ncase_id,text,private\n2,b,true\n",
+        "id,text,kind\n1,a,aml\nid,body,private\n2,b,true\n",
+        "id,text,kind\n1,a,amlid,text,private\n2,b,true\n",
+        "id,text,done,private\n1,a,no,noid,text,private,done\n2,b,yes,no\n",
+    ],
+)
+def test_second_header_with_other_keys_or_without_a_line_break_is_refused(tmp_path, content):
+    with pytest.raises(InvalidRequestError, match="is a second header"):
+        read_table(tmp_path, content)
+
+
+def test_row_with_column_names_as_values_is_no_header(tmp_path):
+    assert read_table(tmp_path, "id,text,channel,segment\n1,a,text,private\n") == ([("1", "a", None)], [])
+
+
+def test_trailer_rejects_no_row_after_a_private_one(tmp_path):
+    content = "id,private,text\nn9,true,a\nn10,,b\n(2 rows)\n"
+    assert read_table(tmp_path, content) == ([("n9", "a", True), ("n10", "b", None)], [4])

@@ -90,3 +90,11 @@ def test_interrupted_and_repeated_load_equals_one_load_and_shares_nothing_privat
     assert site.load_rows(*rows, **options, resume=resume) == expected_rejections
     assert site.documents == clean_site.documents
     assert not any("secret" in text for text in site.shared_texts | clean_site.shared_texts)
+
+
+def test_private_row_is_not_shared_when_the_export_gains_ids():
+    site = MemorySite()
+    site.load_rows(create_row("secret", True))
+    assert len(site.load_rows({"id": "n1", **create_row("secret")}, replace_cases=True)) == 1
+    assert site.load_rows({"id": "K/1", **create_row("secret")}, replace_cases=True) == []
+    assert site.list_contents() == [("secret", True)]

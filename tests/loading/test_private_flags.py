@@ -58,3 +58,18 @@ def test_rows_before_unreadable_input_are_saved_and_stay_private(tmp_path):
             path, write_file(tmp_path / "b.csv", 'id,text,private\n\n\n\n1,"b,yes\n'), batch_size=1
         )
     assert site.list_contents() == [("a", True)]
+
+
+@pytest.mark.parametrize(
+    ("text", "is_moved", "expected"),
+    [("a", True, [("a", True)]), ("b", True, [("a", False)]), ("b", False, [("a", False), ("b", True)])],
+    ids=["moved", "edited and rejected", "another file"],
+)
+def test_text_file_that_moves_to_the_private_partition(tmp_path, text, is_moved, expected):
+    site, path = MemorySite(), write_file(tmp_path / "private=False/report.txt", "a")
+    site.load_paths(tmp_path)
+    if is_moved:
+        path.unlink()
+    write_file(tmp_path / "private=True/report.txt", text)
+    assert len(site.load_paths(tmp_path)) == ((text, True) not in expected)
+    assert site.list_contents() == expected

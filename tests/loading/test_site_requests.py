@@ -49,6 +49,12 @@ def test_case_is_listed_in_several_pages(client):
     assert [each.id for each in client.list_case_documents(["7"], private_only=True)] == ids[-1:]
 
 
+def test_empty_case_id_groups_no_documents(cluster, client):
+    client.put_documents({"id": each, "text": "Okafor", "metadata": {"case_id": ""}} for each in "ab")
+    analyst = cluster.create_client(role="analyst")
+    assert len(analyst.search("Okafor", terms=["Okafor"], group_by="case_id", exact=True).hits) == 2
+
+
 def test_whole_float_names_the_case_of_its_integer(client):
     client.put_document("float", "a", {"case_id": 78.0})
     client.put_document("fraction", "a", {"case_id": 78.5})

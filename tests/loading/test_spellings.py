@@ -53,16 +53,27 @@ def test_nested_case_overrides_that_of_the_path(tmp_path, fields):
     [
         {"text_columns": ("text", "b")},
         {"case_column": "b"},
-        {"number_columns": ("b",)},
         {"metadata_columns": ("b",)},
     ],
 )
 def test_named_field_must_be_in_some_json_line(tmp_path, settings):
     first_line = '{"id": 1, "text": "a"}\n'
-    with pytest.raises(InvalidRequestError, match="no line has a field named 'b'"):
+    with pytest.raises(InvalidRequestError, match="no valid line has a field named 'b'"):
         map_input(write_file(tmp_path / "a.jsonl", first_line), **settings)
     path = write_file(tmp_path / "a.jsonl", first_line + '{"id": 2, "text": "a", "b": null}\n' + first_line)
     assert [each["id"] for each in map_input(path, **settings)[0]] == ["1", "2", "1"]
+
+
+def test_converted_field_may_be_absent_but_not_misspelled(tmp_path):
+    path = write_file(tmp_path / "a.jsonl", '{"id": 1, "text": "a", "amount": "5"}')
+    assert map_input(path, date_columns=("closed",))[1] == []
+    with pytest.raises(InvalidRequestError, match="'amont'"):
+        map_input(path, number_columns=("amont",))
+
+
+def test_excerpt_is_not_repeatable():
+    arguments = ("requests", "approve", "r1", "--excerpt", "a", "--excerpt", "b")
+    assert "expected one" in run_command(*arguments, expected_exit_code=2).stderr
 
 
 def test_delete_reads_ids_and_cases_as_load_does(cluster, client, load_csv, tmp_path):

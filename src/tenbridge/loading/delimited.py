@@ -72,7 +72,7 @@ def _skip_repeated_headers(records: Iterator[Record], header: Header) -> Iterato
     """Concatenated exports repeat their header, which must name the same columns."""
     spellings = {
         spell(name)
-        for name in (header.cells[header.text_index], header.columns[header.text_index])
+        for name in (header.cells[header.text_index], *header.known_columns)
         for spell in (str, str.lower, str.upper, str.title)
     }
     for record in records:
@@ -80,11 +80,25 @@ def _skip_repeated_headers(records: Iterator[Record], header: Header) -> Iterato
             columns = [normalize_name(cell[:_MAX_NAME_LENGTH]) for cell in record.cells]
             if all(left == right for left, right in zip_longest(columns, header.columns, fillvalue="")):
                 continue
-            if header.key_columns.issubset(columns):
+            if header.key_columns.issubset(columns) or _resembles_header(columns, header):
                 raise InvalidRequestError(
                     f"line={record.line} is a second header with other columns; save each table in one file"
                 )
         yield record
+
+
+def _resembles_header(columns: list[str], header: Header) -> bool:
+    """After a file without a final line break, the next header continues the last cell of a row."""
+    width, known_columns = len(header.columns), header.known_columns
+    if known_columns.intersection(columns[width:]):
+        first_names = (*known_columns, *filter(None, header.columns))
+        if columns[width - 1].endswith(first_names) or len(known_columns.intersection(columns[width:])) > 1:
+            return True
+    # A row may have the values `text` and `private` in other columns than its key.
+    key_cells = [
+        cell for cell, name in zip(columns, header.columns, strict=False) if name in header.key_columns
+    ]
+    return len(known_columns.intersection(columns)) > 1 and not any(map(str.isdigit, "".join(key_cells)))
 
 
 def _describe_short_row(cells: list[str], neighbors: tuple[list[str], ...], header: Header) -> str | None:

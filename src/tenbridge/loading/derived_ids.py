@@ -25,6 +25,7 @@ from tenbridge.loading.private_texts import PrivateTexts
 from tenbridge.loading.rows import Rejection
 from tenbridge.loading.spellings import IdSpellings
 from tenbridge.loading.stored_rows import StoredRows, get_stored_case_id, list_row_ids
+from tenbridge.loading.values import OPPOSITE_FLAGS
 from tenbridge.protocol.api import StoredDocument
 from tenbridge.protocol.chunk_ids import get_chunk_id
 
@@ -39,6 +40,7 @@ class DerivedIdResolver:
         self._inventory = inventory
         self._replace_cases = replace_cases
         self._private_texts = PrivateTexts(client, inventory)
+        self._deferred_ids: set[str] = set()
         # The cases of the previous batch whose private rows are all in the input.
         self._cleared_case_ids: set[str] = set()
 
@@ -46,6 +48,13 @@ class DerivedIdResolver:
         """The result lacks the rows that are left to `resolve_deferred_rows`."""
         first_items = [row[0] for row in rows if isinstance(row, list)]
         ids = [stored_id for item in first_items for stored_id in _list_ids_to_check(item)]
+        ids += [
+            item.id
+            for item in first_items
+            if item.id_source is IdSource.COLUMN
+            and item.private is None
+            and self._private_texts.find_row(item)
+        ]
         stored, spellings = StoredRows(self._client), IdSpellings(self._client, first_items)
         stored.fetch_rows(ids, ids)
         sources = self._inventory.select_id_sources(
@@ -79,7 +88,7 @@ class DerivedIdResolver:
                 inventory.exclude_case(case_id, needs_flags=True)
         for _, content in inventory.list_deferred_rows(Deferral.HAS_PRIVATE_TEXT):
             first = decode_items(content)[0]
-            if private_row := self._private_texts.find_row(first.row_text):
+            if private_row := self._private_texts.find_row(first):
                 for case_id in filter(None, (first.case_id, private_row[1])):
                     inventory.exclude_case(case_id)
         for reasons, content in inventory.list_deferred_rows(~Deferral.UNMARKED_CHUNK):
@@ -92,7 +101,7 @@ class DerivedIdResolver:
                 )
                 yield reject_row(inventory, items[0], detail)
             elif Deferral.HAS_PRIVATE_TEXT in reasons and (
-                private_row := self._private_texts.find_row(items[0].row_text)
+                private_row := self._private_texts.find_row(items[0])
             ):
                 detail = (
                     f"the text starts like that of the private id={private_row[0]!r}, which may have moved "
@@ -117,6 +126,7 @@ class DerivedIdResolver:
     ) -> tuple[list[Item], Deferral]:
         first, reasons = items[0], Deferral(0)
         if first.id_source is IdSource.FILE_NAME:
+            first.former_id = _find_shared_copy(first, stored)
             items = self._name_text_file(items, stored)
         elif first.id_source is IdSource.POSITION:
             reasons = self._check_position(first, stored)
@@ -130,11 +140,19 @@ class DerivedIdResolver:
                 f"id={items[0].id!r} is also that of an earlier row, and one of the two is derived from a "
                 "position or a file name; add an id column, or rename the file"
             )
-        is_new_file = first.id_source is IdSource.FILE_NAME and not stored.list_documents(items[0].id)
-        would_be_shared = (is_new_file and items[0].private is None) or Deferral.MAY_BE_PRIVATE in reasons
-        if would_be_shared and self._private_texts.find_row(first.row_text):
+        if self._may_share_private_text(items[0], reasons, stored):
             reasons |= Deferral.HAS_PRIVATE_TEXT
+            self._deferred_ids.add(items[0].id)
+        elif items[0].id in self._deferred_ids:
+            reasons |= Deferral.FOLLOWS_DEFERRED_ROW
         return items, reasons
+
+    def _may_share_private_text(self, item: Item, reasons: Deferral, stored: StoredRows) -> bool:
+        if item.id_source is IdSource.POSITION:
+            would_be_shared = Deferral.MAY_BE_PRIVATE in reasons
+        else:
+            would_be_shared = item.private is None and item.id not in stored.documents
+        return would_be_shared and self._private_texts.find_row(item) is not None
 
     def _check_position(self, item: Item, stored: StoredRows) -> Deferral:
         reasons, documents = Deferral(0), []
@@ -240,7 +258,7 @@ def _rename_row(items: list[Item], row_id: str, private: bool | None, **fields: 
 def _list_ids_to_check(item: Item) -> list[str]:
     ids = [] if item.id_source is IdSource.COLUMN else [item.id]
     if item.id_source is IdSource.FILE_NAME:
-        ids.append(_get_qualified_id(item))
+        ids += [_get_qualified_id(item), *_list_shared_paths(item)]
     elif item.former_id:
         ids.append(item.former_id)
     return ids and list(filter(is_within_id_limit, ids))
@@ -249,6 +267,31 @@ def _list_ids_to_check(item: Item) -> list[str]:
 def _get_qualified_id(item: Item) -> str:
     """Return `jan/notes.txt` for the id `notes`: one directory more, and the suffix."""
     return "/".join(Path(os.path.abspath(item.file)).parts[-item.id.count("/") - 2 :])
+
+
+def _list_shared_paths(item: Item) -> dict[str, str]:
+    """Map the ids that a file below `private=true/` had below `private=false/` to its paths there."""
+    paths = {}
+    for directory in item.id.split("/")[:-1] if item.private else ():
+        name, _, value = directory.partition("=")
+        if opposite := OPPOSITE_FLAGS.get(value.lower()):
+            opposite = (
+                opposite.title() if value.istitle() else opposite.upper() if value.isupper() else opposite
+            )
+            old, new = f"/{directory}/", f"/{name}={opposite}/"
+            paths[f"/{item.id}".replace(old, new)[1:]] = os.path.abspath(item.file).replace(old, new)
+    return paths
+
+
+def _find_shared_copy(item: Item, stored: StoredRows) -> str | None:
+    for row_id, path in _list_shared_paths(item).items():
+        if (documents := stored.list_documents(row_id)) and not os.path.lexists(path):
+            if not all(document.text in item.row_text for document in documents):
+                raise ConflictError(
+                    f"id={row_id!r} may be an earlier, shared version of this file; delete it"
+                )
+            return row_id
+    return None
 
 
 def _has_same_source(item: Item, documents: list[StoredDocument]) -> bool:

@@ -1,5 +1,6 @@
 """Lists the files of a directory, and reads the columns that a partitioned dataset keeps in their paths."""
 
+import glob
 import os
 import re
 from collections.abc import Iterator
@@ -24,7 +25,7 @@ FORMATS_BY_SUFFIX = {
 _NUMBER = re.compile(r"0*([0-9]+)")
 _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 _UNCOMMITTED_DIRECTORY = re.compile(r"_(temporary|temp|tmp|\w*staging)")
-_TRANSACTION_LOGS = {"_delta_log": "Delta Lake", ".hoodie": "Hudi"}
+_TRANSACTION_LOGS = {"_delta_log/": "Delta Lake", ".hoodie/": "Hudi", "metadata/snap-*.avro": "Iceberg"}
 
 
 def list_files(path: Path) -> Iterator[Path]:
@@ -43,10 +44,10 @@ def is_uncommitted(path: Path, path_count: int) -> bool:
 
 
 def _check_table(directory: Path) -> None:
-    for name, table_format in _TRANSACTION_LOGS.items():
-        if os.path.isdir(directory / name):
+    for pattern, table_format in _TRANSACTION_LOGS.items():
+        if any(glob.iglob(pattern, root_dir=directory)):
             raise InvalidRequestError(
-                f"{directory} is a {table_format} table, whose files include deleted rows; "
+                f"{directory} is a table of {table_format}, whose files include deleted rows; "
                 "export it as Parquet"
             )
 

@@ -1,5 +1,6 @@
 """Finds the lines of a private CSV row with unquoted line breaks that pass for shared rows."""
 
+import re
 from collections import deque
 from collections.abc import Iterable, Iterator
 
@@ -8,6 +9,7 @@ from tenbridge.loading.values import BOOLEANS
 
 # The longest broken row that is recognised. That much input is held back.
 MAX_ROW_CHARACTERS = 64 * 1024
+_DIGITS = re.compile(r"\d+")
 
 
 def reject_fragments(records: Iterable[Record], header: Header) -> Iterator[Record]:
@@ -77,7 +79,11 @@ class _LeadingFlagFinder:
         elif start is not None:
             self.candidates.append(record)
             if is_prose or 0 < len(record.cells) <= self._header.text_index:
-                _reject_records(self.candidates, start)
+                # The line may also be a trailer, after rows whose first cells are numbered like `start`'s.
+                pattern = _DIGITS.sub("0", start.cells[0])
+                _reject_records(
+                    (each for each in self.candidates if each is record or not _starts_with(each, pattern)), start
+                )
                 self.candidates.clear()
 
 
@@ -89,6 +95,10 @@ def _continues_prose(record: Record, start: Record) -> bool:
         and len(start.cells) > 1
         and _classify_cell(record.cells[0]) != _classify_cell(start.cells[0])
     )
+
+
+def _starts_with(record: Record, pattern: str) -> bool:
+    return bool(record.cells) and not record.has_spaced_delimiter and _DIGITS.sub("0", record.cells[0]) == pattern
 
 
 def _classify_cell(cell: str) -> tuple[bool, bool]:

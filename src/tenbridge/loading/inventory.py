@@ -17,7 +17,8 @@ CREATE TABLE deferred_rows (id TEXT NOT NULL, case_id TEXT, id_source INTEGER, r
 CREATE INDEX deferred_rows_by_id ON deferred_rows (id);
 CREATE TABLE private_rows (id TEXT PRIMARY KEY, last_index INTEGER NOT NULL) WITHOUT ROWID;
 CREATE TABLE derived_cases (case_id TEXT PRIMARY KEY) WITHOUT ROWID;
-CREATE TABLE private_texts (prefix TEXT, id TEXT, case_id TEXT, PRIMARY KEY (prefix, id)) WITHOUT ROWID;
+CREATE TABLE private_texts (prefix TEXT, id TEXT PRIMARY KEY, case_id TEXT, is_numbered INTEGER);
+CREATE INDEX private_texts_by_prefix ON private_texts (prefix, is_numbered, id);
 CREATE TABLE row_numbers (case_id TEXT PRIMARY KEY, number INTEGER NOT NULL) WITHOUT ROWID;
 CREATE TABLE case_spellings (case_id TEXT, spelling TEXT, PRIMARY KEY (case_id, spelling)) WITHOUT ROWID;
 CREATE TABLE excluded_cases (case_id TEXT PRIMARY KEY, needs_flags INTEGER NOT NULL) WITHOUT ROWID;
@@ -34,6 +35,7 @@ class Deferral(Flag):
     OVERWRITES_ROW = auto()
     MAY_BE_PRIVATE = auto()
     HAS_PRIVATE_TEXT = auto()
+    FOLLOWS_DEFERRED_ROW = auto()
 
 
 class Inventory:
@@ -91,7 +93,7 @@ class Inventory:
         return self._database.execute(statement, [row_id, index]).fetchone() is not None
 
     def add_derived_case(self, case_id: str) -> None:
-        """Record a case that has rows with derived ids."""
+        """Record a case that has rows with derived ids, or whose stored rows with such ids are replaced."""
         self._database.execute("INSERT OR IGNORE INTO derived_cases VALUES (?)", [case_id])
 
     def list_derived_cases(self) -> Iterator[str]:
@@ -99,16 +101,17 @@ class Inventory:
 
     def add_private_text(self, prefix: str, row_id: str, case_id: str) -> None:
         self._database.execute(
-            "INSERT OR IGNORE INTO private_texts VALUES (?, ?, ?)", [prefix, row_id, case_id]
+            "INSERT OR IGNORE INTO private_texts VALUES (?, ?, ?, ?)",
+            [prefix, row_id, case_id, row_id.startswith(f"{case_id}/")],
         )
 
-    def find_private_text(self, prefix: str) -> tuple[str, str] | None:
+    def find_private_text(self, prefix: str, *, numbered_only: bool) -> tuple[str, str] | None:
         """Return the id and case of a stored private row with `prefix`, unless a saved row has that id."""
-        statement = "SELECT id, case_id FROM private_texts WHERE prefix = ? LIMIT 1"
-        while row := self._database.execute(statement, [prefix]).fetchone():
+        statement = "SELECT id, case_id FROM private_texts WHERE prefix = ? AND is_numbered >= ? LIMIT 1"
+        while row := self._database.execute(statement, [prefix, numbered_only]).fetchone():
             if not self.count_rows(row[0]):
                 return row[0], row[1]
-            self._database.execute("DELETE FROM private_texts WHERE prefix = ? AND id = ?", [prefix, row[0]])
+            self._database.execute("DELETE FROM private_texts WHERE id = ?", [row[0]])
         return None
 
     def add_rejected_row(self, row_id: str, *, may_be_private: bool = False) -> None:

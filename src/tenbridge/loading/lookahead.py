@@ -21,7 +21,7 @@ def hide_superseded_rows(
 ) -> Iterator[Row | UnreadableRow]:
     """Yield `rows`, with a `flag_override` for each that a later row with its id may make private.
 
-    The first reading also records the cases with derived ids.
+    The first reading also records the cases whose stored rows may have other ids in the input.
     An iterator cannot be read twice, so it is copied to a temporary file.
     """
     with TemporaryFile() as file:
@@ -34,7 +34,7 @@ def hide_superseded_rows(
                     has_flag = isinstance(row, Row) and may_be_true(row.values.get(options.private_name))
                     if has_flag and (row_id := _find_row_id(row, options)):
                         inventory.add_private_row(row_id, row_count)
-                    if isinstance(row, Row) and (row.is_text_file or options.id_name not in row.values):
+                    if isinstance(row, Row):
                         _record_derived_case(row, options, inventory)
                     row_count += 1
             except InvalidRequestError as error:
@@ -54,6 +54,8 @@ def hide_superseded_rows(
 
 
 def _record_derived_case(row: Row, options: LoadOptions, inventory: Inventory) -> None:
+    if not (options.replace_cases or row.is_text_file) and options.id_name in row.values:
+        return
     with suppress(ValueError):
         if case_id := read_case_id(row, options.case_name, options.decimal_separator):
             inventory.add_derived_case(case_id)

@@ -5,20 +5,27 @@ from itertools import islice
 
 from tenbridge.client import Client
 from tenbridge.limits import MAX_LOOKUP_IDS
+from tenbridge.loading.documents import IdSource, Item
 from tenbridge.loading.inventory import Inventory
 from tenbridge.loading.stored_rows import MIN_FIRST_CHUNK_LENGTH
 
 
 class PrivateTexts:
-    """Covers the cases in which the input has derived ids. They are read at the first lookup."""
+    """Covers the cases of `Inventory.list_derived_cases`. They are read at the first lookup."""
 
     def __init__(self, client: Client, inventory: Inventory) -> None:
         self._client = client
         self._inventory = inventory
 
-    def find_row(self, text: str) -> tuple[str, str] | None:
-        """Return the id and case of such a row, unless the input so far has it under that id."""
-        return self._inventory.find_private_text(_get_prefix(text)) if self._row_count else None
+    def find_row(self, item: Item) -> tuple[str, str] | None:
+        """Return the id and case of such a row, unless the input so far has it under that id.
+
+        Two rows that both have ids of their own are different rows.
+        """
+        if not self._row_count:
+            return None
+        has_own_id = item.id_source is IdSource.COLUMN
+        return self._inventory.find_private_text(_get_prefix(item.row_text), numbered_only=has_own_id)
 
     @cached_property
     def _row_count(self) -> int:

@@ -7,6 +7,7 @@ import sys
 import zlib
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager, nullcontext, suppress
+from difflib import get_close_matches
 from itertools import chain
 from pathlib import Path, PurePath
 from tempfile import SpooledTemporaryFile
@@ -44,6 +45,8 @@ _ENCODINGS_BY_MARK = {
 }
 _WORKBOOK_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")
 
+_MAX_COMPARED_NAMES = 10_000
+_MIN_NAME_SIMILARITY = 0.82
 _MAX_HELD_BYTES = 16 * 1024 * 1024
 
 _decode_object = msgspec.json.Decoder(dict[str, Any]).decode
@@ -236,7 +239,7 @@ def _read_text_file(file: str, name: PurePath, text: IO[str], options: LoadOptio
 def _check_fields(file: InputFile, lines: Iterator[str], options: LoadOptions) -> Iterator[str]:
     """Hold `lines` back until each field that an option names has appeared, since a line may omit a null."""
     missing_names = set(options.list_optional_columns()) - file.partitions.keys()
-    has_rows = False
+    present_names: set[str] = set()
     with SpooledTemporaryFile(_MAX_HELD_BYTES, "w+", encoding="utf-8", newline="\n") as held_lines:
         while missing_names and (line := next(lines, None)) is not None:
             held_lines.write(line)
@@ -246,10 +249,18 @@ def _check_fields(file: InputFile, lines: Iterator[str], options: LoadOptions) -
                 missing_names -= {*values, *(nested_names - {*options.text_names, *options.metadata_columns})}
                 if f"metadata.{options.case_name}" in values:
                     missing_names.discard(options.case_name)
-                has_rows = True
-        if missing_names and has_rows:
+                if len(present_names) < _MAX_COMPARED_NAMES:
+                    present_names |= {*values, *nested_names}
+        # Without its conversion a field is still stored, so only a misspelled name is an error.
+        other_names = present_names - {*options.list_optional_columns(), options.id_name, options.case_name}
+        missing_names -= {
+            name
+            for name in {*options.number_columns, *options.date_columns} - set(options.metadata_columns)
+            if not get_close_matches(name, other_names, cutoff=_MIN_NAME_SIMILARITY)
+        }
+        if missing_names and present_names:
             raise InvalidRequestError(
-                f"no line has a field named {' or '.join(map(repr, sorted(missing_names)))}; "
+                f"no valid line has a field named {' or '.join(map(repr, sorted(missing_names)))}; "
                 "correct the option, or write the field as null"
             )
         held_lines.seek(0)

@@ -34,6 +34,7 @@ class Header:
         self.private_index = indexes.get(options.private_name)
         id_name = options.id_name if options.id_name in indexes else options.case_name
         self.id_index = indexes.get(options.id_name)
+        self.known_columns = {options.id_name, options.case_name, options.private_name, *options.text_names}
         self.key_columns = {id_name, *options.text_names}
 
 

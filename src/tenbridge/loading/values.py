@@ -25,9 +25,8 @@ _NUMBER_PATTERNS = {
 _NEGATIVE_NUMBER = re.compile(r"[-\u2212](.+)|(.+)-|\((.+)\)")
 _SCIENTIFIC_NUMBER = re.compile(r"\d([.,]\d+)?[eE][+-]?\d{1,2}", re.ASCII)
 _MAX_NUMBER_LENGTH = 40
-BOOLEANS = dict.fromkeys(("true", "t", "yes", "y", "1", "1.0"), True) | dict.fromkeys(
-    ("false", "f", "no", "n", "0", "0.0"), False
-)
+OPPOSITE_FLAGS = {"true": "false", "t": "f", "yes": "no", "y": "n", "1": "0", "1.0": "0.0"}
+BOOLEANS = dict.fromkeys(OPPOSITE_FLAGS, True) | dict.fromkeys(OPPOSITE_FLAGS.values(), False)
 
 
 def parse_boolean(text: str) -> bool:

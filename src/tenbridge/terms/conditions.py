@@ -130,7 +130,7 @@ def get_case_id(metadata: bytes) -> str | None:
     case_id = _decode_metadata(metadata).get(CASE_FIELD)
     if type(case_id) is float and case_id.is_integer():
         case_id = int(case_id)
-    return str(case_id) if type(case_id) in (str, int) else None
+    return str(case_id) if type(case_id) in (str, int) and case_id != "" else None
 
 
 def _pack_ranges(ranges: Iterable[_KeyRange]) -> bytes:
