@@ -29,6 +29,8 @@ def read_table(directory, content, **settings):
         ("id,text,branch\nn1,Caller gave\nthe account\nand hung up,Leeds\n", [2, 3, 4]),
         ("id,text,private,note\nn1,He said, no,true,\nn2,Dear Sir,,true,\n", [2, 3]),
         ("id,text,branch\nn1,Hello, world,\n", [2]),
+        ("id,text,\nn1,Hello, world,\n", [2]),
+        ("id\ttext\nn1\tcall with\\nMaria\n", [2]),
     ],
 )
 def test_row_with_displaced_cells_is_rejected(tmp_path, content, expected_lines):

@@ -71,15 +71,20 @@ def test_converted_field_may_be_absent_but_not_misspelled(tmp_path):
         map_input(path, number_columns=("amont",))
 
 
+def test_ids_file_in_utf_16_is_refused(tmp_path):
+    path = write_file(tmp_path / "ids.txt", "n1".encode("utf-16-le"))
+    assert "not UTF-8" in run_command("delete", "--ids-file", path, expected_exit_code=1).stderr
+
+
 def test_excerpt_is_not_repeatable():
-    arguments = ("requests", "approve", "r1", "--excerpt", "a", "--excerpt", "b")
+    arguments = ("access", "approve", "r1", "--revision", 1, "--excerpt", "a", "--excerpt", "b")
     assert "expected one" in run_command(*arguments, expected_exit_code=2).stderr
 
 
 def test_delete_reads_ids_and_cases_as_load_does(cluster, client, load_csv, tmp_path):
     load_csv("id,case_id,text\nN1  ,,a\nN2,77.0,b\nN3,,c\nN4,,d\n")
     client.put_document("N4 ", "another document")
-    files = [write_file(tmp_path / "a.txt", "N1  \n"), write_file(tmp_path / "b.txt", "N3\nN4 \n")]
+    files = [write_file(tmp_path / "a.txt", "N1  \n"), write_file(tmp_path / "b.txt", '"N3"\nN4 \n')]
     arguments = ["--ids-file", files[0], "--ids-file", files[1], "--case", "77.0"]
     run_command("delete", *arguments, "--directory", cluster.directory)
     assert read_texts(client, "N1", "N2", "N3", "N4 ", "N4") == [None, None, None, None, "d"]

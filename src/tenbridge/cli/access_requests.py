@@ -95,15 +95,26 @@ def approve_request(
     request_id: RequestId,
     revision: Annotated[int, typer.Option(help="The revision that `review` printed.")],
     full_text: Annotated[bool, typer.Option("--full-text", help="Release the whole text.")] = False,
-    excerpt: Annotated[str | None, typer.Option(help="Release this passage of the text instead.")] = None,
+    excerpt: Annotated[
+        list[str] | None, typer.Option(help="Release this passage of the text instead.")
+    ] = None,
     field: Annotated[list[str] | None, typer.Option(help="Release this metadata field. Repeatable.")] = None,
     note: Note = None,
     as_json: JsonFlag = False,
 ) -> None:
     """Release chosen content to the requester."""
+    if excerpt and len(excerpt) > 1:
+        raise typer.BadParameter(
+            "expected one passage; write [redacted] for omissions", param_hint="--excerpt"
+        )
     with connection.open_gateway("approver") as client:
         request = client.approve_access_request(
-            request_id, revision, full_text=full_text, excerpt=excerpt, metadata_fields=field or (), note=note
+            request_id,
+            revision,
+            full_text=full_text,
+            excerpt=excerpt[0] if excerpt else None,
+            metadata_fields=field or (),
+            note=note,
         )
     _print_request(request, as_json)
 

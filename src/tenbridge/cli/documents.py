@@ -1,5 +1,6 @@
 """Commands that read and delete documents."""
 
+import re
 from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -25,6 +26,7 @@ if TYPE_CHECKING:
 app = typer.Typer()
 
 _LOOKUP_TIMEOUT_S = 3
+_QUOTED_CELL = re.compile(r'=?"(.+)"')
 
 
 @app.command("get")
@@ -97,9 +99,9 @@ def _warn_about_chunks(connection: Connection, ids: list[str]) -> None:
 
 def _resolve_ids(client: "Client", ids: list[str]) -> tuple[list[str], list[str]]:
     """Return the ids as `load` stores them, and a message for each that may mean another stored id."""
-    padded_ids = [each for each in ids if normalize_row_id(each) not in (each, "")]
+    padded_ids = [each for each in ids if _read_cell(each) not in (each, "")]
     absent_ids = set(padded_ids) - _find_stored_ids(client, padded_ids)
-    ids = [normalize_row_id(each) if each in absent_ids else each for each in ids]
+    ids = [_read_cell(each) if each in absent_ids else each for each in ids]
     other_ids = {other_id: each for each in ids if (other_id := respell_number(each))}
     stored_other_ids = sorted(_find_stored_ids(client, list(other_ids.keys() - set(ids))))
     stored_ids = _find_stored_ids(client, [other_ids[each] for each in stored_other_ids])
@@ -108,6 +110,12 @@ def _resolve_ids(client: "Client", ids: list[str]) -> tuple[list[str], list[str]
         for each in stored_other_ids
         if other_ids[each] not in stored_ids
     ]
+
+
+def _read_cell(text: str) -> str:
+    """An export with one column may quote its cells."""
+    match = _QUOTED_CELL.fullmatch(text.strip())
+    return normalize_row_id(match[1].replace('""', '"') if match else text)
 
 
 def _find_stored_ids(client: "Client", ids: list[str]) -> set[str]:

@@ -1,6 +1,7 @@
 """Reads CSV and TSV: finds the header, and rejects rows whose cells may be in the wrong columns."""
 
 import csv
+import re
 from collections.abc import Iterator
 from contextlib import suppress
 from itertools import chain, islice, pairwise, zip_longest
@@ -9,13 +10,15 @@ from tenbridge.errors import InvalidRequestError
 from tenbridge.limits import MAX_BODY_BYTES
 from tenbridge.loading.fragments import reject_fragments
 from tenbridge.loading.options import LoadOptions, normalize_name
-from tenbridge.loading.records import Header, Record, create_reader, read_records
+from tenbridge.loading.records import DUMP_DELIMITERS, Header, Record, create_reader, read_records
 from tenbridge.loading.rows import InputFile, Row, UnreadableRow, check_columns
 from tenbridge.loading.values import BOOLEANS
 
 DELIMITERS = ",;\t|"
 MAX_HEADER_LINE = 50
 _MAX_NAME_LENGTH = 1_000
+# It would join the next name or number. In a Windows path, a small letter follows.
+_LINE_BREAK_ESCAPE = re.compile(r"(?<!\\)\\n[A-Z\d]")
 
 
 def read_csv(file: InputFile, lines: Iterator[str], options: LoadOptions) -> Iterator[Row | UnreadableRow]:
@@ -30,11 +33,20 @@ def read_csv(file: InputFile, lines: Iterator[str], options: LoadOptions) -> Ite
     check_columns(file, header.columns, options)
     records = read_records(chain(first_lines[header.last_line :], lines), header, options.quoting)
     records = reject_fragments(_skip_repeated_headers(records, header), header)
+    may_be_dump = options.quoting is None and header.delimiter in DUMP_DELIMITERS
     previous = boundary = Record(0, [])
     for record, following in pairwise(chain(records, [boundary])):
         defect = record.defect
         if defect is None and len(record.cells) > len(header.columns):
             defect = _describe_long_row(record.cells, (previous.cells, following.cells), header)
+        if defect is None and any(record.cells[header.min_width :]):
+            defect = "the row has a value in an unnamed last column; name it, or quote the text"
+        if (
+            defect is None
+            and may_be_dump
+            and any(map(_LINE_BREAK_ESCAPE.search, record.cells[header.text_index :]))
+        ):
+            defect = "the row has an escape such as \\n; export it as CSV, or pass --quoting none to keep it"
         if defect:
             yield UnreadableRow(file.name, record.line, defect)
         else:

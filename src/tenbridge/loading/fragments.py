@@ -82,7 +82,8 @@ class _LeadingFlagFinder:
                 # The line may also be a trailer, after rows whose first cells are numbered like `start`'s.
                 pattern = _DIGITS.sub("0", start.cells[0])
                 _reject_records(
-                    (each for each in self.candidates if each is record or not _starts_with(each, pattern)), start
+                    (each for each in self.candidates if each is record or not _starts_with(each, pattern)),
+                    start,
                 )
                 self.candidates.clear()
 
@@ -98,7 +99,11 @@ def _continues_prose(record: Record, start: Record) -> bool:
 
 
 def _starts_with(record: Record, pattern: str) -> bool:
-    return bool(record.cells) and not record.has_spaced_delimiter and _DIGITS.sub("0", record.cells[0]) == pattern
+    return (
+        bool(record.cells)
+        and not record.has_spaced_delimiter
+        and _DIGITS.sub("0", record.cells[0]) == pattern
+    )
 
 
 def _classify_cell(cell: str) -> tuple[bool, bool]:

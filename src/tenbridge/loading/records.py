@@ -15,7 +15,7 @@ if TYPE_CHECKING:
     from _csv import Reader
 
 # With these delimiters, spreadsheets quote values, and database dumps write quotes as plain characters.
-_DUMP_DELIMITERS = "\t|"
+DUMP_DELIMITERS = "\t|"
 # Exports write ="00123" to keep a spreadsheet from removing the leading zeros.
 _TEXT_FORMULA = re.compile(r'="([^"]*)"')
 
@@ -71,7 +71,7 @@ def read_records(lines: Iterator[str], header: Header, quoting: Quoting | None) 
             yield line
 
     reader = create_reader(collect_lines(), header.delimiter, quoting)
-    may_be_dump = quoting is None and header.delimiter in _DUMP_DELIMITERS
+    may_be_dump = quoting is None and header.delimiter in DUMP_DELIMITERS
     first_line = header.last_line + 1
     while True:
         first_line += len(record_lines)
@@ -106,7 +106,7 @@ def _absorbs_rows(quoted_cells: list[str], lines: list[str], header: Header) -> 
         return True
     literal_rows = _split_lines(lines, header)
     complete_rows = (cells for cells in literal_rows if _is_complete(cells, header))
-    if header.delimiter in _DUMP_DELIMITERS:
+    if header.delimiter in DUMP_DELIMITERS:
         return len(list(complete_rows)) > 1
     # Prose has commas and semicolons, so only an additional private flag is evidence of another row.
     if not _is_complete(literal_rows[0], header):

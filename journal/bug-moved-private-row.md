@@ -1,0 +1,17 @@
+# A private row was shared when its derived id changed
+
+**Found by** two independent tests of the clients. It moved to an empty position, or the first run overwrote its only
+copy and the second shared it, or the export gained an id column. A file moved to `private=true/` left its shared copy.
+
+**Cause.** The loader probed positions for private rows only after a difference, and decided row by row.
+
+**Fix.** It asks the site for the private documents of the case. Rows that would overwrite content or may be private
+wait in the inventory until the input ends, and a case with a rejected row overwrites nothing. A row that starts with
+the same 45 characters as a missing private row of the input's cases is rejected. A moved file replaces its shared copy.
+
+**Options and limits.** Rejecting every row without a flag in a case with private rows would refuse ordinary first
+loads, depending on batch boundaries. A private row that moves from a case outside the input, or changes both its case
+and its start, is a new row to the loader.
+
+**Cost:** a lookup per batch of numbered rows, and temporary disk for changed ones. **Test:**
+`tests/loading/test_numbered_rows.py`, which compares 500 generated interruptions with clean runs.
