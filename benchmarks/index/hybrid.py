@@ -99,7 +99,7 @@ def main() -> None:
         for start in range(0, len(queries), options.batch_size):
             batch = slice(start, start + options.batch_size)
             lexical = (
-                plan_lexical_search(site.snapshots.values(), postings, terms[batch], limits[batch], is_exact)
+                plan_lexical_search(site.snapshots.values(), postings, terms[batch], limits[batch])
                 if model
                 else None
             )
@@ -110,7 +110,6 @@ def main() -> None:
                     vectors[batch].data,
                     scan.dimension,
                     limits[batch],
-                    b"",
                     lexical,
                 )[0]
             )

@@ -2,23 +2,26 @@
 
 import random
 import struct
+from collections import Counter
 
 import msgspec
 import numpy as np
 import pytest
 
 from benchmarks.corpus import QueryGenerator, get_corpus
+from benchmarks.index.sites import compute_recalls
 from tenbridge._native import scan as native
 from tenbridge.encoder.hashed import DEFAULT_LEXICAL_WEIGHT, create_hashed_encoder
 from tenbridge.encoder.lexical import LexicalModel, count_terms
 from tenbridge.errors import InvalidRequestError
 from tenbridge.index.hits import list_hit_rows, select_detailed_hits
 from tenbridge.index.hybrid import LexicalSearch
+from tenbridge.index.jobs import run_index_job
 from tenbridge.index.version_index import VersionIndex
 from tenbridge.protocol.api import SearchRequest
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.search import QueryBatch, SearchOptions
-from tenbridge.terms import hybrid
+from tenbridge.terms import scan as term_scan
 from tenbridge.terms.filters import create_selection
 from tenbridge.terms.scan import ShardScan
 from tests.search.support import run_steps
@@ -35,6 +38,8 @@ NUMBERS = np.arange(len(TEXTS))
 IS_LIVE = NUMBERS % 10 > 0
 ENCODER = create_hashed_encoder(4096, 32)
 LEXICAL = LexicalModel.from_counts(count_terms(TEXTS), DEFAULT_LEXICAL_WEIGHT)
+WORD_COUNTS = Counter(word for text in TEXTS[:1_000] for word in text.split())
+FREQUENT_WORDS = [word for word, _ in WORD_COUNTS.most_common(100) if LEXICAL.parse_query(word).content][:20]
 
 
 class Site:
@@ -58,20 +63,18 @@ class Site:
         self.snapshots = {number: shard.rows for number, shard in self.shards.items()}
         self.views = {number: shard.terms.get_view() for number, shard in self.shards.items()}
 
-    def search(self, queries=QUERIES, exact=False, scored_terms=None, **options):
+    def search(self, queries=QUERIES, exact=False, scored_terms=None, k=10, **options):
         selection = create_selection(SearchRequest("query", **options))
         readers = {number: shard.open_reader() for number, shard in self.shards.items()}
         prepared = self.index.prepare_scan(self.snapshots, exact)
         scan = ShardScan(self.index, prepared, exact, selection, self.snapshots, self.views, readers)
         terms = scored_terms or tuple(LEXICAL.parse_query(query).content for query in queries)
-        vectors, limits = ENCODER.encode_queries(queries).tobytes(), (10,) * len(queries)
+        vectors, limits = ENCODER.encode_queries(queries).tobytes(), (k,) * len(queries)
         batch = QueryBatch(1, "", vectors, limits, SearchOptions(exact, selection), scored_terms=terms)
         return select_detailed_hits([run_steps(scan.find_hits(batch)).block], limits)
 
-    def search_natively(self, query, postings, posting_budget):
-        lexical = LexicalSearch(
-            postings, ((LEXICAL.parse_query(query).content, posting_budget, 50),), (10,), False
-        )
+    def search_natively(self, query, postings):
+        lexical = LexicalSearch(postings, (LEXICAL.parse_query(query).content,), (10,))
         shards = self.index.prepare_scan(self.snapshots, True).shards
         return native.search(shards, (), ENCODER.encode_queries([query]), ENCODER.dimension, (10,), lexical)
 
@@ -79,6 +82,16 @@ class Site:
 @pytest.fixture(scope="module")
 def site(tmp_path_factory):
     return Site(tmp_path_factory.mktemp("hybrid"))
+
+
+@pytest.fixture(scope="module")
+def indexed_site(tmp_path_factory):
+    site = Site(tmp_path_factory.mktemp("indexed"))
+    job = site.index.plan_job(site.snapshots)
+    run_index_job(job, ENCODER.encode_queries([text[:60] for text in TEXTS[:512]]))
+    site.index.install_job(job)
+    assert site.index.prepare_scan(site.snapshots, False).segments
+    return site
 
 
 def measure_recall(site, results, is_selected=IS_LIVE):
@@ -93,19 +106,29 @@ def measure_recall(site, results, is_selected=IS_LIVE):
     return found_count / (10 * len(results))
 
 
-def test_budgeted_search_reaches_the_recall_target(site):
-    assert measure_recall(site, site.search()) >= 0.95
-
-
 @pytest.mark.parametrize(
-    "options", [{"exact": True}, {"filter": {"n": {"lt": 30_000}}}, {"filter": {"n": {"lt": 99}}}]
+    "options", [{}, {"exact": True}, {"filter": {"n": {"lt": 30_000}}}, {"filter": {"n": {"lt": 99}}}]
 )
-def test_exact_search_and_small_selections_ignore_the_budget(site, monkeypatch, options):
-    monkeypatch.setattr(hybrid, "BASE_POSTING_BUDGET", 1)
-    monkeypatch.setattr(hybrid, "ROWS_PER_POSTING", 10**9)
-    assert measure_recall(site, site.search()) < 0.9
+def test_search_omits_no_row_if_the_dense_hits_are_exact(site, options):
     stop = options.get("filter", {"n": {"lt": len(TEXTS)}})["n"]["lt"]
     assert measure_recall(site, site.search(**options), IS_LIVE & (stop > NUMBERS)) == 1
+
+
+@pytest.mark.parametrize("k", [1, 10, 100, 1_000])
+@pytest.mark.parametrize("options", [{}, {"filter": {"n": {"lt": 35_000}}}, {"terms": FREQUENT_WORDS[:1]}])
+@pytest.mark.parametrize("model", [LEXICAL, LexicalModel(DEFAULT_LEXICAL_WEIGHT), LexicalModel(1)])
+def test_search_of_segments_reaches_the_recall_target(indexed_site, monkeypatch, k, options, model):
+    monkeypatch.setattr(term_scan, "MAX_EXACT_ROWS", 0)
+    for queries in (QUERIES[:20], FREQUENT_WORDS):
+        terms = tuple(model.parse_query(query).content for query in queries)
+        scores, exact_scores = (
+            [
+                np.array([hit[2] for hit in hits])
+                for hits in indexed_site.search(queries, exact, terms, k, **options)
+            ]
+            for exact in (False, True)
+        )
+        assert compute_recalls(scores, exact_scores, k).mean() >= 0.95
 
 
 def test_grouping_keeps_the_best_hybrid_score_of_each_case(site):
@@ -132,12 +155,6 @@ def test_query_without_scored_terms_ranks_by_the_inner_product(site):
     )
 
 
-def test_frequent_terms_beyond_the_budget_are_not_read(site):
-    postings = tuple(view.get_scored_postings() for view in site.views.values())
-    assert site.search_natively(QUERIES[0], postings, 10**9)[1] > 10_000
-    assert 0 < site.search_natively(QUERIES[0], postings, 2_000)[1] <= 2_000
-
-
 @pytest.mark.parametrize(
     "content",
     [
@@ -162,7 +179,7 @@ def test_damaged_postings_never_give_a_dead_row(site):
         damaged = bytearray(second[0])
         for _ in range(2_000):
             damaged[generator.randrange(16, len(damaged))] = generator.randrange(256)
-        block, *_ = site.search_natively(query, (first, (memoryview(bytes(damaged)), *second[1:])), 10**9)
+        block, *_ = site.search_natively(query, (first, (memoryview(bytes(damaged)), *second[1:])))
         assert all(IS_LIVE[int(site.snapshots[shard].get_id(row))] for shard, row in list_hit_rows(block))
 
 

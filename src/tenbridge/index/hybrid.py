@@ -6,11 +6,10 @@ from typing import NamedTuple
 class LexicalSearch(NamedTuple):
     """`postings` has the scored postings of each shard's term segments (`_native/scored_terms.h`).
 
-    A query is (scored terms, posting budget, candidate limit). Its best `dense_limits` rows by inner product
-    are candidates too. If the search `is_exact`, so is every row that could reach the k-th score.
+    `queries` has each query's scored terms. Its best `dense_limits` rows by inner product are scored, and so
+    is every row that could reach the k-th score with the inner product of the last of those.
     """
 
     postings: tuple[tuple[memoryview, ...], ...]
-    queries: tuple[tuple[bytes, int, int], ...]
+    queries: tuple[bytes, ...]
     dense_limits: tuple[int, ...]
-    is_exact: bool

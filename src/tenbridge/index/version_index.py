@@ -105,10 +105,6 @@ class VersionIndex:
         """The number of rows in segments, including those that have died since."""
         return sum(self._chain.stored_counts.values())
 
-    @property
-    def has_full_recall(self) -> bool:
-        return self._recall_target == 1
-
     def discard_newer_segments(self, snapshots: Mapping[int, RowSnapshot]) -> None:
         """Remove the first segment that reflects a write unknown to `snapshots`, and all later ones."""
         segments = takewhile(lambda segment: not _is_newer(segment, snapshots), self._chain.segments)
@@ -255,7 +251,7 @@ class VersionIndex:
             stored_count += chain.stored_counts[shard]
             tail_count += snapshot.row_count - chain.stops[shard]
         exact_seconds = live_count * self._seconds_per_row
-        if exact or self.has_full_recall or not stored_count or not live_count:
+        if exact or self._recall_target == 1 or not stored_count or not live_count:
             return (), exact_seconds, exact_seconds
         live_share = live_count / (stored_count + max(tail_count, 0))
         seconds: float = chain.search_seconds * live_share**_LIVE_SHARE_EXPONENT

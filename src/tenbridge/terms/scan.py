@@ -121,9 +121,9 @@ class ShardScan:
         return join_hit_blocks(blocks)
 
     def _search_index(self, snapshots: Snapshots, batch: QueryBatch, limits: tuple[int, ...]) -> Steps[bytes]:
-        scan, is_exact, lexical = self.unfiltered_scan, self.exact, None
+        scan, lexical = self.unfiltered_scan, None
         if snapshots is not self.snapshots:
-            is_exact |= sum([rows.live_count for rows in snapshots.values()]) <= MAX_EXACT_ROWS
+            is_exact = self.exact or sum([rows.live_count for rows in snapshots.values()]) <= MAX_EXACT_ROWS
             scan = self.index.prepare_scan(snapshots, is_exact)
         if batch.scored_terms:
             views = [self.views[shard] for shard in snapshots]
@@ -131,8 +131,7 @@ class ShardScan:
                 part.get_scored_postings()
                 yield
             postings = tuple([view.get_scored_postings() for view in views])
-            is_exact |= self.index.has_full_recall
-            lexical = plan_lexical_search(snapshots.values(), postings, batch.scored_terms, limits, is_exact)
+            lexical = plan_lexical_search(snapshots.values(), postings, batch.scored_terms, limits)
         if not self.exact:
             return scan.search(batch.vectors, limits, lexical=lexical)
         blocks = []

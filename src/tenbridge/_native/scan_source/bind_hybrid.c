@@ -5,13 +5,9 @@ static const float MIN_TERM_WEIGHT = 1e-20f, MAX_TERM_WEIGHT = 1e6f;
 
 static bool parse_query(PyObject *item, LexicalQuery *query) {
     const char *content;
-    Py_ssize_t size, posting_budget, candidate_limit;
-    if (!REQUIRE(PyTuple_Check(item), "a lexical query is not a tuple") ||
-        !PyArg_ParseTuple(item, "y#nn", &content, &size, &posting_budget, &candidate_limit) ||
-        !REQUIRE(posting_budget > 0 && candidate_limit > 0, "posting_budget=%zd and candidate_limit=%zd must be positive",
-                 posting_budget, candidate_limit))
-        return false;
-    *query = (LexicalQuery){.posting_budget = posting_budget, .candidate_limit = candidate_limit, .average_length = 1};
+    Py_ssize_t size;
+    if (!PyArg_Parse(item, "y#", &content, &size)) return false;
+    *query = (LexicalQuery){.average_length = 1};
     if (!size) return true;
     query->term_count = size / sizeof(QueryTerm);
     if (!REQUIRE(size % sizeof(QueryTerm) == sizeof(float) && query->term_count <= MAX_QUERY_TERMS,
@@ -46,8 +42,8 @@ bool parse_lexical_batch(PyObject *arguments, const Shard *const *shards, size_t
                          LexicalBatch *batch) {
     PyObject *postings, *queries;
     if (!REQUIRE(PyTuple_Check(arguments), "lexical is not a tuple") ||
-        !PyArg_ParseTuple(arguments, "O!O!O!p", &PyTuple_Type, &postings, &PyTuple_Type, &queries, &PyTuple_Type,
-                          &batch->dense_limits, &batch->is_exact) ||
+        !PyArg_ParseTuple(arguments, "O!O!O!", &PyTuple_Type, &postings, &PyTuple_Type, &queries, &PyTuple_Type,
+                          &batch->dense_limits) ||
         !REQUIRE((size_t)PyTuple_GET_SIZE(postings) == shard_count && (size_t)PyTuple_GET_SIZE(queries) == query_count &&
                      (size_t)PyTuple_GET_SIZE(batch->dense_limits) == query_count,
                  "lexical does not fit shard_count=%zu and query_count=%zu", shard_count, query_count))

@@ -107,7 +107,7 @@ PyObject *bind_search(PyObject *Py_UNUSED(module), PyObject *arguments) {
             rank_rows(shards[i], find_tail_start(segments, shards[i]), rankings, query_count);
         bool is_complete = true;
         for (size_t i = 0; hybrid_rankings && i < query_count; i++)
-            is_complete &= rank_hybrid(&batch.queries[i], batch.parts, batch.part_count, &rankings[i], batch.is_exact,
+            is_complete &= rank_hybrid(&batch.queries[i], batch.parts, batch.part_count, &rankings[i],
                                        &hybrid_rankings[i], &counters);
         Ranking *results = hybrid_rankings ? hybrid_rankings : rankings;
         size_t size = finish_rankings(results, query_count);

@@ -29,7 +29,6 @@ typedef struct {
     LexicalQuery *queries;
     size_t part_count;
     PyObject *dense_limits;
-    int is_exact;
 } LexicalBatch;
 
 bool parse_lexical_batch(PyObject *arguments, const Shard *const *shards, size_t shard_count, size_t query_count,

@@ -1,8 +1,9 @@
 /* One query's hybrid search.
  *
- * The postings of the most selective terms are summed per row. The rows with the highest sums and the dense hits are
- * the candidates. Each gets its inner product, and then its other terms are looked up, for as long as it can still
- * reach the k-th score. Sums are integers, so a row's score does not depend on which terms were read.
+ * The dense hits are scored first. No other row has a higher inner product than the last of them, which bounds its
+ * score (MaxScore). The postings of the most selective terms are summed per row, and every row whose bound reaches
+ * the k-th score is a candidate. Each gets its inner product, and then its other terms are looked up, for as long as
+ * it can still reach that score. Sums are integers, so a row's score does not depend on which terms were read.
  */
 #include "hybrid.h"
 
@@ -21,10 +22,9 @@ enum {
     GROUP_SIZE = 32,
     INTERPOLATION_STEPS = 2,
     PREFETCHED_POSTINGS = 64,
-    POSTINGS_PER_CACHE_LINE = 16,
+    /* Scoring a candidate costs about as much as reading this many postings. It affects time, not results. */
+    POSTINGS_PER_CANDIDATE = 8,
 };
-/* Terms that hold less than this share of the weight are read only within a part of the budget. */
-static const float MINOR_WEIGHT_SHARE = 0.2f, MINOR_BUDGET_SHARE = 0.0625f;
 _Static_assert((int)GROUP_SIZE <= (int)ROW_BATCH_SIZE, "a group must fit a RowBatch");
 
 typedef struct {
@@ -51,10 +51,9 @@ typedef struct {
     uint32_t *window; /* `window_values`, whose address costs a call. */
     Ranking *ranking;
     Counters *counters;
-    /* A bucket queue by level, the top bits of a value. `open_count` candidates have `min_level` or more. */
+    /* A bucket queue by level, the top bits of a value. */
     Buffer candidates;
-    uint32_t heads[LEVEL_COUNT], counts[LEVEL_COUNT];
-    size_t min_level, open_count, candidate_limit;
+    uint32_t heads[LEVEL_COUNT];
 } Search;
 
 /* Zero between windows. */
@@ -232,29 +231,23 @@ static size_t find_useful_level(const Search *search) {
 
 /* Empties the queue, highest level first. */
 static void score_candidates(Search *search) {
+    if (!search->candidates.size) return;
     const Candidate *candidates = (const Candidate *)search->candidates.data;
     Candidate group[GROUP_SIZE];
-    size_t count = 0, remaining_count = search->candidate_limit, useful_level = find_useful_level(search);
+    size_t count = 0, useful_level = find_useful_level(search);
     for (size_t level = LEVEL_COUNT; level-- > useful_level;)
-        for (uint32_t link = search->heads[level]; link && remaining_count; link = candidates[link - 1].next) {
+        for (uint32_t link = search->heads[level]; link; link = candidates[link - 1].next) {
             group[count++] = candidates[link - 1];
-            remaining_count--;
             if (count < GROUP_SIZE) continue;
             score_group(search, group, count);
             count = 0, useful_level = find_useful_level(search);
         }
     score_group(search, group, count);
     memset(search->heads, 0, sizeof search->heads);
-    memset(search->counts, 0, sizeof search->counts);
-    search->candidates.size = search->open_count = 0;
-    search->min_level = find_useful_level(search);
+    search->candidates.size = 0;
 }
 
 /* Reading of postings */
-
-static inline uint32_t get_rejected_value(const Search *search) {
-    return search->min_level ? (search->min_level << LEVEL_SHIFT) - 1 : 0;
-}
 
 static void enqueue_row(Search *search, size_t part_index, uint32_t row_offset, uint32_t value) {
     const TermPart *part = &search->parts[part_index];
@@ -262,27 +255,35 @@ static void enqueue_row(Search *search, size_t part_index, uint32_t row_offset, 
     size_t level = value >> LEVEL_SHIFT;
     append_bytes(&search->candidates, &(Candidate){value, part_index, row_offset, search->heads[level], 0},
                  sizeof(Candidate));
-    if (search->candidates.has_failed) return;
-    search->heads[level] = search->candidates.size / sizeof(Candidate);
-    search->counts[level]++;
-    for (search->open_count++; search->open_count >= search->candidate_limit; search->min_level++)
-        search->open_count -= search->counts[search->min_level];
+    if (!search->candidates.has_failed) search->heads[level] = search->candidates.size / sizeof(Candidate);
 }
 
-/* Sums the first `read_count` terms, one window of rows at a time. Stops after the window in which it has read
- * `posting_budget` postings, and returns their number. */
-static size_t read_part(Search *search, size_t part, size_t posting_budget) {
+/* A row that has only unread terms must be unable to reach the k-th score. Further terms are read if that costs less
+ * than the candidates that their tighter bounds exclude. */
+static size_t count_read_terms(const Search *search) {
+    size_t rank = 0, posting_count = 0;
+    while (rank < search->present_count && search->dense_bound + sum_bounds(search, rank) >= search->ranking->threshold)
+        posting_count += search->posting_counts[search->order[rank++]];
+    for (size_t max_count = POSTINGS_PER_CANDIDATE * posting_count; rank < search->present_count; rank++)
+        if ((posting_count += search->posting_counts[search->order[rank]]) > max_count) break;
+    return rank;
+}
+
+/* Sums the first `read_count` terms and scores their candidates, one window of rows at a time. */
+static void search_part(Search *search, size_t part) {
     uint32_t *restrict window = search->window;
     const uint32_t *postings = search->parts[part].scored.postings;
     const uint32_t *starts[MAX_QUERY_TERMS], *stops[MAX_QUERY_TERMS], *ends[MAX_QUERY_TERMS], *values[MAX_QUERY_TERMS];
-    size_t list_count = 0, posting_count = 0;
+    size_t list_count = 0;
+    search->read_count = count_read_terms(search);
     for (size_t rank = 0; rank < search->read_count; rank++) {
         Range list = get_lists(search, part)[search->order[rank]];
         starts[list_count] = postings + list.start, ends[list_count] = postings + list.stop;
         values[list_count] = search->values[search->order[rank]];
         list_count += list.start < list.stop;
+        search->counters->scanned_count += list.stop - list.start;
     }
-    while (list_count && posting_count < posting_budget) {
+    while (list_count) {
         uint32_t first = UINT32_MAX;
         for (size_t i = 0; i < list_count; i++) first = *starts[i] < first ? *starts[i] : first;
         uint64_t limit = (uint64_t)((first >> IMPACT_BITS) + WINDOW_ROWS) << IMPACT_BITS;
@@ -294,65 +295,24 @@ static size_t read_part(Search *search, size_t part, size_t posting_budget) {
             }
             stops[i] = next;
         }
-        uint32_t rejected_value = get_rejected_value(search);
-        size_t open_count = 0;
+        size_t open_count = 0, useful_level = find_useful_level(search);
+        uint32_t rejected_value = useful_level ? (useful_level << LEVEL_SHIFT) - 1 : 0;
         for (size_t i = 0; i < list_count; i++) {
             for (const uint32_t *next = starts[i], *stop = stops[i]; next < stop; next++) {
                 uint32_t row_offset = *next >> IMPACT_BITS, value = window[row_offset % WINDOW_ROWS];
                 window[row_offset % WINDOW_ROWS] = 0;
-                if (__builtin_expect(value <= rejected_value, true)) continue;
-                enqueue_row(search, part, row_offset, value);
-                rejected_value = get_rejected_value(search);
+                if (__builtin_expect(value > rejected_value, false)) enqueue_row(search, part, row_offset, value);
             }
-            posting_count += stops[i] - starts[i];
             starts[open_count] = stops[i], ends[open_count] = ends[i], values[open_count] = values[i];
             open_count += stops[i] < ends[i];
         }
         list_count = open_count;
-    }
-    search->counters->scanned_count += posting_count;
-    return posting_count;
-}
-
-static void prefetch_part(const Search *search, size_t part) {
-    for (size_t rank = 0; part < search->part_count && rank < search->read_count; rank++) {
-        Range list = get_lists(search, part)[search->order[rank]];
-        for (size_t i = list.start; i < list.stop && i - list.start < PREFETCHED_POSTINGS; i += POSTINGS_PER_CACHE_LINE)
-            __builtin_prefetch(search->parts[part].scored.postings + i);
-    }
-}
-
-/* Reads whole terms while they fit the budget. If not even the first one does, it reads a part of that. */
-static void search_within_budget(Search *search, size_t posting_budget) {
-    size_t planned_count = search->posting_counts[search->order[0]];
-    for (search->read_count = 1; search->read_count < search->present_count; search->read_count++) {
-        planned_count += search->posting_counts[search->order[search->read_count]];
-        bool is_minor = sum_bounds(search, search->read_count) < MINOR_WEIGHT_SHARE * sum_bounds(search, 0);
-        if (planned_count > posting_budget * (is_minor ? MINOR_BUDGET_SHARE : 1)) break;
-    }
-    for (size_t part = 0, count = 0; part < search->part_count && count < posting_budget; part++) {
-        prefetch_part(search, part + 1);
-        count += read_part(search, part, posting_budget - count);
-    }
-    score_candidates(search);
-}
-
-/* MaxScore: a row that has only unread terms cannot reach the k-th score. */
-static void search_exhaustively(Search *search) {
-    search->candidate_limit = SIZE_MAX;
-    for (size_t part = 0; part < search->part_count; part++) {
-        search->read_count = 0;
-        while (search->read_count < search->present_count &&
-               search->dense_bound + sum_bounds(search, search->read_count) >= search->ranking->threshold)
-            search->read_count++;
-        search->min_level = find_useful_level(search);
-        read_part(search, part, SIZE_MAX);
         score_candidates(search);
     }
 }
 
 bool rank_hybrid(const LexicalQuery *query, const TermPart *parts, size_t part_count, const Ranking *dense,
-                 bool is_exact, Ranking *ranking, Counters *counters) {
+                 Ranking *ranking, Counters *counters) {
     Search search = {
         .parts = parts,
         .part_count = part_count,
@@ -362,17 +322,14 @@ bool rank_hybrid(const LexicalQuery *query, const TermPart *parts, size_t part_c
         .window = window_values,
         .ranking = ranking,
         .counters = counters,
-        .candidate_limit = query->candidate_limit,
     };
     if (!search.lists) return false;
     compute_values(&search, query);
     find_lists(&search, query->terms);
     order_terms(&search);
-    /* A dense ranking that is not full holds every live row. */
-    bool has_other_rows = search.present_count && dense->count == dense->limit;
-    if (has_other_rows) search_within_budget(&search, query->posting_budget);
     score_dense_hits(&search, dense);
-    if (has_other_rows && is_exact) search_exhaustively(&search);
+    /* A dense ranking that is not full holds every live row. */
+    for (size_t part = 0; dense->count == dense->limit && part < part_count; part++) search_part(&search, part);
     free(search.lists);
     free(search.candidates.data);
     return !search.candidates.has_failed;

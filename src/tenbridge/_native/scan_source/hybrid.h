@@ -10,15 +10,14 @@ typedef struct {
     const Shard *shard;
 } TermPart;
 
-/* The weights are positive. Unless the search is exact, it reads at most `posting_budget` postings, and scores
- * about `candidate_limit` of their rows. */
+/* The weights are positive. */
 typedef struct {
     QueryTerm terms[MAX_QUERY_TERMS];
-    size_t term_count, posting_budget, candidate_limit;
+    size_t term_count;
     float average_length;
 } LexicalQuery;
 
 /* Fills the empty `ranking` from the query's postings and the hits of `dense`, which has at least the same limit
  * or holds every live row. `parts` cover all live rows. Returns false when out of memory. */
 bool rank_hybrid(const LexicalQuery *query, const TermPart *parts, size_t part_count, const Ranking *dense,
-                 bool is_exact, Ranking *ranking, Counters *counters);
+                 Ranking *ranking, Counters *counters);
