@@ -88,7 +88,7 @@ def encode_vector(cluster, tmp_path, version, text):
 
 
 def count_segment_rows(cluster):
-    segments = [open_segment(path, False) for path in list_data_paths(cluster, "indexes/*/*.segment")]
+    segments = [open_segment(path) for path in list_data_paths(cluster, "indexes/*/*.segment")]
     return sum(sum(segment.header.stored_counts.values()) for segment in segments)
 
 

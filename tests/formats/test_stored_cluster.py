@@ -90,7 +90,7 @@ def test_stored_postings_answer_terms_filters_and_identifiers(cluster):
 
 def test_index_files_are_opened_and_not_discarded(stored_directory):
     node_directory = stored_directory / "data" / f"{content.OWNER}-node-0"
-    segments = [open_segment(path, True) for path in node_directory.glob("indexes/*/*.segment")]
+    segments = [open_segment(path) for path in node_directory.glob("indexes/*/*.segment")]
     assert sum(sum(each.header.stored_counts.values()) for each in segments) >= LIVE_DOCUMENT_COUNT
 
 

@@ -21,6 +21,12 @@ def create_vectors(count, dimension, seed, noise=0.8, topic_seed=0):
     )
 
 
+def overwrite_bytes(path, offset, content):
+    with path.open("r+b") as file:
+        file.seek(offset)
+        file.write(content)
+
+
 def create_snapshot(ids, is_live):
     encoded = [document_id.encode() for document_id in ids]
     # Bits beyond row_count are undefined, so they are set here.

@@ -26,7 +26,7 @@ def create_segment_view(codebook, row_count, probe_margin, error_margin, arrays)
 
 def create_shard_view(vectors, ids):
     snapshot = create_snapshot(ids, np.ones(len(ids), bool))
-    arrays = snapshot.liveness, snapshot.liveness, snapshot.id_offsets, snapshot.id_bytes
+    arrays = None, snapshot.liveness, snapshot.id_offsets, snapshot.id_bytes
     return scan.ShardView(0, vectors.shape[1], len(ids), vectors, *arrays)
 
 

@@ -90,7 +90,7 @@ def test_segment_without_group_limits_is_searched_after_a_restart(tmp_path):
     node.add_vectors(create_common_vectors(6000, 2))
     node.run_jobs(SAMPLE_QUERIES)
     path = get_segment_path(tmp_path, 0)
-    segment = open_segment(path, verify_checksum=True)
+    segment = open_segment(path)
     path.unlink()
     with path.open("wb") as file:
         write_segment(file, replace(segment.header, effort=segment.header.effort[:4]), segment.arrays)

@@ -74,7 +74,7 @@ def test_copy_of_the_query_is_found_at_the_lowest_effort(tmp_path, instruction_s
     node = IndexedShards(tmp_path, DIMENSION)
     node.add_vectors(vectors)
     node.run_jobs()
-    segment = open_segment(get_segment_path(tmp_path, 0), verify_checksum=True)
+    segment = open_segment(get_segment_path(tmp_path, 0))
     # The passes then scan only the list with the best score.
     header = replace(segment.header, effort=segment.header.effort._replace(probe_margin=-1e6))
     scan = node.index.prepare_scan(node.get_snapshots(), exact=True)

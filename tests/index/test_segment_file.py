@@ -1,3 +1,5 @@
+import zlib
+
 import numpy as np
 import pytest
 from hypothesis import given, settings
@@ -35,7 +37,7 @@ def shard_views(node):
 
 @settings(deadline=None, max_examples=1000)
 @given(changes=mutations, length=st.none() | offsets)
-def test_damaged_file_fails_its_checksum_and_is_safe_without_it(node, shard_views, changes, length):
+def test_damaged_file_fails_its_checksum_and_is_safe_with_a_matching_one(node, shard_views, changes, length):
     original = get_segment_path(node.directory, 0).read_bytes()
     content = bytearray(original)
     for offset, replacement in changes:
@@ -45,9 +47,10 @@ def test_damaged_file_fails_its_checksum_and_is_safe_without_it(node, shard_view
     path.write_bytes(content[:length])
     if content[:length] != original:
         with pytest.raises(CorruptionError):
-            open_segment(path, verify_checksum=True)
+            open_segment(path)
+    path.write_bytes(zlib.crc32(content[4:length]).to_bytes(4, "little") + content[4:length])
     try:
-        segment = open_segment(path, verify_checksum=False)
+        segment = open_segment(path)
     except CorruptionError:
         return
     if segment.header.dimension == DIMENSION:
@@ -58,7 +61,7 @@ def test_damaged_file_fails_its_checksum_and_is_safe_without_it(node, shard_view
 
 @pytest.mark.parametrize("component", [np.nan, np.inf, 1e30])
 def test_unbounded_mean_is_refused(node, component):
-    segment = open_segment(get_segment_path(node.directory, 0), verify_checksum=True)
+    segment = open_segment(get_segment_path(node.directory, 0))
     arrays = segment.arrays._replace(mean=np.full(DIMENSION, component, np.float32))
     with pytest.raises(ValueError, match="mean has a component"):
         create_segment(segment.header, arrays)

@@ -69,6 +69,7 @@ def test_waiting_build_neither_keeps_its_retired_index_nor_reaches_its_successor
         indexes.pop("sha256").close()
         is_released.append(reference() is None)
         indexes["sha256"] = successor
+        return {shard: [] for shard in replicas}
 
     shards, tasks = Mock(replicas=replicas, indexes=indexes, get_index=indexes.get), Mock()
     sharing = Mock(announce_build=contextlib.nullcontext, copy_segment=AsyncMock(return_value=False))

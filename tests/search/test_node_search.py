@@ -146,6 +146,31 @@ def test_search_admitted_under_an_outdated_policy_is_not_answered(run_scenario):
     run_scenario(scenario)
 
 
+def test_search_is_repeated_if_a_hit_is_overwritten_and_erased_during_the_scan(run_scenario, monkeypatch):
+    jobs, submit_job = [], ScanExecutor.submit_job
+
+    async def scenario(node):
+        shards = node.shards
+        with monkeypatch.context() as patch:
+            patch.setattr(ScanExecutor, "submit_job", lambda *arguments: jobs.append(arguments))
+            call = node.start_search()
+            while not jobs:
+                await asyncio.sleep(0)
+        ((shard, row),) = list_hit_rows(shards.index.search(shards.get_snapshots(), QUERY, [1], True))
+        shards.index.append_vectors(shard, len(shards.ids[shard]), shards.vectors[shard][row : row + 1])
+        shards.ids[shard].append(shards.ids[shard][row])
+        shards.is_live[shard] = np.append(shards.is_live[shard], True)
+        shards.is_live[shard][row] = False
+        node.replicas[shard] = FakeReplica(shards, shard)
+        shards.index.erase_vectors(shard, np.array([row]))
+        node.discard_snapshot()
+        submit_job(*jobs.pop())
+        node.check_reply(await call.future)
+        assert not node.list_peer_requests()
+
+    run_scenario(scenario)
+
+
 def test_only_the_own_site_gets_text(run_scenario):
     async def scenario(node):
         foreign, own = await asyncio.gather(node.start_search().future, node.start_search("site-00").future)

@@ -10,12 +10,13 @@ class ShardView:
         dimension: int,
         row_count: int,
         vectors: NDArray[np.float16],
-        presence: NDArray[np.uint8],
+        checksums: NDArray[np.uint32] | None,
         liveness: NDArray[np.uint8],
         id_offsets: NDArray[np.uint64],
         id_bytes: NDArray[np.uint8],
         /,
-    ) -> None: ...
+    ) -> None:
+        """Without `checksums`, vectors are not verified. The views of one search must agree in that."""
 
 class SegmentView:
     def __init__(
@@ -44,6 +45,7 @@ def search(
     """Return the hit block, and the numbers of postings scanned and rows reranked.
 
     The rows after the last segment are scanned exactly. `lexical` is a `LexicalSearch` (`index/hybrid.py`).
+    Raises LookupError(shard, row) if a vector that it reads does not match its checksum.
     """
 
 def assign_lists(
@@ -76,8 +78,11 @@ def write_postings(
 ) -> None:
     """Write each vector's two postings at the cursors of its lists, and advance the cursors."""
 
-def compute_checksums(vectors: NDArray[np.float16], row_size: int, first_row: int, /) -> bytes:
-    """Return one non-zero uint32 per `row_size` bytes, for consecutive rows from `first_row`."""
+def compute_checksums(vectors: NDArray[np.float16], row_size: int, rows: NDArray[np.int64] | int, /) -> bytes:
+    """Return one non-zero uint32 per `row_size` bytes. An int for `rows` is the first of consecutive rows."""
+
+def compute_block_checksums(content: memoryview, /) -> bytes:
+    """Return one uint32 per block (`checksums.h`)."""
 
 def select_instruction_set(name: str, /) -> str:
     """Use the "avx512", "avx2" or "portable" kernels and return the previous name. Not thread-safe."""

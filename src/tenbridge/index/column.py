@@ -1,7 +1,8 @@
 """The float16 vectors of one shard under one model, addressed by row.
 
 Two sparse files hold the vectors and one checksum per row. Neither is synced: a row whose checksum
-does not match at open is absent, and the node obtains it again from a peer or the encoder.
+does not match at open is absent, and the node obtains it again from a peer or the encoder. The
+checksums also stay in memory, and a search verifies each vector that it reads.
 """
 
 import mmap
@@ -59,6 +60,17 @@ def map_vectors(path: Path, dimension: int) -> NDArray[np.float16]:
     return content[: len(content) - len(content) % (2 * dimension)].view(np.float16).reshape(-1, dimension)
 
 
+def read_checksums(directory: Path, shard: int, start: int, stop: int) -> NDArray[np.uint32]:
+    path = _get_checksum_path(directory, shard)
+    checksums = np.fromfile(path, np.uint32, stop - start, offset=start * _CHECKSUM_BYTES)
+    return np.pad(checksums, (0, stop - start - len(checksums)))
+
+
+def compute_checksums(vectors: NDArray[np.float16], rows: NDArray[np.int64] | int) -> NDArray[np.uint32]:
+    """`rows` has the row of each vector, or is the first of consecutive rows."""
+    return np.frombuffer(scan.compute_checksums(vectors, 2 * vectors.shape[1], rows), np.uint32)
+
+
 class VectorColumn:
     """One thread calls the methods, except `get_view` and `find_corrupt_rows`, which any thread may call."""
 
@@ -72,8 +84,8 @@ class VectorColumn:
         self._checksum_file = os.open(checksum_path, os.O_RDWR | os.O_CREAT, 0o600)
         self._close_lock = threading.Lock()
         self._presence: Bitmap = np.zeros(0, np.uint8)
-        # A running search may still read a bitmap that growth has replaced, so erasure clears them all.
-        self._presence_history: list[Bitmap] = []
+        # Zero for an absent row.
+        self._checksums = np.zeros(0, np.uint32)
         self._complete_snapshot: RowSnapshot | None = None
         self._late_missing_row = 0
         self._prefetched_pages: set[int] = set()
@@ -115,21 +127,24 @@ class VectorColumn:
 
     def _write_run(self, first_row: int, vectors: NDArray[np.float16]) -> None:
         self._allocate_pages(first_row, len(vectors))
-        checksums = scan.compute_checksums(vectors, self._row_bytes, first_row)
-        _write_fully(self._checksum_file, checksums, first_row * _CHECKSUM_BYTES)
+        checksums = compute_checksums(vectors, first_row)
+        _write_fully(self._checksum_file, checksums.tobytes(), first_row * _CHECKSUM_BYTES)
         _write_fully(self._vector_file, vectors.tobytes(), first_row * self._row_bytes)
+        self._checksums[first_row : first_row + len(vectors)] = checksums
         set_bit_range(self._presence, first_row, first_row + len(vectors))
 
     def read_vectors(self, rows: NDArray[np.int64]) -> tuple[NDArray[np.int64], NDArray[np.float16]]:
         rows = self._select_present_rows(rows)
-        return rows, self._vectors[rows]
+        vectors = self._vectors[rows]
+        is_intact = compute_checksums(vectors, rows) == self._checksums[rows]
+        return rows[is_intact], vectors[is_intact]
 
     def erase_vectors(self, rows: NDArray[np.int64]) -> None:
         # After a power loss, a row can hold a vector without its checksum, and so count as absent.
         rows = rows[(rows >= 0) & (rows < len(self._vectors))]
         rows = rows[get_bits(self._presence, rows) | self._vectors[rows].view(np.uint16).any(axis=1)]
-        for presence in self._presence_history:
-            clear_bits(presence, rows)
+        clear_bits(self._presence, rows)
+        self._checksums[rows] = 0
         self._complete_snapshot = None
         self._zero_rows(rows)
 
@@ -143,8 +158,7 @@ class VectorColumn:
             if self._checksum_file < 0:
                 return np.zeros(0, np.int64)
             stored = os.pread(self._checksum_file, size, start * _CHECKSUM_BYTES).ljust(size, b"\0")
-        computed = scan.compute_checksums(vectors, self._row_bytes, start)
-        differs = np.frombuffer(stored, np.uint32) != np.frombuffer(computed, np.uint32)
+        differs = np.frombuffer(stored, np.uint32) != compute_checksums(vectors, start)
         return self._select_present_rows(np.flatnonzero(differs) + start)
 
     def find_missing_rows(self, snapshot: RowSnapshot, start: int, stop: int) -> NDArray[np.int64]:
@@ -180,7 +194,7 @@ class VectorColumn:
                 self._dimension,
                 min(snapshot.row_count, len(vectors)),
                 vectors,
-                self._presence,
+                self._checksums,
                 snapshot.liveness,
                 snapshot.id_offsets,
                 snapshot.id_bytes,
@@ -206,9 +220,11 @@ class VectorColumn:
         capacity = max(_MIN_CAPACITY, 1 << (row_count - 1).bit_length())
         os.ftruncate(self._vector_file, capacity * self._row_bytes)
         vectors = map_vectors(self._path, self._dimension)
-        # `get_view` reads the vectors first, so the bitmap must grow first.
+        # `get_view` reads the vectors first, so the checksums must grow first.
+        checksums = np.zeros(capacity, np.uint32)
+        checksums[: len(self._checksums)] = self._checksums
+        self._checksums = checksums
         self._presence = np.pad(self._presence, (0, capacity // 8 - len(self._presence)))
-        self._presence_history.append(self._presence)
         self._vectors = vectors
 
     def _allocate_pages(self, first_row: int, row_count: int) -> None:
@@ -229,10 +245,8 @@ class VectorColumn:
             stored = checksums[start : start + _VERIFICATION_ROWS]
             if not stored.any():
                 continue
-            computed = scan.compute_checksums(
-                self._vectors[start : start + len(stored)], self._row_bytes, start
-            )
-            is_valid = np.frombuffer(computed, np.uint32) == stored
+            is_valid = compute_checksums(self._vectors[start : start + len(stored)], start) == stored
+            self._checksums[start : start + len(stored)] = stored * is_valid
             bits = np.packbits(is_valid, bitorder="little")
             self._presence[start >> 3 :][: len(bits)] = bits
             self._zero_rows(np.flatnonzero(~is_valid & (stored != 0)) + start)

@@ -18,7 +18,7 @@ from tenbridge.index.codebook import (
     pad_dimension,
     train_codebook,
 )
-from tenbridge.index.column import get_vector_path, map_vectors
+from tenbridge.index.column import compute_checksums, get_vector_path, map_vectors, read_checksums
 from tenbridge.index.segment import (
     Effort,
     SegmentArrays,
@@ -68,11 +68,23 @@ class _ShardRows:
         base = shard_range.start & ~7
         liveness = np.frombuffer(shard_range.liveness, np.uint8)
         self.rows = find_set_bits(liveness, shard_range.start - base, shard_range.stop - base) + base
+        self._checksums = read_checksums(
+            Path(job.directory), shard_range.shard, shard_range.start, shard_range.stop
+        )
+        self.invalid_rows: set[int] = set()
+
+    def read_vectors(self, rows: NDArray[np.int64]) -> NDArray[np.float16]:
+        """A vector that is damaged, or was erased after the job was planned, reads as zero."""
+        vectors = self.vectors[rows]
+        is_invalid = compute_checksums(vectors, rows) != self._checksums[rows - self._range.start]
+        vectors[is_invalid] = 0
+        self.invalid_rows.update(rows[is_invalid].tolist())
+        return vectors
 
     def iterate_chunks(self) -> Iterator[tuple[NDArray[np.int64], NDArray[np.float16]]]:
         for start in range(0, len(self.rows), _CHUNK_ROWS):
             rows = self.rows[start : start + _CHUNK_ROWS]
-            yield rows, self.vectors[rows]
+            yield rows, self.read_vectors(rows)
 
     def create_view(self) -> scan.ShardView:
         """Return a view of exactly these rows. Calibration compares scores only, so the ids are empty."""
@@ -81,18 +93,24 @@ class _ShardRows:
         set_bits(bitmap, self.rows)
         ids = np.zeros(row_count + 1, np.uint64), np.zeros(0, np.uint8)
         return scan.ShardView(
-            self._range.shard, self.vectors.shape[1], row_count, self.vectors, bitmap, bitmap, *ids
+            self._range.shard, self.vectors.shape[1], row_count, self.vectors, None, bitmap, *ids
         )
 
 
-def run_index_job(job: IndexJob, sample_queries: NDArray[np.float32]) -> None:
-    """Write the job's segment file. `sample_queries`, which may be empty, calibrate its search effort."""
+def run_index_job(job: IndexJob, sample_queries: NDArray[np.float32]) -> dict[int, list[int]]:
+    """Write the job's segment file. `sample_queries`, which may be empty, calibrate its search effort.
+
+    Return each shard's rows that failed their checksums. The segment is valid only if all of them are dead.
+    """
     with job.output_path.open("r+b") as file:
-        write_segment(file, *_build_segment(job, sample_queries))
+        shards = {shard_range.shard: _ShardRows(job, shard_range) for shard_range in job.ranges}
+        write_segment(file, *_build_segment(job, list(shards.values()), sample_queries))
+    return {shard: list(rows.invalid_rows) for shard, rows in shards.items()}
 
 
-def _build_segment(job: IndexJob, sample_queries: NDArray[np.float32]) -> tuple[SegmentHeader, SegmentArrays]:
-    shards = [_ShardRows(job, shard_range) for shard_range in job.ranges]
+def _build_segment(
+    job: IndexJob, shards: Sequence[_ShardRows], sample_queries: NDArray[np.float32]
+) -> tuple[SegmentHeader, SegmentArrays]:
     row_count = sum(len(shard.rows) for shard in shards)
     random = np.random.default_rng(row_count)
     list_count = choose_list_count(row_count)
@@ -131,7 +149,7 @@ def _sample_vectors(
     if row_count == 0:
         return np.zeros((1, shards[0].vectors.shape[1]), np.float16)
     samples = [
-        shard.vectors[shard.rows[random.random(len(shard.rows)) < count / row_count]] for shard in shards
+        shard.read_vectors(shard.rows[random.random(len(shard.rows)) < count / row_count]) for shard in shards
     ]
     return np.concatenate(samples)
 

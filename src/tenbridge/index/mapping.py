@@ -26,14 +26,31 @@ _MIN_TOUCH_COUNT = 512
 def map_file(path: Path) -> NDArray[np.uint8]:
     """Map a file that is not empty. After the array's last reference, a background thread unmaps it."""
     with path.open("rb") as file:
-        mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+        return _create_array(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+
+
+def read_file(path: Path) -> NDArray[np.uint8]:
+    """Like `map_file`, but return a copy, which later damage to the file does not affect."""
+    with path.open("rb") as file:
+        if not (size := os.fstat(file.fileno()).st_size):
+            raise ValueError("the file is empty")
+        content = _create_array(mmap.mmap(-1, size, mmap.MAP_PRIVATE))
+        file.readinto(content.data)
+        # While the file is open, unlinking it does not free its pages in the caller's thread.
+        weakref.finalize(content, _get_call_queue(os.getpid()).put, partial(os.close, os.dup(file.fileno())))
+    return content
+
+
+def _create_array(mapping: mmap.mmap) -> NDArray[np.uint8]:
     # Huge pages spare the rerank a TLB miss per row. They are optional, and not every kernel has them.
     # MADV_RANDOM stops a fault from also allocating the following huge page.
     with contextlib.suppress(AttributeError, OSError):
         mapping.madvise(mmap.MADV_HUGEPAGE)
         mapping.madvise(mmap.MADV_RANDOM)
     content = np.frombuffer(mapping, np.uint8)
-    weakref.finalize(content, _get_call_queue(os.getpid()).put, partial(_release_pages, mapping))
+    # At exit the array may still be in use, and releasing the pages of a copy zeroes them.
+    release = partial(_release_pages, mapping)
+    weakref.finalize(content, _get_call_queue(os.getpid()).put, release).atexit = False
     return content
 
 

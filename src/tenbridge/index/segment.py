@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from tenbridge._native import scan
 from tenbridge.errors import CorruptionError
 from tenbridge.files import write_incrementally
-from tenbridge.index.mapping import map_file
+from tenbridge.index.mapping import read_file
 
 _FORMAT_VERSION = 1
 _PREFIX = struct.Struct("<II")
@@ -89,12 +89,12 @@ def write_segment(file: BinaryIO, header: SegmentHeader, arrays: SegmentArrays) 
     os.fsync(file.fileno())
 
 
-def open_segment(path: Path, verify_checksum: bool) -> Segment:
-    """Map a segment file. Raises CorruptionError. Even unverified content cannot cause an invalid read."""
+def open_segment(path: Path) -> Segment:
+    """Read a segment file into memory. Raises CorruptionError. No content can cause an invalid read."""
     try:
-        content = map_file(path)
+        content = read_file(path)
         checksum, header_size = _PREFIX.unpack_from(content.data)
-        if verify_checksum and zlib.crc32(content[_CHECKSUM_BYTES:].data) != checksum:
+        if zlib.crc32(content[_CHECKSUM_BYTES:].data) != checksum:
             raise ValueError("the checksum does not match")
         offset = _PREFIX.size + header_size
         version, header, sizes = msgspec.msgpack.decode(

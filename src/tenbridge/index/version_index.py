@@ -6,7 +6,7 @@ import secrets
 from collections.abc import Callable, Mapping, Sequence
 from itertools import takewhile
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -36,6 +36,14 @@ _HITS_PER_QUERY_COST = 25
 _LIVE_SHARE_EXPONENT = -0.75
 
 
+class InvalidVectorError(Exception):
+    """A row of the searched snapshot has a damaged vector, or has since died and been erased."""
+
+    def __init__(self, shard: int, row: int) -> None:
+        super().__init__(f"the vector of shard={shard} and row={row} does not match its checksum")
+        self.shard, self.row = shard, row
+
+
 class _SegmentChain:
     """Segments that cover consecutive row ranges of every shard. Immutable, so any thread may read it."""
 
@@ -59,6 +67,8 @@ class PreparedScan(NamedTuple):
     # The part of that for the rows that are scanned exactly.
     exact_seconds_per_query: float
     dimension: int
+    # Later segments lack the rows that have died since the snapshots.
+    chain: _SegmentChain
 
     def search(
         self, queries: bytes | memoryview, limits: tuple[int, ...], lexical: LexicalSearch | None = None
@@ -68,6 +78,8 @@ class PreparedScan(NamedTuple):
             return scan.search(self.shards, self.segments, queries, self.dimension, limits, lexical)[0]
         except ValueError as error:
             raise InvalidRequestError(str(error)) from error
+        except LookupError as error:
+            raise InvalidVectorError(*error.args) from None
 
     def estimate_seconds(self, limits: Sequence[int], segment_factor: float = 1.0) -> float:
         """`seconds_per_query` applies to limits up to CALIBRATED_RANK, and to any limit of an exact scan."""
@@ -127,7 +139,7 @@ class VersionIndex:
     def read_vectors(
         self, shard: int, rows: NDArray[np.int64]
     ) -> tuple[NDArray[np.int64], NDArray[np.float16]]:
-        """Return those of `rows` that have a vector, and their vectors."""
+        """Return those of `rows` that have an intact vector, and their vectors."""
         return self._columns[shard].read_vectors(rows)
 
     def erase_vectors(self, shard: int, rows: NDArray[np.int64]) -> None:
@@ -196,21 +208,19 @@ class VersionIndex:
         )
 
     def load_job_output(self, job: IndexJob) -> Segment:
-        """Open the segment that `run_index_job` wrote, and take the page faults of it and of its vectors.
+        """Read the segment that `run_index_job` wrote, and take the page faults of its vectors.
 
         Blocks, and is thread-safe. Raises CorruptionError.
         """
-        segment = open_segment(job.output_path, verify_checksum=False)
-        arrays: list[NDArray[Any]] = list(segment.arrays)
-        arrays += [self._columns[item.shard].get_mapped_rows(item.start, item.stop) for item in job.ranges]
-        for array in arrays:
-            touch_pages(array)
+        segment = open_segment(job.output_path)
+        for item in job.ranges:
+            touch_pages(self._columns[item.shard].get_mapped_rows(item.start, item.stop))
         return segment
 
     def install_job(self, job: IndexJob, segment: Segment | None = None) -> None:
         """Start searching `segment`, the result of `load_job_output`. Without it, this call blocks."""
         segment = segment or self.load_job_output(job)
-        # While the replaced files are mapped, unlinking them does not free their pages in this thread.
+        # While the replaced files are open, unlinking them does not free their pages in this thread.
         replaced_chain = self._chain
         job.output_path.replace(get_segment_path(self._directory, job.level))
         if self._replace_segments(job.level, segment):
@@ -227,24 +237,27 @@ class VersionIndex:
     ) -> bytes:
         """Return one hit block with the best `limits[i]` live rows of `snapshots` for `queries[i]`.
 
-        Thread-safe.
+        Thread-safe. Raises InvalidVectorError.
         """
         queries = np.ascontiguousarray(queries, np.float32)
         return self.prepare_scan(snapshots, exact).search(queries.data, tuple(limits))
 
-    def prepare_scan(self, snapshots: Mapping[int, RowSnapshot], exact: bool) -> PreparedScan:
+    def prepare_scan(
+        self, snapshots: Mapping[int, RowSnapshot], exact: bool, parent: PreparedScan | None = None
+    ) -> PreparedScan:
+        """`snapshots` are current, or are selections from those of `parent`."""
+        chain = self._chain if parent is None else parent.chain
         views = tuple([self._columns[shard].get_view(snapshot) for shard, snapshot in snapshots.items()])
-        return PreparedScan(views, *self._choose_segments(snapshots, exact), self._dimension)
+        return PreparedScan(views, *self._choose_segments(chain, snapshots, exact), self._dimension, chain)
 
     def close(self) -> None:
         for column in self._columns.values():
             column.close()
 
     def _choose_segments(
-        self, snapshots: Mapping[int, RowSnapshot], exact: bool
+        self, chain: _SegmentChain, snapshots: Mapping[int, RowSnapshot], exact: bool
     ) -> tuple[tuple[scan.SegmentView, ...], float, float]:
         """Return the segments to search, or none if an exact scan is cheaper, and `PreparedScan`'s costs."""
-        chain = self._chain
         live_count = stored_count = tail_count = 0
         for shard, snapshot in snapshots.items():
             live_count += snapshot.live_count
@@ -271,7 +284,7 @@ class VersionIndex:
 
     def _load_segment(self, level: int) -> bool:
         try:
-            segment = open_segment(get_segment_path(self._directory, level), verify_checksum=True)
+            segment = open_segment(get_segment_path(self._directory, level))
         except FileNotFoundError:
             return False
         except CorruptionError as error:

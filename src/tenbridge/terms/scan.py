@@ -124,7 +124,7 @@ class ShardScan:
         scan, lexical = self.unfiltered_scan, None
         if snapshots is not self.snapshots:
             is_exact = self.exact or sum([rows.live_count for rows in snapshots.values()]) <= MAX_EXACT_ROWS
-            scan = self.index.prepare_scan(snapshots, is_exact)
+            scan = self.index.prepare_scan(snapshots, is_exact, scan)
         if batch.scored_terms:
             views = [self.views[shard] for shard in snapshots]
             for part in [part for view in views for part in view.list_unbuilt_parts()]:

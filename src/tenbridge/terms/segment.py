@@ -1,15 +1,18 @@
 """The two kinds of part of a shard's term index: built segments, and rows that await a build."""
 
 import mmap
+import os
 import struct
 import threading
 import zlib
 from collections.abc import Callable, Sequence
 from pathlib import Path
+from typing import NoReturn
 
+from tenbridge._native import scan
 from tenbridge._native import terms as native
 from tenbridge.encoder.folding import get_folding_table
-from tenbridge.errors import CorruptionError
+from tenbridge.errors import CorruptionError, UnavailableError
 from tenbridge.files import write_atomically
 from tenbridge.index.bitmaps import count_set_bits
 from tenbridge.storage.rows import RowSnapshot
@@ -23,6 +26,23 @@ MAX_SEGMENT_ROWS = 1 << 23
 
 _HEADER = struct.Struct("=III4xQ")
 _CHECKSUM_BYTES = 4
+
+
+class ChecksummedMapping(mmap.mmap):
+    """A segment's file. Native code verifies each block that it reads (`_native/checksummed_mapping.h`)."""
+
+    block_checksums: bytes
+    on_damage: Callable[[], object]
+    is_damaged = False
+
+    def verify_blocks(self) -> None:
+        if scan.compute_block_checksums(memoryview(self)) != self.block_checksums:
+            self.report_damage()
+
+    def report_damage(self) -> NoReturn:
+        self.is_damaged = True
+        self.on_damage()
+        raise UnavailableError("a term segment does not match its checksums, and is being built again")
 
 
 class Segment:
@@ -39,6 +59,14 @@ class Segment:
         self.path = path
         self.start, self.stop, self.stored_count, scored_offset = _HEADER.unpack_from(content)
         self.scored_postings = content[scored_offset:]
+
+    @property
+    def is_damaged(self) -> bool:
+        return isinstance(self.content.obj, ChecksummedMapping) and self.content.obj.is_damaged
+
+    def verify_blocks(self) -> None:
+        if isinstance(self.content.obj, ChecksummedMapping):
+            self.content.obj.verify_blocks()
 
     def get_segment(self) -> "Segment":
         return self
@@ -121,26 +149,38 @@ def merge_segments(segments: Sequence[Segment], rows: RowSnapshot) -> Segment:
     """Join consecutive `segments`, which `rows` covers, and drop their dead rows."""
     live_count = count_set_bits(rows.liveness, segments[0].start, segments[-1].stop)
     contents = tuple(segment.content for segment in segments)
-    return Segment(memoryview(native.merge_segments(contents, rows.liveness, live_count)))
+    try:
+        return Segment(memoryview(native.merge_segments(contents, rows.liveness, live_count)))
+    finally:
+        for segment in segments:
+            segment.verify_blocks()
 
 
-def save_segment(directory: Path, segment: Segment) -> Segment:
-    """Return the same segment, mapped from its new file."""
+def save_segment(directory: Path, segment: Segment, on_damage: Callable[[], object]) -> Segment:
+    """Return the same segment, mapped from its new file. Any thread that reads it may call `on_damage`."""
     path = directory / f"{segment.start}-{segment.stop}{FILE_SUFFIX}"
     # Joining the two parts would copy up to 256 MiB while holding the GIL.
     write_atomically(path, [segment.content, zlib.crc32(segment.content).to_bytes(_CHECKSUM_BYTES)])
-    return Segment(_map_file(path)[:-_CHECKSUM_BYTES], path)
+    mapping, _ = _map_file(path, on_damage)
+    mapping.block_checksums = scan.compute_block_checksums(segment.content)
+    return Segment(memoryview(mapping), path)
 
 
-def load_segment(path: Path) -> Segment:
+def load_segment(path: Path, on_damage: Callable[[], object] = lambda: None) -> Segment:
     if path.suffix != FILE_SUFFIX or path.stat().st_size < _HEADER.size + _CHECKSUM_BYTES:
         raise CorruptionError(f"path={path} is not a term segment")
-    content = _map_file(path)
-    if zlib.crc32(content[:-_CHECKSUM_BYTES]) != int.from_bytes(content[-_CHECKSUM_BYTES:]):
+    mapping, checksum = _map_file(path, on_damage)
+    segment = Segment(memoryview(mapping), path)
+    mapping.block_checksums = scan.compute_block_checksums(segment.content)
+    if zlib.crc32(segment.content) != checksum:
         raise CorruptionError(f"term segment path={path} does not match its checksum")
-    return Segment(content[:-_CHECKSUM_BYTES], path)
+    return segment
 
 
-def _map_file(path: Path) -> memoryview:
+def _map_file(path: Path, on_damage: Callable[[], object]) -> tuple[ChecksummedMapping, int]:
+    """Return the content, and the checksum that follows it."""
     with path.open("rb") as file:
-        return memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+        size = file.seek(-_CHECKSUM_BYTES, os.SEEK_END)
+        mapping = ChecksummedMapping(file.fileno(), size, access=mmap.ACCESS_READ)
+        mapping.on_damage = on_damage
+        return mapping, int.from_bytes(file.read())

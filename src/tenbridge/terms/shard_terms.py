@@ -101,10 +101,18 @@ class ShardTerms:
     file is pending, and is indexed from the store.
     """
 
-    def __init__(self, directory: Path, source: RowSource, is_replicated: bool = True) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        source: RowSource,
+        is_replicated: bool = True,
+        on_damage: Callable[[], object] = lambda: None,
+    ) -> None:
+        """Any thread may call `on_damage`, after which `plan_job` replaces a segment."""
         directory.mkdir(parents=True, exist_ok=True)
         self._directory = directory
         self._source = source
+        self._on_damage = on_damage
         # Called when the view of unchanged rows is replaced.
         self.on_change: Callable[[], None] = lambda: None
         self._view = TermView(())
@@ -112,7 +120,9 @@ class ShardTerms:
         self._held_parts: set[PendingRows] = set()
         self._held_bytes = 0
         self._index_bytes_per_row = 0.0
-        for segment in sorted(_load_segments(directory), key=lambda each: (each.start, -each.stop)):
+        for segment in sorted(
+            _load_segments(directory, on_damage), key=lambda each: (each.start, -each.stop)
+        ):
             # After a crash, the store can be behind the segments until it has replayed the log. A shard's
             # only replica may have lost that part of its log, and then assigns the same rows again.
             is_trusted = is_replicated or not _is_newer(segment, source.rows)
@@ -153,13 +163,15 @@ class ShardTerms:
 
     def plan_job(self, purged_rows: RowSnapshot | None = None) -> TermJob | None:
         """Return the next job, or None. With `purged_rows`, the jobs drop the rows that are dead in it."""
-        view, rows = self.get_view(), self._source.rows
+        rows = self._source.rows
         if self._stop > rows.row_count:
             if purged_rows is not None:
                 raise UnavailableError(
                     f"row_count={rows.row_count} is behind the term index; replay is running"
                 )
             return None
+        self._discard_damaged_segments()
+        view = self.get_view()
         pending = view.pending_parts
         if pending and (
             self.is_build_due() if purged_rows is None else pending[0].start < purged_rows.row_count
@@ -197,13 +209,25 @@ class ShardTerms:
         self._stop = parts[-1].stop
 
     def _cover_stored_rows(self, stop: int) -> None:
-        if self._stop >= stop:
-            return
+        if self._stop < stop:
+            self._append_parts(self._list_stored_parts(self._stop, stop))
+
+    def _list_stored_parts(self, first_row: int, stop: int) -> list[PendingRows]:
         snapshot, reader, parts = self._source.rows, self._source.open_reader(), []
-        for start, part_stop in pairwise([*range(self._stop, stop, ROWS_PER_STORED_PART), stop]):
+        for start, part_stop in pairwise([*range(first_row, stop, ROWS_PER_STORED_PART), stop]):
             read_records = partial(_read_stored_records, reader, snapshot.find_live_rows(start, part_stop))
             parts.append(PendingRows(start, part_stop, ASSUMED_STORED_PART_BYTES, read_records))
-        self._append_parts(parts)
+        return parts
+
+    def _discard_damaged_segments(self) -> None:
+        for part in self._view.parts:
+            if isinstance(part, Segment) and part.path is not None and part.is_damaged:
+                logger.warning("discarding the corrupt term segment path=%s", part.path)
+                parts, index = self._view.parts, self._view.parts.index(part)
+                stored_parts = self._list_stored_parts(part.start, part.stop)
+                part.path.unlink(missing_ok=True)
+                self._view = TermView((*parts[:index], *stored_parts, *parts[index + 1 :]))
+                self.on_change()
 
     def _build_rows(self, earlier: list[Segment], run: list[PendingRows], rows: RowSnapshot) -> Segment:
         """A segment absorbs its predecessors until one covers more rows, so n rows need O(log n) segments."""
@@ -226,7 +250,7 @@ class ShardTerms:
         return (
             segment
             if segment.stop - segment.start < MIN_FILE_ROWS
-            else save_segment(self._directory, segment)
+            else save_segment(self._directory, segment, self._on_damage)
         )
 
 
@@ -249,11 +273,11 @@ def _is_stale(segment: Segment, rows: RowSnapshot, purged_rows: RowSnapshot | No
     )
 
 
-def _load_segments(directory: Path) -> list[Segment]:
+def _load_segments(directory: Path, on_damage: Callable[[], object]) -> list[Segment]:
     segments = []
     for path in directory.iterdir():
         try:
-            segments.append(load_segment(path))
+            segments.append(load_segment(path, on_damage))
         except CorruptionError as error:
             logger.warning("discarding a file: %s", error)
             path.unlink()

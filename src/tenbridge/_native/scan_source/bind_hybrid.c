@@ -27,11 +27,17 @@ static bool parse_parts(PyObject *contents, const Shard *shard, LexicalBatch *ba
         PyObject *content = PyTuple_GET_ITEM(contents, i);
         const Py_buffer *view = PyMemoryView_Check(content) ? PyMemoryView_GET_BUFFER(content) : NULL;
         TermPart *part = &batch->parts[batch->part_count++];
-        if (!REQUIRE(view && PyBuffer_IsContiguous(view, 'C') &&
-                         open_scored_postings(&part->scored, view->buf, view->len) && part->scored.header.start == stop,
-                     "postings[%zd] of shard=%u is not a valid section that starts at row=%zu", i, shard->number, stop))
+        *part = (TermPart){.shard = shard, .owner = content};
+        if (!REQUIRE(view && PyBuffer_IsContiguous(view, 'C') && (size_t)view->len >= sizeof(ScoredHeader),
+                     "postings[%zd] of shard=%u is not a memoryview of a section", i, shard->number) ||
+            !get_block_checksums(content, &part->blocks))
             return false;
-        part->shard = shard;
+        bool is_valid = open_scored_postings(&part->scored, view->buf, view->len) && part->scored.header.start == stop;
+        if (!verify_blocks(&part->blocks, view->buf, (const char *)view->buf + sizeof(ScoredHeader)))
+            return report_damage(content);
+        if (!REQUIRE(is_valid, "postings[%zd] of shard=%u is not a valid section that starts at row=%zu", i,
+                     shard->number, stop))
+            return false;
         stop = part->scored.header.stop;
     }
     return REQUIRE(stop >= shard->row_count, "the postings of shard=%u end before row_count=%zu", shard->number,
@@ -60,5 +66,11 @@ bool parse_lexical_batch(PyObject *arguments, const Shard *const *shards, size_t
         if (!parse_parts(PyTuple_GET_ITEM(postings, i), shards[i], batch)) return false;
     for (size_t i = 0; i < query_count; i++)
         if (!parse_query(PyTuple_GET_ITEM(queries, i), &batch->queries[i])) return false;
+    return true;
+}
+
+bool check_lexical_batch(const LexicalBatch *batch) {
+    for (size_t i = 0; i < batch->part_count; i++)
+        if (batch->parts[i].is_damaged) return report_damage(batch->parts[i].owner);
     return true;
 }

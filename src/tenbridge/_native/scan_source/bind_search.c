@@ -80,6 +80,17 @@ static size_t find_tail_start(PyObject *segments, const Shard *shard) {
     return 0;
 }
 
+static bool check_vectors(const Ranking *rankings, size_t count) {
+    for (const Ranking *ranking = rankings; ranking < rankings + count; ranking++) {
+        if (!ranking->invalid_shard) continue;
+        PyObject *arguments = Py_BuildValue("HI", ranking->invalid_shard->number, ranking->invalid_row);
+        if (arguments) PyErr_SetObject(PyExc_LookupError, arguments);
+        Py_XDECREF(arguments);
+        return false;
+    }
+    return true;
+}
+
 PyObject *bind_search(PyObject *Py_UNUSED(module), PyObject *arguments) {
     PyObject *views, *segments, *limits, *lexical = Py_None, *result = NULL;
     Py_buffer queries;
@@ -113,7 +124,9 @@ PyObject *bind_search(PyObject *Py_UNUSED(module), PyObject *arguments) {
         size_t size = finish_rankings(results, query_count);
         PyEval_RestoreThread(thread);
         release_workspace(workspace);
-        PyObject *block = is_complete ? PyBytes_FromStringAndSize(NULL, size) : PyErr_NoMemory();
+        PyObject *block = NULL;
+        if (check_lexical_batch(&batch) && check_vectors(rankings, query_count) && check_vectors(results, query_count))
+            block = is_complete ? PyBytes_FromStringAndSize(NULL, size) : PyErr_NoMemory();
         if (block) write_hit_block(results, query_count, PyBytes_AS_STRING(block));
         result = Py_BuildValue("NKK", block, counters.scanned_count, counters.reranked_count);
     }

@@ -2,11 +2,11 @@
 #include "bindings.h"
 
 static bool initialize_shard_view(ShardView *view, PyObject *arguments) {
-    Py_buffer *vectors = view->buffers, *presence = vectors + 1, *liveness = vectors + 2,
+    Py_buffer *vectors = view->buffers, *checksums = vectors + 1, *liveness = vectors + 2,
               *id_offsets = vectors + 3, *id_bytes = vectors + 4;
     unsigned short number;
     Py_ssize_t dimension, row_count;
-    if (!PyArg_ParseTuple(arguments, "Hnny*y*y*y*y*", &number, &dimension, &row_count, vectors, presence,
+    if (!PyArg_ParseTuple(arguments, "Hnny*z*y*y*y*", &number, &dimension, &row_count, vectors, checksums,
                           liveness, id_offsets, id_bytes))
         return false;
     view->shard = (Shard){
@@ -16,13 +16,13 @@ static bool initialize_shard_view(ShardView *view, PyObject *arguments) {
         .id_byte_count = id_bytes->len,
         .vectors = vectors->buf,
         .liveness = liveness->buf,
-        .presence = presence->buf,
+        .checksums = checksums->buf,
         .id_offsets = id_offsets->buf,
         .id_bytes = id_bytes->buf,
     };
     return check_dimension(dimension) &&
            REQUIRE(row_count >= 0 && row_count < UINT32_MAX && vectors->len >= row_count * dimension * 2 &&
-                       presence->len * 8 >= row_count && liveness->len * 8 >= row_count &&
+                       (!checksums->buf || checksums->len / 4 >= row_count) && liveness->len * 8 >= row_count &&
                        (row_count == 0 || id_offsets->len / 8 > row_count),
                    "row_count=%zd exceeds the length of an array", row_count);
 }

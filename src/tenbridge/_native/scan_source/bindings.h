@@ -5,6 +5,7 @@
 #include <Python.h>
 #include <math.h>
 
+#include "checksummed_mapping.h"
 #include "hybrid.h"
 
 /* Evaluates to `condition`, and raises ValueError if it is false. */
@@ -33,6 +34,8 @@ typedef struct {
 
 bool parse_lexical_batch(PyObject *arguments, const Shard *const *shards, size_t shard_count, size_t query_count,
                          LexicalBatch *batch);
+/* Returns false, with an exception set, if a search of `batch` has read a damaged block. */
+bool check_lexical_batch(const LexicalBatch *batch);
 
 extern PyTypeObject shard_view_type, segment_view_type;
 
@@ -40,6 +43,7 @@ PyObject *bind_search(PyObject *module, PyObject *arguments);
 PyObject *bind_assign_lists(PyObject *module, PyObject *arguments);
 PyObject *bind_write_postings(PyObject *module, PyObject *arguments);
 PyObject *bind_compute_checksums(PyObject *module, PyObject *arguments);
+PyObject *bind_compute_block_checksums(PyObject *module, PyObject *arguments);
 
 static inline void release_buffers(Py_buffer *buffers, size_t count) {
     for (size_t i = 0; i < count; i++) PyBuffer_Release(&buffers[i]);

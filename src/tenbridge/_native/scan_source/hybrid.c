@@ -7,8 +7,6 @@
  */
 #include "hybrid.h"
 
-#include <stdatomic.h>
-
 #include "buffer.h"
 
 enum {
@@ -38,7 +36,7 @@ typedef struct {
 } Candidate;
 
 typedef struct {
-    const TermPart *parts;
+    TermPart *parts;
     size_t part_count, term_count;
     Range *lists; /* The postings of each part and term. */
     size_t posting_counts[MAX_QUERY_TERMS];
@@ -67,6 +65,10 @@ static float sum_bounds(const Search *search, size_t first_rank) {
     float sum = 0;
     for (size_t rank = first_rank; rank < search->present_count; rank++) sum += search->bounds[search->order[rank]];
     return sum;
+}
+
+static inline void verify_read(TermPart *part, const void *start, const void *stop) {
+    part->is_damaged |= !verify_blocks(&part->blocks, start, stop);
 }
 
 /* Preparation */
@@ -98,20 +100,23 @@ static void find_lists(Search *search, const QueryTerm *terms) {
             __builtin_prefetch(part->scored.directory + list->start);
         }
     list = search->lists;
-    for (const TermPart *part = search->parts; part < end; part++)
+    for (TermPart *part = search->parts; part < end; part++)
         for (size_t term = 0; term < search->term_count; term++, list++) {
             const uint32_t *bucket = part->scored.directory + list->start;
             *list = check_range(bucket[0], bucket[1], part->scored.header.term_count);
             __builtin_prefetch(part->scored.entries + list->start);
             __builtin_prefetch(&part->scored.entries[list->stop].offset);
+            verify_read(part, bucket, bucket + 2);
         }
     list = search->lists;
-    for (const TermPart *part = search->parts; part < end; part++)
+    for (TermPart *part = search->parts; part < end; part++)
         for (size_t term = 0; term < search->term_count; term++, list++) {
-            const TermEntry *entry = part->scored.entries + list->start, *stop = part->scored.entries + list->stop;
+            const TermEntry *start = part->scored.entries + list->start, *stop = part->scored.entries + list->stop;
+            const TermEntry *entry = start;
             while (entry < stop && entry->hash != terms[term].hash) entry++;
             *list = entry < stop ? check_range(entry->offset, entry[1].offset, part->scored.header.posting_count)
                                  : (Range){0, 0};
+            verify_read(part, start, stop + 1);
             search->posting_counts[term] += list->stop - list->start;
         }
 }
@@ -129,15 +134,23 @@ static void order_terms(Search *search) {
 
 /* Scoring of candidates */
 
-/* Returns the posting of `row_offset` in a non-empty list, or NULL. The search widens from `index`. */
-static const uint32_t *find_posting(const uint32_t *postings, size_t count, size_t index, uint32_t row_offset) {
+/* Returns the value that a non-empty list adds to `row_offset`, or 0. The search widens from `index`. */
+static uint32_t find_posting_value(TermPart *part, const uint32_t *values, const uint32_t *postings, size_t count,
+                                   size_t index, uint32_t row_offset) {
     size_t low = index, high = index;
     for (size_t step = 4; low && postings[low] >> IMPACT_BITS > row_offset; step *= 4) low -= step < low ? step : low;
     for (size_t step = 4; high < count - 1 && postings[high] >> IMPACT_BITS < row_offset; step *= 4)
         high = high + step < count ? high + step : count - 1;
     for (size_t size = high - low + 1; size > 1; size -= size / 2)
         low += postings[low + size / 2] >> IMPACT_BITS <= row_offset ? size / 2 : 0;
-    return postings[low] >> IMPACT_BITS == row_offset ? postings + low : NULL;
+    /* The two postings around the row prove the result, whatever else the search has read. */
+    size_t next = low + (low + 1 < count);
+    uint32_t posting = postings[low];
+    bool is_bracketed = (!low || posting >> IMPACT_BITS <= row_offset) &&
+                        (next == low || postings[next] >> IMPACT_BITS > row_offset);
+    part->is_damaged |= part->blocks.checksums && !is_bracketed;
+    verify_read(part, postings + low, postings + next + 1);
+    return posting >> IMPACT_BITS == row_offset ? values[posting % IMPACT_CODE_COUNT] : 0;
 }
 
 /* A term's rows are about uniform, so interpolation comes close. The searches advance in step. */
@@ -163,8 +176,9 @@ static void add_term_values(const Search *search, size_t term, Candidate *group,
             __builtin_prefetch(probe->postings + probe->index);
         }
     for (probe = probes; probe < end; probe++) {
-        const uint32_t *posting = find_posting(probe->postings, probe->count, probe->index, probe->candidate->row_offset);
-        if (posting) probe->candidate->value += search->values[term][*posting % IMPACT_CODE_COUNT];
+        Candidate *candidate = probe->candidate;
+        candidate->value += find_posting_value(&search->parts[candidate->part], search->values[term], probe->postings,
+                                               probe->count, probe->index, candidate->row_offset);
     }
 }
 
@@ -198,17 +212,14 @@ static void score_group(Search *search, Candidate *group, size_t count) {
         const TermPart *part = &search->parts[candidate->part];
         append_row(&batch, part->shard, part->scored.header.start + candidate->row_offset);
     } while (batch.count < count);
-    float scores[ROW_BATCH_SIZE];
-    kernels->score_vectors(search->ranking->query, batch.vectors, count, batch.shards[0]->dimension, scores);
-    /* As in rank_batch, presence is read after the vector. */
-    atomic_thread_fence(memory_order_acquire);
-    size_t present_count = 0;
-    for (size_t i = 0; i < count; i++) {
-        group[i].dense_score = scores[i];
-        group[present_count] = group[i];
-        present_count += has_vector(batch.shards[i], batch.rows[i]);
+    float scores[CHECKSUM_LANE_COUNT];
+    for (size_t first = 0; first < count; first += CHECKSUM_LANE_COUNT) {
+        VerifiedVectors verified;
+        if (!copy_verified_vectors(&batch, first, &verified, search->ranking)) return;
+        kernels->score_vectors(search->ranking->query, verified.vectors, verified.count, batch.shards[0]->dimension, scores);
+        for (size_t i = 0; i < verified.count; i++) group[first + i].dense_score = scores[i];
     }
-    complete_group(search, group, present_count, search->read_count);
+    complete_group(search, group, count, search->read_count);
 }
 
 static void score_dense_hits(Search *search, const Ranking *dense) {
@@ -303,15 +314,18 @@ static void search_part(Search *search, size_t part) {
                 window[row_offset % WINDOW_ROWS] = 0;
                 if (__builtin_expect(value > rejected_value, false)) enqueue_row(search, part, row_offset, value);
             }
+            verify_read(&search->parts[part], starts[i], stops[i]);
             starts[open_count] = stops[i], ends[open_count] = ends[i], values[open_count] = values[i];
             open_count += stops[i] < ends[i];
         }
         list_count = open_count;
         score_candidates(search);
     }
+    /* Postings that changed between the two passes leave sums behind. */
+    if (search->parts[part].is_damaged) memset(window, 0, sizeof window_values);
 }
 
-bool rank_hybrid(const LexicalQuery *query, const TermPart *parts, size_t part_count, const Ranking *dense,
+bool rank_hybrid(const LexicalQuery *query, TermPart *parts, size_t part_count, const Ranking *dense,
                  Ranking *ranking, Counters *counters) {
     Search search = {
         .parts = parts,

@@ -8,6 +8,9 @@
 typedef struct {
     ScoredPostings scored;
     const Shard *shard;
+    BlockChecksums blocks;
+    bool is_damaged; /* Set by a search whose result depends on a damaged block. */
+    void *owner;     /* The memoryview, for the bindings. */
 } TermPart;
 
 /* The weights are positive. */
@@ -19,5 +22,5 @@ typedef struct {
 
 /* Fills the empty `ranking` from the query's postings and the hits of `dense`, which has at least the same limit
  * or holds every live row. `parts` cover all live rows. Returns false when out of memory. */
-bool rank_hybrid(const LexicalQuery *query, const TermPart *parts, size_t part_count, const Ranking *dense,
+bool rank_hybrid(const LexicalQuery *query, TermPart *parts, size_t part_count, const Ranking *dense,
                  Ranking *ranking, Counters *counters);

@@ -28,6 +28,7 @@ static PyMethodDef methods[] = {
     {"assign_lists", bind_assign_lists, METH_VARARGS, NULL},
     {"write_postings", bind_write_postings, METH_VARARGS, NULL},
     {"compute_checksums", bind_compute_checksums, METH_VARARGS, NULL},
+    {"compute_block_checksums", bind_compute_block_checksums, METH_VARARGS, NULL},
     {"select_instruction_set", select_instruction_set, METH_VARARGS, NULL},
     {0},
 };

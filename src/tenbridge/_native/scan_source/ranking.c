@@ -1,7 +1,5 @@
 #include "ranking.h"
 
-#include <stdatomic.h>
-
 #include "hit_block.h"
 
 typedef struct {
@@ -61,26 +59,39 @@ void offer_hit(Ranking *ranking, Hit hit) {
     if (ranking->count == ranking->limit) ranking->threshold = heap[0].score;
 }
 
+bool copy_verified_vectors(const RowBatch *batch, size_t first, VerifiedVectors *verified, Ranking *ranking) {
+    size_t dimension = batch->shards[first]->dimension, size = dimension * sizeof(Float16);
+    verified->count = batch->count - first < CHECKSUM_LANE_COUNT ? batch->count - first : CHECKSUM_LANE_COUNT;
+    if (!batch->shards[first]->checksums) {
+        memcpy(verified->vectors, batch->vectors + first, sizeof verified->vectors);
+        return true;
+    }
+    uint32_t rows[CHECKSUM_LANE_COUNT], checksums[CHECKSUM_LANE_COUNT];
+    for (size_t i = 0; i < CHECKSUM_LANE_COUNT; i++) {
+        size_t index = i < verified->count ? first + i : first;
+        rows[i] = batch->rows[index];
+        verified->vectors[i] = memcpy(verified->components + i * dimension, batch->vectors[index], size);
+    }
+    compute_checksums(verified->components, size, CHECKSUM_LANE_COUNT, rows, checksums);
+    for (size_t i = 0; i < verified->count; i++) {
+        if (checksums[i] == batch->shards[first + i]->checksums[rows[i]]) continue;
+        ranking->invalid_shard = batch->shards[first + i], ranking->invalid_row = rows[i];
+        return false;
+    }
+    return true;
+}
+
 void rank_batch(RowBatch *batch, Ranking *rankings, size_t ranking_count) {
-    float scores[ROW_BATCH_SIZE];
-    for (Ranking *ranking = rankings; batch->count && ranking < rankings + ranking_count; ranking++) {
-        kernels->score_vectors(ranking->query, batch->vectors, batch->count, batch->shards[0]->dimension,
-                               scores);
-        /* Presence is read after the vector, so the score of a partly erased vector is never used. */
-        atomic_thread_fence(memory_order_acquire);
-        /* No branch depends on the bitmaps, so their cache misses overlap. */
-        uint8_t indexes[ROW_BATCH_SIZE];
-        size_t count = 0, present_count = 0;
-        for (size_t i = 0; i < batch->count; i++) {
-            indexes[count] = i;
-            count += scores[i] >= ranking->threshold;
+    for (size_t first = 0; ranking_count && first < batch->count; first += CHECKSUM_LANE_COUNT) {
+        VerifiedVectors verified;
+        if (!copy_verified_vectors(batch, first, &verified, rankings)) continue;
+        for (Ranking *ranking = rankings; ranking < rankings + ranking_count; ranking++) {
+            float scores[CHECKSUM_LANE_COUNT];
+            kernels->score_vectors(ranking->query, verified.vectors, verified.count, batch->shards[0]->dimension, scores);
+            for (size_t i = 0; i < verified.count; i++)
+                if (scores[i] >= ranking->threshold)
+                    offer_hit(ranking, (Hit){scores[i], batch->rows[first + i], batch->shards[first + i], scores[i], 0});
         }
-        for (const uint8_t *index = indexes; index < indexes + count; index++) {
-            size_t i = indexes[present_count] = *index;
-            present_count += has_vector(batch->shards[i], batch->rows[i]);
-        }
-        for (const uint8_t *index = indexes; index < indexes + present_count; index++)
-            offer_hit(ranking, (Hit){scores[*index], batch->rows[*index], batch->shards[*index], scores[*index], 0});
     }
     batch->count = 0;
 }

@@ -1,6 +1,7 @@
 /* Exact scoring of rows and selection of the best hits. Nothing here needs the GIL. */
 #pragma once
 
+#include "checksums.h"
 #include "kernels.h"
 
 /* One shard's vector column together with one row snapshot. */
@@ -9,7 +10,7 @@ typedef struct {
     size_t dimension, row_count, id_byte_count;
     const Float16 *vectors;
     const uint8_t *liveness;
-    const volatile uint8_t *presence; /* The event loop clears a bit before it erases the vector. */
+    const uint32_t *checksums; /* NULL in calibration, whose scores are not served. */
     const uint64_t *id_offsets;
     const char *id_bytes;
 } Shard;
@@ -29,6 +30,9 @@ typedef struct {
     size_t count, limit;
     float threshold;      /* A lower score cannot enter. */
     uint64_t *row_filter; /* A Bloom filter of the rows that entered: `limit` words, initially zero. */
+    /* A live row whose vector is damaged or was erased after the snapshot. It invalidates the whole search. */
+    const Shard *invalid_shard;
+    uint32_t invalid_row;
 } Ranking;
 
 enum { ROW_BATCH_SIZE = 64 };
@@ -45,17 +49,27 @@ static inline bool is_live(const Shard *shard, size_t row) {
     return row < shard->row_count && shard->liveness[row >> 3] >> (row & 7) & 1;
 }
 
-static inline bool has_vector(const Shard *shard, size_t row) { return shard->presence[row >> 3] >> (row & 7) & 1; }
-
 /* Appends a row and prefetches its vector. Returns whether the batch is now full. */
 static inline bool append_row(RowBatch *batch, const Shard *shard, uint32_t row) {
     const Float16 *vector = shard->vectors + row * shard->dimension;
     for (size_t d = 0; d < shard->dimension; d += 64 / sizeof *vector) __builtin_prefetch(vector + d);
+    if (shard->checksums) __builtin_prefetch(shard->checksums + row);
     batch->shards[batch->count] = shard;
     batch->rows[batch->count] = row;
     batch->vectors[batch->count] = vector;
     return ++batch->count == ROW_BATCH_SIZE;
 }
+
+/* Scores are computed from these copies, because an erasure or a repair may change the mapped vectors. */
+typedef struct {
+    size_t count;
+    const Float16 *vectors[CHECKSUM_LANE_COUNT];
+    _Alignas(64) Float16 components[CHECKSUM_LANE_COUNT * MAX_DIMENSION];
+} VerifiedVectors;
+
+/* Copies the next vectors of `batch` from `first` on. If one fails its checksum, sets the invalid row of `ranking`
+ * and returns false. */
+bool copy_verified_vectors(const RowBatch *batch, size_t first, VerifiedVectors *verified, Ranking *ranking);
 
 /* A row may be offered again with the same score. */
 void offer_hit(Ranking *ranking, Hit hit);

@@ -3,6 +3,7 @@
 #include <Python.h>
 
 #include "background.h"
+#include "checksummed_mapping.h"
 #include "postings.h"
 #include "records.h"
 #include "text_bindings.h"
@@ -35,20 +36,38 @@ static bool run_merge(void *context) {
     return merge_segments(merge->writer, merge->segments, merge->segment_count, merge->liveness);
 }
 
-/* The caller's tuple keeps the segments alive, and they are immutable. Returns NULL with an exception set. */
+static bool parse_segment(PyObject *content, Py_ssize_t index, Segment *segment) {
+    const Py_buffer *view = PyMemoryView_Check(content) ? PyMemoryView_GET_BUFFER(content) : NULL;
+    if (!REQUIRE(view && PyBuffer_IsContiguous(view, 'C') && (size_t)view->len >= sizeof(Header),
+                 "segments[%zd] is not a memoryview of a valid segment", index))
+        return false;
+    bool is_valid = open_segment(segment, view->buf, view->len);
+    if (!get_block_checksums(content, &segment->blocks)) return false;
+    if (!verify_blocks(&segment->blocks, view->buf, (const char *)view->buf + sizeof(Header))) return report_damage(content);
+    return REQUIRE(is_valid, "segments[%zd] is not a valid segment", index);
+}
+
+/* The caller's tuple keeps the segments alive. Returns NULL with an exception set. */
 static Segment *parse_segments(PyObject *contents) {
     Segment *segments = PyMem_New(Segment, PyTuple_GET_SIZE(contents));
     if (!segments) return (Segment *)PyErr_NoMemory();
-    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(contents); i++) {
-        PyObject *content = PyTuple_GET_ITEM(contents, i);
-        const Py_buffer *view = PyMemoryView_Check(content) ? PyMemoryView_GET_BUFFER(content) : NULL;
-        if (!REQUIRE(view && PyBuffer_IsContiguous(view, 'C') && open_segment(&segments[i], view->buf, view->len),
-                     "segments[%zd] is not a memoryview of a valid segment", i)) {
+    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(contents); i++)
+        if (!parse_segment(PyTuple_GET_ITEM(contents, i), i, &segments[i])) {
             PyMem_Free(segments);
             return NULL;
         }
-    }
     return segments;
+}
+
+/* Frees `segments`, which may be NULL. Returns `result`, or NULL if it depends on a damaged block. */
+static PyObject *finish_read(PyObject *contents, Segment *segments, PyObject *result) {
+    for (Py_ssize_t i = 0; result && i < PyTuple_GET_SIZE(contents); i++)
+        if (segments[i].is_damaged) {
+            Py_CLEAR(result);
+            report_damage(PyTuple_GET_ITEM(contents, i));
+        }
+    PyMem_Free(segments);
+    return result;
 }
 
 static PyObject *release_segment(Writer *writer, bool is_written) {
@@ -140,7 +159,7 @@ static PyObject *bind_merge_segments(PyObject *Py_UNUSED(module), PyObject *argu
 }
 
 /* Returns the posting bytes of the keys in `ranges`. With a `bitmap`, also sets their rows below `row_count`. */
-static size_t visit_ranges(const Segment *segments, size_t segment_count, const char *ranges, size_t range_bytes,
+static size_t visit_ranges(Segment *segments, size_t segment_count, const char *ranges, size_t range_bytes,
                            uint8_t *bitmap, size_t row_count) {
     size_t posting_bytes = 0, indexes[MAX_SEARCHED_SEGMENTS];
     for (size_t offset = 0; offset + sizeof(KeyRange) <= range_bytes; offset += sizeof(KeyRange)) {
@@ -148,17 +167,21 @@ static size_t visit_ranges(const Segment *segments, size_t segment_count, const 
         memcpy(&range, ranges + offset, sizeof range);
         Key low = {range.field, range.low}, high = {range.field, range.high};
         for (size_t i = 0; i < segment_count; i++) {
-            const Segment *segment = segments + i;
+            Segment *segment = segments + i;
             if (i % MAX_SEARCHED_SEGMENTS == 0)
                 find_key(segment, Py_MIN(segment_count - i, MAX_SEARCHED_SEGMENTS), low, indexes);
-            for (size_t index = indexes[i % MAX_SEARCHED_SEGMENTS];
-                 index < segment->header.key_count && compare_keys(segment->keys[index], high) <= 0; index++) {
+            size_t first = indexes[i % MAX_SEARCHED_SEGMENTS], index = first;
+            const uint8_t *postings_end = NULL;
+            for (; index < segment->header.key_count && compare_keys(segment->keys[index], high) <= 0; index++) {
                 PostingReader reader = open_postings(segment, index);
                 posting_bytes += reader.end - reader.next;
-                if (!bitmap && posting_bytes >= MAX_COUNTED_BYTES) return posting_bytes;
+                if (!bitmap && posting_bytes >= MAX_COUNTED_BYTES) break;
                 while (bitmap && read_posting(&reader) && reader.row < row_count)
                     bitmap[reader.row >> 3] |= 1 << (reader.row & 7);
+                if (bitmap) postings_end = reader.next;
             }
+            verify_key_range(segment, low, first, index, postings_end);
+            if (!bitmap && posting_bytes >= MAX_COUNTED_BYTES) return posting_bytes;
         }
     }
     return posting_bytes;
@@ -177,8 +200,7 @@ static PyObject *count_posting_bytes(PyObject *Py_UNUSED(module), PyObject *argu
     PyThreadState *thread = is_slow ? PyEval_SaveThread() : NULL;
     size_t posting_bytes = visit_ranges(segments, PyTuple_GET_SIZE(contents), ranges, range_bytes, NULL, 0);
     if (thread) PyEval_RestoreThread(thread);
-    PyMem_Free(segments);
-    return PyLong_FromSize_t(posting_bytes);
+    return finish_read(contents, segments, PyLong_FromSize_t(posting_bytes));
 }
 
 /* Returns the number of bits that remain set in `bitmap`. */
@@ -217,19 +239,22 @@ static PyObject *select_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
         PyEval_RestoreThread(thread);
         result = Py_BuildValue("Nn", bitmap, count);
     }
-    PyMem_Free(segments);
     PyBuffer_Release(&mask);
-    return result;
+    return finish_read(contents, segments, result);
 }
 
-static bool has_row_in_range(const Segment *segment, KeyRange range, const uint8_t *mask, size_t row_count) {
-    size_t index;
-    find_key(segment, 1, (Key){range.field, range.low}, &index);
-    Key high = {range.field, range.high};
-    for (; index < segment->header.key_count && compare_keys(segment->keys[index], high) <= 0; index++)
-        for (PostingReader reader = open_postings(segment, index); read_posting(&reader) && reader.row < row_count;)
-            if (mask[reader.row >> 3] >> (reader.row & 7) & 1) return true;
-    return false;
+static bool has_row_in_range(Segment *segment, KeyRange range, const uint8_t *mask, size_t row_count) {
+    Key low = {range.field, range.low}, high = {range.field, range.high};
+    size_t first;
+    find_key(segment, 1, low, &first);
+    size_t index = first;
+    PostingReader reader = {0};
+    bool has_row = false;
+    for (; !has_row && index < segment->header.key_count && compare_keys(segment->keys[index], high) <= 0; index++)
+        for (reader = open_postings(segment, index); !has_row && read_posting(&reader) && reader.row < row_count;)
+            has_row = mask[reader.row >> 3] >> (reader.row & 7) & 1;
+    verify_key_range(segment, low, first, index, reader.next);
+    return has_row;
 }
 
 static PyObject *probe_ranges(PyObject *Py_UNUSED(module), PyObject *arguments) {
@@ -255,9 +280,8 @@ static PyObject *probe_ranges(PyObject *Py_UNUSED(module), PyObject *arguments) 
         }
         PyEval_RestoreThread(thread);
     }
-    PyMem_Free(segments);
     PyBuffer_Release(&mask);
-    return result;
+    return finish_read(contents, segments, result);
 }
 
 static void append_range(void *context, KeyRange range) { append_bytes(context, &range, sizeof range); }

@@ -15,7 +15,7 @@ bool open_segment(Segment *segment, const void *content, size_t size) {
     const Key *keys = (const Key *)((const Header *)content + 1);
     *segment = (Segment){header, keys, (const uint32_t *)(keys + header.key_count),
                          (const uint8_t *)content + posting_start, header.scored_offset - posting_start,
-                         {(const uint8_t *)content + header.scored_offset, size - header.scored_offset}};
+                         {(const uint8_t *)content + header.scored_offset, size - header.scored_offset}, {0}, false};
     return true;
 }
 
@@ -74,6 +74,20 @@ void find_key(const Segment *segments, size_t segment_count, Key key, size_t *in
             remaining |= sizes[i] = is_below ? sizes[i] - half - 1 : half;
         }
     }
+}
+
+void verify_key_range(Segment *segment, Key low, size_t first, size_t last, const uint8_t *postings_end) {
+    const BlockChecksums *blocks = &segment->blocks;
+    if (!blocks->checksums) return;
+    const Key *keys = segment->keys;
+    size_t count = segment->header.key_count, stop = last + (last < count);
+    /* The two keys around `low` prove the result of the search, whatever else it has read. */
+    bool is_bracketed = (!first || compare_keys(keys[first - 1], low) < 0) &&
+                        (first == count || compare_keys(keys[first], low) >= 0);
+    const uint8_t *postings_start = postings_end ? open_postings(segment, first).next : NULL;
+    segment->is_damaged |= !is_bracketed || !verify_blocks(blocks, keys + first - (first > 0), keys + stop) ||
+                           !verify_blocks(blocks, segment->offsets + first, segment->offsets + stop + 1) ||
+                           (postings_end && !verify_blocks(blocks, postings_start, postings_end));
 }
 
 static inline void append_varint(Buffer *buffer, uint32_t value) {

@@ -7,6 +7,7 @@
  */
 #pragma once
 
+#include "checksums.h"
 #include "keys.h"
 #include "scored_postings.h"
 
@@ -23,6 +24,8 @@ typedef struct {
     const uint8_t *postings;
     size_t posting_bytes;
     Span scored_postings;
+    BlockChecksums blocks;
+    bool is_damaged; /* Set by `verify_key_range`. */
 } Segment;
 
 typedef struct {
@@ -57,6 +60,10 @@ static inline PostingReader open_postings(const Segment *segment, size_t key_ind
     return (PostingReader){segment->postings + start, segment->postings + stop, segment->header.start,
                            segment->header.stop};
 }
+
+/* Verifies a read that began at `first`, the result of `find_key` for `low`, and ended at the key `last`. Of the
+ * postings, it read those before `postings_end`, or none if that is NULL. */
+void verify_key_range(Segment *segment, Key low, size_t first, size_t last, const uint8_t *postings_end);
 
 /* Advances `reader->row`, which is then below the segment's `stop`. Returns false at the end. */
 static inline bool read_posting(PostingReader *reader) {

@@ -114,7 +114,7 @@ class SegmentSharing:
                 await asyncio.to_thread(write_incrementally, file, chunk.content)
                 await self._pacer.pace_step(len(chunk.content), len(chunk.content) / chunk.total_bytes)
         await asyncio.to_thread(sync_path, path)
-        return await asyncio.to_thread(lambda: open_segment(path, verify_checksum=True).header)
+        return await asyncio.to_thread(lambda: open_segment(path).header)
 
     async def _check_header(self, header: SegmentHeader, job: IndexJob) -> bool:
         """The segment must hold no row that this node has erased, and reflect no put that it has not applied.

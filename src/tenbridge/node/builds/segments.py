@@ -4,7 +4,6 @@ import asyncio
 import weakref
 from collections import defaultdict
 from functools import partial
-from types import NoneType
 
 import msgspec
 
@@ -15,6 +14,7 @@ from tenbridge.node.builds.samples import SiteSampler
 from tenbridge.node.builds.segment_sharing import SegmentSharing
 from tenbridge.node.state.models import NodeModels
 from tenbridge.node.state.shards import LocalShards
+from tenbridge.node.state.verification import verify_vectors
 from tenbridge.node.worker.client import WorkerClient
 from tenbridge.node.worker.jobs import BUILD_JOB_THREAD_COUNT, BuildJob
 from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
@@ -113,7 +113,11 @@ class IndexMaintenance:
         model_path = await self._models.fetch(sha256)
         sample_queries = await self._sampler.collect_calibration_queries()
         build_job = BuildJob(str(model_path), msgspec.msgpack.encode(job), sample_queries)
-        await self._worker.run(build_job, NoneType)
+        invalid_rows = await self._worker.run(build_job, dict[int, list[int]])
+        for shard, snapshot in self._get_snapshots().items():
+            if any(map(snapshot.is_live, invalid_rows[shard])):
+                await verify_vectors(self._shards, sha256)
+                raise UnavailableError(f"the build read corrupt vectors of shard={shard}")
 
     async def _install_segment(self, sha256: str, planner: weakref.ref[VersionIndex], job: IndexJob) -> None:
         """The index counts as ready once the segment is installed, so its pages are loaded before."""

@@ -43,10 +43,11 @@ class TermMaintenance:
 
     async def _open_shard(self, replica: ShardReplica, tasks: TaskSet) -> None:
         directory = self._directory / f"shard-{replica.shard}"
-        terms = await asyncio.get_running_loop().run_in_executor(
-            self._executor, ShardTerms, directory, replica, len(replica.members) > 1
+        loop, wake_event = asyncio.get_running_loop(), asyncio.Event()
+        on_damage = partial(loop.call_soon_threadsafe, wake_event.set)
+        terms = await loop.run_in_executor(
+            self._executor, ShardTerms, directory, replica, len(replica.members) > 1, on_damage
         )
-        wake_event = asyncio.Event()
 
         def add_records(first_row: int, records: list[bytes]) -> None:
             terms.add_records(first_row, records)

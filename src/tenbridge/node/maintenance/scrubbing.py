@@ -1,12 +1,10 @@
-"""Finds vectors that were damaged on disk after their index was opened. The backfill then replaces them."""
-
-import asyncio
+"""Finds damaged vectors before a search or a build reads them. The backfill then replaces them."""
 
 from tenbridge.node.state.shards import LocalShards
+from tenbridge.node.state.verification import ROWS_PER_STEP, verify_vector_range
 from tenbridge.service import TaskSet
 
 # 10 million rows per node take about 20 minutes (journal/corruption-repair.md).
-ROWS_PER_STEP = 8_192
 STEP_INTERVAL_S = 1.0
 # A smaller node takes this long for all its rows, unless it would then be slower than this rate.
 CYCLE_S = 600.0
@@ -39,7 +37,4 @@ class VectorScrubber:
         shard, start = self._remaining_ranges.pop()
         stop = min(start + ROWS_PER_STEP, shards.replicas[shard].rows.row_count)
         self._step_row_count = stop - start
-        # The thread takes any page faults. It can see a write in progress, so its finding is checked again.
-        index = shards.get_index(sha256)
-        if index is not None and len(await asyncio.to_thread(index.find_corrupt_rows, shard, start, stop)):
-            shards.discard_corrupt_vectors(sha256, shard, start, stop)
+        await verify_vector_range(shards, sha256, shard, start, stop)

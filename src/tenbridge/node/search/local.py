@@ -12,11 +12,13 @@ from msgspec.structs import replace
 
 from tenbridge.errors import TenbridgeError
 from tenbridge.fanout.state import classify_error
+from tenbridge.index.version_index import InvalidVectorError
 from tenbridge.node.search.documents import read_hit_documents, select_documents
 from tenbridge.node.search.executor import TIME_SLICE_S, Job, ScanExecutor
 from tenbridge.node.search.merging import join_queries
 from tenbridge.node.search.planning import SearchPlan, plan_search
 from tenbridge.node.state.shards import LocalShards
+from tenbridge.node.state.verification import verify_vectors
 from tenbridge.protocol.search import (
     BatchHits,
     CostClass,
@@ -42,8 +44,8 @@ class LocalSearcher:
     def __init__(self, shards: LocalShards, counters: SearchCounters) -> None:
         self.shards = shards
         self.counters = counters
-        # Every task belongs to a search, and is cancelled with it.
         self.tasks = TaskSet()
+        self._verification: asyncio.Task[None] | None = None
         core_count = min(len(os.sched_getaffinity(0)), MAX_SCAN_THREADS)
         self.executors = [
             ScanExecutor(core_count if cost_class is CostClass.SHORT else max(core_count // 2, 1))
@@ -57,6 +59,10 @@ class LocalSearcher:
         selection = batch.options.selection
         executors = self._reading_executors if selection and selection.needs_documents else self.executors
         return executors[batch.classify_cost()]
+
+    def start_verification(self, sha256: str) -> None:
+        if self._verification is None or self._verification.done():
+            self._verification = self.tasks.spawn(verify_vectors(self.shards, sha256), "verify vectors")
 
     def start_search(
         self, request: ShardRequest, deadline: float, report: Callable[[ShardReply], None]
@@ -140,11 +146,23 @@ class _LocalSearch:
                 if shards.policy.closed_reason or shards.pending_losses:
                     hits = replace(hits, has_lost_data=True)
                 self._send_reply(ShardReply(plan.shards, hits, delay_s, plan.failure, plan.needs_lease))
+        elif isinstance(result, InvalidVectorError):
+            self._handle_invalid_vector(result)
         elif isinstance(result, TenbridgeError):
             self._send_reply(ShardReply(queue_delay_s=delay_s, failure=classify_error(result)))
         else:
             logger.error("search failed: shards=%s", plan.shards, exc_info=result)
             self._send_reply(ShardReply(failure="incomplete"))
+
+    def _handle_invalid_vector(self, error: InvalidVectorError) -> None:
+        if self._searcher.shards.replicas[error.shard].rows.is_live(error.row):
+            self._searcher.start_verification(self._request.batch.sha256)
+            self._send_reply(ShardReply(failure="incomplete"))
+        else:
+            # The row was erased during the scan, whose snapshot lacks any row that has replaced it.
+            self.cancel()
+            self._results.clear()
+            self.run_plan(())
 
     def _send_reply(self, reply: ShardReply) -> None:
         self.cancel()

@@ -60,8 +60,7 @@ def _run_job(job: Job) -> object:
         return head.project_features(features).astype(np.float16).tobytes()
     if isinstance(job, BuildJob):
         sample_queries = _get_encoder(job.model_path).encode_queries(job.sample_queries)
-        run_index_job(msgspec.msgpack.decode(job.index_job, type=IndexJob), sample_queries)
-        return None
+        return run_index_job(msgspec.msgpack.decode(job.index_job, type=IndexJob), sample_queries)
     return run_training_job(job)
 
 

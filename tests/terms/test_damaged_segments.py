@@ -1,0 +1,86 @@
+"""A term segment whose file changes while it is mapped gives the right result or an error."""
+
+import random
+from contextlib import suppress
+
+import numpy as np
+import pytest
+
+from tenbridge._native import terms as native
+from tenbridge.encoder.lexical import LexicalModel
+from tenbridge.errors import UnavailableError
+from tenbridge.index.hybrid import LexicalSearch
+from tenbridge.index.version_index import VersionIndex
+from tenbridge.protocol.documents import Document
+from tenbridge.terms.conditions import encode_word_ranges
+from tenbridge.terms.text import hash_term
+from tests.index.support import create_vectors, overwrite_bytes
+from tests.terms.support import TermShard
+
+ROW_COUNT, BLOCK_BYTES = 1_100, 256
+WORDS = [f"w{first}{second}o" for first in "bcdfghk" for second in "bcdfghk"]
+
+
+@pytest.fixture
+def shard(tmp_path):
+    shard, generator = TermShard(tmp_path), random.Random(1)
+    weights = [1 / (rank + 1) for rank in range(len(WORDS))]
+    texts = [" ".join(generator.choices(WORDS, weights, k=8)) for _ in range(ROW_COUNT)]
+    shard.put_documents([Document(str(index), text) for index, text in enumerate(texts)])
+    shard.run_jobs()
+    return shard
+
+
+@pytest.mark.parametrize("create_damage", [bytes, lambda size: b"\xff" * size, random.Random(1).randbytes])
+def test_no_damaged_block_changes_a_result(shard, tmp_path, create_damage):
+    index, vectors = VersionIndex(tmp_path / "index", 8, [0], 0.95), create_vectors(ROW_COUNT, 8, 1)
+    index.append_vectors(0, 0, vectors.astype(np.float16))
+    scan, view = index.prepare_scan({0: shard.rows}, True), shard.terms.get_view()
+    last_rows = np.packbits(np.arange(ROW_COUNT) > ROW_COUNT - 20, bitorder="little")
+    reads = []
+    for word, other_word in zip(WORDS, reversed(WORDS), strict=True):
+        ranges, terms = (
+            encode_word_ranges(hash_term(word)),
+            LexicalModel(8).parse_query(f"{word} {other_word}"),
+        )
+        lexical = LexicalSearch((view.get_scored_postings(),), (terms.content,), (10,))
+        reads += [
+            (native.count_posting_bytes, view.get_segments(), ranges),
+            (native.select_rows, view.get_segments(), ranges, shard.rows.liveness, ROW_COUNT),
+            (native.probe_ranges, view.get_segments(), ranges, last_rows, ROW_COUNT),
+            (scan.search, vectors[0].data, (10,), lexical),
+        ]
+    expected_results = [function(*arguments) for function, *arguments in reads]
+    (path,) = shard.directory.iterdir()
+    content = path.read_bytes()
+    for offset in range(0, len(content), BLOCK_BYTES):
+        block = content[offset : offset + BLOCK_BYTES]
+        overwrite_bytes(path, offset, create_damage(len(block)))
+        for (function, *arguments), expected in zip(reads, expected_results, strict=True):
+            with suppress(UnavailableError):
+                assert function(*arguments) == expected
+        overwrite_bytes(path, offset, block)
+    assert [function(*arguments) for function, *arguments in reads] == expected_results
+
+
+@pytest.mark.parametrize("is_reopened", [False, True])
+def test_segment_is_built_again_after_a_read_finds_damage(shard, is_reopened):
+    if is_reopened:
+        shard.reopen_terms()
+    (path,), expected_ids = shard.directory.iterdir(), shard.find_word(WORDS[0])
+    content = path.read_bytes()
+    overwrite_bytes(path, BLOCK_BYTES, bytes(len(content) // 2))
+    with pytest.raises(UnavailableError, match="term segment"):
+        shard.find_word(WORDS[0])
+    shard.run_jobs()
+    assert (shard.find_word(WORDS[0]), path.read_bytes()) == (expected_ids, content)
+
+
+def test_merge_does_not_copy_damage_into_a_valid_file(shard):
+    shard.delete_documents(["0"])
+    (path,), expected_ids = shard.directory.iterdir(), list(map(shard.find_word, WORDS))
+    overwrite_bytes(path, 8 * BLOCK_BYTES, bytes(BLOCK_BYTES))
+    with pytest.raises(UnavailableError, match="term segment"):
+        shard.run_jobs(purge=True)
+    shard.run_jobs(purge=True)
+    assert list(map(shard.find_word, WORDS)) == expected_ids
