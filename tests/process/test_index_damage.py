@@ -1,5 +1,7 @@
 """Index files that are damaged under a running node."""
 
+import os
+
 import pytest
 
 from tests.index.support import overwrite_bytes
@@ -10,11 +12,15 @@ TEXTS = create_texts("case", 3_000)
 QUERY = TEXTS["case-700"]
 
 
+def truncate_file(path):
+    os.truncate(path, 4_096)
+
+
 def zero_file(path):
     overwrite_bytes(path, 4_096, bytes(path.stat().st_size - 4_096))
 
 
-@pytest.mark.parametrize("damage_file", [zero_file])
+@pytest.mark.parametrize("damage_file", [zero_file, truncate_file])
 @pytest.mark.parametrize("pattern", ["indexes/*/shard-0.vectors", "terms/shard-0/*.terms?"])
 def test_only_replica_refuses_or_answers_correctly_and_repairs_itself(tmp_path, pattern, damage_file):
     with create_cluster(tmp_path, sites=1, shards=1, nodes_per_site=1, replicas=1) as cluster:

@@ -1,5 +1,7 @@
 """Vector scans. Arrays must be C-contiguous; inconsistent sizes raise ValueError."""
 
+import mmap
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -84,5 +86,9 @@ def compute_checksums(vectors: NDArray[np.float16], row_size: int, rows: NDArray
 def compute_block_checksums(content: memoryview, /) -> bytes:
     """Return one uint32 per block (`checksums.h`)."""
 
+def add_guard(mapping: mmap.mmap, /) -> int:
+    """Make unreadable parts of a read-only `mapping` read as zeros. Return the slot for `remove_guard`."""
+
+def remove_guard(slot: int, /) -> None: ...
 def select_instruction_set(name: str, /) -> str:
     """Use the "avx512", "avx2" or "portable" kernels and return the previous name. Not thread-safe."""

@@ -218,14 +218,21 @@ class VectorColumn:
         if row_count <= 8 * len(self._presence):
             return
         capacity = max(_MIN_CAPACITY, 1 << (row_count - 1).bit_length())
-        os.ftruncate(self._vector_file, capacity * self._row_bytes)
-        vectors = map_vectors(self._path, self._dimension)
+        vectors = self._map_rows(capacity)
         # `get_view` reads the vectors first, so the checksums must grow first.
         checksums = np.zeros(capacity, np.uint32)
         checksums[: len(self._checksums)] = self._checksums
         self._checksums = checksums
         self._presence = np.pad(self._presence, (0, capacity // 8 - len(self._presence)))
         self._vectors = vectors
+
+    def remap_vectors(self) -> None:
+        """A mapping keeps the zeros that replaced an unreadable region, whatever is written there later."""
+        self._vectors = self._map_rows(len(self._vectors))
+
+    def _map_rows(self, capacity: int) -> NDArray[np.float16]:
+        os.ftruncate(self._vector_file, capacity * self._row_bytes)
+        return map_vectors(self._path, self._dimension)
 
     def _allocate_pages(self, first_row: int, row_count: int) -> None:
         """Read each page before it is written: a read fault allocates a huge page, and a write does not."""

@@ -15,6 +15,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from tenbridge._native import scan
+
 HUGE_PAGE_BYTES = 2 << 20
 # Releasing pages holds the GIL and the process's mmap lock, so it is done in slices, with pauses.
 _RELEASE_SLICE_BYTES = 4 * HUGE_PAGE_BYTES
@@ -23,10 +25,17 @@ _RELEASE_PAUSE_S = 0.001
 _MIN_TOUCH_COUNT = 512
 
 
+def guard_mapping(mapping: mmap.mmap) -> None:
+    """Make a failed read give zeros instead of SIGBUS. Every reader of `mapping` must verify checksums."""
+    weakref.finalize(mapping, scan.remove_guard, scan.add_guard(mapping))
+
+
 def map_file(path: Path) -> NDArray[np.uint8]:
     """Map a file that is not empty. After the array's last reference, a background thread unmaps it."""
     with path.open("rb") as file:
-        return _create_array(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+        mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+    guard_mapping(mapping)
+    return _create_array(mapping)
 
 
 def read_file(path: Path) -> NDArray[np.uint8]:

@@ -147,6 +147,11 @@ class VersionIndex:
         self._columns[shard].erase_vectors(rows)
         self.on_change()
 
+    def discard_vectors(self, shard: int, rows: NDArray[np.int64]) -> None:
+        """Make corrupt `rows` missing, so that they can be written again."""
+        self._columns[shard].remap_vectors()
+        self.erase_vectors(shard, rows)
+
     def find_missing_rows(
         self, shard: int, snapshot: RowSnapshot, start: int, stop: int
     ) -> NDArray[np.int64]:

@@ -15,6 +15,7 @@ from tenbridge.encoder.folding import get_folding_table
 from tenbridge.errors import CorruptionError, UnavailableError
 from tenbridge.files import write_atomically
 from tenbridge.index.bitmaps import count_set_bits
+from tenbridge.index.mapping import guard_mapping
 from tenbridge.storage.rows import RowSnapshot
 
 # The number is the format version. Files of another version are deleted and built again.
@@ -182,5 +183,6 @@ def _map_file(path: Path, on_damage: Callable[[], object]) -> tuple[ChecksummedM
     with path.open("rb") as file:
         size = file.seek(-_CHECKSUM_BYTES, os.SEEK_END)
         mapping = ChecksummedMapping(file.fileno(), size, access=mmap.ACCESS_READ)
+        guard_mapping(mapping)
         mapping.on_damage = on_damage
         return mapping, int.from_bytes(file.read())

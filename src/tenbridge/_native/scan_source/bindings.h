@@ -44,6 +44,8 @@ PyObject *bind_assign_lists(PyObject *module, PyObject *arguments);
 PyObject *bind_write_postings(PyObject *module, PyObject *arguments);
 PyObject *bind_compute_checksums(PyObject *module, PyObject *arguments);
 PyObject *bind_compute_block_checksums(PyObject *module, PyObject *arguments);
+PyObject *bind_add_guard(PyObject *module, PyObject *arguments);
+PyObject *bind_remove_guard(PyObject *module, PyObject *arguments);
 
 static inline void release_buffers(Py_buffer *buffers, size_t count) {
     for (size_t i = 0; i < count; i++) PyBuffer_Release(&buffers[i]);

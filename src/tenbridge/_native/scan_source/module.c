@@ -29,6 +29,8 @@ static PyMethodDef methods[] = {
     {"write_postings", bind_write_postings, METH_VARARGS, NULL},
     {"compute_checksums", bind_compute_checksums, METH_VARARGS, NULL},
     {"compute_block_checksums", bind_compute_block_checksums, METH_VARARGS, NULL},
+    {"add_guard", bind_add_guard, METH_VARARGS, NULL},
+    {"remove_guard", bind_remove_guard, METH_VARARGS, NULL},
     {"select_instruction_set", select_instruction_set, METH_VARARGS, NULL},
     {0},
 };

@@ -189,7 +189,7 @@ class LocalShards:
         index = self.get_index(sha256)
         if index is not None and len(rows := index.find_corrupt_rows(shard, start, stop)):
             logger.warning("discarding %d corrupt vectors of shard=%d", len(rows), shard)
-            index.erase_vectors(shard, rows)
+            index.discard_vectors(shard, rows)
             self.report_change()
 
     def create_change_event(self) -> asyncio.Event:
