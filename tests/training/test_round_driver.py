@@ -8,7 +8,9 @@ from msgspec.structs import replace
 
 from tenbridge.encoder.hashed import HashedEncoder
 from tenbridge.encoder.hashed_training import MAX_STEP_NORM
+from tenbridge.encoder.lexical import LexicalModel
 from tenbridge.encoder.loading import load_encoder
+from tenbridge.encoder.model_file import replace_lexical_model
 from tenbridge.errors import DeadlineExceededError, NotFoundError
 from tenbridge.limits import TRANSFER_CHUNK_BYTES
 from tenbridge.protocol.training import READ_MASKED_UPDATE, RUN_ROUND_STEP, StepRequest, SumKind, TrainStep
@@ -248,3 +250,60 @@ async def test_cancelled_round_is_discarded_and_cannot_restart(tmp_path):
                     StepRequest(round_number, SumKind.WEIGHTS, TrainStep("0" * 64, 3, 10), 0),
                     10,
                 )
+
+
+@run_in_event_loop
+async def test_second_node_trains_if_the_first_answers_but_is_stalled(tmp_path):
+    async with start_consortium(tmp_path, 1, node_count=2, round_timeout_s=40) as consortium:
+        consortium.nodes[0][0].job_hook = lambda job: asyncio.Event().wait()
+        outcome = await consortium.run_round()
+        assert (outcome.contributors, outcome.training_skip_reason) == (SITES[:1], None)
+
+
+@run_in_event_loop
+async def test_statistics_commit_if_too_few_trainers_evaluate(tmp_path):
+    async def stop_trainer(phase):
+        if phase == "evaluate":
+            consortium.nodes[0][0].network.close()
+
+    async with start_consortium(tmp_path, 4) as consortium:
+        consortium.nodes[3][0].sample = SiteSample([], create_sample(3).texts)
+        outcome = await consortium.run_round(phase_hook=stop_trainer)
+        assert "phase=evaluate" in outcome.training_skip_reason
+        assert outcome.statistics_contributors == SITES[:4]
+        check_mean_update(consortium, outcome, 0)
+
+
+@run_in_event_loop
+async def test_slow_training_is_cancelled_and_the_statistics_commit(tmp_path, monkeypatch):
+    cancellation = asyncio.Event()
+
+    async def run_isolated(job, result_type):
+        if isinstance(job, EvaluateJob):
+            return await node.run(job, result_type)
+        try:
+            await asyncio.Event().wait()
+        finally:
+            cancellation.set()
+
+    monkeypatch.setattr(HashedEncoder, "is_fast", False)
+    monkeypatch.setattr(HashedEncoder, "train", lambda *_: 1 / 0)
+    async with start_consortium(tmp_path, 1, round_timeout_s=40) as consortium:
+        node = consortium.nodes[0][0]
+        node.run_isolated = run_isolated
+        outcome = await consortium.run_round()
+        assert "missed the deadline" in outcome.training_skip_reason
+        assert outcome.statistics_contributors == SITES[:1]
+        await wait_until(cancellation.is_set)
+
+
+@run_in_event_loop
+async def test_round_without_pairs_keeps_an_uploaded_lexical_weight(tmp_path):
+    async with start_consortium(tmp_path, 1) as consortium:
+        sha256 = consortium.models.add(replace_lexical_model(consortium.base.serialize(), LexicalModel(3)))
+        manifest = replace(
+            consortium.base_manifest, model=replace(consortium.base_manifest.model, sha256=sha256)
+        )
+        consortium.base_manifest = consortium.reference_manifest = manifest
+        consortium.nodes[0][0].sample = SiteSample([], create_sample(0).texts)
+        assert (await consortium.run_round()).evaluation["lexical_weight"] == 3

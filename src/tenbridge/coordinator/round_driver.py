@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Mapping, Sequence
-from functools import cache
+from functools import cache, partial
 
 import numpy as np
 from msgspec import Struct
@@ -40,6 +40,8 @@ logger = logging.getLogger(__name__)
 
 # Leaves the caller time to record the outcome within `round_timeout_s`.
 _TIMEOUT_SHARE = 0.95
+# A node that answers may still be stalled. After this share of the train phase, a second one trains too.
+_TRAIN_HEDGE_SHARE = 1 / 3
 # Each download holds one payload in memory.
 _MAX_DOWNLOADS = 12
 
@@ -98,16 +100,24 @@ async def execute_round(
             weights_driver = next(driver for driver in drivers if driver.state.kind is SumKind.WEIGHTS)
             for phase in list(Phase)[:-1]:
                 drivers = await _run_phase(drivers, phase, record_phase)
-            sums = {driver.state.kind: driver.state for driver in drivers}
-            candidate = await asyncio.to_thread(
-                _unmask_candidate, sums, encoder, plan.step_scale, settings.lexical_weight
-            )
-            store_candidate = cache(lambda weight: models.add(candidate.serialize(weight)))
-            weights = candidate.lexical_weights
-            evaluator = weights_driver if weights_driver in drivers else drivers[0]
-            candidate_sha256 = await asyncio.to_thread(store_candidate, weights[0])
-            evaluator.state.evaluate_step = EvaluateStep(candidate_sha256, reference.sha256, weights)
-            await _run_phase([evaluator], Phase.EVALUATE, record_phase)
+            while True:
+                sums = {driver.state.kind: driver.state for driver in drivers}
+                candidate = await asyncio.to_thread(
+                    _unmask_candidate, sums, encoder, plan.step_scale, settings.lexical_weight
+                )
+                store_candidate = cache(partial(_store_candidate, models, candidate))
+                weights = candidate.lexical_weights
+                evaluator = weights_driver if weights_driver in drivers else drivers[0]
+                candidate_sha256 = await asyncio.to_thread(store_candidate, weights[0])
+                evaluator.state.evaluate_step = EvaluateStep(candidate_sha256, reference.sha256, weights)
+                try:
+                    await _run_phase([evaluator], Phase.EVALUATE, record_phase)
+                    break
+                except RoundFailedError:
+                    # The statistics may still have enough sites for a candidate without the weights.
+                    drivers.remove(evaluator)
+                    if not drivers:
+                        raise
             decision = decide_release(evaluator.state.get_reports(), weights, settings.release_gate_tolerance)
             sha256 = await asyncio.to_thread(store_candidate, decision.lexical_weight)
     except InvalidModelError as error:
@@ -156,6 +166,10 @@ async def _run_phase(
     if remaining_drivers := [driver for driver in drivers if driver.failure_reason is None]:
         return remaining_drivers
     raise RoundFailedError("; ".join(dict.fromkeys(str(driver.failure_reason) for driver in drivers)))
+
+
+def _store_candidate(models: ModelStore, candidate: Candidate, lexical_weight: float) -> str:
+    return models.add(candidate.serialize(lexical_weight))
 
 
 def _unmask_candidate(
@@ -213,9 +227,12 @@ class _PhaseDriver:
     async def _collect_result(self, site: str) -> None:
         state, phase = self.state, self.state.phase
         request = StepRequest(state.number, state.kind, state.create_step(site), self._poll_interval_s)
+        start_time, peers = read_clock(), self._peers[site]
+        hedge_time = start_time + _TRAIN_HEDGE_SHARE * (state.get_deadline(phase) - start_time)
         try:
             while (result := (await self._call_site(site, RUN_ROUND_STEP, request)).result) is None:
-                pass
+                if phase is Phase.TRAIN and read_clock() > hedge_time:
+                    peers[:2] = reversed(peers[:2])
             if phase is Phase.MASK and isinstance(result, SignedStatement):
                 await self._download_update(site, result)
             state.record_result(phase, site, result)

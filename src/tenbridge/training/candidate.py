@@ -54,6 +54,6 @@ def _list_lexical_weights(base: Encoder) -> tuple[float, ...]:
         <= MAX_LEXICAL_WEIGHT
     ]
     current_weight = base.default_lexical_weight
-    if base.lexical is not None and base.lexical.weight in weights:
+    if base.lexical is not None and base.lexical.weight >= _MIN_CHOSEN_LEXICAL_WEIGHT:
         current_weight = base.lexical.weight
     return tuple(dict.fromkeys([current_weight, *weights]))

@@ -92,6 +92,7 @@ class CoordinatorRound:
         self._abstaining_sites: set[str] = set()
         self._survivor_headers: dict[str, SignedStatement] = {}
         self._progress_times: dict[str, float] = {}
+        self._aggregate: tuple[NDArray[np.float32], NDArray[np.uint32]] | None = None
         self._failure_counts: Counter[str] = Counter()
 
     @property
@@ -196,7 +197,8 @@ class CoordinatorRound:
         revealed = dict(islice(self._get_results(Phase.UNMASK, RevealedShares).items(), self.threshold))
         try:
             masks = recover_masks(self._participants, self._results[Phase.SHARE], self.contributors, revealed)
-            return self.masked_sum.remove_masks(masks)
+            self._aggregate = self._aggregate or self.masked_sum.remove_masks(masks)
+            return self._aggregate
         except CorruptionError as error:
             raise RoundFailedError(f"round={self.number} could not be unmasked: {error.detail}") from error
 

@@ -12,6 +12,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from tenbridge.encoder.base import Encoder
 from tenbridge.encoder.loading import load_encoder
 from tenbridge.protocol.training import AbstentionReason, EvaluationReport, SumKind
 from tenbridge.training.evaluation import evaluate_candidate
@@ -37,7 +38,16 @@ class TrainJob(Struct, frozen=True, tag=True):
 
 
 class TrainResult(Struct, frozen=True):
+    """With `is_encoder_slow`, the contribution to the weights is left to an UpdateJob."""
+
     abstention_reasons: dict[SumKind, AbstentionReason]
+    is_encoder_slow: bool = False
+
+
+class UpdateJob(Struct, frozen=True, tag=True):
+    """Writes the contribution to the weights that `train_job` has left out. The result is a TrainResult."""
+
+    train_job: TrainJob
 
 
 class MaskJob(Struct, frozen=True, tag=True):
@@ -61,7 +71,7 @@ class EvaluateJob(Struct, frozen=True, tag=True):
     splits_by_query: bool = False
 
 
-TrainingJob = TrainJob | MaskJob | EvaluateJob
+TrainingJob = TrainJob | UpdateJob | MaskJob | EvaluateJob
 
 
 def get_masked_payload_path(directory: Path, kind: SumKind) -> Path:
@@ -80,6 +90,9 @@ def run_training_job(job: TrainingJob) -> Struct:
     match job:
         case TrainJob():
             return _train_update(job, Path(job.directory))
+        case UpdateJob(train_job):
+            sample = _read_sample(Path(train_job.directory))
+            return TrainResult(_write_update(train_job, load_encoder(Path(train_job.base_path)), sample))
         case MaskJob():
             return _mask_update(job, Path(job.directory))
         case EvaluateJob():
@@ -91,24 +104,37 @@ def _train_update(job: TrainJob, directory: Path) -> TrainResult:
     encoder = load_encoder(Path(job.base_path))
     layouts = create_layouts(encoder, job.site_count)
     reasons: dict[SumKind, AbstentionReason] = {}
-
-    def write_payload(kind: SumKind, update: NDArray[np.float32], statistics: NDArray[np.uint32]) -> None:
-        payload = layouts[kind].encode_contribution(update, statistics, np.random.default_rng(job.seed))
-        _get_payload_path(directory, kind).write_bytes(payload.data)
-
     if sample.texts:
-        write_payload(SumKind.STATISTICS, np.empty(0, np.float32), count_statistics(encoder, sample.texts))
+        statistics = count_statistics(encoder, sample.texts)
+        _write_payload(job, encoder, SumKind.STATISTICS, np.empty(0, np.float32), statistics)
     else:
         reasons[SumKind.STATISTICS] = "no documents"
-    if not (training_pairs := split_pairs(sample.pairs, by_query=job.splits_by_query)[0]):
-        reasons[SumKind.WEIGHTS] = "no training pairs"
-    elif np.isfinite(update := encoder.train(training_pairs, job.seed)).all():
-        write_payload(SumKind.WEIGHTS, update, np.empty(0, np.uint32))
-    else:
-        reasons[SumKind.WEIGHTS] = "non-finite update"
+    if encoder.is_fast or not sample.pairs:
+        reasons |= _write_update(job, encoder, sample)
     (directory / _LAYOUTS_FILE).write_bytes(msgspec.msgpack.encode(layouts))
     write_sample(directory, sample)
-    return TrainResult(reasons)
+    return TrainResult(reasons, not encoder.is_fast)
+
+
+def _write_update(job: TrainJob, encoder: Encoder, sample: SiteSample) -> dict[SumKind, AbstentionReason]:
+    if not (training_pairs := split_pairs(sample.pairs, by_query=job.splits_by_query)[0]):
+        return {SumKind.WEIGHTS: "no training pairs"}
+    if not np.isfinite(update := encoder.train(training_pairs, job.seed)).all():
+        return {SumKind.WEIGHTS: "non-finite update"}
+    _write_payload(job, encoder, SumKind.WEIGHTS, update, np.empty(0, np.uint32))
+    return {}
+
+
+def _write_payload(
+    job: TrainJob,
+    encoder: Encoder,
+    kind: SumKind,
+    update: NDArray[np.float32],
+    statistics: NDArray[np.uint32],
+) -> None:
+    layout = create_layouts(encoder, job.site_count)[kind]
+    payload = layout.encode_contribution(update, statistics, np.random.default_rng(job.seed))
+    _get_payload_path(Path(job.directory), kind).write_bytes(payload.data)
 
 
 def _mask_update(job: MaskJob, directory: Path) -> MaskResult:

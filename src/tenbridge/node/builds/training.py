@@ -61,6 +61,8 @@ class _ActiveRound(msgspec.Struct):
     expiry_timer: asyncio.TimerHandle
     step_tasks: dict[tuple[SumKind, type[Step]], asyncio.Task[StepResult]] = {}
     training_task: asyncio.Task[dict[SumKind, AbstentionReason]] | None = None
+    # Set if the encoder is slow. Its jobs must delay neither the statistics nor a later round.
+    update_job: jobs.UpdateJob | None = None
 
 
 class TrainingService:
@@ -175,6 +177,9 @@ class TrainingService:
                     if active.training_task is None:
                         active.training_task = asyncio.create_task(self._compute_contributions(active, step))
                     reason = (await active.training_task).get(kind)
+                    if reason is None and kind is SumKind.WEIGHTS and active.update_job is not None:
+                        result = await self._worker.run_isolated(active.update_job, jobs.TrainResult)
+                        reason = result.abstention_reasons.get(kind)
                     return state.advertise_keys() if reason is None else state.sign_abstention(reason)
                 case ShareStep():
                     return await asyncio.to_thread(state.share_seeds, step)
@@ -215,7 +220,9 @@ class TrainingService:
                 seed=secrets.randbits(63),
                 splits_by_query=step.splits_by_query,
             )
-            return (await self._worker.run(job, jobs.TrainResult)).abstention_reasons
+            result = await self._worker.run(job, jobs.TrainResult)
+            active.update_job = jobs.UpdateJob(job) if result.is_encoder_slow else None
+            return result.abstention_reasons
         except Exception:
             # A resend of either train step starts a new attempt.
             active.training_task = None
@@ -236,7 +243,8 @@ class TrainingService:
             step.lexical_weights,
             state.splits_by_query,
         )
-        return await self._worker.run(job, EvaluationReport)
+        run_job = self._worker.run if active.update_job is None else self._worker.run_isolated
+        return await run_job(job, EvaluationReport)
 
 
 def _read_chunk(path: Path, offset: int) -> bytes:

@@ -22,9 +22,10 @@ class WorkerClient:
     """Starts the worker for the first job, and again for the first job after it has died."""
 
     def __init__(self, node_name: str, tasks: TaskSet) -> None:
-        self._name = f"{node_name}-worker"
+        self._node_name = node_name
         self._tasks = tasks
         self._job_input: asyncio.StreamWriter | None = None
+        self._reader: asyncio.Task[None] | None = None
         self._start_lock = asyncio.Lock()
         self._job_ids = itertools.count()
         self._replies: dict[int, asyncio.Future[JobReply | None]] = {}
@@ -48,11 +49,24 @@ class WorkerClient:
             raise decode_error(reply.error)
         return msgspec.msgpack.decode(reply.result, type=result_type)
 
+    async def run_isolated(self, job: msgspec.Struct, result_type: type[ResultT]) -> ResultT:
+        """Run `job` in a worker of its own, so that a cancellation ends it."""
+        worker = WorkerClient(self._node_name, self._tasks)
+        try:
+            return await worker.run(job, result_type)
+        finally:
+            self._tasks.spawn(worker._stop_process(), "stop worker")
+
+    async def _stop_process(self) -> None:
+        async with self._start_lock:
+            if self._reader is not None:
+                self._reader.cancel()
+
     async def _start_process(self) -> asyncio.StreamWriter:
         async with self._start_lock:
             if self._job_input is None:
                 process = await asyncio.create_subprocess_exec(
-                    *(sys.executable, "-m", "tenbridge.node.worker.main", self._name),
+                    *(sys.executable, "-m", "tenbridge.node.worker.main", f"{self._node_name}-worker"),
                     stdin=asyncio.subprocess.PIPE,
                     stdout=asyncio.subprocess.PIPE,
                     env={"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", **os.environ},
@@ -63,8 +77,10 @@ class WorkerClient:
                 priority = WorkerPriority(process.pid).manage_priority(lambda: bool(self._replies))
                 priority_task = self._tasks.spawn(priority, "manage worker priority")
                 self._job_input = process.stdin
-                reader = self._tasks.spawn(self._read_replies(process, process.stdout), "read worker replies")
-                reader.add_done_callback(lambda _: priority_task.cancel())
+                self._reader = self._tasks.spawn(
+                    self._read_replies(process, process.stdout), "read worker replies"
+                )
+                self._reader.add_done_callback(lambda _: priority_task.cancel())
             return self._job_input
 
     async def _read_replies(self, process: asyncio.subprocess.Process, output: asyncio.StreamReader) -> None:
