@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import functools
+from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 from tenbridge.errors import ConflictError, NotLeaderError, UnavailableError
 from tests.simulation.rollout_consortium import read_time, run_in_virtual_time, start_consortium
@@ -231,3 +233,100 @@ async def test_new_site_joins_once_it_is_ready_and_a_removed_site_leaves(world):
     await world.restart_coordinator()
     assert (await world.run_round()).contributors == ("site-1", "site-2", "site-3")
     await world.wait_for_active_version(3)
+
+
+@contextlib.contextmanager
+def lose_store_replies(world):
+    """Every site stores the manifests that it is sent, but the leader gets errors."""
+    handle_call = world.handle_call
+
+    def handle_and_fail(site, method_name, request):
+        reply = handle_call(site, method_name, request)
+        if method_name == "store_model":
+            raise UnavailableError("the reply was lost")
+        return reply
+
+    with patch.object(world, "handle_call", handle_and_fail):
+        yield
+
+
+@in_consortium()
+async def test_failed_round_stays_failed_after_a_takeover_and_a_registry_loss(world):
+    await world.wait_for_active_version(1)
+    with lose_store_replies(world):
+        assert (await world.run_round()).state == "failed"
+    for _ in range(2):
+        await world.restart_coordinator()
+        await asyncio.sleep(15)
+        assert (await world.get_leader()).get_round(1).state == "failed"
+        assert await world.list_model_states() == ["active"]
+        world.registry.clear()
+    assert (await world.run_round()).model_version == 3
+
+
+@in_consortium()
+async def test_failed_rollback_never_takes_effect_and_can_be_retried(world):
+    await world.wait_for_active_version(1)
+    with lose_store_replies(world), pytest.raises(UnavailableError):
+        await (await world.get_leader()).roll_back(1, "key")
+    await world.restart_coordinator()
+    assert await world.list_model_states() == ["active"]
+    assert await (await world.get_leader()).roll_back(1, "key") == 3
+
+
+@in_consortium()
+async def test_round_that_a_takeover_failed_stays_failed_when_its_only_holder_returns(world):
+    await (await world.get_leader()).start_round()
+    while not (holders := [site for site in world.sites.values() if 2 in site.witness.manifests]):
+        await asyncio.sleep(0.0001)
+    holders[0].is_reachable = False
+    for _ in range(2):
+        await world.restart_coordinator()
+        assert (await world.get_leader()).get_round(1).state == "failed"
+        holders[0].is_reachable = True
+        next(site for site in world.sites.values() if site not in holders).is_reachable = False
+
+
+@pytest.mark.xfail(reason="the sites' state equals that after a successful rollback", strict=True)
+@in_consortium()
+async def test_failed_rollback_stays_failed_if_the_registry_is_lost_at_once(world):
+    await world.wait_for_active_version(1)
+    with lose_store_replies(world), pytest.raises(UnavailableError):
+        await (await world.get_leader()).roll_back(1)
+    world.registry.clear()
+    await world.restart_coordinator()
+    assert 2 not in (await world.get_leader()).history.manifests
+
+
+@in_consortium()
+async def test_old_registry_cannot_abandon_a_version_that_a_later_leader_committed(world):
+    await world.wait_for_active_version(1)
+    with lose_store_replies(world), pytest.raises(UnavailableError):
+        await (await world.get_leader()).roll_back(1)
+    for content in ({}, dict(world.registry)):
+        world.registry = content
+        await world.restart_coordinator()
+        assert 2 in (await world.get_leader()).history.manifests
+
+
+@in_consortium()
+async def test_idempotency_keys_survive_a_registry_loss(world):
+    leader = await world.get_leader()
+    assert (await leader.roll_back(1, "rollback key"), await leader.start_round("round key")) == (2, 1)
+    await world.wait_for_active_version(3)
+    world.registry.clear()
+    await world.restart_coordinator()
+    leader = await world.get_leader()
+    assert (await leader.roll_back(1, "rollback key"), await leader.start_round("round key")) == (2, 1)
+
+
+@in_consortium(min_coverage=0.6)
+async def test_changed_min_coverage_applies_while_a_listed_site_has_not_joined(world):
+    await world.wait_for_active_version(1)
+    pending_site = world.add_site()
+    pending_site.is_reachable = False
+    world.configured_sites.append(pending_site.name)
+    world.settings = replace(world.settings, min_coverage=1.0)
+    await world.restart_coordinator()
+    record = (await world.get_leader()).rollout.state.record
+    assert (len(record.members), record.required) == (3, 3)

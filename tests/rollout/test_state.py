@@ -76,7 +76,7 @@ def test_activation_quorum_adds_a_spare_only_if_a_site_is_still_left_out(site_co
     assert compute_activation_quorum(create_state(site_count, min_coverage).record) == expected
 
 
-@pytest.mark.parametrize("min_coverage", [0.5, 0.7, 0.9, 1])
+@pytest.mark.parametrize("min_coverage", [0.1, 0.5, 0.7, 0.9, 1])
 @pytest.mark.parametrize("site_count", [3, 4, 5])
 def test_retirement_quorum_intersects_every_earlier_confirmation_quorum(site_count, min_coverage):
     first = create_state(site_count, min_coverage).record
@@ -95,7 +95,7 @@ def test_retirement_quorum_intersects_every_earlier_confirmation_quorum(site_cou
 
 @pytest.mark.parametrize(
     ("site_count", "min_coverage", "expected"),
-    [(40, 0.9, (21, 20)), (3, 0.9, (2, 2)), (2, 0.9, (2, 1)), (1, 0.9, (1, 1)), (10, 0.3, (3, 8))],
+    [(40, 0.9, (21, 20)), (3, 0.9, (2, 2)), (2, 0.9, (2, 1)), (1, 0.9, (1, 1)), (10, 0.3, (5, 8))],
 )
 def test_a_majority_confirms_a_version(site_count, min_coverage, expected):
     record = create_state(site_count, min_coverage).record
@@ -209,3 +209,27 @@ def test_progress_names_the_late_sites_and_estimates_the_cutover():
     submit_reports(state, ["site-2"], 60, remaining_s=0.1)
     assert estimate_remaining_time(state, 60) == 10
     assert [select_poll_interval(state, site, 60) for site in state.sites] == [2, 2, 0.2]
+
+
+@pytest.mark.parametrize(("newest_version", "expected_count"), [(1, 3), (2, 4)])
+def test_membership_change_raises_the_confirmations_while_an_activation_may_be_unknown(
+    newest_version, expected_count
+):
+    earlier = create_state(4, 0.9)
+    publish_version(earlier, newest_version)
+    sites = [*earlier.sites, "site-4"]
+    state = RolloutState(2, sites, earlier.settings, earlier.manifests, earlier.checkpoint)
+    submit_reports(state, ["site-4"], 1)
+    assert (len(state.record.members), state.record.confirmation_count) == (5, 4)
+    submit_reports(state, sites[2:], 2)
+    assert state.record.confirmation_count == expected_count
+    for now in (3, 4, 5):
+        submit_reports(state, sites, now)
+    assert (state.record.active.version, state.record.confirmation_count) == (newest_version, 3)
+
+
+@pytest.mark.xfail(reason="half of the sites can confirm a version after their removal", strict=True)
+def test_removed_half_of_the_sites_cannot_confirm_a_version():
+    record = create_state(4, 0.5).record
+    changed = change_membership(record, record.members[2:], 0.5)
+    assert len(record.members) - changed.retirement_quorum < record.confirmation_count

@@ -8,7 +8,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 from tenbridge.clock import read_clock
-from tenbridge.config import Consortium, NodeEntry, SiteEntry
+from tenbridge.config import Consortium, NodeEntry, Settings, SiteEntry
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.protocol.search import PING_SEARCH
 from tenbridge.protocol.versions import AWAIT_RETIREMENT, ModelReference, RolloutRecord
@@ -108,7 +108,13 @@ class FakeNetwork:
             )
             for site, peers in self.sites.items()
         )
-        self.consortium = Consortium(ca_certificate="", signing_public_key="", coordinators=(), sites=entries)
+        self.consortium = Consortium(
+            ca_certificate="",
+            signing_public_key="",
+            coordinators=(),
+            sites=entries,
+            settings=Settings(min_coverage=0.75),
+        )
 
     def get_site(self, name):
         return SiteClient(self.consortium.get_site(name), self.sites[name])

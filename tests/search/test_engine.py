@@ -1,5 +1,6 @@
 import asyncio
 import itertools
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
@@ -166,6 +167,11 @@ def test_min_coverage_is_exact_and_never_lowers_the_minimum():
     record = create_record(1, site_count=25, required=5)
     scopes = [Scope(SearchOptions(), None, value) for value in (None, 0.0, 0.28, 1.0)]
     assert [count_required_sites(record, scope, 0.2) for scope in scopes] == [5, 5, 7, 25]
+
+
+def test_gateway_applies_its_minimum_before_the_record_has_it():
+    scope = SimpleNamespace(sites=None, min_coverage=None)
+    assert count_required_sites(create_record(1), scope, 1.0) == 4
 
 
 def test_silent_site_is_listed_until_it_answers_again(run_scenario):

@@ -67,7 +67,7 @@ class MemoryModelStore:
     def get_path(self, sha256):
         return sha256
 
-    async def fetch(self, sha256, sources, max_age_s):
+    async def fetch(self, sha256, sources, max_age_s=0.0):
         return sha256
 
     async def repair_files(self, fetch_file, served_digests, archived_digests):

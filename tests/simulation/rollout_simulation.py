@@ -343,9 +343,24 @@ class World:
         )
 
 
-def simulate_rollouts(seed):
+class ReconfiguredWorld(World):
+    """Changes the members and `min_coverage` in runs that also lose the registry."""
+
+    def __init__(self, seed):
+        super().__init__(seed)
+        self.may_change_members = len(self.configured_sites) >= 3
+        self.loses_registry = True
+
+    def inject_fault(self):
+        super().inject_fault()
+        if self.leader is None and self.random.random() < 0.3:
+            min_coverage = self.random.choice([0.1, 0.5, 0.9])
+            self.settings = msgspec.structs.replace(self.settings, min_coverage=min_coverage)
+
+
+def simulate_rollouts(seed, world_type=World):
     """Return counts of what happened, or raise an AssertionError that names the seed."""
-    world = World(seed)
+    world = world_type(seed)
     try:
         if seed % 2:
             world.run_until_upgrade()

@@ -9,7 +9,7 @@ from tenbridge.rollout.recovery import recover_checkpoint
 from tenbridge.rollout.state import RolloutState
 from tenbridge.rollout.witness import WitnessState
 from tests.simulation.rollout_coordinator_simulation import simulate_coordinators
-from tests.simulation.rollout_simulation import simulate_rollouts
+from tests.simulation.rollout_simulation import ReconfiguredWorld, simulate_rollouts
 
 ROLLOUT_SEEDS = range(500)
 COORDINATOR_SEEDS = range(40)
@@ -22,6 +22,12 @@ def run_all_seeds(simulate, seeds):
 def test_rollout_logic_keeps_its_promises():
     counts = run_all_seeds(simulate_rollouts, ROLLOUT_SEEDS)
     assert {"retired", "skipped", "rejected", "restore", "members", "upgrade"} <= set().union(*counts)
+
+
+def test_promises_hold_when_reconfiguration_and_registry_loss_coincide():
+    """Odd seeds add an upgrade from 0.1.0; see journal/bug-reconfiguration-after-registry-loss.md."""
+    for seed in range(0, 1000, 2):
+        simulate_rollouts(seed, ReconfiguredWorld)
 
 
 def test_coordinator_keeps_its_promises():

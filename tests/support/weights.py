@@ -5,10 +5,10 @@ from contextlib import suppress
 
 
 def damage_weights(path):
-    """Zero the last quarter in place. The file of an untrained hashed encoder stays a valid model."""
+    """Zero the third quarter in place. The file of an untrained hashed encoder stays a valid model."""
     size = path.stat().st_size
     with path.open("r+b") as file:
-        file.seek(size - size // 8 * 2)
+        file.seek(size // 4 * 2)
         file.write(bytes(size // 8 * 2))
 
 

@@ -7,7 +7,7 @@ import msgspec
 
 from tenbridge.errors import CorruptionError
 from tenbridge.protocol.coordinator_api import RoundInfo
-from tenbridge.protocol.versions import Manifest, Signed
+from tenbridge.protocol.versions import AbandonedVersions, Manifest, Signed
 from tenbridge.registry.leadership import Lease
 from tenbridge.rollout.signing import Verifier, decode_signed
 from tenbridge.rollout.state import Checkpoint
@@ -32,6 +32,7 @@ class History:
         self.manifests: dict[int, Manifest] = {}
         self.rounds: dict[int, RoundInfo] = {}
         self.request_results: dict[str, int] = {}
+        self.abandoned = AbandonedVersions()
         self.checkpoint: Checkpoint | None = None
         self.schedule_time: float | None = None
         self._load_entries(entries)
@@ -41,13 +42,18 @@ class History:
         *,
         manifests: Sequence[Signed] = (),
         rounds: Sequence[RoundInfo] = (),
+        abandoned: AbandonedVersions | None = None,
         checkpoint: Checkpoint | None = None,
         schedule_time: float | None = None,
         request_key: str | None = None,
         request_result: int | None = None,
     ) -> None:
         """Write everything that is given in one fenced transaction."""
-        values: dict[str, object] = {"checkpoint": checkpoint, "schedule": schedule_time}
+        values: dict[str, object] = {
+            "abandoned": abandoned,
+            "checkpoint": checkpoint,
+            "schedule": schedule_time,
+        }
         values |= {f"models/{decode_signed(each, Manifest).model.version}": each for each in manifests}
         values |= {f"rounds/{each.round}": each for each in rounds}
         if request_key is not None:
@@ -70,10 +76,14 @@ class History:
                 manifest = self._verifier.open_manifest(signed)
                 self.manifests[manifest.model.version] = manifest
                 self.signed_manifests[manifest.model.version] = signed
+                if manifest.request_key is not None:
+                    self.request_results[manifest.request_key] = manifest.round or manifest.model.version
             case ["rounds", number]:
                 self.rounds[int(number)] = _decode(value, type=RoundInfo)
             case ["requests", request_key]:
                 self.request_results[request_key] = _decode(value, type=int)
+            case ["abandoned"]:
+                self.abandoned = _decode(value, type=AbandonedVersions)
             case ["checkpoint"]:
                 self.checkpoint = _decode(value, type=Checkpoint)
             case ["schedule"]:

@@ -89,10 +89,14 @@ class Leader:
         async def publish() -> int:
             await self.rounds.cancel_round("cancelled by a rollback or an uploaded model")
             version = await self._witnesses.reserve_next_number("version")
-            manifest = replace(draft, model=replace(draft.model, version=version))
+            manifest = replace(draft, model=replace(draft.model, version=version), request_key=request_key)
             signed = sign_message(self._context.signing_key, manifest)
-            await self._witnesses.store_at_quorum(signed)
-            await self.history.commit(manifests=[signed], request_key=request_key, request_result=version)
+            try:
+                await self._witnesses.store_at_quorum(signed)
+            except Exception:
+                await self.history.commit(abandoned=self._witnesses.abandon_versions([version]))
+                raise
+            await self.history.commit(manifests=[signed])
             await self.rollout.advance_rollout()
             return version
 

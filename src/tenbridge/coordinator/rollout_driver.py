@@ -169,11 +169,15 @@ class RolloutDriver:
         """Send `site` the numbers and committed versions that it lacks, newest first."""
         witnesses = self._witnesses
         if site not in witnesses.stored_versions:
-            await witnesses.restore_numbers(site, await witnesses.read_site(site))
+            report = await witnesses.read_site(site)
+            if report.abandoned.versions != witnesses.abandoned_versions:
+                # The list accompanies every manifest, so one manifest is sent again.
+                witnesses.stored_versions[site].discard(max(self._history.manifests))
+            await witnesses.restore_numbers(site, report)
         missing_versions = self._history.manifests.keys() - witnesses.stored_versions.get(site, set())
         for version in sorted(missing_versions, reverse=True):
-            await witnesses.fetch_weights(self._history.manifests[version].model.sha256)
-            await witnesses.store_at_site(site, self._history.signed_manifests[version])
+            has_weights = await witnesses.can_fetch_weights(self._history.manifests[version].model.sha256)
+            await witnesses.store_at_site(site, self._history.signed_manifests[version], has_weights)
 
     async def _fetch_served_weights(self) -> None:
         """Late sites download the record's models from the coordinators."""

@@ -55,12 +55,15 @@ class Round:
         witnesses: Witnesses,
         info: RoundInfo,
         plan: RoundPlan,
+        request_key: str | None,
     ) -> None:
         self._context = context
         self._history = history
         self._witnesses = witnesses
         self._info = info
         self._plan = plan
+        self._request_key = request_key
+        self._version: int | None = None
         self._timeout: asyncio.Timeout | None = None
         self._cancellation_reason: str | None = None
         self._is_publishing = False
@@ -110,7 +113,7 @@ class Round:
         )
         await self._record_phase("publishing", settings.round_timeout_s)
         self._is_publishing = True
-        version = await self._witnesses.reserve_next_number("version")
+        version = self._version = await self._witnesses.reserve_next_number("version")
         manifest = Manifest(
             model=ModelReference(version, outcome.sha256, outcome.dimension),
             encoder=outcome.encoder,
@@ -123,6 +126,7 @@ class Round:
             counted_document_count=outcome.counted_document_count,
             training_skip_reason=outcome.training_skip_reason,
             best_version=outcome.best_version,
+            request_key=self._request_key,
         )
         signed = sign_message(context.signing_key, manifest)
         await self._witnesses.store_at_quorum(signed)
@@ -137,7 +141,8 @@ class Round:
 
     async def _fail_round(self, reason: str) -> None:
         info = describe_failed_round(self._info, reason, self._context.read_time())
-        await self._history.commit(rounds=[info])
+        abandoned = None if self._version is None else self._witnesses.abandon_versions([self._version])
+        await self._history.commit(rounds=[info], abandoned=abandoned)
         logger.warning("round=%d failed: %s", info.round, reason)
 
 
@@ -203,7 +208,7 @@ class RoundScheduler:
         await self._history.commit(
             rounds=[info], schedule_time=now, request_key=request_key, request_result=number
         )
-        attempt = Round(self._context, self._history, self._witnesses, info, plan)
+        attempt = Round(self._context, self._history, self._witnesses, info, plan, request_key)
         task = self._tasks.spawn(attempt.run(), f"round {number}")
         task.add_done_callback(lambda _: self._on_round_end())
         self._latest = attempt, task

@@ -9,7 +9,14 @@ from tenbridge.coordinator.rounds import describe_committed_round, describe_fail
 from tenbridge.coordinator.witnesses import Witnesses
 from tenbridge.encoder.loading import create_initial_model, load_encoder
 from tenbridge.protocol.coordinator_api import RoundInfo
-from tenbridge.protocol.versions import Manifest, ModelReference, Reservation, RolloutRecord, WitnessReport
+from tenbridge.protocol.versions import (
+    AbandonedVersions,
+    Manifest,
+    ModelReference,
+    Reservation,
+    RolloutRecord,
+    WitnessReport,
+)
 from tenbridge.registry.base import MAX_WRITES_PER_TRANSACTION
 from tenbridge.rollout.recovery import recover_checkpoint, select_newest_record, select_recovered_manifests
 from tenbridge.rollout.signing import sign_message
@@ -24,6 +31,9 @@ async def take_over(context: CoordinatorContext, history: History, witnesses: Wi
     await _recover_manifests(context, history, witnesses, reports)
     if not history.manifests:
         await _publish_initial_model(context, history, witnesses)
+    # A site that did not answer may hold the manifest of an interrupted operation, which now has failed.
+    unused_versions = range(max(history.manifests) + 1, witnesses.highest_numbers["version"] + 1)
+    await history.commit(abandoned=witnesses.abandon_versions(unused_versions))
     now = context.read_time()
     await _recover_rounds(history, witnesses.highest_numbers["round"], now)
     if history.schedule_time is None:
@@ -70,13 +80,22 @@ async def _recover_manifests(
         for site, report in reports.items()
     }
     failed_rounds = {number for number, info in history.rounds.items() if info.state == "failed"}
+    abandoned = max(
+        history.abandoned, *(each.abandoned for each in reports.values()), key=AbandonedVersions.get_sort_key
+    )
+    witnesses.abandoned_versions = tuple(sorted(set(abandoned.versions) - history.manifests.keys()))
     recovered = select_recovered_manifests(
-        history.manifests, failed_rounds, site_manifests, len(context.sites)
+        {*history.manifests, *witnesses.abandoned_versions}, failed_rounds, site_manifests, len(context.sites)
     )
     versions = [manifest.model.version for manifest in recovered]
-    for version in versions:
-        if not witnesses.is_quorum([site for site in reports if version in site_manifests[site]]):
-            await witnesses.store_at_quorum(signed_by_version[version])
+    for version, manifest in zip(versions, recovered, strict=True):
+        holders = [site for site in reports if version in site_manifests[site]]
+        # Storing one replaces any list of abandoned versions that only a minority or a lost registry has.
+        if version == versions[-1] or not witnesses.is_quorum(holders):
+            has_weights = not witnesses.is_quorum(holders) and await witnesses.can_fetch_weights(
+                manifest.model.sha256
+            )
+            await witnesses.store_at_quorum(signed_by_version[version], has_weights)
     for start in range(0, len(versions), MAX_WRITES_PER_TRANSACTION):
         batch = versions[start : start + MAX_WRITES_PER_TRANSACTION]
         await history.commit(manifests=[signed_by_version[version] for version in batch])

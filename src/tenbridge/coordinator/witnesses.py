@@ -16,6 +16,7 @@ from tenbridge.protocol.versions import (
     RESERVE_NUMBER,
     STORE_MODEL,
     STORE_MODEL_TIMEOUT_S,
+    AbandonedVersions,
     Manifest,
     NumberKind,
     Reservation,
@@ -27,12 +28,11 @@ from tenbridge.registry.leadership import Lease
 from tenbridge.rollout.quorums import is_witness_quorum
 from tenbridge.rollout.signing import decode_signed
 from tenbridge.service import TaskSet
-from tenbridge.storage.models import ModelSource
+from tenbridge.storage.models import SERVED_VERIFICATION_INTERVAL_S, ModelSource
 
 T = TypeVar("T")
 
 CALL_TIMEOUT_S = 5.0
-# A site downloads the weights before it answers.
 # How long a takeover waits for the remaining sites once a majority has answered.
 STRAGGLER_TIMEOUT_S = 0.5
 MAX_RESERVATION_ATTEMPTS = 5
@@ -53,6 +53,7 @@ class Witnesses:
         self.members: Sequence[str] = ()
         self.highest_numbers: dict[NumberKind, int] = {"epoch": 0, "round": 0, "version": 0}
         self.stored_versions: dict[str, set[int]] = {}
+        self.abandoned_versions: tuple[int, ...] = ()
         self._context = context
         self._lease = lease
         self._tasks = tasks
@@ -118,20 +119,29 @@ class Witnesses:
                 reservation = Reservation(kind, number, self._nonce)
                 await client.call_leader(0, RESERVE_NUMBER, reservation, CALL_TIMEOUT_S)
 
-    async def store_at_quorum(self, signed: Signed) -> None:
-        """Return once the version is committed. After an error it may still become committed."""
+    def abandon_versions(self, versions: Collection[int]) -> AbandonedVersions:
+        """Return the registry's entry, which must be committed before a failure is reported.
+
+        Every site is then read again, and is sent the list if it lacks it.
+        """
+        self.abandoned_versions = tuple(sorted({*self.abandoned_versions, *versions}))
+        self.stored_versions.clear()
+        return AbandonedVersions(self.epoch, self.abandoned_versions)
+
+    async def store_at_quorum(self, signed: Signed, has_weights: bool = True) -> None:
+        """Return once a majority holds the version. After an error, it must be abandoned."""
         model = decode_signed(signed, Manifest).model
-        await self.fetch_weights(model.sha256)
+        if has_weights:
+            await self.fetch_weights(model.sha256)
         await self._call_quorum(
-            f"store version={model.version}", lambda site: self.store_at_site(site, signed)
+            f"store version={model.version}", lambda site: self.store_at_site(site, signed, has_weights)
         )
 
-    async def store_at_site(self, site: str, signed: Signed) -> None:
+    async def store_at_site(self, site: str, signed: Signed, has_weights: bool) -> None:
         client = self._context.network.get_site(site)
+        request = StoreModelRequest(self.epoch, signed, self.abandoned_versions, has_weights)
         try:
-            await client.call_leader(
-                0, STORE_MODEL, StoreModelRequest(self.epoch, signed), STORE_MODEL_TIMEOUT_S
-            )
+            await client.call_leader(0, STORE_MODEL, request, STORE_MODEL_TIMEOUT_S)
         except ConflictError:
             self.stored_versions.pop(site, None)
             raise
@@ -152,6 +162,14 @@ class Witnesses:
         # A paused peer costs a timeout, so those that answered most recently are asked first.
         sources.sort(key=lambda source: source[0].last_receive_time, reverse=True)
         return await self._context.models.fetch(sha256, sources, max_age_s)
+
+    async def can_fetch_weights(self, sha256: str) -> bool:
+        """Backups omit retired weights, so a restored consortium has versions without any."""
+        try:
+            await self.fetch_weights(sha256, SERVED_VERIFICATION_INTERVAL_S)
+        except UnavailableError:
+            return False
+        return True
 
     async def _fence_site(self, site: str) -> None:
         client = self._context.network.get_site(site)

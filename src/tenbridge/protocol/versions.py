@@ -26,6 +26,7 @@ class Manifest(Struct, frozen=True, kw_only=True, tag=True):
 
     `counted_document_count` is the size of the statistics' sample; it is None in manifests that predate it.
     `best_version` is the release gate's reference for the next round, unless that is this version.
+    `request_key` is the digest of the idempotency key of the request that created the version.
     """
 
     model: ModelReference
@@ -40,6 +41,7 @@ class Manifest(Struct, frozen=True, kw_only=True, tag=True):
     counted_document_count: int | None = None
     training_skip_reason: str | None = None
     best_version: int | None = None
+    request_key: str | None = None
 
 
 class RolloutRecord(Struct, frozen=True, kw_only=True, tag=True):
@@ -47,6 +49,7 @@ class RolloutRecord(Struct, frozen=True, kw_only=True, tag=True):
 
     `retirement_complete` states that too few sites serve any version below `active` to confirm it.
     `retirement_margin` enlarges `retirement_quorum` while gateways may still use an earlier membership.
+    `min_confirmations` enlarges `confirmation_count` while a retirement may still use an earlier membership.
     `majority_confirms` is false in stored records that predate it. Their retirements could end at
     `len(members) - required + 1` sites, so a majority does not prove that their version is current.
     """
@@ -59,6 +62,7 @@ class RolloutRecord(Struct, frozen=True, kw_only=True, tag=True):
     retirement_complete: bool
     retirement_margin: int = 0
     majority_confirms: bool = False
+    min_confirmations: int = 0
 
     @property
     def models(self) -> tuple[ModelReference, ...]:
@@ -66,8 +70,12 @@ class RolloutRecord(Struct, frozen=True, kw_only=True, tag=True):
 
     @property
     def confirmation_count(self) -> int:
-        """The number of sites that must confirm the version of every search (P5)."""
-        return min(self.required, self._majority_count) if self.majority_confirms else self.required
+        """The number of sites that must confirm the version of every search (P5).
+
+        It is at least half of the members, so that a minority that is later removed never suffices.
+        """
+        count = min(self.required, self._majority_count) if self.majority_confirms else self.required
+        return max(count, (len(self.members) + 1) // 2, self.min_confirmations)
 
     @property
     def confirmation_overlap(self) -> int:
@@ -103,18 +111,35 @@ class ReservationReply(Struct, frozen=True):
     highest_number: int
 
 
+class AbandonedVersions(Struct, frozen=True):
+    """Reserved numbers that the leader of `epoch` will never commit. Sites may hold their manifests."""
+
+    epoch: int = 0
+    versions: tuple[int, ...] = ()
+
+    def get_sort_key(self) -> tuple[int, int]:
+        """The latest leader's list is the valid one, and one leader only appends to its list."""
+        return self.epoch, len(self.versions)
+
+
 class StoreModelRequest(Struct, frozen=True):
     """Refused with ConflictError when `epoch` is below the site's reserved epoch, or when the version
-    is already stored with another manifest."""
+    is already stored with another manifest.
+
+    Without `has_weights`, the site does not wait for the weights. That is only for an existing version.
+    """
 
     epoch: int
     manifest: Signed
+    abandoned_versions: tuple[int, ...] = ()
+    has_weights: bool = True
 
 
 class WitnessReport(Struct, frozen=True):
     highest_numbers: dict[NumberKind, int]
     manifests: list[Signed]
     record: Signed | None
+    abandoned: AbandonedVersions = AbandonedVersions()
 
 
 class ReadModelRequest(Struct, frozen=True):

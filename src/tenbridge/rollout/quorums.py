@@ -16,7 +16,7 @@ def compute_required(site_count: int, min_coverage: float) -> int:
 
 def compute_activation_quorum(record: RolloutRecord) -> int:
     """Return the number of ready sites that activate a version after `rollout_timeout_s`."""
-    quorum = max(record.required, record.retirement_quorum)
+    quorum = max(record.required, record.retirement_quorum, record.confirmation_count)
     return quorum + 1 if quorum + 1 < len(record.members) else quorum
 
 
@@ -35,8 +35,18 @@ def change_membership(record: RolloutRecord, members: Sequence[str], min_coverag
     A gateway that has not seen the change still counts confirmations by an earlier record. Each such
     quorum contains at least `overlap` of the new members, so the next retirement must leave fewer than
     `overlap` sites serving the old version.
+
+    Conversely, a leader with a lost registry may retire the version by the earlier record. That leaves
+    fewer sites than its `confirmation_count` serving, plus the added ones, so a search must ask that many.
     """
     required = compute_required(len(members), min_coverage)
     removed_count = len(set(record.members) - set(members))
     overlap = max(1, min(required, record.confirmation_overlap - removed_count))
-    return replace(record, members=tuple(members), required=required, retirement_margin=required - overlap)
+    added_count = len(set(members) - set(record.members))
+    return replace(
+        record,
+        members=tuple(members),
+        required=required,
+        retirement_margin=required - overlap,
+        min_confirmations=min(record.confirmation_count + added_count, len(members)),
+    )

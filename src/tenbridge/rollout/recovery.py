@@ -17,12 +17,12 @@ def select_newest_record(records: Iterable[RolloutRecord | None]) -> RolloutReco
 
 
 def select_recovered_manifests(
-    registered_versions: Collection[int],
+    decided_versions: Collection[int],
     failed_rounds: Collection[int],
     site_manifests: Mapping[str, Mapping[int, Manifest]],
     site_count: int,
 ) -> list[Manifest]:
-    """Return the manifests that the registry lacks and that must be committed.
+    """Return the manifests that must be committed. `decided_versions` are the registered and abandoned ones.
 
     Any of them may already be committed, so all are taken, with one exception: the manifest of a round that
     was reported as failed, if it would lack a majority even with all the sites that did not answer.
@@ -33,7 +33,7 @@ def select_recovered_manifests(
     return [
         manifest
         for version, manifest in sorted(found.items())
-        if version not in registered_versions
+        if version not in decided_versions
         and (manifest.round not in failed_rounds or 2 * (holder_counts[version] + silent_count) > site_count)
     ]
 

@@ -12,7 +12,12 @@ from tenbridge.config import Settings
 from tenbridge.protocol.coordinator_api import ModelState
 from tenbridge.protocol.status import BuildProgress
 from tenbridge.protocol.versions import Manifest, ModelReference, RolloutRecord
-from tenbridge.rollout.quorums import change_membership, compute_activation_quorum, compute_required
+from tenbridge.rollout.quorums import (
+    change_membership,
+    compute_activation_quorum,
+    compute_required,
+    is_witness_quorum,
+)
 
 REPORT_FRESHNESS_S = 5.0
 # A sequence is `epoch << EPOCH_SHIFT` plus a counter, so it increases even when the registry is lost.
@@ -75,7 +80,6 @@ class RolloutState:
         self.checkpoint = checkpoint
         self.reports: dict[str, SiteReport] = {}
         self._fenced_versions: dict[str, int] = {}
-        self._required = compute_required(len(sites), settings.min_coverage)
         self._newest_inherited_version = select_newest_model(manifests).model.version
 
     @property
@@ -161,7 +165,10 @@ class RolloutState:
             record = newer_record
         elif not record.retirement_complete:
             if self._has_retirement_quorum(self.has_retired):
-                record = replace(record, retirement_complete=True, retirement_margin=0)
+                record = replace(record, retirement_complete=True)
+                # Gateways may use an inherited version under the membership of a lost record.
+                if record.active.version > self._newest_inherited_version:
+                    record = replace(record, retirement_margin=0)
         elif (members := self._select_members(now)) is not None:
             record = change_membership(record, members, self.settings.min_coverage)
         elif (
@@ -178,6 +185,8 @@ class RolloutState:
         # A newer inherited version may have been released by a retirement that a majority does not intersect.
         if record.active.version >= self._newest_inherited_version:
             record = replace(record, majority_confirms=True)
+            if record.min_confirmations and self._is_witnessed(record):
+                record = replace(record, min_confirmations=0)
         if record == previous.record and get_epoch(record) == self.epoch:
             return None
         sequence = max(previous.record.sequence, self.epoch << EPOCH_SHIFT) + 1
@@ -197,6 +206,11 @@ class RolloutState:
         ]
         return max(records, key=lambda record: (record.active.version, record.sequence), default=None)
 
+    def _is_witnessed(self, record: RolloutRecord) -> bool:
+        """Whether every later leader finds `record` or a successor, even without the registry."""
+        holders = [site for site, report in self.reports.items() if report.record == record]
+        return is_witness_quorum(holders, self.sites, record.members)
+
     def _has_retirement_quorum(self, condition: Callable[[str], bool]) -> bool:
         # A site that was removed from the consortium file can no longer be asked.
         remaining_members = [site for site in self.record.members if site in self.sites]
@@ -213,7 +227,7 @@ class RolloutState:
             is_candidate = site not in members and self.is_ready(site, self.record.active, now)
             if is_candidate and self.reports[site].holds_all_versions:
                 return sorted([*members, site])
-        if len(members) == len(self.sites) and self.record.required != self._required:
+        if self.record.required != compute_required(len(members), self.settings.min_coverage):
             return members
         return None
 

@@ -4,6 +4,7 @@ from msgspec import Struct
 
 from tenbridge.errors import ConflictError
 from tenbridge.protocol.versions import (
+    AbandonedVersions,
     Manifest,
     NumberKind,
     Reservation,
@@ -18,6 +19,7 @@ from tenbridge.rollout.signing import decode_signed
 class WitnessState(Struct):
     reservations: dict[NumberKind, Reservation] = {}
     manifests: dict[int, Signed] = {}
+    abandoned: AbandonedVersions = AbandonedVersions()
 
     def get_highest_number(self, kind: NumberKind) -> int:
         """A stored manifest also takes its version number, even if the reservation never arrived."""
@@ -39,8 +41,11 @@ class WitnessState(Struct):
         version = decode_signed(request.manifest, Manifest).model.version
         if self.manifests.setdefault(version, request.manifest).payload != request.manifest.payload:
             raise ConflictError(f"version={version} is already stored with another manifest")
+        abandoned = AbandonedVersions(request.epoch, request.abandoned_versions)
+        self.abandoned = max(self.abandoned, abandoned, key=AbandonedVersions.get_sort_key)
 
     def create_report(self, record: Signed | None) -> WitnessReport:
         kinds: tuple[NumberKind, ...] = ("epoch", "round", "version")
         manifests = [self.manifests[version] for version in sorted(self.manifests)]
-        return WitnessReport({kind: self.get_highest_number(kind) for kind in kinds}, manifests, record)
+        numbers = {kind: self.get_highest_number(kind) for kind in kinds}
+        return WitnessReport(numbers, manifests, record, self.abandoned)

@@ -14,12 +14,14 @@ from tenbridge.rollout.quorums import compute_required
 
 
 def count_required_sites(record: RolloutRecord, scope: Scope, min_coverage: float) -> int:
-    """Return how many of the searched sites must answer. A request can only raise the minimum."""
+    """Return how many of the searched sites must answer. A request can only raise the minimum.
+
+    `min_coverage` is this gateway's setting, which applies even before a coordinator has put it in `record`.
+    """
+    min_coverage = max(min_coverage, scope.min_coverage or 0)
     if scope.sites is not None:
-        return compute_required(len(scope.sites), max(min_coverage, scope.min_coverage or 0))
-    if scope.min_coverage is None:
-        return record.required
-    return max(record.required, compute_required(len(record.members), scope.min_coverage))
+        return compute_required(len(scope.sites), min_coverage)
+    return max(record.required, compute_required(len(record.members), min_coverage))
 
 
 def list_missing_sites(failures: Mapping[str, Failure]) -> list[MissingSite]:

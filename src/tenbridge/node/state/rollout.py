@@ -169,6 +169,11 @@ class SiteControl:
     async def _store_model(self, caller: Identity, request: StoreModelRequest) -> Empty:
         """The manifest is logged only after a majority of shard 0's nodes have fsynced the weights."""
         sha256 = self._verifier.open_manifest(request.manifest).model.sha256
+        if request.has_weights:
+            await self._replicate_weights(sha256)
+        return await self._site.call_leader(0, COMMIT_MANIFEST, request, FORWARD_TIMEOUT_S)
+
+    async def _replicate_weights(self, sha256: str) -> None:
         await self._models.fetch(sha256)
         fetches = [
             asyncio.create_task(peer.call(FETCH_MODEL, sha256, FETCH_TIMEOUT_S))
@@ -183,7 +188,7 @@ class SiteControl:
                     continue
                 copy_count += 1
                 if copy_count > len(fetches) // 2:
-                    return await self._site.call_leader(0, COMMIT_MANIFEST, request, FORWARD_TIMEOUT_S)
+                    return
         finally:
             for fetch in fetches:
                 fetch.cancel()
