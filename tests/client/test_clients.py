@@ -219,3 +219,12 @@ def test_stalled_upload_is_retried_under_its_key(start_server, create_client):
     first, second = start_server((408, {"code": "invalid_request", "detail": "stalled"})), start_server(SAVED)
     assert create_client(first, second).put_documents([{"id": "a"}]).acknowledged == 1
     assert first.requests[0].headers["Idempotency-Key"] == second.requests[0].headers["Idempotency-Key"]
+
+
+def test_batch_fails_over_if_all_its_searches_failed(start_server, create_client):
+    error = {"code": "insufficient_coverage", "detail": "no node", "retryable": True, "fields": {}}
+    answer = (200, {"results": [{"response": create_search_reply(1)[1]}]})
+    isolated = start_server(*[(200, {"results": [{"error": error}]})] * 2)
+    client = create_client(isolated, start_server(answer, answer))
+    assert [client.search_batch(["q"])[0].error for _ in range(2)] == [None, None]
+    assert len(isolated.requests) == 1

@@ -125,7 +125,13 @@ def search_batch(
     check_bulk_arguments(searches, MAX_BATCH_SEARCHES)
     results: list[BatchSearchResult] = []
     for batch in _split_searches(searches, options):
-        results += yield from _send_searches(session, batch)
+        # A gateway that reaches no node still answers a batch with 200.
+        for _ in range(session.server_count):
+            batch_results = yield from _send_searches(session, batch)
+            if not all(result.error and result.error.retryable for result in batch_results):
+                break
+            session.prefer_next_server()
+        results += batch_results
     return results
 
 

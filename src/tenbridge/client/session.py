@@ -148,6 +148,13 @@ class Session:
         self._read_retry_timeout_s = read_retry_timeout_s
         self._write_retry_timeout_s = write_retry_timeout_s
 
+    @property
+    def server_count(self) -> int:
+        return len(self._urls)
+
+    def prefer_next_server(self) -> None:
+        self._preferred_index = (self._preferred_index + 1) % len(self._urls)
+
     def accept_versions(self, versions: Sequence[int]) -> bool:
         """Raise `min_version` to the newest of `versions`. Return False if one was below it already."""
         with self._version_lock:
