@@ -18,6 +18,7 @@ from tenbridge.errors import (
     VersionNotReadyError,
     VersionUnconfirmedError,
 )
+from tenbridge.gateway.search import engine
 from tenbridge.gateway.search.coverage import count_required_sites
 from tenbridge.gateway.search.engine import SearchEngine
 from tenbridge.gateway.search.metrics import SearchMetrics
@@ -119,7 +120,10 @@ class Gateway:
 
 
 @pytest.fixture
-def run_scenario(indexed_shards):
+def run_scenario(indexed_shards, monkeypatch):
+    # A pause of a loaded machine must not add requests.
+    monkeypatch.setattr(engine, "PREFETCH_DELAY_S", LONG_TIMEOUT_MS / 1000)
+
     async def run(scenario):
         await scenario(Gateway(indexed_shards))
 
@@ -416,6 +420,52 @@ def test_removed_row_repeats_only_its_query_with_the_documents_in_the_scan(run_s
         assert [result.trace.rerun_count for result in results] == [0, 1]
         batches = {request.batch for request in gateway.list_requests("site-00")}
         assert {each.limits: each.options.defers_documents for each in batches} == {(4, 8): True, (8,): False}
+
+    run_scenario(scenario)
+
+
+@pytest.mark.parametrize("is_dead_at_prefetch", [False, True])
+def test_own_hit_that_changes_during_the_wait_for_a_site_repeats_no_query(
+    run_scenario, monkeypatch, is_dead_at_prefetch
+):
+    monkeypatch.setattr(engine, "PREFETCH_DELAY_S", 0)
+
+    async def scenario(gateway):
+        answer, read_rows, has_documents = gateway.answer, gateway.read_rows, asyncio.Event()
+        record = msgspec.msgpack.encode(Document("", "new text"))
+
+        def answer_with_documents(site, request):
+            reply = answer(site, request)
+            if site != "site-00" or request.batch.options.defers_documents:
+                return reply
+            has_documents.set()
+            documents = dict.fromkeys(itertools.chain(*gateway.shards.ids.values()), record)
+            return replace(reply, hits=replace(reply.hits, documents=documents))
+
+        def read_rows_until_overwrite(shard_rows):
+            if is_dead_at_prefetch or is_released:
+                return [None] * len(shard_rows)
+            has_documents.set()
+            return read_rows(shard_rows)
+
+        gateway.answer, gateway.read_rows, is_released = (
+            answer_with_documents,
+            read_rows_until_overwrite,
+            False,
+        )
+        gateway.scripted_replies["site-03"] = None
+        search = asyncio.create_task(gateway.search(k=1, min_coverage=1, trace=True))
+        own_peers = gateway.network.sites["site-00"]
+        await wait_until(lambda: has_documents.is_set() and not any(peer.open_calls for peer in own_peers))
+        await asyncio.sleep(0.01)
+        is_released = True
+        for peer in gateway.network.sites["site-03"]:
+            for call_id in list(peer.open_calls):
+                peer._deliver_result(call_id, answer("site-02", peer.requests[0]))
+        result = await search
+        (hit,) = result.hits
+        assert hit.text == ("new text" if is_dead_at_prefetch else f"text of {hit.id}")
+        assert not result.trace.rerun_count
 
     run_scenario(scenario)
 

@@ -11,9 +11,13 @@ from tenbridge.fanout.driver import FanoutDriver, create_shard_routes
 from tenbridge.fanout.routing import MIN_SHARD_HEDGE_DELAY_S, BatchCostMeter, create_hedge_policy
 from tenbridge.fanout.state import Attempt, Subrequest
 from tenbridge.gateway.search.outcome import Outcome
-from tenbridge.index.hits import list_hit_rows, split_hit_block
+from tenbridge.gateway.search.scatter import Scatter
+from tenbridge.index.hits import list_hit_rows, select_hits, split_hit_block
 from tenbridge.protocol.search import READ_ROWS, CostClass
 from tenbridge.transport.network import Network
+
+# A batch that takes longer fetches the documents of all own hits, without waiting for the merge.
+PREFETCH_DELAY_S = 0.25
 
 # (shard, row) by document id
 _Rows = dict[str, tuple[int, int]]
@@ -32,22 +36,55 @@ class DocumentFetcher:
         if self._site.name not in outcome.covered_sites:
             return set(), None
         site_index = outcome.covered_sites.index(self._site.name)
-        if not (rows_by_query := _find_surviving_rows(outcome, site_index)):
+        documents = outcome.site_hits[site_index].documents or {}
+        rows_by_query = {
+            index: missing_rows
+            for index, rows in _find_surviving_rows(outcome, site_index).items()
+            if (missing_rows := {key: row for key, row in rows.items() if key not in documents})
+        }
+        if not rows_by_query:
             return set(), None
         # A reply that reaches its size limit then omits the documents of the largest queries.
         rows = {key: row for each in sorted(rows_by_query.values(), key=len) for key, row in each.items()}
+        outcome.site_hits[site_index] = replace(outcome.site_hits[site_index], documents=documents)
+        return set(rows_by_query), self._fetch_rows(rows, documents, deadline)
+
+    async def prefetch_documents(self, scatter: Scatter, limits: tuple[int, ...]) -> None:
+        """Add the documents to the own site's reply. Cancel this when `scatter` has its result.
+
+        A scatter may last until the deadline, which leaves no time to repeat a query whose hit has changed.
+        """
+        site = self._site.name
+        reply = await scatter.wait_for_reply(site)
+        rows: _Rows = {}
+        for batch_block in filter(None, (reply.hits.block, reply.hits.identifier_block)):
+            for block, hits in zip(
+                split_hit_block(batch_block), select_hits([batch_block], limits), strict=True
+            ):
+                rows.update(zip([hit[1] for hit in hits], list_hit_rows(block), strict=False))
+        if not rows:
+            return
+        documents: dict[str, bytes] = {}
+        scatter.set_reply(site, replace(reply, hits=replace(reply.hits, documents=documents)))
+        fetch = self._fetch_rows(rows, documents, scatter.deadline)
+        try:
+            await fetch.finished.wait()
+        finally:
+            fetch.stop_fanout()
+        if fetch.has_dead_rows:
+            await scatter.repeat_with_documents(site)
+
+    def _fetch_rows(self, rows: _Rows, documents: dict[str, bytes], deadline: float) -> "DocumentFetch":
         subrequests = [
             Subrequest(route_rows, route)
             for shards, route in self._routes
             if (route_rows := {key: row for key, row in rows.items() if row[0] in shards})
         ]
-        fetch = DocumentFetch(
-            self._network, subrequests, self._cost_meter.compute_relative_cost(len(rows)), deadline
-        )
-        outcome.site_hits[site_index] = replace(outcome.site_hits[site_index], documents=fetch.documents)
+        relative_cost = self._cost_meter.compute_relative_cost(len(rows))
+        fetch = DocumentFetch(self._network, subrequests, relative_cost, deadline, documents)
         with self._network.flusher:
             fetch.start_fanout(read_clock())
-        return set(rows_by_query), fetch
+        return fetch
 
 
 def _find_surviving_rows(outcome: Outcome, site_index: int) -> dict[int, _Rows]:
@@ -71,10 +108,16 @@ class DocumentFetch(FanoutDriver[_Rows, list[bytes | None]]):
     """
 
     def __init__(
-        self, network: Network, subrequests: list[Subrequest[_Rows]], relative_cost: float, deadline: float
+        self,
+        network: Network,
+        subrequests: list[Subrequest[_Rows]],
+        relative_cost: float,
+        deadline: float,
+        documents: dict[str, bytes],
     ) -> None:
         super().__init__(network, subrequests, relative_cost, deadline)
-        self.documents: dict[str, bytes] = {}
+        self.documents = documents
+        self.has_dead_rows = False
         self.finished = asyncio.Event()
 
     def send_attempt(self, attempt: Attempt[_Rows]) -> Callable[[], object]:
@@ -83,6 +126,7 @@ class DocumentFetch(FanoutDriver[_Rows, list[bytes | None]]):
     def record_reply(self, attempt: Attempt[_Rows], reply: list[bytes | None], now: float) -> None:
         records = zip(attempt.subrequest.unit, reply, strict=False)
         self.documents.update((document_id, record) for document_id, record in records if record is not None)
+        self.has_dead_rows |= None in reply
         self.record_success(attempt, now)
 
     def is_complete(self, now: float) -> bool:

@@ -15,7 +15,7 @@ from tenbridge.errors import DeadlineExceededError, InvalidRequestError, Version
 from tenbridge.gateway.search.admission import AdmissionController
 from tenbridge.gateway.search.batching import Batcher
 from tenbridge.gateway.search.coverage import check_coverage, count_required_sites, list_missing_sites
-from tenbridge.gateway.search.document_fetch import DocumentFetcher
+from tenbridge.gateway.search.document_fetch import PREFETCH_DELAY_S, DocumentFetcher
 from tenbridge.gateway.search.encoding import QueryEncoding
 from tenbridge.gateway.search.metrics import SearchMetrics
 from tenbridge.gateway.search.outcome import Outcome
@@ -192,6 +192,16 @@ class SearchEngine:
         scatter = Scatter(self._contexts[cost_class], record, request, scope.sites, required_count, deadline)
         result = scatter.send_requests()
         send_cpu_s = time.thread_time() - start_cpu_s
+
+        def start_prefetch() -> None:
+            task = self._tasks.spawn(
+                self._fetcher.prefetch_documents(scatter, batch.limits), "prefetch documents"
+            )
+            result.add_done_callback(lambda _: task.cancel())
+
+        if scope.options.defers_documents:
+            timer = asyncio.get_running_loop().call_later(PREFETCH_DELAY_S, start_prefetch)
+            result.add_done_callback(lambda _: timer.cancel())
         try:
             outcome = await result
         except asyncio.CancelledError:

@@ -7,6 +7,8 @@ import secrets
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from tenbridge.clock import read_clock
 from tenbridge.errors import CorruptionError
 from tenbridge.fanout.driver import FanoutDriver
@@ -77,6 +79,7 @@ class Scatter(FanoutDriver[str, SiteReply]):
         self._required_count = required_count
         self._result: asyncio.Future[Outcome | None] = asyncio.get_running_loop().create_future()
         self._replies: dict[str, SiteReply] = {}
+        self._reply_event = asyncio.Event()
         self._tie_id = next(_tie_ids)
         self._is_superseded = False
         self._start_time = read_clock()
@@ -96,6 +99,33 @@ class Scatter(FanoutDriver[str, SiteReply]):
         metrics.site_requests.inc(len(self.pending))
         metrics.site_backups.inc(len([each for each in self.pending if each.backup]))
         return self._result
+
+    async def wait_for_reply(self, site: str) -> SiteReply:
+        """Never returns if `site` fails."""
+        while site not in self._replies:
+            self._reply_event.clear()
+            await self._reply_event.wait()
+        return self._replies[site]
+
+    def set_reply(self, site: str, reply: SiteReply) -> None:
+        self._replies[site] = reply
+        self._reply_event.set()
+
+    async def repeat_with_documents(self, site: str) -> None:
+        """Replace the reply of `site` by that of a new scan, which reads the documents itself."""
+        batch = self._request.batch
+        request = replace(
+            self._request, batch=replace(batch, options=replace(batch.options, defers_documents=False))
+        )
+        scatter = Scatter(
+            self._context, replace(self._record, members=(site,)), request, None, 1, self.deadline
+        )
+        try:
+            outcome = await scatter.send_requests()
+        finally:
+            scatter.stop_fanout()
+        if outcome is not None and outcome.covered_sites:
+            self.set_reply(site, outcome.replies[site])
 
     def send_attempt(self, attempt: Attempt[str]) -> Callable[[], object]:
         subrequest, request, versions = attempt.subrequest, self._request, self._context.versions
@@ -120,7 +150,7 @@ class Scatter(FanoutDriver[str, SiteReply]):
         if reply.record is not None and self._adopt_superseding_record(reply.record):
             self._is_superseded = True
         elif reply.failure is None:
-            self._replies[site] = reply
+            self.set_reply(site, reply)
             self.record_success(attempt, now)
         else:
             self.record_failure(attempt, reply.failure, now)
