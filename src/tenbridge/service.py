@@ -6,9 +6,9 @@ import logging
 import resource
 import signal
 import sys
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import uvloop
 
@@ -16,6 +16,8 @@ from tenbridge.errors import ConfigurationError, TenbridgeError
 from tenbridge.logs import configure_logging, log_event_loop_error
 
 logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
 
 STARTUP_DURATION_S = 3.0
 GIL_SWITCH_INTERVAL_S = 0.0005
@@ -69,6 +71,18 @@ def run_service(name: str, serve: Callable[[asyncio.Event], Awaitable[None]]) ->
     except ConfigurationError as error:
         logger.error("%s", error)
         sys.exit(2)
+
+
+async def call_for_each(function: Callable[[T], Awaitable[object]], items: Iterable[T]) -> None:
+    """Await `function` for each item in turn, also after a TenbridgeError. The first is raised at the end."""
+    errors = []
+    for item in items:
+        try:
+            await function(item)
+        except TenbridgeError as error:
+            errors.append(error)
+    if errors:
+        raise errors[0]
 
 
 class TaskSet:

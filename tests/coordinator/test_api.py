@@ -14,6 +14,7 @@ from tenbridge.config import Settings
 from tenbridge.coordinator.api import CoordinatorApi
 from tenbridge.coordinator.metrics import CoordinatorCollector
 from tenbridge.coordinator.proxy import LeaderProxy
+from tenbridge.encoder.hashed import create_hashed_encoder
 from tenbridge.encoder.loading import create_initial_model
 from tenbridge.security.tokens import TokenVerifier, create_token
 from tenbridge.storage.models import ModelStore
@@ -119,6 +120,7 @@ def test_bad_requests_name_the_cause_and_publish_nothing(tmp_path):
         ("POST", "/v1/models", b"not a model", 400, "request body"),
         ("POST", "/v1/models", weights[:-100], 400, "request body"),
         ("POST", "/v1/models", weights[:-64] + b"\xff" * 64, 400, "NaN"),
+        ("POST", "/v1/models", create_hashed_encoder(8, 1040).serialize(), 400, "dimension=1040"),
     ]
 
     async def run_scenario():

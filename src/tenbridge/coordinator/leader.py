@@ -1,13 +1,14 @@
 """One term of leadership: the operations behind the HTTP API."""
 
 import asyncio
+import logging
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from tenbridge.coordinator.context import CoordinatorContext
-from tenbridge.coordinator.history import History
+from tenbridge.coordinator.history import ClockReading, History
 from tenbridge.coordinator.rollout_driver import RolloutDriver
 from tenbridge.coordinator.rounds import RoundScheduler
 from tenbridge.coordinator.witnesses import Witnesses
@@ -27,7 +28,11 @@ from tenbridge.rollout.state import RolloutState
 from tenbridge.service import TaskSet
 from tenbridge.storage.models import REPAIR_INTERVAL_S, SERVED_VERIFICATION_INTERVAL_S
 
+logger = logging.getLogger(__name__)
+
 SCHEDULE_CHECK_INTERVAL_S = 0.25
+CLOCK_SAVE_INTERVAL_S = 5.0
+RECOVERY_CHECK_INTERVAL_S = 2.0
 CLEANUP_INTERVAL_S = 600.0
 MAX_PENDING_COMMANDS = 16
 
@@ -59,6 +64,10 @@ class Leader:
         )
         self._tasks.run_periodically(self._remove_unused_weights, CLEANUP_INTERVAL_S, "remove unused weights")
         self._tasks.run_periodically(self._repair_archive, REPAIR_INTERVAL_S, "repair the model archive")
+        self._tasks.run_periodically(self._save_clock, CLOCK_SAVE_INTERVAL_S, "save the clock")
+        self._tasks.run_periodically(
+            self._recover_active_version, RECOVERY_CHECK_INTERVAL_S, "recover the active version"
+        )
 
     async def confirm_leadership(self) -> None:
         """Return only if this term was the newest, and its registry intact, when the call began."""
@@ -188,6 +197,25 @@ class Leader:
             await self.start_round()
         elif follows_first_load:
             await self._run_command(lambda: self.rounds.start_round(None, is_preemptible=True), None)
+
+    async def _save_clock(self) -> None:
+        await self.history.commit(clock=ClockReading(self._context.name, self._context.read_time()))
+
+    async def _recover_active_version(self) -> None:
+        """After a restore from backups, a late site or a surviving disk may activate an unknown version."""
+        version, stored_versions = self.rollout.state.record.active.version, self._witnesses.stored_versions
+        if version <= max(self.history.manifests):
+            return
+        if any(version in versions for versions in stored_versions.values()):
+            raise self.history.lease.revoke(f"a takeover must recover version={version} from a site")
+        if not stored_versions.keys() >= set(self._witnesses.members).intersection(self._context.sites):
+            return
+        for target, manifest in sorted(self.history.manifests.items(), reverse=True):
+            is_accepted = manifest.rejection_reason is None
+            if is_accepted and await self._witnesses.can_fetch_weights(manifest.model.sha256):
+                logger.warning("no site holds the active version=%d; rolling back to %d", version, target)
+                await self.roll_back(target)
+                return
 
     def _list_committed_digests(self) -> set[str]:
         return {manifest.model.sha256 for manifest in self.history.manifests.values()}

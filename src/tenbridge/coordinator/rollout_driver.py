@@ -66,6 +66,7 @@ class RolloutDriver:
                 await self._history.commit(checkpoint=checkpoint)
                 self.state.apply_checkpoint(checkpoint)
                 self._witnesses.members = checkpoint.record.members
+                self._witnesses.observe_number("version", checkpoint.record.models[-1].version)
                 _log_record(checkpoint.record)
                 self._request_offers()
             raise self._history.lease.revoke("a site holds the record of a later leader")
@@ -142,6 +143,8 @@ class RolloutDriver:
             rounded_document_count=progress.rounded_document_count,
             holds_all_versions=stored_versions >= self._history.manifests.keys(),
         )
+        if record is not None:
+            self._witnesses.observe_number("version", record.models[-1].version)
         self.state.observe_report(site, report)
         self._step_event.set()
         return report

@@ -3,8 +3,10 @@
 import asyncio
 import logging
 
+from msgspec.structs import replace
+
 from tenbridge.coordinator.context import CoordinatorContext
-from tenbridge.coordinator.history import History
+from tenbridge.coordinator.history import ClockReading, History
 from tenbridge.coordinator.rounds import describe_committed_round, describe_failed_round
 from tenbridge.coordinator.witnesses import Witnesses
 from tenbridge.encoder.loading import create_initial_model, load_encoder
@@ -28,7 +30,8 @@ logger = logging.getLogger(__name__)
 async def take_over(context: CoordinatorContext, history: History, witnesses: Witnesses) -> RolloutState:
     """Raises UnavailableError without a majority of sites; it can then be called again."""
     reports, record = await _read_witnesses(context, history, witnesses)
-    await _recover_manifests(context, history, witnesses, reports)
+    await history.clear_foreign_entries()
+    await _recover_manifests(context, history, witnesses, reports, record)
     if not history.manifests:
         await _publish_initial_model(context, history, witnesses)
     # A site that did not answer may hold the manifest of an interrupted operation, which now has failed.
@@ -36,13 +39,27 @@ async def take_over(context: CoordinatorContext, history: History, witnesses: Wi
     await history.commit(abandoned=witnesses.abandon_versions(unused_versions))
     now = context.read_time()
     await _recover_rounds(history, witnesses.highest_numbers["round"], now)
-    if history.schedule_time is None:
-        await history.commit(schedule_time=now)
+    await _convert_start_times(history, ClockReading(context.name, now))
     settings = context.consortium.settings
     checkpoint = recover_checkpoint(
         history.checkpoint, record, history.manifests, context.sites, settings.min_coverage, now
     )
     return RolloutState(witnesses.epoch, context.sites, settings, history.manifests, checkpoint)
+
+
+async def _convert_start_times(history: History, clock: ClockReading) -> None:
+    """Express the start of the build and of the schedule in `clock`, keeping the time that has elapsed."""
+    previous, checkpoint = history.clock, history.checkpoint
+    offset_s = clock.time - previous.time if previous and previous.coordinator != clock.coordinator else 0.0
+
+    def convert_time(time: float | None) -> float:
+        return clock.time if time is None else min(time + offset_s, clock.time)
+
+    if checkpoint is not None:
+        checkpoint = replace(checkpoint, build_start_time=convert_time(checkpoint.build_start_time))
+    await history.commit(
+        checkpoint=checkpoint, schedule_time=convert_time(history.schedule_time), clock=clock
+    )
 
 
 async def _read_witnesses(
@@ -68,7 +85,11 @@ async def _read_witnesses(
 
 
 async def _recover_manifests(
-    context: CoordinatorContext, history: History, witnesses: Witnesses, reports: dict[str, WitnessReport]
+    context: CoordinatorContext,
+    history: History,
+    witnesses: Witnesses,
+    reports: dict[str, WitnessReport],
+    record: RolloutRecord | None,
 ) -> None:
     # Each distinct manifest is verified once, however many sites hold it.
     opened = {signed: history.manifests[version] for version, signed in history.signed_manifests.items()}
@@ -83,7 +104,11 @@ async def _recover_manifests(
     abandoned = max(
         history.abandoned, *(each.abandoned for each in reports.values()), key=AbandonedVersions.get_sort_key
     )
-    witnesses.abandoned_versions = tuple(sorted(set(abandoned.versions) - history.manifests.keys()))
+    # A record names only committed versions, whatever was decided while their sites awaited a restore.
+    in_record = [each for each in opened.values() if record and each.model in record.models]
+    failed_rounds.difference_update(each.round for each in in_record)
+    committed_versions = {*history.manifests, *(each.model.version for each in in_record)}
+    witnesses.abandoned_versions = tuple(sorted(set(abandoned.versions) - committed_versions))
     recovered = select_recovered_manifests(
         {*history.manifests, *witnesses.abandoned_versions}, failed_rounds, site_manifests, len(context.sites)
     )

@@ -13,6 +13,8 @@ from tenbridge.storage.models import ModelStore
 MAX_UPLOAD_BYTES = 1024**3
 PROBE_TEXTS = ("wire transfer below the reporting limit", "Überweisung 4711", "")
 NORM_TOLERANCE = 0.01
+# MAX_DIMENSION of the scan kernels, in _native/scan_source/kernels.h.
+MAX_INDEX_DIMENSION = 1024
 
 
 def import_model(
@@ -28,6 +30,10 @@ def import_model(
             vectors = np.vstack([encoder.encode_queries(PROBE_TEXTS), encoder.encode_documents(PROBE_TEXTS)])
         except InvalidModelError as error:
             raise InvalidModelError(f"request body: {error.__cause__ or error}") from error
+        if encoder.dimension > MAX_INDEX_DIMENSION:
+            raise InvalidModelError(
+                f"dimension={encoder.dimension}; the index supports at most {MAX_INDEX_DIMENSION}"
+            )
         if not np.allclose(np.linalg.norm(vectors, axis=1), 1, atol=NORM_TOLERANCE):
             raise InvalidModelError("the model does not encode the probe texts as finite unit vectors")
         content = apply_lexical_weight(content, encoder, lexical_weight)

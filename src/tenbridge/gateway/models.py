@@ -11,8 +11,8 @@ from tenbridge.encoder.loading import load_encoder
 from tenbridge.errors import UnavailableError
 from tenbridge.gateway.search.versions import VersionTracker
 from tenbridge.protocol.status import SEND_GATEWAY_HEARTBEAT, GatewayHeartbeat
-from tenbridge.protocol.versions import READ_MODEL, Signed
-from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
+from tenbridge.protocol.versions import ADOPT_RECORD, READ_MODEL, Signed
+from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet, call_for_each
 from tenbridge.storage.models import REPAIR_INTERVAL_S, ModelStore
 from tenbridge.storage.record_file import RecordFile
 from tenbridge.transport.network import Peer, SiteClient
@@ -57,9 +57,9 @@ class EncoderSlots:
             # Dropping the last reference unmaps the weights, which takes milliseconds.
             await asyncio.to_thread(retired.clear)
         await self._save_record(signed, digests)
-        for sha256 in digests:
-            if sha256 not in versions.encoders:
-                await self._load_model(sha256)
+        await call_for_each(
+            self._load_model, [sha256 for sha256 in dict.fromkeys(digests) if sha256 not in versions.encoders]
+        )
 
     async def _save_record(self, signed: Signed | None, digests: list[str]) -> None:
         """Only the process that owns the data directory saves anything."""
@@ -110,6 +110,10 @@ class ModelSlots(EncoderSlots):
         if reply.record is not None:
             record = self._versions.adopt_record(reply.record)
             self._versions.report_site_version(self._site.entry.name, record.active.version)
+            # Searches offer a record only once, but a restore returns a site to an older one.
+            is_behind = record.active.version < self._versions.site_versions[self._site.entry.name]
+            if is_behind and self._versions.signed_record is not None:
+                peer.notify(ADOPT_RECORD, self._versions.signed_record)
 
     async def fetch_model(self, sha256: str) -> str:
         peers = random.sample(self._site.peers, len(self._site.peers))

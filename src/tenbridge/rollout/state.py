@@ -232,8 +232,13 @@ class RolloutState:
         return None
 
     def _is_build_cancelled(self, record: RolloutRecord) -> bool:
-        """A rollback or an upload replaces the running build; a trained model waits for it."""
-        return record.building is not None and any(
+        """A rollback or an upload replaces the running build; a trained model waits for it.
+
+        A record that survived a restore from backups may name a version that no longer exists.
+        """
+        if record.building is None:
+            return False
+        return record.building.version not in self.manifests or any(
             version > record.building.version and manifest.round is None and manifest.rejection_reason is None
             for version, manifest in self.manifests.items()
         )

@@ -1,0 +1,135 @@
+"""Takeovers with a foreign registry, restored sites or another clock, in virtual time."""
+
+import asyncio
+from copy import deepcopy
+from unittest.mock import patch
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from tenbridge.errors import UnavailableError
+from tenbridge.protocol.versions import Signed
+from tests.coordinator.test_coordinator import in_consortium
+from tests.simulation.rollout_consortium import read_time, run_in_virtual_time, start_consortium
+
+
+async def activate_round(world):
+    await world.wait_for_active_version((await world.run_round()).model_version)
+    await asyncio.sleep(5)
+
+
+def back_up_site(site):
+    names = ("witness", "record", "signed_record", "build_end_times")
+    return {name: deepcopy(getattr(site, name)) for name in names}
+
+
+async def restore_sites(world, backups):
+    """Leave the coordinator stopped, without a registry. Versions after `backups` are lost."""
+    await world.stop_coordinator("coordinator-0")
+    world.registry = {}
+    world.checker.check_version_monotonicity = world.checker.check_index_slots = lambda *_: None
+    for site, backup in zip(world.sites.values(), backups, strict=True):
+        vars(site).update(deepcopy(backup))
+
+
+def lose_weights(world, lost_sha256):
+    async def fetch_weights(sha256, *_):
+        if sha256 == lost_sha256:
+            raise UnavailableError("no source delivered the weights")
+
+    world.models.fetch = fetch_weights
+
+
+async def restore_from_unequal_backups(world):
+    """Two sites return to version 2 and the third to version 4. The weights of version 3 are lost."""
+    await activate_round(world)
+    earlier_backup = back_up_site(world.sites["site-0"])
+    for _ in range(2):
+        await activate_round(world)
+    lose_weights(world, (await world.get_leader()).history.manifests[3].model.sha256)
+    await restore_sites(world, [earlier_backup, earlier_backup, back_up_site(world.sites["site-2"])])
+
+
+@in_consortium()
+async def test_takeover_recovers_a_version_whose_weights_are_lost(world):
+    await restore_from_unequal_backups(world)
+    await world.restart_coordinator()
+    await world.wait_for_active_version(4)
+    assert await world.list_model_states() == ["retired", "retired", "retired", "active"]
+
+
+@in_consortium()
+async def test_versions_of_a_site_that_is_restored_after_the_takeover_are_recovered(world):
+    await restore_from_unequal_backups(world)
+    world.sites["site-2"].is_reachable = False
+    await world.restart_coordinator()
+    await world.wait_for_active_version(2)
+    world.sites["site-2"].is_reachable = True
+    await asyncio.sleep(30)
+    assert await world.list_model_states() == ["retired", "retired", "retired", "active"]
+
+
+@in_consortium()
+async def test_site_joins_although_retired_weights_are_lost(world):
+    await activate_round(world)
+    lose_weights(world, (await world.get_leader()).history.manifests[1].model.sha256)
+    world.configured_sites.append(world.add_site().name)
+    await world.restart_coordinator()
+    await asyncio.sleep(20)
+    assert len((await world.get_leader()).rollout.state.record.members) == 4
+
+
+@in_consortium()
+async def test_record_of_a_lost_version_is_replaced_by_a_rollback(world):
+    await activate_round(world)
+    site = world.sites["site-0"]
+    backup = back_up_site(site)
+    await activate_round(world)
+    surviving_record = site.signed_record
+    await restore_sites(world, 3 * [backup])
+    await world.restart_coordinator()
+    await world.wait_for_active_version(2)
+    site.adopt_record(surviving_record, read_time())
+    await world.wait_for_active_version(4)
+    assert (await world.get_leader()).history.manifests[4].rollback_of == 2
+
+
+@in_consortium()
+async def test_registry_of_another_consortium_is_rebuilt_from_the_sites(world):
+    await activate_round(world)
+    backup = back_up_site(world.sites["site-0"])
+    await activate_round(world)
+    registry = world.registry
+    await restore_sites(world, 3 * [backup])
+    for key in [key for key in registry if key.startswith("models/")]:
+        signed = msgspec.msgpack.decode(registry[key], type=Signed)
+        registry[key] = msgspec.msgpack.encode(replace(signed, signature=bytes(64)))
+    world.registry = registry
+    for _ in range(2):
+        await world.restart_coordinator()
+        await asyncio.sleep(10)
+        assert {site.active_version for site in world.sites.values()} == {2}
+        assert list((await world.get_leader()).history.rounds) == [1]
+
+
+@pytest.mark.parametrize("offset_s", [-30_000, 30_000])
+def test_failover_to_another_clock_keeps_the_rollout_timeout_and_the_schedule(offset_s):
+    async def run_scenario():
+        settings = {"min_coverage": 0.6, "rollout_timeout_s": 200, "round_interval_s": 300}
+        async with start_consortium(3, 2, **settings) as world:
+            await world.stop_coordinator("coordinator-1")
+            await world.wait_for_active_version(1)
+            await asyncio.sleep(5)
+            world.sites["site-2"].build_duration_s = 1_000
+            await world.run_round()
+            await asyncio.sleep(100)
+            await world.stop_coordinator("coordinator-0")
+            with patch("tests.simulation.rollout_consortium.read_time", lambda: read_time() + offset_s):
+                await world.restart_coordinator("coordinator-1")
+            for delay_s, active_version, round_count in ((80, 1, 1), (60, 2, 1), (100, 2, 2)):
+                await asyncio.sleep(delay_s)
+                assert world.sites["site-0"].active_version == active_version
+                assert len(world.base_versions) == round_count
+
+    run_in_virtual_time(run_scenario())
