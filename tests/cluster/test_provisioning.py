@@ -9,13 +9,13 @@ import msgspec
 import pytest
 
 from tenbridge import Client
-from tenbridge.cluster import provisioning
-from tenbridge.cluster.descriptions import SiteDescription
+from tenbridge.cluster import provisioning, rotation
+from tenbridge.cluster.descriptions import OperatorDescription, SiteDescription
 from tenbridge.cluster.organisation import OrganisationDirectory
 from tenbridge.cluster.ports import PortReservation, is_port_listening
 from tenbridge.cluster.preflight import run_checks
 from tenbridge.cluster.processes import ProcessGroup, spawn_process, stop_groups
-from tenbridge.config import Consortium, NodeEntry, Settings, load_config
+from tenbridge.config import Consortium, GatewayConfig, NodeEntry, Settings, load_config
 from tenbridge.errors import ConfigurationError
 from tests.support import wait_until
 from tests.support.commands import COMMAND, run_command, run_json_command
@@ -98,6 +98,67 @@ def test_repeated_provisioning_keeps_keys_and_refuses_changes(deployment, north)
         with pytest.raises(ConfigurationError, match=expected_message):
             provisioning.provision_site(msgspec.structs.replace(site, **changes), north)
     assert read_files(north.path) == files
+
+
+@pytest.mark.parametrize(
+    "removed_names",
+    [
+        ["ca.pem"],
+        ["entry.toml"],
+        ["ca.pem", "entry.toml", "kits"],
+        ["entry.toml", "private/issued/entry.toml"],
+    ],
+    ids=str,
+)
+def test_repeated_provisioning_restores_absent_public_files(deployment, north, tmp_path, removed_names):
+    rotation.revoke_certificates(north, "north-node")
+    paths = (
+        north.ca_key_file,
+        north.ca_file,
+        north.entry_file,
+        north.kits_directory / "north-node/entry.toml",
+    )
+    expected_contents = [path.read_bytes() for path in paths]
+    for index, name in enumerate(removed_names):
+        (north.path / name).rename(tmp_path / f"moved-{index}")
+    provisioning.provision_site(load_config(deployment.root / "north.toml", SiteDescription), north)
+    assert [path.read_bytes() for path in paths] == expected_contents
+
+
+def test_outdated_entry_undoes_no_revocation(deployment, north):
+    outdated_entry = north.entry_file.read_bytes()
+    serials = rotation.revoke_certificates(north, "north-node")
+    north.entry_file.write_bytes(outdated_entry)
+    provisioning.provision_site(load_config(deployment.root / "north.toml", SiteDescription), north)
+    assert list(north.load_entry().revoked_serials) == serials
+
+
+@pytest.mark.parametrize("name", ["signing-key.pem", "tokens.toml", "entry.toml"])
+def test_repeated_provisioning_refuses_to_replace_a_lost_file(deployment, tmp_path, name):
+    hub = OrganisationDirectory(shutil.copytree(deployment.root / "hub", tmp_path / "hub"))
+    for path in list(hub.path.rglob(name)):
+        path.unlink()
+    files = read_files(hub.path)
+    with pytest.raises(ConfigurationError, match=f"{name} is missing"):
+        provisioning.provision_operator(load_config(deployment.root / "hub.toml", OperatorDescription), hub)
+    assert read_files(hub.path) == files
+
+
+@pytest.mark.parametrize(
+    ("is_kit_deleted", "expected_roles"), [(False, {"admin", "auditor"}), (True, {"admin"})]
+)
+def test_new_gateway_kit_omits_removed_tokens(deployment, north, is_kit_deleted, expected_roles):
+    site = load_config(deployment.root / "north.toml", SiteDescription)
+    config_file = north.kits_directory / "north-gateway/config.toml"
+    table = tomllib.loads(config_file.read_text())
+    table["tokens"] = [token for token in table["tokens"] if token["role"] in ("admin", "auditor")]
+    config_file.write_bytes(msgspec.toml.encode(table))
+    if is_kit_deleted:
+        shutil.rmtree(config_file.parent)
+    gateway = msgspec.structs.replace(site.gateways[0], name="new-gateway", address="127.0.0.1:1")
+    provisioning.provision_site(msgspec.structs.replace(site, gateways=(*site.gateways, gateway)), north)
+    config = load_config(north.kits_directory / "new-gateway/config.toml", GatewayConfig)
+    assert {token.role for token in config.tokens} == expected_roles
 
 
 def test_bank_refuses_a_consortium_file_that_alters_its_entry(deployment, north):

@@ -35,8 +35,8 @@ def is_feature_search(record):
 
 
 def get_ranking(record):
-    """No workload turns `send_terms` off or sets `lexical_weight=0`, so the request decides."""
-    return record.request.get("ranking", "hybrid")
+    """Return the ranking that the response states. The `ranking` checker compares it with the request."""
+    return record.response.get("ranking")
 
 
 def count_required_sites(site_count, min_coverage):

@@ -4,7 +4,7 @@ import pytest
 
 from tests.faults.checkers import CHECKERS
 from tests.faults.example_history import ExampleHistory
-from tests.faults.test_feature_checkers import change_policy
+from tests.faults.test_feature_checkers import add_fault, change_policy
 
 LONG_QUERY = " ".join(["first", *(f"word{index}" for index in range(16))])
 
@@ -32,7 +32,15 @@ def search_densely(history, score_name="dense_score", matched_terms=()):
     return record
 
 
+def search_densely_after_fault(history, start, end, name):
+    add_fault(history, start, end, [name])
+    search_densely(history).request.pop("ranking")
+
+
 VIOLATIONS = [
+    ("ranking", "expected hybrid", lambda history: search_densely_after_fault(history, 40, 55, "b-node-0")),
+    ("ranking", "expected hybrid", lambda history: search_densely_after_fault(history, 45, 55, "a-node-0")),
+    ("ranking", "expected hybrid", lambda history: search_densely_after_fault(history, 10, 30, "a-node-0")),
     ("ranking", "not the common words", lambda history: get_hit(history, "a/1").update(matched_terms=[])),
     (
         "ranking",
@@ -55,11 +63,12 @@ VIOLATIONS = [
     ("ranking", "site=c lack", lambda history: get_hit(history, "c/1").pop("matched_terms")),
     ("ranking", "site=c disclose", withhold_terms),
     ("ranking", "expected hybrid", lambda history: search_densely(history).request.pop("ranking")),
-    ("P4", "matches no write", lambda history: search_densely(history).request.pop("ranking")),
+    ("P4", "matches no write", lambda history: search_densely(history).response.update(ranking="hybrid")),
     ("P4", "matches no write", lambda history: search_densely(history, score_name="score")),
 ]
 ALLOWED_CHANGES = {
     "dense ranking": search_densely,
+    "expired policy": lambda history: search_densely_after_fault(history, 40, 55, "a-node-0"),
     "withheld terms": lambda history: withhold_terms(history).pop("matched_terms"),
     "search concurrent with the policy change": lambda history: withhold_terms(history, 49.05),
     "inflection": lambda history: get_hit(history, "b/1", "seconds").update(matched_terms=["seconds"]),

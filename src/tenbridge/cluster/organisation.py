@@ -3,7 +3,9 @@
 from collections.abc import Sequence
 from datetime import timedelta
 from pathlib import Path
+from typing import Any
 
+import msgspec
 from cryptography import x509
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -62,6 +64,8 @@ class OrganisationDirectory:
         self.ca_key_file = path / "private" / "ca-key.pem"
         self.next_ca_key_file = path / "private" / "next-ca-key.pem"
         self._issued_directory = path / "private" / "issued"
+        # The public files are handed to others, and so may be absent.
+        self._private_entry_file = self._issued_directory / ENTRY_FILE
 
     @property
     def authority(self) -> CertificateAuthority:
@@ -72,10 +76,14 @@ class OrganisationDirectory:
 
     def ensure_authority(self, organisation: str) -> str:
         """Return the PEM certificate of the organisation's authority."""
+        self._restore_public_files()
         if not self.ca_file.exists():
-            self.ca_key_file.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-            authority = CertificateAuthority.create(organisation)
-            write_atomically(self.ca_key_file, certificates.encode_private_key(authority.private_key))
+            if not self.ca_key_file.exists():
+                self.ca_key_file.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+                key_pem = certificates.encode_private_key(certificates.generate_private_key())
+                write_atomically(self.ca_key_file, key_pem)
+            key = certificates.decode_private_key(self.ca_key_file.read_bytes())
+            authority = CertificateAuthority.create(organisation, key)
             write_atomically(
                 self.ca_file, certificates.encode_certificate(authority.certificate), PUBLIC_MODE
             )
@@ -88,6 +96,10 @@ class OrganisationDirectory:
     def ensure_signing_key(self) -> str:
         """Return the PEM public key that verifies the operator's manifests and rollout records."""
         if not self.signing_key_file.exists():
+            if self.entry_file.exists():
+                raise ConfigurationError(
+                    f"{self.signing_key_file} is missing; restore it from a backup or a coordinator's kit"
+                )
             key_pem = certificates.encode_private_key(Ed25519PrivateKey.generate())
             write_atomically(self.signing_key_file, key_pem)
         key = serialization.load_pem_private_key(self.signing_key_file.read_bytes(), password=None)
@@ -95,7 +107,15 @@ class OrganisationDirectory:
         return key.public_key().public_bytes(serialization.Encoding.PEM, public_format).decode()
 
     def ensure_tokens(self, roles: Sequence[TokenRole]) -> tuple[TokenEntry, ...]:
+        """Return the tokens for a new kit, without those that were removed from an existing kit."""
+        tables = map(_read_table, sorted(self.kits_directory.glob(f"*/{CONFIG_FILE}")))
+        kit_tokens = [table.get("tokens", []) for table in tables if "https_address" in table]
         if not self.tokens_file.exists():
+            if kit_tokens:
+                raise ConfigurationError(
+                    f"{self.tokens_file} is missing; restore it, or delete the kits of all gateways and "
+                    "coordinators to issue new tokens"
+                )
             created = {role: create_token(role, role) for role in roles}
             tokens = IssuedTokens(
                 secrets={role: secret for role, (secret, _) in created.items()},
@@ -103,7 +123,13 @@ class OrganisationDirectory:
                 pseudonym_key=create_secret(),
             )
             write_atomically(self.tokens_file, encode_config(tokens))
-        return self.load_tokens().entries
+            return tokens.entries
+        entries = self.load_tokens().entries
+        if not kit_tokens and "gateway" in self._list_issued_roles():
+            # The deleted kits were the only record of which tokens had been removed.
+            return tuple(entry for entry in entries if entry.role == "admin")
+        kit_digests = [{token.get("sha256") for token in each} for each in kit_tokens]
+        return tuple(entry for entry in entries if all(entry.sha256 in digests for digests in kit_digests))
 
     def load_tokens(self) -> IssuedTokens:
         return load_config(self.tokens_file, IssuedTokens)
@@ -166,18 +192,48 @@ class OrganisationDirectory:
 
     def load_entry(self) -> SiteEntry | Consortium:
         """The operator's entry is a consortium without sites."""
+        revoked_serials = self.list_revoked_serials()
         if self.authority.organisation == OPERATOR:
-            return load_config(self.entry_file, Consortium)
-        return load_config(self.entry_file, SiteEntry)
+            return replace(load_config(self.entry_file, Consortium), revoked_serials=revoked_serials)
+        return replace(load_config(self.entry_file, SiteEntry), revoked_serials=revoked_serials)
 
     def list_revoked_serials(self) -> tuple[str, ...]:
-        return self.load_entry().revoked_serials if self.entry_file.exists() else ()
+        """Read every copy of the entry, so that an outdated one undoes no revocation."""
+        tables = map(_read_table, self._list_entry_files())
+        return tuple(sorted({serial for table in tables for serial in table.get("revoked_serials", ())}))
 
     def write_entry(self, entry: SiteEntry | Consortium) -> None:
         """A site's kits get a copy, which overrides what the consortium file says about the site."""
         kits = self.list_kits() if isinstance(entry, SiteEntry) else []
-        for path in (self.entry_file, *(kit / ENTRY_FILE for kit in kits)):
+        self._issued_directory.mkdir(exist_ok=True)
+        for path in (self._private_entry_file, self.entry_file, *(kit / ENTRY_FILE for kit in kits)):
             write_atomically(path, encode_config(entry), PUBLIC_MODE)
+
+    def _list_entry_files(self) -> list[Path]:
+        paths = (self.entry_file, self._private_entry_file, *(kit / ENTRY_FILE for kit in self.list_kits()))
+        return [path for path in paths if path.exists()]
+
+    def _restore_public_files(self) -> None:
+        if not (entry_files := self._list_entry_files()):
+            if self._list_issued_roles():
+                raise ConfigurationError(
+                    f"{self.entry_file} is missing, and with it the revoked certificates; restore that file"
+                )
+            return
+        if not self.entry_file.exists():
+            write_atomically(self.entry_file, entry_files[0].read_bytes(), PUBLIC_MODE)
+        if not self.ca_file.exists():
+            write_atomically(
+                self.ca_file, _read_table(self.entry_file)["ca_certificate"].encode(), PUBLIC_MODE
+            )
+
+    def _list_issued_roles(self) -> set[str]:
+        return {
+            certificates.get_subject_attribute(
+                x509.load_pem_x509_certificate(path.read_bytes()), NameOID.ORGANIZATIONAL_UNIT_NAME
+            )
+            for path in self._issued_directory.glob("*/*.pem")
+        }
 
     def _write_credentials(
         self, kit: Path, role: str, hosts: Sequence[str], validity: timedelta
@@ -194,3 +250,10 @@ class OrganisationDirectory:
         write_atomically(kit / KEY_FILE, certificates.encode_private_key(key))
         write_atomically(kit / CERTIFICATE_FILE, pem, PUBLIC_MODE)
         return certificate
+
+
+def _read_table(path: Path) -> dict[str, Any]:
+    try:
+        return msgspec.toml.decode(path.read_text(encoding="utf-8-sig"), type=dict[str, Any])
+    except ValueError as error:
+        raise ConfigurationError(f"{path}: {error}") from error

@@ -75,6 +75,9 @@ def provision_site(
     )
     if directory.entry_file.exists():
         _check_same_placement(load_config(directory.entry_file, SiteEntry), entry)
+    else:
+        # Before any certificate is issued, so that an interrupted first run can be resumed.
+        directory.write_entry(entry)
     tokens = directory.ensure_tokens(ALL_ROLES)
     pseudonym_key = directory.load_tokens().pseudonym_key
     for process in site.processes:
@@ -124,6 +127,8 @@ def provision_operator(
         sites=(),
         revoked_serials=directory.list_revoked_serials(),
     )
+    if not directory.entry_file.exists():
+        directory.write_entry(entry)
     tokens = directory.ensure_tokens([OPERATOR_TOKEN_ROLE])
     etcd = EtcdConfig(
         urls=tuple(member.url for member in operator.etcd),

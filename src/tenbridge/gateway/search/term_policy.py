@@ -1,6 +1,8 @@
 """The gateway's copy of the site's `send_terms` policy, which says whether queries may carry term hashes."""
 
 import asyncio
+import contextlib
+import math
 from pathlib import Path
 
 from tenbridge.clock import read_clock
@@ -12,22 +14,29 @@ from tenbridge.service import TaskSet
 from tenbridge.transport.network import SiteClient
 
 READ_INTERVAL_S = 1.0
-RETRY_INTERVAL_S = 0.25
+RETRY_INTERVAL_S = 0.1
 READ_TIMEOUT_S = 1.0
-# By then, a change has reached every gateway that can reach shard 0.
-PROPAGATION_DELAY_S = 3.0
+# A copy permits term hashes for this long, which outlasts an election in shard 0.
+MAX_COPY_AGE_S = 9.5
+# By then, every copy from before a change has expired, also on a clock that runs 5% slower.
+PROPAGATION_DELAY_S = 10.0
+# How long a search waits for the renewal of an expired copy, before it ranks densely.
+RENEWAL_TIMEOUT_FRACTION = 0.25
+MAX_RENEWAL_WAIT_S = 2.0
 
 _FILE_CONTENTS = {True: b"true", False: b"false"}
 
 
 class TermPolicy:
-    """The last value stays on disk, so a restarted gateway obeys it while its own site is down."""
+    """The last value stays on disk, so that a restriction outlasts a restart and a loss of shard 0."""
 
     def __init__(self, directory: Path, site: SiteClient, tasks: TaskSet) -> None:
         self._site = site
         self._path = directory / "send-terms"
         self._is_known = asyncio.Event()
+        self._renewed = asyncio.Event()
         self._sends_terms = False
+        self._expiry_time = -math.inf
         if self._path.exists():
             self._sends_terms = self._path.read_bytes() == _FILE_CONTENTS[True]
             self._is_known.set()
@@ -44,14 +53,24 @@ class TermPolicy:
                 raise UnavailableError(
                     "this gateway has not yet read its site's send_terms policy; ranking='dense' needs none"
                 ) from None
-        return self._sends_terms
+        if (now := read_clock()) >= self._expiry_time:
+            wait_s = min(RENEWAL_TIMEOUT_FRACTION * (deadline - now), MAX_RENEWAL_WAIT_S)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(wait_s):
+                    while now >= self._expiry_time:
+                        await self._renewed.wait()
+        return self._sends_terms and now < self._expiry_time
 
     async def _read_policy(self) -> None:
+        send_time = read_clock()
         policy = await self._site.call_any(READ_POLICY, Empty(), READ_TIMEOUT_S, 0)
         # A site that lost data may also have lost a restriction, which therefore stays until it is reopened.
         is_restricted = policy.closed_reason is not None and self._is_known.is_set() and not self._sends_terms
         self._sends_terms = policy.send_terms and not is_restricted
+        self._expiry_time = send_time + MAX_COPY_AGE_S
         self._is_known.set()
+        self._renewed.set()
+        self._renewed.clear()
         if self._saved_value != self._sends_terms:
             await asyncio.to_thread(write_atomically, self._path, _FILE_CONTENTS[self._sends_terms])
             self._saved_value = self._sends_terms

@@ -1,0 +1,52 @@
+"""A gateway's permission to send term hashes expires."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from tenbridge.gateway.search import term_policy
+from tenbridge.protocol.policy import SitePolicy
+from tenbridge.service import TaskSet
+
+
+@pytest.fixture
+def gateway(tmp_path, monkeypatch):
+    """A read of the policy waits for an item of `replies`. The clock shows `now`."""
+    gateway = SimpleNamespace(now=0.0, replies=asyncio.Queue())
+    monkeypatch.setattr(term_policy, "read_clock", lambda: gateway.now)
+    monkeypatch.setattr(term_policy, "READ_INTERVAL_S", 0)
+    (tmp_path / "send-terms").write_bytes(b"true")
+    site, tasks = SimpleNamespace(call_any=lambda *_: gateway.replies.get()), TaskSet()
+
+    async def create_policy():
+        return term_policy.TermPolicy(tmp_path, site, tasks)
+
+    with asyncio.Runner() as runner:
+        policy = runner.run(create_policy())
+        gateway.allows_terms = lambda timeout_s: runner.run(policy.allows_terms(gateway.now + timeout_s))
+        yield gateway
+
+
+def test_stored_permission_needs_a_confirmation(gateway):
+    assert not gateway.allows_terms(0.01)
+    gateway.replies.put_nowait(SitePolicy())
+    assert gateway.allows_terms(60)
+
+
+def test_permission_expires_before_a_change_is_acknowledged(gateway):
+    gateway.replies.put_nowait(SitePolicy())
+    assert gateway.allows_terms(60)
+    gateway.now = term_policy.PROPAGATION_DELAY_S / 2
+    assert gateway.allows_terms(0.01)
+    gateway.now = term_policy.PROPAGATION_DELAY_S
+    assert not gateway.allows_terms(0.01)
+
+
+def test_reply_from_before_a_pause_renews_nothing(gateway):
+    gateway.allows_terms(0.01)
+    gateway.now = term_policy.PROPAGATION_DELAY_S
+    gateway.replies.put_nowait(SitePolicy())
+    assert not gateway.allows_terms(0.2)
+    gateway.replies.put_nowait(SitePolicy())
+    assert gateway.allows_terms(60)
