@@ -16,7 +16,8 @@ from tenbridge.cluster.descriptions import (
 from tenbridge.cluster.organisation import OrganisationDirectory
 from tenbridge.cluster.ports import PortReservation
 from tenbridge.cluster.processes import ProcessGroup, spawn_process, stop_groups
-from tenbridge.config import Settings, encode_config
+from tenbridge.config import Settings, SiteEntry, encode_config, load_config
+from tenbridge.security.certificates import format_serial
 from tests.support import wait_until
 from tests.support.commands import COMMAND, run_command
 
@@ -63,6 +64,7 @@ def test_node_is_replaced_at_a_new_address(tmp_path):
         kit = north.kits_directory / "node-0"
         (kit / "config.toml").write_text("train = false\n" + (kit / "config.toml").read_text())
         former_key = (kit / "key.pem").read_bytes()
+        former_serials = tuple(map(format_serial, north.list_issued_certificates("node-0")))
         client = Client(gateway.url, north.load_tokens().secrets["loader"], north.ca_file)
         try:
             start_process("coordinator", "hub", hub)
@@ -82,6 +84,9 @@ def test_node_is_replaced_at_a_new_address(tmp_path):
 
             assert "to the operator" in output
             assert (kit / "key.pem").read_bytes() != former_key
+            for process in site.processes:
+                entry = load_config(north.kits_directory / process.name / "entry.toml", SiteEntry)
+                assert entry.revoked_serials == former_serials
             assert "train = false" in (kit / "config.toml").read_text()
             start_process("node", "node-0")
             for process in (*nodes[1:], gateway):

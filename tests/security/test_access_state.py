@@ -78,6 +78,21 @@ def test_nodes_that_report_their_usage_stay_within_one_quota(batches):
         assert admitted_count <= 100 * (1 + now / 60) + 1e-6
 
 
+def test_changed_quota_turns_no_permitted_query_into_debt():
+    ledger = QuotaLedger()
+    assert ledger.admit_queries("north", 6_000, 6_000, now=0)
+    assert not ledger.admit_queries("north", 16, 30, now=30)
+    assert ledger.admit_queries("north", 15, 30, now=30)
+    assert ledger.admit_queries("north", 5_970, 6_000, now=30)
+
+
+def test_damaged_quota_usage_file_is_ignored(tmp_path):
+    (tmp_path / "usage").write_bytes(b'{"north": {"used": 1, "quota": 0')
+    ledger = QuotaLedger()
+    ledger.load_usage(tmp_path / "usage")
+    assert ledger.admit_queries("north", 1, 1, now=0)
+
+
 def test_closed_site_names_each_cause_once():
     state = AccessState()
     for reason in ("shard 1 was lost", "shard 2 was lost", "shard 1 was lost"):

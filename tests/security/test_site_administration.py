@@ -139,6 +139,17 @@ def test_quota_is_shared_by_the_nodes_of_the_site(cluster, admin):
     assert list_missing_sites(cluster, "site-00") == []
 
 
+def test_quota_usage_survives_a_restart(cluster, admin):
+    names = list_nodes(cluster, with_shard_zero=False)[:1]
+    admin.change_policy(quotas={"site-01": 1})
+    wait_until(lambda: search_nodes(cluster, names, query_count=50) == ["refused"])
+    cluster.terminate(*names)
+    cluster.start()
+    failures = []
+    wait_until(lambda: failures.extend(search_nodes(cluster, names)) or "refused" in failures)
+    assert None not in failures
+
+
 def test_concurrent_changes_are_all_applied(cluster, admin):
     revision = admin.get_policy().revision
     changes = [{"released_fields": ["b", "a"]}, {"default_quota": 99_999}, {"block_sites": ["site-01"]}]

@@ -48,12 +48,9 @@ def replace_deployed_node(
     from tenbridge.config import load_config
 
     organisation = OrganisationDirectory(directory)
-    has_moved = replacement.replace_deployed_node(
+    replacement.replace_deployed_node(
         load_config(description, SiteDescription), organisation, name, accept_data_loss=accept_data_loss
     )
     print_text(f"Next: install {organisation.kits_directory / name} on a host without data, and start it.")
-    if has_moved:
-        print_text("Then copy the other kits to their hosts, and reload those processes.")
-        print_text(
-            f"Send {organisation.entry_file} to the operator, so that other members learn the address."
-        )
+    print_text("Then copy the other kits to their hosts and reload them, so that they refuse the former key.")
+    print_text(f"Send {organisation.entry_file} to the operator, so that other members learn of the change.")

@@ -10,6 +10,7 @@ from tenbridge.cluster.launcher import Launcher
 from tenbridge.cluster.organisation import CONFIG_FILE, CONSORTIUM_FILE, OrganisationDirectory
 from tenbridge.cluster.provisioning import install_consortium, provision_site
 from tenbridge.cluster.restore import discard_shard_data
+from tenbridge.cluster.rotation import revoke_certificates
 from tenbridge.cluster.state import load_cluster_state
 from tenbridge.config import Consortium, SiteEntry, load_config
 from tenbridge.errors import ConfigurationError, ConflictError
@@ -59,8 +60,8 @@ def replace_local_node(launcher: Launcher, name: str, *, accept_data_loss: bool,
 
 def replace_deployed_node(
     description: SiteDescription, directory: OrganisationDirectory, name: str, *, accept_data_loss: bool
-) -> bool:
-    """Issue the node a new key and certificate for its described address. Return whether that has changed."""
+) -> None:
+    """Revoke the node's certificates, and issue it a new key and certificate for its described address."""
     previous = load_config(directory.entry_file, SiteEntry)
     node = next((each for each in description.nodes if each.name == name), None)
     kit = directory.kits_directory / name
@@ -72,10 +73,10 @@ def replace_deployed_node(
         config_changes = _plan_replacement(client, previous, name, accept_data_loss)
     _update_config(kit, config_changes | {"listen_address": node.get_listen_address(node.address)})
     directory.discard_identity(name)
+    revoke_certificates(directory, name)
     entry = provision_site(description, directory)
     sites = tuple(entry if site.name == entry.name else site for site in consortium.sites)
     install_consortium(directory, msgspec.structs.replace(consortium, sites=sites))
-    return entry != previous
 
 
 def _update_config(kit: Path, changes: dict[str, str]) -> None:

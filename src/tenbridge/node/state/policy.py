@@ -5,6 +5,9 @@ scans for it must hold that same revision, and one of them is a replica of shard
 is a barrier in shard 0, so no search that starts after its acknowledgement completes under an older revision.
 """
 
+from functools import partial
+from pathlib import Path
+
 import msgspec
 
 from tenbridge.clock import read_clock
@@ -21,7 +24,7 @@ from tenbridge.protocol.policy import (
     TokensReply,
 )
 from tenbridge.security.quotas import QuotaLedger
-from tenbridge.service import TaskSet
+from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
 from tenbridge.storage.access_state import AccessState
 from tenbridge.storage.commands import AdminCommand
 from tenbridge.transport.network import IncomingCall, Network
@@ -30,10 +33,18 @@ SPREAD_INTERVAL_S = 0.5
 
 
 class PolicyService:
-    def __init__(self, network: Network, shards: LocalShards, tasks: TaskSet) -> None:
+    def __init__(self, network: Network, shards: LocalShards, directory: Path, tasks: TaskSet) -> None:
         self._shards = shards
         self._tasks = tasks
         self._quotas = QuotaLedger()
+        usage_file = directory / "quota-usage.json"
+        self._quotas.load_usage(usage_file)
+        tasks.run_periodically(
+            partial(self._quotas.save_usage, usage_file),
+            FALLBACK_INTERVAL_S,
+            "save quota usage",
+            self._quotas.needs_save,
+        )
         site = network.get_site(network.identity.site)
         self._peers = [peer for peer in site.peers if peer.name != network.identity.name]
         network.register(READ_POLICY, self._read_policy)
