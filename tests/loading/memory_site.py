@@ -2,8 +2,9 @@
 
 import threading
 from contextlib import suppress
+from itertools import count
 
-from tenbridge.errors import UnavailableError
+from tenbridge.errors import ConflictError, UnavailableError
 from tenbridge.loading.documents import decode_line
 from tenbridge.loading.loader import Loader
 from tenbridge.loading.options import LoadOptions
@@ -27,6 +28,8 @@ class MemorySite:
             for line in map(decode_line, reversed(lines)):
                 self._count_write()
                 old = self.documents.get(line.id)
+                if line.if_exists not in (None, old is not None):
+                    raise ConflictError("if_exists has failed")
                 private = bool(old and old.private) if line.private is None else line.private
                 if not private:
                     self.shared_texts.add(line.text)
@@ -81,6 +84,17 @@ class MemorySite:
         with suppress(UnavailableError):
             self.load_rows(*rows, **options, concurrency=1)
         self.remaining_write_count = float("inf")
+
+    def run_before_write(self, action, write_index=0):
+        """Run `action` once, as another client does while the put request with that index is delayed."""
+        put_documents, indexes = self.put_documents, count()
+
+        def put_after_action(lines):
+            if lines and next(indexes) == write_index:
+                action()
+            return put_documents(lines)
+
+        self.put_documents = put_after_action
 
     def load_paths(self, *paths, **options):
         return self._load_input(InputReader(paths, LoadOptions(**options)), LoadOptions(**options))

@@ -4,6 +4,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from tenbridge.errors import ConflictError
 from tests.loading.memory_site import MemorySite, create_chunks, create_text
 
 
@@ -98,3 +99,13 @@ def test_private_row_is_not_shared_when_the_export_gains_ids():
     assert len(site.load_rows({"id": "n1", **create_row("secret")}, replace_cases=True)) == 1
     assert site.load_rows({"id": "K/1", **create_row("secret")}, replace_cases=True) == []
     assert site.list_contents() == [("secret", True)]
+
+
+@pytest.mark.parametrize(("chunk_count", "other_chunk_count"), [(1, 1), (1, 3), (3, 1), (3, 3)])
+def test_row_of_a_concurrent_load_is_not_overwritten(chunk_count, other_chunk_count):
+    site, row = MemorySite(), create_row(create_text("call", chunk_count))
+    site.run_before_write(lambda: site.load_rows(create_row(create_text("letter", other_chunk_count))))
+    with pytest.raises(ConflictError):
+        site.load_rows(row)
+    assert len(site.load_rows(row, resume=True)) == 1
+    assert {text for text, _ in site.list_contents()} >= set(create_chunks("letter", other_chunk_count))

@@ -1,11 +1,13 @@
 """A loaded row replaces its own documents, and no others."""
 
+from contextlib import suppress
 from decimal import Decimal
 
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from tenbridge.errors import ConflictError
 from tenbridge.loading.documents import decode_line
 from tenbridge.protocol.chunk_ids import get_chunk_id
 from tests.loading.memory_site import MemorySite, create_chunks, create_text
@@ -149,7 +151,7 @@ def test_encoding_option_keeps_another_row_with_the_same_text(is_marked):
     assert sorted(site.documents) == ["K/1", "K/3"]
 
 
-@pytest.mark.parametrize("write_count", range(3))
+@pytest.mark.parametrize("write_count", range(4))
 def test_interrupted_move_of_a_chunk_leaves_one_copy(write_count):
     site, row = MemorySite(), {"id": "b#2", "text": "real"}
     site.load_rows({"id": "b", "text": create_text("b", 2)})
@@ -188,3 +190,13 @@ def test_interrupted_load_leaves_one_version_of_a_row():
     site.load_rows({"id": "r", "text": create_text("old", 3)})
     site.interrupt_load(1, {"id": "r", "text": create_text("new", 3)})
     assert len({text.split()[0] for text, _ in site.list_contents()}) == 1
+
+
+@pytest.mark.parametrize("write_index", [0, 1])
+def test_move_of_a_chunk_does_not_undo_the_deletion_of_its_case(write_index):
+    site = MemorySite()
+    site.load_rows({"id": "INV", "case_id": "K", "text": create_text("old", 2)})
+    site.run_before_write(lambda: site.delete_cases(["K"], set()), write_index)
+    with suppress(ConflictError):
+        site.load_rows({"id": "INV#2", "text": "real"})
+    assert site.documents.keys() <= {"INV#2"}

@@ -79,3 +79,16 @@ def test_load_cancels_the_requests_of_an_interrupted_load_only(client, load_csv)
     with pytest.raises(ConflictError):
         client._run_operation(client._session.fetch_content(abandoned))
     assert read_texts(client, "abandoned", "running") == [None, "late"]
+
+
+def test_put_is_applied_only_if_its_condition_holds(client):
+    def put_text(text, if_exists):
+        client.put_documents([{"id": "conditional", "text": text, "if_exists": if_exists}])
+
+    with pytest.raises(ConflictError):
+        put_text("revived", True)
+    put_text("first", False)
+    put_text("second", True)
+    with pytest.raises(ConflictError):
+        put_text("overwritten", False)
+    assert read_texts(client, "conditional") == ["second"]

@@ -140,6 +140,7 @@ class DerivedIdResolver:
                 f"id={items[0].id!r} is also that of an earlier row, and one of the two is derived from a "
                 "position or a file name; add an id column, or rename the file"
             )
+        items[0].is_new = first.id_source is not IdSource.COLUMN and not stored.list_documents(items[0].id)
         if self._may_share_private_text(items[0], reasons, stored):
             reasons |= Deferral.HAS_PRIVATE_TEXT
             self._deferred_ids.add(items[0].id)
@@ -166,7 +167,7 @@ class DerivedIdResolver:
                 f"id={item.id!r}, derived from the row's position, holds a row outside its case; "
                 "add an id column"
             )
-        if reasons and not self._replace_cases:
+        if not self._replace_cases and (reasons or _has_other_first_chunk(item, stored)):
             raise ConflictError(
                 f"id={item.id!r}, derived from the row's position, holds another row; "
                 "add an id column, or pass --replace-cases if the input holds whole cases"
@@ -229,7 +230,8 @@ class DerivedIdResolver:
         """A file at another path is either a new version of the stored one, or unrelated to it."""
         stored.identify_chunks(item.id, item)
         documents = stored.list_documents(item.id)
-        if not documents or _has_same_source(item, documents):
+        is_replaceable = self._replace_cases or not _has_other_first_chunk(item, stored)
+        if not documents or (is_replaceable and _has_same_source(item, documents)):
             return
         advice = "rename this file"
         if get_stored_case_id(documents[0]) == normalize_case_id(item.case_id or item.id):
@@ -297,6 +299,12 @@ def _find_shared_copy(item: Item, stored: StoredRows) -> str | None:
 def _has_same_source(item: Item, documents: list[StoredDocument]) -> bool:
     """One document suffices, because an interrupted load may have written only that one."""
     return item.source is not None and any(document.source == item.source for document in documents)
+
+
+def _has_other_first_chunk(item: Item, stored: StoredRows) -> bool:
+    """Two concurrent loads may each have written a part of their row under one id."""
+    first = stored.documents.get(item.id)
+    return first is not None and first.source != item.source and first.text.strip() not in item.row_text
 
 
 def _would_lose_content(item: Item, documents: list[StoredDocument]) -> bool:

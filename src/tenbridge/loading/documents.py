@@ -40,6 +40,7 @@ class Item(msgspec.Struct, gc=False):
     `former_id` is another id that the row may be stored under, because an earlier release derived that one.
     `written_id` is the id as the input spells it, if that differs. `case_id` is None for a row that is its
     own case. `replaces_case` says that no unmarked `ID#N` in the row's case can be a row that must stay.
+    `is_new` says that the id is derived, and was unused when it was checked.
     """
 
     file: str
@@ -54,6 +55,7 @@ class Item(msgspec.Struct, gc=False):
     written_id: str | None = None
     source: str | None = None
     replaces_case: bool = False
+    is_new: bool = False
 
     def change_document(self, document_id: str, private: bool | None, **fields: object) -> "Item":
         """Return the item with these fields of its `DocumentLine` replaced."""

@@ -23,6 +23,8 @@ class WriteOutcome:
 
 @dataclass
 class _WritePlan:
+    # By their new ids.
+    moved_chunks: dict[str, StoredDocument] = field(default_factory=dict)
     further_chunks: list[bytes] = field(default_factory=list)
     deleted_ids: list[str] = field(default_factory=list)
     first_chunks: list[bytes] = field(default_factory=list)
@@ -45,7 +47,8 @@ def write_rows(client: Client, rows: list[list[Item]], *, dry_run: bool, resume:
         outcome.unchanged_ids = {row_id for row_id, items in rows_by_id.items() if _is_stored(items, stored)}
         rows_by_id = {key: items for key, items in rows_by_id.items() if key not in outcome.unchanged_ids}
     plan = _plan_writes(stored, rows_by_id)
-    _put_lines(client, [_encode_chunk(stored.documents[each], None) for each in stored.unmarked_chunk_ids])
+    _put_lines(client, [_encode_chunk(stored.documents[each]) for each in stored.unmarked_chunk_ids])
+    _copy_chunks(client, plan.moved_chunks)
     _put_lines(client, plan.further_chunks)
     client.delete_documents(plan.deleted_ids)
     _put_lines(client, plan.first_chunks)
@@ -61,6 +64,21 @@ def _put_lines(client: Client, lines: list[bytes]) -> None:
     """The lines were validated, so a refusal stops the load before anything further is replaced."""
     if errors := client.put_documents(lines).errors:
         raise InvalidRequestError(f"the gateway refused id={errors[0].id!r}: {errors[0].detail}")
+
+
+def _copy_chunks(client: Client, chunks: dict[str, StoredDocument]) -> None:
+    """Each copy is empty until its original has been read again, so that no deleted text is saved again."""
+    empty_lines = (
+        DocumentLine(new_id, "", chunk.metadata, chunk.private, is_chunk=True)
+        for new_id, chunk in chunks.items()
+    )
+    _put_lines(client, list(map(encode_line, empty_lines)))
+    originals = {each.id: each for each in client.read_documents([each.id for each in chunks.values()])}
+    client.delete_documents([new_id for new_id, chunk in chunks.items() if chunk.id not in originals])
+    copies = (
+        replace(originals[each.id], id=new_id) for new_id, each in chunks.items() if each.id in originals
+    )
+    _put_lines(client, list(map(_encode_chunk, copies)))
 
 
 def _merge_duplicates(rows: list[list[Item]]) -> dict[str, list[Item]]:
@@ -100,6 +118,9 @@ def _find_conflicts(stored: StoredRows, rows: dict[str, list[Item]]) -> dict[str
         try:
             for stored_id in filter(None, (row_id, items[0].former_id)):
                 stored.identify_chunks(stored_id, items[0], rows)
+            documents = stored.list_documents(row_id) if items[0].is_new else []
+            if documents and not _has_chunks(items, documents):
+                raise ConflictError(f"another command has saved the derived id={row_id!r} meanwhile")
         except ConflictError as error:
             conflicts[row_id] = error
     for row_id in rows.keys() & stored.documents.keys():
@@ -163,15 +184,20 @@ def _plan_writes(stored: StoredRows, rows: dict[str, list[Item]]) -> _WritePlan:
         if private is None and any(document.private for document in (*old_documents, *detached_chunks)):
             private = True
         plan.further_chunks += [
-            encode_line(DocumentLine(each.id, each.text, each.metadata, True, False, each.source))
+            encode_line(
+                DocumentLine(each.id, each.text, each.metadata, True, False, each.source, if_exists=True)
+            )
             for each in detached_chunks
             if private and not each.private
         ]
         new_ids = {row_id}
+        condition = {"if_exists": False} if items[0].is_new and not stored.list_documents(row_id) else {}
         for item in items[1:]:
             new_ids.add(chunk_id := find_unused_chunk_id(item.id, other_ids))
-            plan.further_chunks.append(item.change_document(chunk_id, private, is_chunk=True).content)
-        plan.first_chunks.append(items[0].change_document(row_id, private).content)
+            plan.further_chunks.append(
+                item.change_document(chunk_id, private, is_chunk=True, **condition).content
+            )
+        plan.first_chunks.append(items[0].change_document(row_id, private, **condition).content)
         for document in old_documents:
             if document.id not in new_ids:
                 (plan.former_ids if document.id == former_id else plan.deleted_ids).append(document.id)
@@ -184,15 +210,20 @@ def _move_chunks(plan: _WritePlan, stored: StoredRows, chunk_ids: list[str], use
         chunk = stored.documents[chunk_id]
         plan.deleted_ids.append(chunk_id)
         # An interrupted load may have made the copy.
-        if not any(
-            each.id not in chunk_ids
-            and remove_leading_zeros(each.id) == remove_leading_zeros(chunk_id)
-            and each.text == chunk.text
+        copy_ids = (
+            each.id
             for each in stored.list_documents(get_parent_id(chunk_id) or "")
-        ):
-            used_ids.add(new_id := find_unused_chunk_id(chunk_id, used_ids))
-            plan.further_chunks.append(_encode_chunk(replace(chunk, id=new_id), chunk.private))
+            if each.id not in chunk_ids
+            and remove_leading_zeros(each.id) == remove_leading_zeros(chunk_id)
+            and each.text in ("", chunk.text)
+        )
+        used_ids.add(new_id := next(copy_ids, None) or find_unused_chunk_id(chunk_id, used_ids))
+        plan.moved_chunks[new_id] = chunk
 
 
-def _encode_chunk(chunk: StoredDocument, private: bool | None) -> bytes:
-    return encode_line(DocumentLine(chunk.id, chunk.text, chunk.metadata, private, True, chunk.source))
+def _encode_chunk(chunk: StoredDocument) -> bytes:
+    """The line neither revives nor shares a document that was changed meanwhile."""
+    private = chunk.private or None
+    return encode_line(
+        DocumentLine(chunk.id, chunk.text, chunk.metadata, private, True, chunk.source, if_exists=True)
+    )

@@ -176,7 +176,8 @@ class DocumentLine(RequestBody, frozen=True):
 
     Without `private`, a live document keeps its flag, and a new one is shared. `is_chunk` says that the
     document `ID#N` continues the text of `ID`, so that `tenbridge load` replaces it together with that row.
-    `source` tells `tenbridge load` which input the document came from.
+    `source` tells `tenbridge load` which input the document came from. With `if_exists`, the request fails
+    with 409 unless a document with this id is live (true) or absent (false).
     """
 
     id: str
@@ -185,6 +186,7 @@ class DocumentLine(RequestBody, frozen=True):
     private: bool | None = None
     is_chunk: bool = False
     source: Annotated[str, Meta(max_length=64)] | None = None
+    if_exists: bool | None = None
 
 
 class TrainingPairLine(RequestBody, frozen=True):

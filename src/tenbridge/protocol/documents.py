@@ -44,6 +44,7 @@ class PutRequest(Struct, frozen=True):
     shard: int
     key: bytes
     documents: list[Document]
+    if_exists: dict[str, bool] = {}
 
 
 class PutReply(Struct, frozen=True):

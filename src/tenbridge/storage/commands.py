@@ -28,11 +28,13 @@ class PutCommand(BaseCommand, tag=1):
 class PutKeepingFlagsCommand(PutCommand, tag=16):
     """The records at `absent_flag_indexes` become private if the documents that they replace are.
 
-    `features` maps a backbone id to the records' int8 features.
+    `features` maps a backbone id to the records' int8 features. Nothing is saved unless each id of
+    `if_exists` is live or absent as it says.
     """
 
     absent_flag_indexes: list[int] = []
     features: dict[str, bytes] = {}
+    if_exists: dict[str, bool] = {}
 
 
 class StoreFeaturesCommand(BaseCommand, tag=17):
@@ -78,10 +80,14 @@ class StoreManifestCommand(BaseCommand, tag=8):
 
 
 class DeleteRowsCommand(BaseCommand, tag=15):
-    """Deletes the documents of those `rows` that are still live."""
+    """Deletes the documents of those `rows` that are still live.
+
+    With `ends_all_requests`, an overwritten one counts as deleted before its put, so its access requests end.
+    """
 
     key: bytes
     rows: list[int]
+    ends_all_requests: bool = False
 
 
 class SetPolicyCommand(BaseCommand, tag=20):

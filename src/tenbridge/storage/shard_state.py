@@ -160,6 +160,15 @@ class ShardState:
         if (earlier := self.store.read_result(self.control.key_epoch, command.key)) is not None:
             return earlier[0]
         result: int | list[int] | bytes | None = None
+        if isinstance(command, PutKeepingFlagsCommand):
+            for document_id, exists in command.if_exists.items():
+                if exists != (self.store.find_row(document_id) is not None):
+                    # A late duplicate must fail too.
+                    self.store.write_result(self.control.key_epoch, command.key, None)
+                    change = "deleted" if exists else "saved"
+                    return ConflictError(
+                        f"another request has {change} id={document_id!r}, against if_exists"
+                    )
         if isinstance(command, PutCommand):
             if self.record is None or self.record.active.sha256 not in command.vectors:
                 return VersionNotReadyError("the active version changed while the documents were embedded")
@@ -175,7 +184,10 @@ class ShardState:
             self._delete_documents(command.ids)
         elif isinstance(command, DeleteRowsCommand):
             rows = self.store.rows
+            overwritten_ids = [rows.get_id(row) for row in command.rows if not rows.is_live(row)]
             self._delete_documents([rows.get_id(row) for row in command.rows if rows.is_live(row)])
+            if command.ends_all_requests:
+                self.access_requests.end_requests(overwritten_ids, "document_deleted")
         elif isinstance(command, AdminCommand):
             result = msgspec.msgpack.encode(self.control.access.apply_action(command.action))
         else:

@@ -84,7 +84,7 @@ async def _delete_candidates(
         rows = list(await asyncio.to_thread(_verify_rows, replica.open_reader(), rows, case_ids))
         document_count += len(rows)
         if rows and not request.dry_run:
-            commands.append(DeleteRowsCommand(secrets.token_bytes(16), rows))
+            commands.append(DeleteRowsCommand(secrets.token_bytes(16), rows, ends_all_requests=True))
         if len(commands) == MAX_ENTRIES_IN_FLIGHT or start + MAX_ENTRY_ITEMS >= len(candidates):
             await asyncio.gather(*map(replica.commit_command, commands))
             commands = []

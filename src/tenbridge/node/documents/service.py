@@ -37,7 +37,6 @@ from tenbridge.storage.commands import (
     AddPairsCommand,
     AdvanceKeyEpochCommand,
     DeleteCommand,
-    PutCommand,
     PutKeepingFlagsCommand,
 )
 from tenbridge.transport.network import Network
@@ -76,7 +75,7 @@ def _embed_texts(encoders: dict[str, Encoder], texts: list[str]) -> _Embeddings:
 def _require_result(result: T | None) -> T:
     """A cancellation uses up the key of a write with an empty deletion, whose result is None."""
     if result is None:
-        raise ConflictError("the write was cancelled through /v1/cancellations")
+        raise ConflictError("the write was cancelled through /v1/cancellations, or its if_exists has failed")
     return result
 
 
@@ -101,6 +100,7 @@ class DocumentService:
         replica.require_leadership()
         await self.wait_for_term_index(replica, request.documents)
         command = await self.create_put_command(replica, request.key, request.documents)
+        command.if_exists = request.if_exists
         # A private document may replace a shared one, which must disappear as if it were deleted.
         # An absent flag needs no barrier, because it never hides a shared document.
         first_row = await replica.commit_command(command, barrier=bool(command.private_indexes))
@@ -116,7 +116,7 @@ class DocumentService:
 
     async def create_put_command(
         self, replica: ShardReplica, key: bytes, documents: list[Document]
-    ) -> PutCommand:
+    ) -> PutKeepingFlagsCommand:
         await self._control.update_shard_record(replica)
         vectors, features = await self._embed_documents(replica, [document.text for document in documents])
         ids = [document.id.encode() for document in documents]
