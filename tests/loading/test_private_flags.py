@@ -73,3 +73,8 @@ def test_text_file_that_moves_to_the_private_partition(tmp_path, text, is_moved,
     write_file(tmp_path / "private=True/report.txt", text)
     assert len(site.load_paths(tmp_path)) == ((text, True) not in expected)
     assert site.list_contents() == expected
+
+
+def test_true_private_column_beside_an_empty_selected_one_rejects_its_row(tmp_path):
+    path = write_file(tmp_path / "a.csv", "id,text,sealed,private\n1,a,,true\n2,b,,false\n")
+    assert [each["id"] for each in map_input(path, private_column="sealed")[0]] == ["2"]

@@ -200,3 +200,13 @@ def test_move_of_a_chunk_does_not_undo_the_deletion_of_its_case(write_index):
     with suppress(ConflictError):
         site.load_rows({"id": "INV#2", "text": "real"})
     assert site.documents.keys() <= {"INV#2"}
+
+
+@pytest.mark.parametrize("write_count", range(3))
+def test_interruption_does_not_lose_the_flag_of_a_later_chunk(write_count):
+    site = MemorySite()
+    site.load_rows({"id": "r", "text": create_text("old", 2)})
+    site.put_documents([b'{"id": "r#2", "text": "secret", "private": true, "is_chunk": true}'])
+    site.interrupt_load(write_count, {"id": "r", "text": "secret"})
+    site.load_rows({"id": "r", "text": "secret"})
+    assert site.list_contents() == [("secret", True)]

@@ -1,6 +1,7 @@
 """The requests that a site answers for the loader."""
 
 import hashlib
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -92,3 +93,25 @@ def test_put_is_applied_only_if_its_condition_holds(client):
     with pytest.raises(ConflictError):
         put_text("overwritten", False)
     assert read_texts(client, "conditional") == ["second"]
+
+
+@pytest.mark.parametrize(
+    "conditions", [{"case_id": 81}, {"case_id": "81"}, {"city": "M\u00fcnchen"}], ids=ascii
+)
+def test_filter_matches_both_forms_of_a_case_and_a_name(cluster, client, conditions):
+    client.put_document("number", "note", {"case_id": 81, "city": "Mu\u0308nchen"})
+    client.put_document("string", "note", {"case_id": "81", "city": "M\u00fcnchen"})
+    hits = cluster.create_client(role="analyst").search("note", filter=conditions, exact=True).hits
+    assert sorted(hit.id for hit in hits) == ["number", "string"]
+
+
+def test_dry_run_counts_documents_that_are_overwritten_meanwhile(client):
+    documents = [
+        {"id": f"busy-{index}", "text": "a", "metadata": {"case_id": "busy"}} for index in range(2_000)
+    ]
+    client.put_documents(documents)
+    with ThreadPoolExecutor(1) as executor:
+        writes = executor.submit(client.put_documents, documents * 10, batch_size=500)
+        while not writes.done():
+            assert client.delete_cases(["busy"], ["busy-0"], dry_run=True).document_count == 1_999
+        writes.result()

@@ -24,8 +24,8 @@ class _Resemblance(Enum):
     PART_OF_NAME = auto()
 
 
-def find_misplaced_flag(values: dict[str, Any], named_columns: Container[str]) -> str | None:
-    """Return the name of a field that may be the flag of a row whose `private` is absent or empty."""
+def find_misplaced_flag(values: dict[str, Any], flag_name: str, named_columns: Container[str]) -> str | None:
+    """Return the name of a field that may be the flag of a row whose `flag_name` is absent or empty."""
     for column, column_value in values.items():
         if column in named_columns:
             continue
@@ -33,7 +33,7 @@ def find_misplaced_flag(values: dict[str, Any], named_columns: Container[str]) -
             if (resemblance := _compare_name(name)) is None:
                 continue
             flag = False if value in (None, "") else BOOLEANS.get(str(value).strip().lower())
-            if flag or (resemblance is _Resemblance.WHOLE_NAME and (flag is None or "private" not in values)):
+            if flag or (resemblance is _Resemblance.WHOLE_NAME and (flag is None or flag_name not in values)):
                 return name
     return None
 

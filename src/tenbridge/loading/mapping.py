@@ -136,7 +136,7 @@ class RowMapper:
             return _parse_value(name, str(value), parse_boolean)
         if self._options.private_column and name not in values:
             raise ValueError(f"{name} is missing")
-        if name == "private" and (column := find_misplaced_flag(values, self._named_columns)):
+        if column := find_misplaced_flag(values, name, self._named_columns):
             raise ValueError(
                 f"column={reprlib.repr(column)} resembles 'private', and the row would be shared; add a "
                 "top-level 'private', or select it with --private, or with --metadata if it is no flag"

@@ -198,9 +198,15 @@ def _plan_writes(stored: StoredRows, rows: dict[str, list[Item]]) -> _WritePlan:
                 item.change_document(chunk_id, private, is_chunk=True, **condition).content
             )
         plan.first_chunks.append(items[0].change_document(row_id, private, **condition).content)
+        has_private_first_chunk = any(
+            each.private for each in old_documents if each.id in (row_id, former_id)
+        )
         for document in old_documents:
             if document.id not in new_ids:
-                (plan.former_ids if document.id == former_id else plan.deleted_ids).append(document.id)
+                holds_flag = document.private and not has_private_first_chunk and document.id not in rows
+                (plan.former_ids if document.id == former_id or holds_flag else plan.deleted_ids).append(
+                    document.id
+                )
     return plan
 
 

@@ -1,6 +1,8 @@
 """Turns a request's `terms`, `filter` and `group_by` into the selection that the sites receive."""
 
+import re
 import reprlib
+import unicodedata
 from collections.abc import Iterable
 from typing import Any, get_args
 
@@ -8,7 +10,7 @@ from tenbridge.errors import InvalidRequestError, LimitExceededError
 from tenbridge.limits import MAX_FILTER_FIELDS, MAX_FILTER_VALUES, MAX_QUERY_BYTES, MAX_TERM_WORDS
 from tenbridge.protocol.api import SearchRequest
 from tenbridge.protocol.search import Selection
-from tenbridge.terms.conditions import Scalar, encode_bound_range, encode_value_ranges
+from tenbridge.terms.conditions import CASE_FIELD, Scalar, encode_bound_range, encode_value_ranges
 from tenbridge.terms.syntax import check_phrase_operators
 from tenbridge.terms.text import count_term_words, hash_term
 
@@ -19,6 +21,9 @@ _BOUND_OPERATORS = ("gt", "gte", "lt", "lte")
 # A bound sends every site one key range per three digits.
 _MAX_INTEGER_DIGITS = 100
 _INTEGER_LIMIT = 10**_MAX_INTEGER_DIGITS
+_INTEGER = re.compile(rf"0|-?[1-9][0-9]{{0,{_MAX_INTEGER_DIGITS - 1}}}")
+# Normalization takes quadratic time in a run of combining marks.
+_MAX_NORMALIZED_LENGTH = 256
 _SCALAR_TYPES = frozenset(get_args(Scalar))
 
 # Alternative values, or bounds by operator.
@@ -108,7 +113,17 @@ def _encode_values(field_name: str, values: list[Any]) -> bytes:
             f"filter.{field_name} has {len(values)} values, above the limit of {MAX_FILTER_VALUES}"
         )
     _check_scalars(field_name, values)
-    return encode_value_ranges(field_name, values)
+    equal_values = [each for value in values for each in _list_equal_values(field_name, value)]
+    return encode_value_ranges(field_name, [*values, *equal_values])
+
+
+def _list_equal_values(field_name: str, value: Scalar) -> list[Scalar]:
+    """Return the other Unicode forms of a text, or the other type of a numbered case."""
+    if isinstance(value, str) and not value.isascii() and len(value) <= _MAX_NORMALIZED_LENGTH:
+        return [each for form in ("NFC", "NFD") if (each := unicodedata.normalize(form, value)) != value]
+    if field_name == CASE_FIELD and _INTEGER.fullmatch(str(value)):
+        return [int(value) if isinstance(value, str) else str(value)]
+    return []
 
 
 def _check_scalars(field_name: str, values: Iterable[Any]) -> None:

@@ -2,7 +2,6 @@
 
 import asyncio
 import secrets
-from array import array
 
 import msgspec
 import numpy as np
@@ -65,23 +64,23 @@ class CaseDeletionService:
         document_count = 0
         # A late duplicate must not delete what was written after the first request was acknowledged.
         if not replica.state.is_key_applied(request.key):
+            reader = replica.open_reader()
             candidates = await _find_candidates(replica, request, request.except_id_slices)
-            document_count = await _delete_candidates(replica, request, candidates)
+            document_count = await _delete_candidates(replica, reader, request, candidates)
         if not request.dry_run:
             await replica.commit_command(DeleteRowsCommand(request.key, []), barrier=True)
         return document_count
 
 
 async def _delete_candidates(
-    replica: ShardReplica, request: DeleteCasesRequest, candidates: NDArray[np.int64]
+    replica: ShardReplica, reader: DocumentReader, request: DeleteCasesRequest, candidates: NDArray[np.int64]
 ) -> int:
     """Slices are committed as they are verified, so a retry continues where a timeout ended."""
     case_ids, document_count = set(request.case_ids), 0
     commands: list[DeleteRowsCommand] = []
     for start in range(0, len(candidates), MAX_ENTRY_ITEMS):
-        part = candidates[start : start + MAX_ENTRY_ITEMS]
-        rows = part[replica.rows.get_live_mask(part)].tolist()
-        rows = list(await asyncio.to_thread(_verify_rows, replica.open_reader(), rows, case_ids))
+        rows = candidates[start : start + MAX_ENTRY_ITEMS].tolist()
+        rows = list(await asyncio.to_thread(_verify_rows, reader, rows, case_ids))
         document_count += len(rows)
         if rows and not request.dry_run:
             commands.append(DeleteRowsCommand(secrets.token_bytes(16), rows, ends_all_requests=True))
@@ -97,20 +96,21 @@ async def _find_candidates(
     view, snapshot = replica.terms.get_view(), replica.rows
     if not view.is_searchable:
         raise OverloadedError(f"shard={request.shard} is indexing {view.pending_row_count} rows")
-    # A row that is replaced during this loop is not listed, but is no longer live either.
-    kept_rows = array("q")
-    for encoded_ids in except_id_slices:
-        kept_rows.extend(replica.state.store.find_rows(_decode_ids(encoded_ids)).values())
-        await asyncio.sleep(0)
-    return await asyncio.to_thread(_select_rows, view, snapshot, request.case_ids, np.asarray(kept_rows))
+    return await asyncio.to_thread(_select_rows, view, snapshot, request.case_ids, except_id_slices)
 
 
 def _select_rows(
-    view: TermView, snapshot: RowSnapshot, case_ids: list[str], kept_rows: NDArray[np.int64]
+    view: TermView, snapshot: RowSnapshot, case_ids: list[str], except_id_slices: list[bytes]
 ) -> NDArray[np.int64]:
     selection = select_rows(view, snapshot, encode_case_ranges(case_ids))
     rows = np.empty(0, np.int64) if selection is None else selection.find_live_rows()
-    return rows[~np.isin(rows, kept_rows)]
+    if not except_id_slices:
+        return rows
+    rows_by_id = {snapshot.get_id(row): row for row in rows.tolist()}
+    for encoded_ids in except_id_slices:
+        for document_id in _decode_ids(encoded_ids):
+            rows_by_id.pop(document_id.encode(), None)
+    return np.fromiter(rows_by_id.values(), np.int64)
 
 
 def _verify_rows(reader: DocumentReader, rows: list[int], case_ids: set[str]) -> dict[int, CaseDocument]:
