@@ -370,3 +370,14 @@ def test_owner_records_a_refused_read(cluster, analyst):
         analyst.get_access_request(f"{OWNER}.0.{'0' * 32}")
     page = cluster.create_client(OWNER, "auditor").query_audit(request_id=refusal.value.fields["request_id"])
     assert {(each.kind, each.fields["site"]) for each in page.records} == {("access_read_refused", "site-01")}
+
+
+def test_equal_decision_of_another_approver_is_a_conflict(cluster, approver, document, request_id):
+    secret = cluster.create_client(OWNER, "admin").create_token("late-approver", "approver").secret
+    for _ in range(2):
+        approver.approve_access_request(request_id, document.revision, full_text=True)
+    with (
+        Client(cluster.state.get_site(OWNER).gateway_urls, secret, cluster.state.ca_file) as other,
+        pytest.raises(ConflictError),
+    ):
+        other.approve_access_request(request_id, document.revision, full_text=True)

@@ -120,6 +120,8 @@ def test_nodes_refuse_other_sites_but_serve_their_own_gateway(cluster):
             cluster.create_client(read_retry_timeout_s=0).search("invoice")
         with pytest.raises(UnavailableError, match="cannot write its audit log"):
             cluster.create_client(write_retry_timeout_s=0).request_access("site-01", "case-1", "review")
+        with pytest.raises(UnavailableError, match="cannot write its audit log"):
+            cluster.create_client(read_retry_timeout_s=0).get_access_request(f"site-01.0.{'0' * 32}")
         assert cluster.create_client("site-01").search("invoice").missing_sites == []
     assert cluster.create_client().search("invoice").missing_sites == []
 

@@ -84,7 +84,7 @@ class Node:
         self._snapshot, self.is_replaying = None, False
         self.pending_losses = {}
         self.shard_count = self.network.consortium.get_site("site-00").shard_count
-        self.add_record = self.audit_records.append
+        self.add_record, self.admit_request = self.audit_records.append, lambda: None
         self.indexes = {"digest-1": shards.index}
         self.get_index = self.indexes.get
         consortium = msgspec.structs.replace(
@@ -391,6 +391,7 @@ def test_backlog_beyond_one_turn_is_refused_and_the_rest_is_answered(run_scenari
         calls = [node.start_search() for _ in range(MAX_REQUESTS_PER_TURN)]
         with pytest.raises(OverloadedError):
             node.start_search()
+        assert [each.is_admitted for each in node.audit_records] == [True] * len(calls) + [False]
         for call in calls:
             node.check_reply(await call.future)
         node.check_reply(await node.start_search().future)

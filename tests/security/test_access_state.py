@@ -3,6 +3,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tenbridge.errors import ConflictError, LimitExceededError
+from tenbridge.protocol.administration import TokenCreation
 from tenbridge.protocol.data_loss import DataLoss
 from tenbridge.protocol.policy import SitePolicy, StoredToken
 from tenbridge.security.quotas import QuotaLedger
@@ -52,6 +53,20 @@ def test_expired_tokens_free_their_names_and_capacity(monkeypatch):
     assert isinstance(state.add_token(create_token("bo", 9)), LimitExceededError)
     assert state.add_token(create_token("ana", 10)) is None
     assert list(state.tokens) == ["ana-10"]
+
+
+def test_creation_on_a_fast_clock_removes_only_the_tokens_that_it_displaces(monkeypatch):
+    monkeypatch.setattr(access_state, "MAX_TOKENS", 3)
+    state = AccessState()
+    for name, created_at, expected_digests in [
+        ("ana", 1, ["ana-1"]),
+        ("bo", 0, ["ana-1", "bo-0"]),
+        ("cy", 99, ["ana-1", "bo-0", "cy-99"]),
+        ("di", 99, ["ana-1", "cy-99", "di-99"]),
+        ("ana", 99, ["cy-99", "di-99", "ana-99"]),
+    ]:
+        state.apply_action(TokenCreation(create_token(name, created_at), keeps_expired=True))
+        assert list(state.tokens) == expected_digests
 
 
 def test_quota_refills_at_its_rate_and_is_per_member():

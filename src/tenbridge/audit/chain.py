@@ -6,13 +6,14 @@ A file is named after the sequence number of its first block.
 import hashlib
 import logging
 import os
+import re
 import struct
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
 from tenbridge.errors import CorruptionError
-from tenbridge.files import sync_path
+from tenbridge.files import sync_path, write_atomically
 
 logger = logging.getLogger(__name__)
 
@@ -25,6 +26,15 @@ TRUNCATED_SUFFIX = ".truncated"
 ARCHIVED_SUFFIX = ".archived"
 # Only a final file can be archived, so a log with few records also starts new files.
 MAX_FILE_AGE_S = 86_400.0
+# The start of a payload: the MessagePack headers of the list and its first record, then that record's time.
+_FIRST_RECORD_TIME = struct.Struct(">8xd")
+# The high bytes of a header's sequence number and write time, from `_HEADER_PATTERN_OFFSET` on.
+_HEADER_PATTERN = re.compile(rb"\0(?=\0\0.{7}\x41)", re.DOTALL)
+_HEADER_PATTERN_OFFSET = 5
+_SECTOR_BYTES = 512
+
+# Takes a block's sequence number, its write time and the time of its first record.
+BlockSelector = Callable[[int, float, float], bool]
 
 
 class TruncatedBlockError(CorruptionError):
@@ -33,10 +43,9 @@ class TruncatedBlockError(CorruptionError):
 
 @dataclass(frozen=True, slots=True)
 class Block:
-    """No record in `payload` is newer than `write_time`."""
+    """`payload` is empty if the block was not selected, and so was neither read nor verified."""
 
     sequence: int
-    write_time: float
     previous_digest: bytes
     payload: bytes
     digest: bytes
@@ -54,23 +63,58 @@ def read_first_write_time(path: Path) -> float:
     return float(write_time) if is_complete else 0.0
 
 
-def read_blocks(path: Path, first_sequence: int = 0, since: float = 0.0) -> Iterator[Block]:
-    """Yield the verified blocks of one file, skipping those before `first_sequence` or `since` unread."""
+def read_blocks(path: Path, is_selected: BlockSelector | None = None) -> Iterator[Block | CorruptionError]:
+    """Yield the blocks of one file, with an error in place of each part that cannot be read."""
+    expected_sequence, is_after_damage = int(path.stem), False
     with path.open("rb") as file:
         file_bytes = os.fstat(file.fileno()).st_size
         while (offset := file.tell()) < file_bytes:
-            header = file.read(_HEADER.size).ljust(_HEADER.size, b"\0")
-            sequence, write_time, payload_bytes, previous_digest = _HEADER.unpack(header)
-            end_offset = offset + _HEADER.size + payload_bytes + _DIGEST_BYTES
-            if end_offset > file_bytes:
-                raise TruncatedBlockError(f"{path} ends inside the block at offset={offset}", offset=offset)
-            if sequence < first_sequence or write_time < since:
-                file.seek(end_offset)
-                continue
-            payload, digest = file.read(payload_bytes), file.read(_DIGEST_BYTES)
-            if hashlib.sha256(header + payload).digest() != digest:
-                raise CorruptionError(f"{path}: the block at offset={offset} does not match its digest")
-            yield Block(sequence, write_time, previous_digest, payload, digest)
+            prefix_bytes = _HEADER.size + _FIRST_RECORD_TIME.size
+            prefix = file.read(prefix_bytes).ljust(prefix_bytes, b"\0")
+            sequence, write_time, payload_bytes, previous_digest = _HEADER.unpack_from(prefix)
+            (record_time,) = _FIRST_RECORD_TIME.unpack_from(prefix, _HEADER.size)
+            is_complete = offset + _HEADER.size + payload_bytes + _DIGEST_BYTES <= file_bytes
+            is_plausible = sequence == expected_sequence and payload_bytes > 0
+            expected_sequence += 1
+            if is_complete:
+                is_skipped = (
+                    is_plausible and is_selected and not is_selected(sequence, write_time, record_time)
+                )
+                file.seek(offset + _HEADER.size + (payload_bytes if is_skipped else 0))
+                payload, digest = b"" if is_skipped else file.read(payload_bytes), file.read(_DIGEST_BYTES)
+                if is_skipped or hashlib.sha256(prefix[: _HEADER.size] + payload).digest() == digest:
+                    is_after_damage = False
+                    yield Block(sequence, previous_digest, payload, digest)
+                    continue
+            if is_after_damage:
+                # The boundaries of the remaining blocks are unknown.
+                return
+            if _is_interrupted_write(os.pread(file.fileno(), file_bytes - offset, offset)):
+                yield TruncatedBlockError(f"{path} ends inside the block at offset={offset}", offset=offset)
+                return
+            yield CorruptionError(f"{path}: the block at offset={offset} does not match its digest")
+            if not is_complete:
+                return
+            is_after_damage = True
+
+
+def _is_interrupted_write(tail: bytes) -> bool:
+    """`tail` runs from an invalid block to the end of its file."""
+    for match in _HEADER_PATTERN.finditer(tail, _HEADER.size + _DIGEST_BYTES):
+        # The header of a later block ends with the digest that precedes it.
+        start = match.start() - _HEADER_PATTERN_OFFSET
+        if tail[start : start + _HEADER.size].endswith(tail[start - _DIGEST_BYTES : start]):
+            return False
+    sequence, write_time, payload_bytes, previous_digest = _HEADER.unpack_from(
+        tail.ljust(_HEADER.size, b"\0")
+    )
+    payload, digest = tail[_HEADER.size : -_DIGEST_BYTES], tail[-_DIGEST_BYTES:]
+    if len(tail) < _HEADER.size + payload_bytes + _DIGEST_BYTES:
+        # The block is complete if only its size field is wrong.
+        header = _HEADER.pack(sequence, write_time, len(payload), previous_digest)
+        return hashlib.sha256(header + payload).digest() != digest
+    # A file system may persist a file's size before its data, which then reads as zeros.
+    return not write_time or not any(digest) or bytes(_SECTOR_BYTES) in payload
 
 
 class ChainWriter:
@@ -85,13 +129,21 @@ class ChainWriter:
         self._path: Path | None = None
         self._file_bytes = 0
         self._file_time = 0.0
-        for path in reversed(list_files(directory)):
-            self._recover_file(path)
-            if self._next_sequence:
-                break
+        self._is_recovered = False
+        self._interrupted_offsets: dict[Path, int] = {}
+
+    @property
+    def next_sequence(self) -> int | None:
+        """None until the first call of `append_block` has read the existing files."""
+        return self._next_sequence if self._is_recovered else None
 
     def append_block(self, payload: bytes, write_time: float) -> None:
         """Return once the block is durable. After an OSError, the next call overwrites what was written."""
+        if not self._is_recovered:
+            self._recover_chain()
+        for path, offset in list(self._interrupted_offsets.items()):
+            _detach_tail(path, offset)
+            del self._interrupted_offsets[path]
         if self._path is None or self._needs_rotation(self._path, write_time):
             self._path, self._file_bytes, self._file_time = self._create_file(), 0, write_time
         content = _HEADER.pack(self._next_sequence, write_time, len(payload), self._digest) + payload
@@ -110,17 +162,21 @@ class ChainWriter:
         is_due = self._file_bytes >= self._max_file_bytes or write_time - self._file_time >= MAX_FILE_AGE_S
         return not path.exists() or (is_due and path.stat().st_size <= self._file_bytes)
 
-    def _recover_file(self, path: Path) -> None:
-        try:
+    def _recover_chain(self) -> None:
+        self._next_sequence = 0
+        for path in reversed(list_files(self._directory)):
             for block in read_blocks(path):
-                self._next_sequence, self._digest = block.sequence + 1, block.digest
-        except CorruptionError as error:
-            # A damaged size field looks like an interrupted write, so the removed bytes are kept.
-            if isinstance(error, TruncatedBlockError):
-                _detach_tail(path, error.fields["offset"])
-            else:
-                self._next_sequence = max(self._next_sequence, int(path.stem)) + 1
-            logger.warning("continuing the audit log in a new file: %s", error)
+                if isinstance(block, Block):
+                    self._next_sequence, self._digest = block.sequence + 1, block.digest
+                    continue
+                if isinstance(block, TruncatedBlockError):
+                    self._interrupted_offsets[path] = block.fields["offset"]
+                else:
+                    self._next_sequence = max(self._next_sequence, int(path.stem)) + 1
+                logger.warning("continuing the audit log in a new file: %s", block)
+            if self._next_sequence:
+                break
+        self._is_recovered = True
 
     def _create_file(self) -> Path:
         self._directory.mkdir(mode=0o700, exist_ok=True)
@@ -133,8 +189,12 @@ class ChainWriter:
 
 
 def _detach_tail(path: Path, offset: int) -> None:
-    with path.open("r+b") as file, path.with_suffix(".truncated").open("ab") as tail_file:
+    """The copy is durable before the original is removed."""
+    if not path.exists():
+        return
+    tail_path = path.with_suffix(TRUNCATED_SUFFIX)
+    with path.open("r+b") as file:
         file.seek(offset)
-        tail_file.write(file.read())
+        write_atomically(tail_path, (tail_path.read_bytes() if tail_path.exists() else b"") + file.read())
         file.truncate(offset)
         os.fsync(file.fileno())

@@ -5,7 +5,9 @@ No record is dropped. Instead, while records cannot be written, the process refu
 
 import asyncio
 import contextlib
+import fcntl
 import logging
+import os
 import time
 from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator
@@ -16,10 +18,11 @@ import msgspec
 from tenbridge.audit.chain import ChainWriter
 from tenbridge.audit.reading import read_chunk
 from tenbridge.audit.retention import enforce_retention
+from tenbridge.clock import read_clock
 from tenbridge.config import Principal, SiteProcessConfig
-from tenbridge.errors import UnavailableError
+from tenbridge.errors import ConfigurationError, UnavailableError
 from tenbridge.protocol.admin_api import AuditQuery
-from tenbridge.protocol.audit import AuditChunk, Event, ServedBatch
+from tenbridge.protocol.audit import CURSOR_END_SUFFIX, AuditChunk, Event, ServedBatch
 from tenbridge.service import TaskSet
 
 logger = logging.getLogger(__name__)
@@ -29,6 +32,11 @@ RETENTION_INTERVAL_S = 60.0
 # A write that takes longer counts as failed until it ends.
 WRITE_TIMEOUT_S = 30.0
 MAX_PENDING_BYTES = 64 * 1024 * 1024
+# Below the timeout with which a gateway reads a node's log.
+QUERY_FLUSH_TIMEOUT_S = 8.0
+# A gateway's predecessor may still be draining its requests.
+LOCK_TIMEOUT_S = 15.0
+LOCK_RETRY_INTERVAL_S = 0.1
 
 _encode_record = msgspec.msgpack.Encoder().encode
 
@@ -114,37 +122,63 @@ class AuditLog(AuditRecorder):
         self._writer = ChainWriter(self.directory, config.audit.max_file_bytes)
         self._config = config.audit
         self.is_archive_overdue = False
+        self._written_count = 0
         self._write_lock = asyncio.Lock()
         self._read_lock = asyncio.Lock()
 
     async def flush(self) -> None:
         """A cancelled call still completes its write."""
-        await asyncio.shield(self._write_block())
+        await asyncio.shield(self._write_block(self._written_count + self._pending_count))
 
     async def read_chunk(self, query: AuditQuery) -> AuditChunk:
         """Return this log's part of a page. Reads run one at a time, to limit their effect on searches."""
-        first_sequence = (query.cursor or {}).get(self.process_name, 0)
+        cursor, name = query.cursor or {}, self.process_name
+        end_sequence, is_complete = cursor.get(name + CURSOR_END_SUFFIX), True
+        if end_sequence is None:
+            try:
+                await asyncio.wait_for(self.persist_records(), QUERY_FLUSH_TIMEOUT_S)
+            except (UnavailableError, TimeoutError):
+                # A failed disk must not hide the records that are already on it.
+                is_complete = False
+            end_sequence = self._writer.next_sequence
         async with self._read_lock:
-            # A full disk must not hide the records that are already on it.
-            with contextlib.suppress(OSError):
-                await self.flush()
-            return await asyncio.to_thread(
-                read_chunk, self.directory, self.process_name, query, first_sequence
+            chunk = await asyncio.to_thread(
+                read_chunk, self.directory, name, query, cursor.get(name, 0), end_sequence
             )
+        if is_complete or chunk.problem is not None:
+            return chunk
+        return msgspec.structs.replace(chunk, problem="its newest records could not be written yet")
 
     @contextlib.asynccontextmanager
     async def run_writer(self) -> AsyncIterator[None]:
         """A `start` record that follows no `stop` record marks a crash, and so a possible loss."""
-        tasks = TaskSet()
-        self.record_event("start", None, None)
-        tasks.run_periodically(self.flush, FLUSH_INTERVAL_S, "write audit block")
-        tasks.run_periodically(self._enforce_retention, RETENTION_INTERVAL_S, "enforce audit retention")
+        async with self._lock_directory():
+            tasks = TaskSet()
+            self.record_event("start", None, None)
+            tasks.run_periodically(self.flush, FLUSH_INTERVAL_S, "write audit block")
+            tasks.run_periodically(self._enforce_retention, RETENTION_INTERVAL_S, "enforce audit retention")
+            try:
+                yield
+            finally:
+                await tasks.close()
+                self.record_event("stop", None, None)
+                await self.flush()
+
+    @contextlib.asynccontextmanager
+    async def _lock_directory(self) -> AsyncIterator[None]:
+        """A second writer would fork the chain."""
+        descriptor, deadline = os.open(self.directory, os.O_RDONLY), read_clock() + LOCK_TIMEOUT_S
         try:
+            while True:
+                with contextlib.suppress(BlockingIOError):
+                    fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    break
+                if read_clock() >= deadline:
+                    raise ConfigurationError(f"audit.directory={self.directory} is in use by another process")
+                await asyncio.sleep(LOCK_RETRY_INTERVAL_S)
             yield
         finally:
-            await tasks.close()
-            self.record_event("stop", None, None)
-            await self.flush()
+            os.close(descriptor)
 
     async def _enforce_retention(self) -> None:
         # A read fails if a file that it has listed disappears.
@@ -156,11 +190,12 @@ class AuditLog(AuditRecorder):
             logger.error("refusing requests until the audit log can be written: %s", cause)
         self.write_failure = cause
 
-    async def _write_block(self) -> None:
+    async def _write_block(self, min_written_count: int) -> None:
         async with self._write_lock:
-            record_count, byte_count = self._pending_count, len(self._pending)
-            if not record_count:
+            # Concurrent callers share one write.
+            if self._written_count >= min_written_count:
                 return
+            record_count, byte_count = self._pending_count, len(self._pending)
             # A MessagePack array32 header, followed by the encoded records.
             payload = b"\xdd" + record_count.to_bytes(4) + self._pending
             timer = asyncio.get_running_loop().call_later(
@@ -176,6 +211,7 @@ class AuditLog(AuditRecorder):
             self.write_failure = None
             del self._pending[:byte_count]
             self._pending_count -= record_count
+            self._written_count += record_count
             if self._refused_count:
                 self.record_event("requests_refused", None, None, request_count=self._refused_count)
                 self._refused_count = 0

@@ -1,13 +1,20 @@
 """Verifies and queries the files of an audit log. Every function blocks."""
 
-import contextlib
+import math
 from collections.abc import Iterator
 from datetime import UTC, datetime
 from pathlib import Path
 
 import msgspec
 
-from tenbridge.audit.chain import GENESIS_DIGEST, Block, TruncatedBlockError, list_files, read_blocks
+from tenbridge.audit.chain import (
+    GENESIS_DIGEST,
+    Block,
+    BlockSelector,
+    TruncatedBlockError,
+    list_files,
+    read_blocks,
+)
 from tenbridge.errors import CorruptionError, NotFoundError
 from tenbridge.protocol.admin_api import AuditQuery, AuditRecord
 from tenbridge.protocol.audit import AuditChunk, Event, QueryOrigin, ServedBatch
@@ -15,8 +22,10 @@ from tenbridge.protocol.audit import AuditChunk, Event, QueryOrigin, ServedBatch
 # These bound the time that one page takes from a process that also serves searches.
 MAX_SCANNED_BYTES = 64 * 1024 * 1024
 MAX_DECODED_BYTES = 1024 * 1024
-# A block is written up to this long after its oldest record, unless the disk stalls.
-MAX_WRITE_DELAY_S = 3_600.0
+# What reading only a block's header counts toward `MAX_SCANNED_BYTES`.
+SKIPPED_BLOCK_BYTES = 4_096
+# A record is at most this much older than the first one of its block, as when a child process was paused.
+MAX_RECORD_DISORDER_S = 3_600.0
 
 _decode_payload = msgspec.msgpack.Decoder(list[msgspec.Raw]).decode
 _decode_record = msgspec.msgpack.Decoder(Event | ServedBatch).decode
@@ -34,23 +43,37 @@ class ChainSummary(msgspec.Struct, kw_only=True):
     head: str = GENESIS_DIGEST.hex()
 
 
-def iterate_chain(directory: Path, first_sequence: int = 0, since: float = 0.0) -> Iterator[Block]:
-    """Yield the blocks in order, checking each digest and link. The last file may end in a partial block."""
+def iterate_chain(
+    directory: Path, first_sequence: int = 0, is_selected: BlockSelector | None = None
+) -> Iterator[Block | CorruptionError]:
+    """Yield the blocks from the file of `first_sequence` on, and an error for each wrong digest or link.
+
+    The last file may end in a partial block.
+    """
     paths = list_files(directory)
     previous: Block | None = None
     for path, next_path in zip(paths, [*paths[1:], None], strict=False):
-        if next_path is not None and int(next_path.stem) <= first_sequence:
+        end_sequence = math.inf if next_path is None else int(next_path.stem)
+        if end_sequence <= first_sequence:
             continue
-        with contextlib.suppress(*([] if next_path else [TruncatedBlockError])):
-            for block in read_blocks(path, first_sequence, since):
-                if previous is not None and (
-                    block.sequence != previous.sequence + 1 or block.previous_digest != previous.digest
-                ):
-                    raise CorruptionError(
-                        f"{path}: block={block.sequence} does not continue block={previous.sequence}"
-                    )
-                previous, since = block, 0.0
-                yield block
+        for index, block in enumerate(read_blocks(path, is_selected)):
+            if isinstance(block, CorruptionError):
+                if next_path is not None or not isinstance(block, TruncatedBlockError):
+                    yield block
+                continue
+            if block.sequence >= end_sequence:
+                yield CorruptionError(f"{path}: block={block.sequence} overlaps the next file")
+                break
+            if not index and block.sequence != int(path.stem):
+                yield CorruptionError(f"{path} starts with block={block.sequence}")
+            if previous is not None and (
+                block.sequence != previous.sequence + 1 or block.previous_digest != previous.digest
+            ):
+                yield CorruptionError(
+                    f"{path}: block={block.sequence} does not continue block={previous.sequence}"
+                )
+            previous = block
+            yield block
 
 
 def verify_chain(directory: Path, expected_head: str | None = None) -> ChainSummary:
@@ -60,6 +83,8 @@ def verify_chain(directory: Path, expected_head: str | None = None) -> ChainSumm
     summary = ChainSummary()
     is_running = has_expected_head = False
     for block in iterate_chain(directory):
+        if isinstance(block, CorruptionError):
+            raise block
         if not summary.block_count:
             summary.first_block = block.sequence
         summary.block_count += 1
@@ -81,26 +106,41 @@ def verify_chain(directory: Path, expected_head: str | None = None) -> ChainSumm
     return summary
 
 
-def read_chunk(directory: Path, process: str, query: AuditQuery, first_sequence: int) -> AuditChunk:
-    """Return the matching records of the blocks from `first_sequence` on, within the limits of one page."""
+def read_chunk(
+    directory: Path, process: str, query: AuditQuery, first_sequence: int, end_sequence: int | None = None
+) -> AuditChunk:
+    """Return one page of the matching records from block `first_sequence` to before `end_sequence`."""
     records: list[AuditRecord] = []
+    problem: str | None = None
     scanned_bytes = decoded_bytes = 0
     request_id = query.request_id
     patterns = (request_id.encode(), bytes.fromhex(request_id)) if request_id else (b"",)
-    for block in iterate_chain(directory, first_sequence, query.since.timestamp() if query.since else 0.0):
-        if query.until is not None and block.write_time > query.until.timestamp() + MAX_WRITE_DELAY_S:
+    min_time = query.since.timestamp() if query.since else -math.inf
+    max_time = query.until.timestamp() + MAX_RECORD_DISORDER_S if query.until else math.inf
+
+    def is_selected(sequence: int, *times: float) -> bool:
+        # A clock can be set back, so one block's times say nothing about the next block.
+        return sequence >= first_sequence and not (max(times) < min_time or min(times) > max_time)
+
+    for block in iterate_chain(directory, first_sequence, is_selected):
+        if isinstance(block, CorruptionError):
+            problem = problem or block.detail
+            continue
+        if block.sequence < first_sequence:
+            continue
+        if end_sequence is not None and block.sequence >= end_sequence:
             break
         if (
             len(records) >= query.limit
             or scanned_bytes > MAX_SCANNED_BYTES
             or decoded_bytes > MAX_DECODED_BYTES
         ):
-            return AuditChunk(records, block.sequence)
-        scanned_bytes += len(block.payload)
-        if any(pattern in block.payload for pattern in patterns):
+            return AuditChunk(records, block.sequence, end_sequence, problem)
+        scanned_bytes += len(block.payload) or SKIPPED_BLOCK_BYTES
+        if block.payload and any(pattern in block.payload for pattern in patterns):
             decoded_bytes += len(block.payload)
             records += (record for record in _expand_block(block, process) if _is_match(record, query))
-    return AuditChunk(records, None)
+    return AuditChunk(records, None, end_sequence, problem)
 
 
 def _decode_block(block: Block) -> list[Event | ServedBatch]:

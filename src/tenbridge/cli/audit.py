@@ -10,7 +10,7 @@ import typer
 
 from tenbridge.cli.connection import Connection, JsonFlag, add_connection_options
 from tenbridge.cli.output import print_diagnostic, print_json, print_table, print_text
-from tenbridge.errors import InvalidRequestError
+from tenbridge.errors import InvalidRequestError, UnavailableError
 from tenbridge.validation import convert_value
 
 if TYPE_CHECKING:
@@ -68,7 +68,7 @@ def export_records(
     kind: Annotated[str | None, typer.Option(help="Only this kind of record.")] = None,
     user: Annotated[str | None, typer.Option(help="Only this user or pseudonym.")] = None,
     since: Annotated[str | None, typer.Option(help="ISO 8601, inclusive; UTC without an offset.")] = None,
-    until: Annotated[str | None, typer.Option(help="ISO 8601, exclusive. Default: now.")] = None,
+    until: Annotated[str | None, typer.Option(help="ISO 8601, exclusive; UTC without an offset.")] = None,
 ) -> None:
     """Print audit records as JSON lines. The exit status is 1 if a log could not be read."""
     from tenbridge.protocol.admin_api import AuditQuery
@@ -79,13 +79,14 @@ def export_records(
             "kind": kind,
             "user": user,
             "since": since and _parse_time("since", since),
-            "until": _parse_time("until", until) if until else datetime.now(UTC),
+            "until": until and _parse_time("until", until),
         }
         query = convert_value(filters, AuditQuery)
     except ValueError as error:
         raise InvalidRequestError(str(error)) from error
     problems: dict[str, str] = {}
-    for records in _read_site(connection, query, problems) if path is None else _read_files(path, query):
+    pages = _read_site(connection, query, problems) if path is None else _read_files(path, query, problems)
+    for records in pages:
         _print_records(records)
     for process, detail in problems.items():
         print_diagnostic(f"error: the log of {process} is incomplete: {detail}")
@@ -96,15 +97,21 @@ def export_records(
 def _read_site(
     connection: Connection, query: "AuditQuery", problems: dict[str, str]
 ) -> Iterator[list["AuditRecord"]]:
-    """Each gateway serves only its own log, and the first also reads those of the nodes."""
+    """Each gateway serves only its own log, and the first that answers also reads those of the nodes."""
     from tenbridge.client import Client
 
     endpoint = connection.get_gateway_endpoint("auditor")
-    for index, url in enumerate(endpoint.urls):
-        arguments: dict[str, Any] = msgspec.structs.asdict(query) | {"include_nodes": index == 0}
+    include_nodes = True
+    for url in endpoint.urls:
+        arguments: dict[str, Any] = msgspec.structs.asdict(query) | {"include_nodes": include_nodes}
         with Client(url, endpoint.token, endpoint.ca_file) as client:
             while True:
-                page = client.query_audit(**arguments)
+                try:
+                    page = client.query_audit(**arguments)
+                except UnavailableError as error:
+                    problems[url] = error.detail
+                    break
+                include_nodes = False
                 problems.update(page.problems)
                 yield page.records
                 if page.cursor is None:
@@ -112,7 +119,7 @@ def _read_site(
                 arguments["cursor"] = page.cursor
 
 
-def _read_files(path: Path, query: "AuditQuery") -> Iterator[list["AuditRecord"]]:
+def _read_files(path: Path, query: "AuditQuery", problems: dict[str, str]) -> Iterator[list["AuditRecord"]]:
     from tenbridge.audit.reading import read_chunk
 
     for directory in _find_logs(path):
@@ -120,6 +127,8 @@ def _read_files(path: Path, query: "AuditQuery") -> Iterator[list["AuditRecord"]
         while next_block is not None:
             chunk = read_chunk(directory, str(directory), query, next_block)
             next_block = chunk.next_block
+            if chunk.problem is not None:
+                problems[str(directory)] = chunk.problem
             yield chunk.records
 
 

@@ -15,13 +15,12 @@ logger = logging.getLogger(__name__)
 async def serve(
     config_path: Path, config: GatewayConfig, consortium: Consortium, stop_requested: asyncio.Event
 ) -> None:
-    async with ParentGateway(config_path, config, consortium) as gateway:
+    async with ParentGateway(config_path, config, consortium) as gateway, gateway.audit.run_writer():
         await gateway.server.start_listening(config.https_address)
         logger.info("listening on https_address=%s", config.https_address)
-        async with gateway.audit.run_writer():
-            await stop_requested.wait()
-            # Requests in progress finish first, while the connections to the nodes are still open.
-            await asyncio.gather(gateway.stop_serving(), gateway.pool.stop_children())
+        await stop_requested.wait()
+        # Requests in progress finish first, while the connections to the nodes are still open.
+        await asyncio.gather(gateway.stop_serving(), gateway.pool.stop_children())
 
 
 def run(config_path: Path) -> None:

@@ -15,7 +15,10 @@ class PolicyUpdate(Struct, frozen=True, tag="policy"):
 
 
 class TokenCreation(Struct, frozen=True, tag="creation"):
+    """`keeps_expired` is false only in earlier releases' logs, whose creations removed all expired tokens."""
+
     token: StoredToken
+    keeps_expired: bool = False
 
 
 class TokenRevocation(Struct, frozen=True, tag="revocation"):

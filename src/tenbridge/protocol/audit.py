@@ -7,6 +7,9 @@ from msgspec import Struct
 from tenbridge.protocol.admin_api import AuditQuery, AuditRecord
 from tenbridge.protocol.method import Caller, Method
 
+# A cursor holds a log's next block under its process's name, and its end under the name with this suffix.
+CURSOR_END_SUFFIX = "/end"
+
 
 class Event(Struct, array_like=True, gc=False, tag=1):
     """`time` is in seconds since the epoch."""
@@ -39,10 +42,15 @@ class ServedBatch(Struct, array_like=True, gc=False, tag=2):
 
 
 class AuditChunk(Struct, frozen=True):
-    """One process's part of a page. `next_block` is None at the end of its log."""
+    """One process's part of a page. `next_block` is None at the end of its log.
+
+    `end_block` is where the log ended at the first page. `problem` says why records may be missing.
+    """
 
     records: list[AuditRecord]
     next_block: int | None
+    end_block: int | None
+    problem: str | None
 
 
 READ_AUDIT = Method("read_audit", AuditQuery, AuditChunk, Caller.OWN_GATEWAY, bulk=True)

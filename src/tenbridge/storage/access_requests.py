@@ -112,7 +112,8 @@ class AccessRequestStore:
         request, approval, key = header.request, decision.approval, decision.request_id.encode()
         choice = approval or decision.denial
         decision_digest = hashlib.sha256(_encode(choice)).digest()
-        if choice is None or decision_digest == header.decision_digest:
+        is_same_approver = header.approver in (None, decision.approver)
+        if choice is None or (is_same_approver and decision_digest == header.decision_digest):
             return
         _check_state(header, decision)
         content, record_digest = None, b""

@@ -48,8 +48,8 @@ class AccessState(msgspec.Struct):
                     self._check_change(change, other_sites)
                     self._change_policy(change)
                     return AdminOutcome(policy=self.describe_policy())
-                case TokenCreation(token):
-                    if (refusal := self.add_token(token)) is not None:
+                case TokenCreation(token, keeps_expired):
+                    if (refusal := self.add_token(token, keeps_expired)) is not None:
                         raise refusal
                     return AdminOutcome(token=token)
                 case TokenRevocation(name):
@@ -101,7 +101,7 @@ class AccessState(msgspec.Struct):
             self.training = strictest
             self.policy = replace(self.policy, revision=self.policy.revision + 1)
 
-    def add_token(self, token: StoredToken) -> TenbridgeError | None:
+    def add_token(self, token: StoredToken, keeps_expired: bool = False) -> TenbridgeError | None:
         if token.sha256 in self.tokens:
             return None
         unexpired = {key: each for key, each in self.tokens.items() if each.expires_at > token.created_at}
@@ -109,7 +109,11 @@ class AccessState(msgspec.Struct):
             return ConflictError(f"name={token.name!r} belongs to a valid token; revoke that one first")
         if len(unexpired) >= MAX_TOKENS:
             return LimitExceededError(f"the site has reached the limit of {MAX_TOKENS} unexpired tokens")
-        self.tokens = unexpired | {token.sha256: token}
+        if keeps_expired:
+            self._remove_displaced_tokens(token)
+        else:
+            self.tokens = unexpired
+        self.tokens[token.sha256] = token
         self._advance_token_revision(token.sha256)
         return None
 
@@ -117,6 +121,16 @@ class AccessState(msgspec.Struct):
         if (token := self.tokens.get(sha256)) is not None and not token.is_revoked:
             self.tokens[sha256] = replace(token, is_revoked=True)
             self._advance_token_revision(sha256)
+
+    def _remove_displaced_tokens(self, token: StoredToken) -> None:
+        """Free only the name and the capacity that `token` needs, because its creator's clock may be fast."""
+        self.tokens = {
+            key: each
+            for key, each in self.tokens.items()
+            if each.name != token.name or each.expires_at > token.created_at
+        }
+        if len(self.tokens) >= MAX_TOKENS:
+            del self.tokens[min(self.tokens, key=lambda key: (self.tokens[key].expires_at, key))]
 
     def _check_change(self, change: PolicyChange, other_sites: list[str]) -> None:
         """A misspelt name would leave the intended member served. A former member can still be removed."""

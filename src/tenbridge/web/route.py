@@ -21,6 +21,7 @@ class Route:
     Empty `roles` make the route public. The types only document the route: `handler` decodes and encodes.
     A route with `is_audit_deferrable` stays available while the audit log cannot be written.
     The response of a GET, or of a route with `is_read_only`, is withheld if the token has ended meanwhile.
+    It also waits until its audit record is durable, unless the route has `is_audit_asynchronous`.
     `count_refusal` receives the errors that precede `handler`: those of the audit log and of authorization.
     """
 
@@ -39,6 +40,7 @@ class Route:
     is_audit_deferrable: bool = False
     count_refusal: Callable[[TenbridgeError], None] | None = None
     is_read_only: bool = False
+    is_audit_asynchronous: bool = False
 
     @property
     def template(self) -> str:

@@ -129,4 +129,20 @@ def _require_role(route: Route, authenticator: Authenticator, audit: AuditRecord
                     **fields,
                 )
 
+    if audit is None or not is_read_only or route.is_audit_deferrable or route.is_audit_asynchronous:
+        return handle_request
+    return _require_durable_record(handle_request, audit)
+
+
+def _require_durable_record(handler: Handler, audit: AuditRecorder) -> Handler:
+    async def handle_request(request: web.Request) -> web.StreamResponse:
+        response = await handler(request)
+        try:
+            await audit.persist_records()
+        except TenbridgeError:
+            # The first record cannot be withdrawn, since its write may still succeed.
+            audit.record_event("response_withheld", get_token(request), get_request_id(request))
+            raise
+        return response
+
     return handle_request

@@ -158,7 +158,7 @@ class AdminRoutes:
         await self._record_change(
             "token_creation", request, is_deferrable=False, **msgspec.structs.asdict(body)
         )
-        if (await self._commit_action(write, TokenCreation(token))).token != token:
+        if (await self._commit_action(write, TokenCreation(token, keeps_expired=True))).token != token:
             raise ConflictError(
                 f"an earlier attempt of this request created name={body.name!r}, and its secret is not "
                 "stored; revoke that token and create another"

@@ -2,13 +2,14 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from datetime import UTC, datetime
 
 import msgspec
 from aiohttp import web
 
-from tenbridge.errors import TenbridgeError
+from tenbridge.errors import InvalidRequestError, TenbridgeError
 from tenbridge.protocol.admin_api import AuditPage, AuditQuery, AuditRecord
-from tenbridge.protocol.audit import READ_AUDIT, AuditChunk
+from tenbridge.protocol.audit import CURSOR_END_SUFFIX, READ_AUDIT, AuditChunk
 from tenbridge.transport.network import SiteClient
 from tenbridge.web.json import create_json_response, decode_json
 from tenbridge.web.routes import Route, annotate_request, read_body
@@ -46,6 +47,9 @@ class AuditRoutes:
 
     async def _query_logs(self, request: web.Request) -> web.Response:
         query = decode_json(await read_body(request, MAX_BODY_BYTES), AuditQuery)
+        for name, value in (("since", query.since), ("until", query.until)):
+            if value and not datetime.min.replace(tzinfo=UTC) <= value <= datetime.max.replace(tzinfo=UTC):
+                raise InvalidRequestError(f"{name}={value.isoformat()} is outside the years 1 to 9999 in UTC")
         annotate_request(request, filters=msgspec.to_builtins(msgspec.structs.replace(query, cursor=None)))
         records: list[AuditRecord] = []
         cursor: dict[str, int] = {}
@@ -66,9 +70,15 @@ class AuditRoutes:
             records.extend(chunk.records)
             if chunk.next_block is not None:
                 cursor[process] = chunk.next_block
+                if chunk.end_block is not None:
+                    cursor[process + CURSOR_END_SUFFIX] = chunk.end_block
+            if chunk.problem is not None:
+                problems[process] = chunk.problem
 
         processes = [self._gateway_name, *(self._peers if query.include_nodes else ())]
-        await asyncio.gather(*map(read_log, query.cursor or processes))
+        if query.cursor:
+            processes = [name for name in query.cursor if not name.endswith(CURSOR_END_SUFFIX)]
+        await asyncio.gather(*map(read_log, processes))
         page = AuditPage(records=records, cursor=cursor or None, problems=problems)
         return create_json_response(await asyncio.to_thread(_encode_records, page))
 

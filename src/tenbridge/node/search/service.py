@@ -100,7 +100,12 @@ class SearchService:
         self._turn_request_count = 0
 
     def _receive_site_request(self, call: IncomingCall, request: SiteRequest) -> None:
-        self._count_request()
+        try:
+            self._count_request()
+        except OverloadedError:
+            if request.batch.limits and call.caller.site != self._site_name:
+                self._record_foreign_batch(call.caller, request, is_admitted=False)
+            raise
         batch = request.batch
         query_count = len(batch.limits)
         if {len(batch.identifiers), len(batch.scored_terms)} - {0, query_count} or len(batch.vectors) % (
@@ -136,12 +141,17 @@ class SearchService:
         search.start_fanout(now)
 
     def _admit_foreign_batch(self, caller: Identity, request: SiteRequest) -> bool:
+        # A batch that cannot be recorded uses none of the quota.
+        self._audit.admit_request()
+        is_admitted = self._site_policy.admit_queries(caller.site, len(request.batch.limits))
+        self._record_foreign_batch(caller, request, is_admitted)
+        return is_admitted
+
+    def _record_foreign_batch(self, caller: Identity, request: SiteRequest, is_admitted: bool) -> None:
         query_count = len(request.batch.limits)
-        is_admitted = self._site_policy.admit_queries(caller.site, query_count)
         self._audit.add_record(
             ServedBatch(time.time(), caller.site, caller.name, is_admitted, query_count, request.origins)
         )
-        return is_admitted
 
     def _search_shards(self, call: IncomingCall, request: ShardRequest) -> None:
         self._count_request()

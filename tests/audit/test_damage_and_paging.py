@@ -1,0 +1,128 @@
+"""A log stays readable after a crash or damage, and a query that omits records says so."""
+
+import asyncio
+import errno
+import os
+import threading
+import time
+from datetime import UTC, datetime
+
+import pytest
+
+from tenbridge.audit import log
+from tenbridge.audit.chain import list_files
+from tenbridge.audit.reading import read_chunk, verify_chain
+from tenbridge.errors import ConfigurationError, CorruptionError
+from tenbridge.protocol.admin_api import AuditQuery
+from tests.audit.support import open_log, read_indexes, write_blocks
+from tests.support.async_waiting import wait_until
+from tests.support.commands import run_command
+
+
+def read_problem(directory):
+    return read_chunk(directory, "node", AuditQuery(), 0).problem
+
+
+def fail_sync(descriptor):
+    raise OSError(errno.ENOSPC, "No space left on device")
+
+
+@pytest.mark.parametrize("persisted_bytes", [0, 10, 60])
+def test_interrupted_write_that_reads_as_zeros_is_detached(tmp_path, persisted_bytes):
+    write_blocks(tmp_path, range(2))
+    (path,) = list_files(tmp_path)
+    content = path.read_bytes()
+    path.write_bytes(content[: len(content) // 2 + persisted_bytes].ljust(len(content), b"\0"))
+    write_blocks(tmp_path, [9])
+    assert (read_indexes(tmp_path), verify_chain(tmp_path).block_count) == ([0, 9], 2)
+    assert path.with_suffix(".truncated").stat().st_size == len(content) // 2
+
+
+def test_no_changed_byte_passes_for_an_interrupted_write(tmp_path):
+    write_blocks(tmp_path, range(3))
+    (path,) = list_files(tmp_path)
+    content = path.read_bytes()
+    for offset in range(len(content)):
+        path.write_bytes(content[:offset] + bytes([content[offset] ^ 0x40]) + content[offset + 1 :])
+        with pytest.raises(CorruptionError):
+            verify_chain(tmp_path)
+        assert read_problem(tmp_path)
+
+
+def test_removed_leading_block_is_detected(tmp_path):
+    write_blocks(tmp_path, range(2))
+    (path,) = list_files(tmp_path)
+    path.write_bytes(path.read_bytes()[path.stat().st_size // 2 :])
+    with pytest.raises(CorruptionError, match="starts with block=1"):
+        verify_chain(tmp_path)
+
+
+def test_export_continues_after_a_damaged_block_and_reports_it(tmp_path):
+    write_blocks(tmp_path, range(3))
+    (path,) = list_files(tmp_path)
+    path.write_bytes(path.read_bytes().replace(b"test", b"best", 1))
+    write_blocks(tmp_path, [9])
+    assert read_indexes(tmp_path, limit=1) == [1, 2, 9]
+    result = run_command("audit", "export", tmp_path, expected_exit_code=1)
+    assert len(result.stdout.splitlines()) == 3 and "offset=0" in result.stderr
+
+
+def test_full_disk_keeps_an_interrupted_write(tmp_path, monkeypatch):
+    write_blocks(tmp_path, [0])
+    (path,) = list_files(tmp_path)
+    content = path.read_bytes()
+    path.write_bytes(content + content[:60])
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "fsync", fail_sync)
+        audit = open_log(tmp_path)
+        audit.record_event("test", None, None, index=1)
+        with pytest.raises(OSError, match="No space"):
+            asyncio.run(audit.flush())
+    assert path.read_bytes() == content + content[:60]
+    asyncio.run(audit.flush())
+    assert (read_indexes(tmp_path), path.with_suffix(".truncated").read_bytes()) == ([0, 1], content[:60])
+
+
+def test_until_finds_records_in_and_after_a_late_block(tmp_path, monkeypatch):
+    audit, later_time = open_log(tmp_path), time.time() + 7_200
+    audit.record_event("test", None, None, index=0)
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time", lambda: later_time)
+        asyncio.run(audit.flush())
+        write_blocks(tmp_path, [1])
+    write_blocks(tmp_path, [2])
+    assert read_indexes(tmp_path, until=datetime.now(UTC)) == [0, 2]
+
+
+def test_second_writer_is_refused(tmp_path, monkeypatch):
+    async def run_writers():
+        async with open_log(tmp_path).run_writer(), open_log(tmp_path).run_writer():
+            pass
+
+    monkeypatch.setattr(log, "LOCK_TIMEOUT_S", 0, raising=False)
+    with pytest.raises(ConfigurationError, match="in use"):
+        asyncio.run(run_writers())
+    assert verify_chain(tmp_path).record_count == 2
+
+
+def test_stalled_disk_delays_neither_a_query_nor_a_deferrable_change(tmp_path, monkeypatch):
+    async def read_during_stall():
+        audit = open_log(tmp_path)
+        audit.record_event("test", None, None, index=1)
+        flush = asyncio.create_task(audit.flush())
+        try:
+            await wait_until(lambda: not audit.is_writable)
+            async with asyncio.timeout(30):
+                chunk = await audit.read_chunk(AuditQuery(limit=1))
+                await audit.persist_records(is_deferrable=True)
+            return chunk
+        finally:
+            is_released.set()
+            await flush
+
+    write_blocks(tmp_path, [0])
+    is_released = threading.Event()
+    monkeypatch.setattr(os, "fdatasync", lambda _: is_released.wait(60))
+    monkeypatch.setattr(log, "WRITE_TIMEOUT_S", 0.01)
+    chunk = asyncio.run(read_during_stall())
+    assert chunk.records[0].fields == {"index": 0} and "could not be written" in chunk.problem
