@@ -56,3 +56,15 @@ release had already orphaned in another case looks like a real document, and sta
 | New rows | 8.7 s, 2.6 s | 9.5 s, 3.2 s |
 | The same rows again | 7.6 s, 2.5 s | 9.4 s, 3.2 s |
 | Again, with `--replace-cases` | | 13.6 s, 3.9 s |
+
+## Later changes
+
+The rule for unmarked chunks was replaced (`bug-unmarked-chunks.md`), and the checks described in the other `bug-*.md` files of the loader
+were added. Their joint cost, for 60,000 rows of 350 characters in 12,000 cases, one seventh private and the rest without a flag, with 4 shards.
+One run each, at a load average of about 19 on 32 cores.
+
+| Load | 4c9f90c: wall, loader CPU | After |
+|---|---|---|
+| New rows with numeric ids | 2.4 s, 2.1 s | 6.0 s, 5.0 s |
+| Again, with `--replace-cases` | 3.1 s, 2.5 s | 8.4 s, 6.4 s |
+| New rows without ids | 3.9 s, 3.2 s | 8.1 s, 6.5 s |

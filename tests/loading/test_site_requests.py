@@ -110,8 +110,12 @@ def test_dry_run_counts_documents_that_are_overwritten_meanwhile(client):
         {"id": f"busy-{index}", "text": "a", "metadata": {"case_id": "busy"}} for index in range(2_000)
     ]
     client.put_documents(documents)
+
+    def count_documents():
+        return {client.delete_cases(["busy"], ["busy-0"], dry_run=True).document_count for _ in range(50)}
+
     with ThreadPoolExecutor(1) as executor:
-        writes = executor.submit(client.put_documents, documents * 10, batch_size=500)
-        while not writes.done():
-            assert client.delete_cases(["busy"], ["busy-0"], dry_run=True).document_count == 1_999
-        writes.result()
+        counts = executor.submit(count_documents)
+        while not counts.done():
+            client.put_documents(documents[-20:])
+    assert counts.result() == {1_999}
