@@ -73,7 +73,20 @@ After:
 | filter, 50% | 1.000 / 7.6 | 1.000 / 4.8 | 1.000 / 7.8 | 1.000 / 6.8 |
 | group_by | 1.000 / 9.4 | 1.000 / 5.4 | 1.000 / 9.8 | 1.000 / 7.4 |
 
+After two more rounds with 15,000 Banking77 pairs, every cell for Banking77 and for frequent words was also 1.000, at 3 to 27 ms.
+No pretrained encoder was measured at this size.
+
+**Small topics** were suspected of lower recall at a large site, because a codebook trains on a sample. That did not reproduce. The same node got 150
+topics of 1 to 30 documents, each topic with its own 25 invented words, and built its index again. Recall at k = 1 / 10 / 100, one query per topic:
+
+| Model | Dense | Hybrid |
+|---|---|---|
+| Statistics only | 0.980 / 0.977 / 0.980 | 1.000 / 0.996 / 0.994 |
+| Trained | 0.973 / 0.971 / 0.972 | 1.000 / 0.997 / 0.987 |
+
 **Cost.** 1.4 to 3.4 times the node's CPU at k=10 and this size. The time for frequent words grows linearly with a node's rows.
+The scan alone, on 100,000 synthetic documents (`benchmarks.index.hybrid`; one run before, two after), rose from 153 µs per query to 378 and 448 with
+statistics, from 205 to 987 and 808 without, and from 102 to 117 and 118 for dense ranking.
 No format or protocol changed. The runs on separate machines were not repeated.
 
 **Tests.** `test_search_of_segments_reaches_the_recall_target` and `test_search_omits_no_row_if_the_dense_hits_are_exact` in

@@ -15,4 +15,5 @@ CFLAGS="$sanitizers -g" LDFLAGS="$sanitizers" "$python" setup.py --quiet build_e
 LD_PRELOAD=$(cc -print-file-name=libasan.so) ASAN_OPTIONS=detect_leaks=0 PYTHONMALLOC=malloc \
     PYTHONPATH=$build_directory "$python" -m pytest --capture=sys tests/index \
     tests/storage/test_row_table.py tests/terms/test_shard_terms.py tests/terms/test_spellings.py \
-    tests/terms/test_text_properties.py tests/terms/test_hybrid_scan.py tests/encoder/test_lexical.py "$@"
+    tests/terms/test_text_properties.py tests/terms/test_hybrid_scan.py tests/encoder/test_lexical.py \
+    tests/terms/test_damaged_segments.py "$@"
