@@ -9,7 +9,14 @@ import pytest
 from tenbridge.errors import TenbridgeError
 from tests.erasure.test_erasure import SETTINGS, SITE, create_canary, find_files, hold_passes
 from tests.operations.support import read_gateway_metric
-from tests.process.support import Gateway, apply_patches, get_data_directory
+from tests.process.support import (
+    Gateway,
+    apply_patches,
+    create_texts,
+    get_data_directory,
+    publish_permutation,
+    put_texts,
+)
 from tests.support import LocalCluster
 
 NODE = f"{SITE}-node-0"
@@ -128,6 +135,25 @@ def test_node_that_copies_an_unerased_database_after_its_pass_erases_again(start
             cluster.wait_until(lambda: any(NODE in path.parts for path in find_files(cluster, text)))
     cluster.wait_until(lambda: request_erasure()["receipt"])
     assert find_files(cluster, text) == []
+
+
+def test_erasure_does_not_wait_for_the_backfill_of_a_rollback(start_cluster):
+    with apply_patches("simulate_low_disk"):
+        cluster = start_cluster(settings=SETTINGS, sites=1, shards=1, replicas=1, nodes_per_site=1)
+    directory, coordinator = get_data_directory(cluster, NODE), cluster.create_coordinator_client()
+    loader = cluster.create_client(SITE, "loader")
+    put_texts(cluster, create_texts("older", 3_000))
+    (segment_path,) = cluster.wait_until(lambda: list(directory.glob("indexes/*/level-0.segment")))
+    coordinator.wait_for_version(publish_permutation(coordinator))
+    put_texts(cluster, create_texts("newer", 100))
+    loader.delete_document("older-0")
+    (directory / "low-disk").touch()
+    version = coordinator.roll_back_model(1)
+    cluster.wait_until(lambda: any("is waiting" in problem for problem in loader.get_status().problems))
+    cluster.create_client(SITE, "admin").erase_deleted_documents(timeout_s=60)
+    assert not segment_path.exists()
+    (directory / "low-disk").unlink()
+    coordinator.wait_for_version(version)
 
 
 def test_overdue_erasure_is_a_problem_and_a_metric_until_the_pass_ends(start_cluster):

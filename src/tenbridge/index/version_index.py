@@ -123,6 +123,10 @@ class VersionIndex:
         self._set_segments(list(segments))
         self._remove_unused_segments()
 
+    def discard_segments(self) -> None:
+        self._set_segments(())
+        self._remove_unused_segments()
+
     def write_vectors(self, shard: int, rows: NDArray[np.int64], vectors: NDArray[np.float16]) -> None:
         """Store the vectors of ascending `rows`. A row that has a vector keeps it."""
         self._columns[shard].write_vectors(rows, vectors)
