@@ -96,6 +96,8 @@ class Consortium(Section, kw_only=True, frozen=True):
     coordinators: tuple[CoordinatorEntry, ...]
     sites: tuple[SiteEntry, ...]
     settings: Settings = Settings()
+    # Increases whenever the members or the settings change.
+    revision: Annotated[int, Meta(ge=0, le=2**53)] = 0
     revoked_serials: tuple[Serial, ...] = ()
 
     def get_site(self, name: str) -> SiteEntry:

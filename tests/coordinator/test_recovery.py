@@ -1,6 +1,7 @@
 """Takeovers with a foreign registry, restored sites or another clock, in virtual time."""
 
 import asyncio
+import errno
 from copy import deepcopy
 from unittest.mock import patch
 
@@ -133,3 +134,38 @@ def test_failover_to_another_clock_keeps_the_rollout_timeout_and_the_schedule(of
                 assert len(world.base_versions) == round_count
 
     run_in_virtual_time(run_scenario())
+
+
+@in_consortium(site_count=4)
+async def test_coordinator_with_an_outdated_consortium_file_removes_no_member(world):
+    consortium = world.describe_consortium()
+    world.describe_consortium = lambda: replace(consortium, revision=2)
+    await world.restart_coordinator()
+    await world.wait_for_active_version(1)
+    await asyncio.sleep(5)
+    world.describe_consortium = lambda: replace(consortium, revision=1, sites=consortium.sites[:3])
+    await world.restart_coordinator()
+    await asyncio.sleep(10)
+    assert {len(site.record.members) for site in world.sites.values()} == {4}
+    with pytest.raises(UnavailableError, match="install the current file"):
+        await world.processes["coordinator-0"].service.get_leader()
+
+
+@in_consortium()
+async def test_one_site_with_a_bad_signature_does_not_block_the_takeover(world):
+    await activate_round(world)
+    manifests = world.sites["site-2"].witness.manifests
+    manifests[1] = replace(manifests[1], signature=bytes(64))
+    await world.restart_coordinator()
+    await world.wait_for_active_version(2)
+
+
+@in_consortium(coordinator_count=3)
+async def test_leader_with_a_full_disk_resigns(world):
+    await world.wait_for_active_version(1)
+    failing_process = world.find_leading_process()
+    with patch.object(world.models, "add", side_effect=OSError(errno.ENOSPC, "No space left on device")):
+        failure_reason = (await world.run_round()).failure_reason
+    await asyncio.sleep(10)
+    assert world.find_leading_process() not in (None, failing_process)
+    assert "No space left" in failure_reason

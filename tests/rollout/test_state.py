@@ -233,3 +233,12 @@ def test_removed_half_of_the_sites_cannot_confirm_a_version():
     record = create_state(4, 0.5).record
     changed = change_membership(record, record.members[2:], 0.5)
     assert len(record.members) - changed.retirement_quorum < record.confirmation_count
+
+
+def test_cutover_waits_for_a_late_site_if_a_ready_one_refuses_other_members():
+    state = create_state(10, 0.9)
+    publish_version(state, 2)
+    submit_reports(state, state.sites[1:], TIMEOUT_S - 1)
+    state.observe_report("site-9", msgspec.structs.replace(state.reports["site-9"], serves_members=False))
+    assert submit_reports(state, ["site-0"], TIMEOUT_S, remaining_s=1) == (1, 2)
+    assert submit_reports(state, ["site-0"], TIMEOUT_S + 1) == (2, None)

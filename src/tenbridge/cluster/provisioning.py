@@ -5,6 +5,7 @@
 3. Each organisation installs that file in its kits, which checks that its own entry is unchanged.
 """
 
+import time
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
@@ -177,14 +178,25 @@ def write_consortium_file(
             f"directory={directory.path} belongs to {organisation!r}, not to the operator"
         )
     path = directory.path / CONSORTIUM_FILE
-    settings = load_config(path, Consortium).settings if path.exists() else Settings()
+    previous = load_config(path, Consortium) if path.exists() else None
     consortium = assemble_consortium(
         load_config(directory.entry_file, Consortium),
         [load_config(entry_file, SiteEntry) for entry_file in entry_files],
-        override_settings(settings, overrides),
+        override_settings(previous.settings if previous else Settings(), overrides),
     )
+    consortium = msgspec.structs.replace(consortium, revision=_select_revision(previous, consortium))
     write_atomically(path, encode_config(consortium), PUBLIC_MODE)
     return path
+
+
+def _select_revision(previous: Consortium | None, consortium: Consortium) -> int:
+    """A new revision is at least the Unix time, so that it also increases after the previous file is lost."""
+    if previous is None:
+        return int(time.time())
+    has_same_members = [site.name for site in previous.sites] == [site.name for site in consortium.sites]
+    if has_same_members and previous.settings == consortium.settings:
+        return previous.revision
+    return max(previous.revision + 1, int(time.time()))
 
 
 def install_consortium(directory: OrganisationDirectory, consortium: Consortium) -> list[Path]:
@@ -195,6 +207,7 @@ def install_consortium(directory: OrganisationDirectory, consortium: Consortium)
     organisation = directory.authority.organisation
     if organisation == OPERATOR:
         own_entry = load_config(directory.entry_file, Consortium)
+        own_entry = msgspec.structs.replace(own_entry, revision=consortium.revision)
         is_unchanged = assemble_consortium(own_entry, consortium.sites, consortium.settings) == consortium
     else:
         _check_distinct("site", [site.name for site in consortium.sites])

@@ -1,6 +1,7 @@
 """The coordinator's HTTP routes."""
 
 import asyncio
+import errno
 import hashlib
 from collections.abc import Awaitable, Callable
 from pathlib import Path
@@ -30,6 +31,7 @@ LeaderHandler = Callable[[web.Request, Leader], Awaitable[web.StreamResponse]]
 BINARY_MEDIA_TYPE = "application/octet-stream"
 MAX_COMMAND_BYTES = 4096
 MAX_NUMBER_DIGITS = 18
+DISK_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EROFS, errno.EIO)
 
 
 class CoordinatorApi:
@@ -89,7 +91,12 @@ class CoordinatorApi:
                 leader = await self._service.get_leader()
             except NotLeaderError as error:
                 return await self._proxy.forward_request(request, error.fields["leader"])
-            return await handler(request, leader)
+            try:
+                return await handler(request, leader)
+            except OSError as error:
+                if error.errno in DISK_ERRORS:
+                    self._service.context.disk_failed.set()
+                raise
 
         return handle_request
 

@@ -1,8 +1,9 @@
 """What a coordinator process owns for its whole life, across its terms as leader."""
 
+import asyncio
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -23,6 +24,8 @@ class CoordinatorContext:
     models: ModelStore
     signing_key: Ed25519PrivateKey
     read_time: Callable[[], float] = time.time
+    # Set when an operation could not store a model. The leader then resigns if it has a standby.
+    disk_failed: asyncio.Event = field(default_factory=asyncio.Event)
 
     @property
     def has_standby(self) -> bool:

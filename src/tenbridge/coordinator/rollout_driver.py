@@ -141,6 +141,7 @@ class RolloutDriver:
             record=record,
             builds=progress.builds,
             rounded_document_count=progress.rounded_document_count,
+            serves_members=progress.serves_members,
             holds_all_versions=stored_versions >= self._history.manifests.keys(),
         )
         if record is not None:

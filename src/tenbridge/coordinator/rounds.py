@@ -87,6 +87,9 @@ class Round:
             await self._fail_round(self._cancellation_reason or f"exceeded round_timeout_s={timeout_s}")
         except TenbridgeError as error:
             await self._fail_round(error.detail)
+        except OSError as error:
+            await self._fail_round(f"{self._context.name} cannot store a model: {error.strerror}")
+            self._context.disk_failed.set()
         except Exception as error:
             logger.exception("round=%d raised an unexpected error", self._info.round)
             await self._fail_round(

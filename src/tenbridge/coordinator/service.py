@@ -88,7 +88,11 @@ class CoordinatorService:
         history = History(lease, await lease.read_entries(), self.context.verifier)
         witnesses = Witnesses(self.context, lease, tasks)
         contact_time = loop.time()
+        self.context.disk_failed.clear()
         while not self.context.has_standby or loop.time() - contact_time < ISOLATION_TIMEOUT_S:
+            if self.context.has_standby and self.context.disk_failed.is_set():
+                logger.warning("resigning: a model could not be stored")
+                return
             if self.leader is None:
                 self.leader = await self._attempt_takeover(history, witnesses, tasks)
                 contact_time = loop.time() if self.leader else contact_time

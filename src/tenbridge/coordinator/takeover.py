@@ -10,6 +10,7 @@ from tenbridge.coordinator.history import ClockReading, History
 from tenbridge.coordinator.rounds import describe_committed_round, describe_failed_round
 from tenbridge.coordinator.witnesses import Witnesses
 from tenbridge.encoder.loading import create_initial_model, load_encoder
+from tenbridge.errors import ConfigurationError
 from tenbridge.protocol.coordinator_api import RoundInfo
 from tenbridge.protocol.versions import (
     AbandonedVersions,
@@ -21,7 +22,7 @@ from tenbridge.protocol.versions import (
 )
 from tenbridge.registry.base import MAX_WRITES_PER_TRANSACTION
 from tenbridge.rollout.recovery import recover_checkpoint, select_newest_record, select_recovered_manifests
-from tenbridge.rollout.signing import sign_message
+from tenbridge.rollout.signing import decode_signed, sign_message
 from tenbridge.rollout.state import RolloutState, get_epoch
 
 logger = logging.getLogger(__name__)
@@ -30,6 +31,12 @@ logger = logging.getLogger(__name__)
 async def take_over(context: CoordinatorContext, history: History, witnesses: Witnesses) -> RolloutState:
     """Raises UnavailableError without a majority of sites; it can then be called again."""
     reports, record = await _read_witnesses(context, history, witnesses)
+    revision = context.consortium.revision
+    if record is not None and revision < record.consortium_revision:
+        raise ConfigurationError(
+            f"the consortium file of {context.name} has revision={revision}, but an earlier leader used "
+            f"revision={record.consortium_revision}; install the current file"
+        )
     await history.clear_foreign_entries()
     await _recover_manifests(context, history, witnesses, reports, record)
     if not history.manifests:
@@ -44,7 +51,7 @@ async def take_over(context: CoordinatorContext, history: History, witnesses: Wi
     checkpoint = recover_checkpoint(
         history.checkpoint, record, history.manifests, context.sites, settings.min_coverage, now
     )
-    return RolloutState(witnesses.epoch, context.sites, settings, history.manifests, checkpoint)
+    return RolloutState(witnesses.epoch, context.sites, settings, history.manifests, checkpoint, revision)
 
 
 async def _convert_start_times(history: History, clock: ClockReading) -> None:
@@ -91,10 +98,10 @@ async def _recover_manifests(
     reports: dict[str, WitnessReport],
     record: RolloutRecord | None,
 ) -> None:
-    # Each distinct manifest is verified once, however many sites hold it.
+    # Each distinct manifest is decoded once, however many sites hold it.
     opened = {signed: history.manifests[version] for version, signed in history.signed_manifests.items()}
     for signed in {signed for report in reports.values() for signed in report.manifests} - opened.keys():
-        opened[signed] = context.verifier.open_manifest(signed)
+        opened[signed] = decode_signed(signed, Manifest)
     signed_by_version = {manifest.model.version: signed for signed, manifest in opened.items()}
     site_manifests = {
         site: {opened[signed].model.version: opened[signed] for signed in report.manifests}

@@ -57,6 +57,7 @@ class Witnesses:
         self._context = context
         self._lease = lease
         self._tasks = tasks
+        self._verified_manifests: set[Signed] = set()
         self._nonce = secrets.token_bytes(16)
 
     def is_quorum(self, sites: Collection[str]) -> bool:
@@ -103,10 +104,15 @@ class Witnesses:
         await self._call_quorum(f"confirm epoch={self.epoch}", self._fence_site)
 
     async def read_site(self, site: str) -> WitnessReport:
-        """Fence earlier leaders at `site`, and then read it."""
+        """Fence earlier leaders at `site`, and then read it. A bad signature fails only this site."""
         await self._fence_site(site)
         client = self._context.network.get_site(site)
         report = await client.call_leader(0, READ_WITNESS, Empty(), CALL_TIMEOUT_S)
+        if report.record is not None:
+            self._context.verifier.open_record(report.record)
+        for signed in set(report.manifests) - self._verified_manifests:
+            self._context.verifier.open_manifest(signed)
+            self._verified_manifests.add(signed)
         manifests = [decode_signed(signed, Manifest) for signed in report.manifests]
         self.stored_versions[site] = {manifest.model.version for manifest in manifests}
         return report

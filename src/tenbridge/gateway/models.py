@@ -84,6 +84,7 @@ class ModelSlots(EncoderSlots):
         self._record_file = RecordFile(directory)
         self._site = site
         self._is_loaded_by_children = is_loaded_by_children
+        self._disk_failure: str | None = None
         self._heartbeat_events = {peer: asyncio.Event() for peer in site.peers}
         self._record_file.restore_record(versions.adopt_record)
 
@@ -100,12 +101,21 @@ class ModelSlots(EncoderSlots):
         tasks.run_periodically(self._repair_weights, REPAIR_INTERVAL_S, "repair weights")
         super().start(tasks)
 
+    async def _load_models(self) -> None:
+        try:
+            await super()._load_models()
+        except OSError as error:
+            self._disk_failure = error.strerror
+            raise
+        self._disk_failure = None
+
     async def _repair_weights(self) -> None:
         """The files are read again when this gateway, one of its processes or an encoder restarts."""
         await self._store.repair_files(self.fetch_model, list(self._versions.encoders))
 
     async def _send_heartbeat(self, peer: Peer) -> None:
-        heartbeat = GatewayHeartbeat(list(filter(self._is_loaded_by_children, self._versions.encoders)))
+        loaded_digests = list(filter(self._is_loaded_by_children, self._versions.encoders))
+        heartbeat = GatewayHeartbeat(loaded_digests, self._disk_failure)
         reply = await peer.call(SEND_GATEWAY_HEARTBEAT, heartbeat, HEARTBEAT_TIMEOUT_S)
         if reply.record is not None:
             record = self._versions.adopt_record(reply.record)
@@ -113,7 +123,7 @@ class ModelSlots(EncoderSlots):
             # Searches offer a record only once, but a restore returns a site to an older one.
             is_behind = record.active.version < self._versions.site_versions[self._site.entry.name]
             if is_behind and self._versions.signed_record is not None:
-                peer.notify(ADOPT_RECORD, self._versions.signed_record)
+                await peer.call(ADOPT_RECORD, self._versions.signed_record, HEARTBEAT_TIMEOUT_S)
 
     async def fetch_model(self, sha256: str) -> str:
         peers = random.sample(self._site.peers, len(self._site.peers))

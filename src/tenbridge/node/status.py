@@ -25,7 +25,7 @@ from tenbridge.protocol.status import (
     SiteProgress,
     SiteStatus,
 )
-from tenbridge.rollout.readiness import summarize_site
+from tenbridge.rollout.readiness import describe_to_coordinator, summarize_site
 from tenbridge.transport.network import IncomingCall, Network, Peer
 
 NODE_TIMEOUT_S = 0.8
@@ -52,7 +52,7 @@ class StatusService:
         self._embedder = embedder
         self._erasure = erasure
         self._monitor = monitor
-        self._gateways: dict[str, tuple[float, list[str]]] = {}
+        self._gateways: dict[str, tuple[float, GatewayHeartbeat]] = {}
         self._progress_samples: dict[int, deque[tuple[float, int]]] = {}
         network.register_callback(GET_NODE_STATUS, lambda call, _: call.reply(self._get_node_status()))
         network.register_callback(SEND_GATEWAY_HEARTBEAT, self._handle_heartbeat)
@@ -60,11 +60,12 @@ class StatusService:
         network.register(GET_SITE_PROGRESS, self._get_site_progress)
 
     def _handle_heartbeat(self, call: IncomingCall, heartbeat: GatewayHeartbeat) -> None:
-        self._gateways[call.caller.name] = (read_clock(), heartbeat.loaded_digests)
+        self._gateways[call.caller.name] = (read_clock(), heartbeat)
         call.reply(HeartbeatReply(self._shards.signed_record))
 
     async def _get_site_progress(self, caller: Identity, request: Empty) -> SiteProgress:
-        return (await self._get_site_status(caller, request)).progress
+        status = await self._get_site_status(caller, request)
+        return describe_to_coordinator(status.progress, self._shards.policy)
 
     async def _get_site_status(self, caller: Identity, request: Empty) -> SiteStatus:
         reports = await asyncio.gather(*map(self._request_node_status, self._site.peers))
@@ -88,6 +89,11 @@ class StatusService:
             for model in models
         }
         witness = shards.replicas.get(0)
+        heartbeats = {
+            name: heartbeat
+            for name, (heartbeat_time, heartbeat) in self._gateways.items()
+            if read_clock() - heartbeat_time < GATEWAY_TIMEOUT_S
+        }
         return NodeStatus(
             name=self._name,
             record=shards.signed_record,
@@ -101,9 +107,10 @@ class StatusService:
             ],
             vector_rates={model.version: self._measure_rate(model.version, replicas) for model in models},
             gateway_models={
-                name: digests
-                for name, (heartbeat_time, digests) in self._gateways.items()
-                if read_clock() - heartbeat_time < GATEWAY_TIMEOUT_S
+                name: each.loaded_digests for name, each in heartbeats.items() if not each.disk_failure
+            },
+            gateway_failures={
+                name: each.disk_failure for name, each in heartbeats.items() if each.disk_failure
             },
             problems=self._list_problems(),
             embedded_row_count=self._embedder.embedded_row_count,

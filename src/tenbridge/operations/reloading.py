@@ -21,7 +21,7 @@ ConfigT = TypeVar("ConfigT", bound=ProcessConfig)
 _RELOADABLE_FIELDS = frozenset(
     {
         *("consortium_file", "entry_file", "certificate_file", "key_file", "train", "excluded_terms"),
-        *("ca_certificate", "revoked_serials", "sites"),
+        *("ca_certificate", "revision", "revoked_serials", "sites"),
     }
 )
 

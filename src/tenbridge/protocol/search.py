@@ -147,18 +147,20 @@ class SiteRequest(Struct, frozen=True, array_like=True, gc=False):
     """`record` is attached until the site reports that `batch.version` is active there.
 
     `origins` is an encoded list of `audit.QueryOrigin`, one per query.
+    `record_sequence` is that of the record from which the gateway took the members.
     """
 
     batch: QueryBatch
     record: Signed | None = None
     origins: Annotated[bytes, Meta(max_length=MAX_ORIGINS_BYTES)] = b""
     tie: Tie | None = None
+    record_sequence: int | None = None
 
 
 class SiteReply(Struct, frozen=True, array_like=True, gc=False):
     """The site has retired every version below `active_version`.
 
-    Without a `failure`, `hits` covers every shard. `record` is set when it supersedes the requested version.
+    Without a `failure`, `hits` covers every shard. `record` is set when it supersedes the gateway's.
     `queue_delay_s` is the time that the batch waited for event loops and scan threads.
     While a node `is_catching_up`, it still answers, but the site's other nodes do so faster.
     A site that `is_refusing` the caller by policy answers only its version probes.

@@ -28,6 +28,7 @@ class SiteProgress(Struct, frozen=True, kw_only=True):
     builds: list[BuildProgress]
     stored_version_count: int
     rounded_document_count: int = 0
+    serves_members: bool = True
 
 
 class ReplicaStatus(Struct, frozen=True, kw_only=True):
@@ -73,6 +74,8 @@ class NodeStatus(Struct, frozen=True, kw_only=True):
     lease_lapse_count: int = 0
     erasure_overdue_s: float = 0.0
     figures: ProcessFigures | None = None
+    # Live gateways that cannot store a model, with the cause. They are not in `gateway_models`.
+    gateway_failures: dict[str, str] = {}
 
 
 class SiteStatus(Struct, frozen=True, kw_only=True):
@@ -89,6 +92,7 @@ class GatewayHeartbeat(Struct, frozen=True):
     """Sent to every node of the site. A gateway counts as live for `GATEWAY_TIMEOUT_S` after it."""
 
     loaded_digests: list[str]
+    disk_failure: str | None = None
 
 
 class HeartbeatReply(Struct, frozen=True):

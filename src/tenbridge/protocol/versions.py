@@ -63,6 +63,8 @@ class RolloutRecord(Struct, frozen=True, kw_only=True, tag=True):
     retirement_margin: int = 0
     majority_confirms: bool = False
     min_confirmations: int = 0
+    # The `revision` of the leader's consortium file.
+    consortium_revision: int = 0
 
     @property
     def models(self) -> tuple[ModelReference, ...]:

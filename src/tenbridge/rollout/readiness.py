@@ -1,11 +1,13 @@
 """Derives a site's health and readiness from the reports of its nodes. No I/O."""
 
+import math
 from collections import Counter
 from collections.abc import Sequence
 
 from msgspec.structs import replace
 
 from tenbridge.config import SiteEntry
+from tenbridge.protocol.policy import SitePolicy
 from tenbridge.protocol.status import BuildProgress, NodeStatus, ReplicaStatus, SiteProgress, SiteStatus
 from tenbridge.protocol.versions import ModelReference, RolloutRecord
 from tenbridge.rollout.signing import decode_signed
@@ -45,9 +47,24 @@ def summarize_site(site: SiteEntry, nodes: Sequence[NodeStatus]) -> SiteStatus:
     )
 
 
+def describe_to_coordinator(progress: SiteProgress, policy: SitePolicy) -> SiteProgress:
+    """All members see the result. An exact ratio of row counts would give them the document count."""
+    builds = [
+        replace(
+            build,
+            fraction=math.floor(100 * build.fraction) / 100,
+            estimated_remaining_s=build.estimated_remaining_s and float(f"{build.estimated_remaining_s:.1g}"),
+        )
+        for build in progress.builds
+    ]
+    return replace(progress, builds=builds, serves_members=policy.serve_foreign and not policy.closed_reason)
+
+
 def _list_problems(site: SiteEntry, nodes: Sequence[NodeStatus], record: RolloutRecord | None) -> list[str]:
     answered_names = {node.name for node in nodes}
     problems = [f"{node.name} does not answer" for node in site.nodes if node.name not in answered_names]
+    gateway_failures = {name: cause for node in nodes for name, cause in node.gateway_failures.items()}
+    problems += [f"{name} cannot store a model: {cause}" for name, cause in sorted(gateway_failures.items())]
     if record is None:
         return [*problems, "the site has not yet received a model from the coordinator"]
     version = record.active.version

@@ -51,6 +51,7 @@ class SiteReport(Struct, frozen=True, kw_only=True):
     holds_all_versions: bool
     is_reachable: bool = True
     rounded_document_count: int = 0
+    serves_members: bool = True
 
     def is_fresh(self, now: float) -> bool:
         return self.is_reachable and 0 <= now - self.time <= REPORT_FRESHNESS_S
@@ -72,6 +73,7 @@ class RolloutState:
         settings: Settings,
         manifests: Mapping[int, Manifest],
         checkpoint: Checkpoint,
+        consortium_revision: int = 0,
     ) -> None:
         self.epoch = epoch
         self.sites = sites
@@ -79,6 +81,7 @@ class RolloutState:
         self.manifests = manifests
         self.checkpoint = checkpoint
         self.reports: dict[str, SiteReport] = {}
+        self._consortium_revision = consortium_revision
         self._fenced_versions: dict[str, int] = {}
         self._newest_inherited_version = select_newest_model(manifests).model.version
 
@@ -123,6 +126,13 @@ class RolloutState:
         report = self.reports.get(site)
         build = report.get_build(model) if report and report.is_fresh(now) else None
         return build is not None and build.ready
+
+    def keeps_coverage(self, model: ModelReference, now: float) -> bool:
+        """Whether searches that succeed now also would under `model`. A refusing site covers none."""
+        reports = {site: self.reports[site] for site in self.record.members if site in self.reports}
+        serving_sites = [site for site, each in reports.items() if each.is_fresh(now) and each.serves_members]
+        ready_count = sum(self.is_ready(site, model, now) for site in serving_sites)
+        return ready_count >= min(self.record.required, len(serving_sites))
 
     def has_retired(self, site: str) -> bool:
         """Whether `site` has retired every version below the active one."""
@@ -187,6 +197,7 @@ class RolloutState:
             record = replace(record, majority_confirms=True)
             if record.min_confirmations and self._is_witnessed(record):
                 record = replace(record, min_confirmations=0)
+        record = replace(record, consortium_revision=self._consortium_revision)
         if record == previous.record and get_epoch(record) == self.epoch:
             return None
         sequence = max(previous.record.sequence, self.epoch << EPOCH_SHIFT) + 1
@@ -247,4 +258,5 @@ class RolloutState:
         members = self.record.members
         is_overdue = now - self.checkpoint.build_start_time >= self.settings.rollout_timeout_s
         quorum = compute_activation_quorum(self.record) if is_overdue else len(members)
-        return sum(self.is_ready(site, building, now) for site in members) >= quorum
+        ready_count = sum(self.is_ready(site, building, now) for site in members)
+        return ready_count >= quorum and self.keeps_coverage(building, now)

@@ -10,6 +10,7 @@ from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 from tenbridge.clock import read_clock
 from tenbridge.config import ALL_ROLES
 from tenbridge.errors import TenbridgeError, UnavailableError
+from tenbridge.gateway.search.coverage import count_required_members
 from tenbridge.gateway.search.engine import SearchEngine
 from tenbridge.gateway.search.versions import VersionTracker
 from tenbridge.gateway.site_metrics import SiteScrape
@@ -120,10 +121,11 @@ class StatusRoutes:
     ) -> list[str]:
         """Return why a search of all sites would be refused now, if it would."""
         record = self._versions.record
-        if record is not None and len(record.members) - len(missing_sites) < record.required:
+        required_count = count_required_members(record, self._engine.get_min_coverage()) if record else 0
+        if record is not None and len(record.members) - len(missing_sites) < required_count:
             names = ", ".join(f"{missing.site} ({missing.reason})" for missing in missing_sites)
             return [
-                f"searches are refused: they need {record.required} of {len(record.members)} sites, "
+                f"searches are refused: they need {required_count} of {len(record.members)} sites, "
                 f"and these are missing: {names}"
             ]
         return ["searches are refused: no model version is confirmed"] if active_version is None else []

@@ -14,13 +14,15 @@ from tenbridge.rollout.quorums import compute_required
 
 
 def count_required_sites(record: RolloutRecord, scope: Scope, min_coverage: float) -> int:
-    """Return how many of the searched sites must answer. A request can only raise the minimum.
-
-    `min_coverage` is this gateway's setting, which applies even before a coordinator has put it in `record`.
-    """
+    """Return how many of the searched sites must answer. A request can only raise the minimum."""
     min_coverage = max(min_coverage, scope.min_coverage or 0)
     if scope.sites is not None:
         return compute_required(len(scope.sites), min_coverage)
+    return count_required_members(record, min_coverage)
+
+
+def count_required_members(record: RolloutRecord, min_coverage: float) -> int:
+    """The gateway's own `min_coverage` applies even before a coordinator has put it in `record`."""
     return max(record.required, compute_required(len(record.members), min_coverage))
 
 

@@ -102,6 +102,9 @@ class SearchEngine:
         finally:
             admission.release_query(admission_time)
 
+    def get_min_coverage(self) -> float:
+        return self._min_coverage
+
     async def _try_query(self, query: Query, budget: ResponseBudget) -> SearchResponse | None:
         """Return None if the query must be repeated: under a newer version, or for its documents."""
         await self.prober.wait_for_model(query.request.min_version or 0, query.deadline)

@@ -47,6 +47,10 @@ class ScatterContext:
     metrics: SearchMetrics
 
 
+def _get_search_rules(record: RolloutRecord) -> tuple[object, ...]:
+    return record.active, record.members, record.required, record.confirmation_count
+
+
 def create_probe(record: RolloutRecord) -> QueryBatch:
     return QueryBatch(record.active.version, record.active.sha256, b"", (), SearchOptions())
 
@@ -90,7 +94,7 @@ class Scatter(FanoutDriver[str, SiteReply]):
     def send_requests(self) -> "asyncio.Future[Outcome | None]":
         """The result is what has arrived when every site is settled, or at the deadline.
 
-        It is None if the version is superseded.
+        It is None if the version, the members or their quorums are superseded.
         """
         routes, metrics, now = self._context.routes, self._context.metrics, self._start_time
         with routes.network.flusher:
@@ -140,7 +144,9 @@ class Scatter(FanoutDriver[str, SiteReply]):
             request = SiteRequest(create_probe(self._record))
         record = versions.signed_record if versions.site_versions.get(site, 0) < batch.version else None
         return self.call_target(
-            attempt, self._method, SiteRequest(request.batch, record, request.origins, tie)
+            attempt,
+            self._method,
+            SiteRequest(request.batch, record, request.origins, tie, self._record.sequence),
         )
 
     def record_reply(self, attempt: Attempt[str], reply: SiteReply, now: float) -> None:
@@ -214,7 +220,10 @@ class Scatter(FanoutDriver[str, SiteReply]):
 
     def _adopt_superseding_record(self, signed: Signed) -> bool:
         try:
-            return self._context.versions.adopt_record(signed).active.version > self._record.active.version
+            record = self._context.versions.adopt_record(signed)
         except CorruptionError as error:
             logger.warning("a site sent an invalid rollout record: %s", error)
             return False
+        return record.supersedes(self._record) and _get_search_rules(record) != _get_search_rules(
+            self._record
+        )

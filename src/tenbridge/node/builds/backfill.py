@@ -72,7 +72,9 @@ class Backfill:
     async def _supervise_build(self) -> None:
         """Work on the active version if it is incomplete, and otherwise on the building one."""
         models = self._shards.record.models if self._shards.record else ()
-        model = next((model for model in models if self._find_incomplete_replicas(model)), None)
+        # An active version without weights must not block the rollback that replaces it.
+        candidates = sorted(models, key=lambda model: not self._embedder.has_weights(model.sha256))
+        model = next((model for model in candidates if self._find_incomplete_replicas(model)), None)
         if self._build is not None:
             sha256, task = self._build
             if not task.done() and model is not None and model.sha256 == sha256:

@@ -70,9 +70,14 @@ class RowEmbedder:
     def check_disk_space(self, required_bytes: int = 0) -> None:
         free_bytes = shutil.disk_usage(self._directory).free
         if free_bytes < required_bytes + RESERVED_DISK_BYTES:
+            # The coordinator reads this, and the exact size would give it the document count.
+            rounded_bytes = int(float(f"{required_bytes:.1g}")) + RESERVED_DISK_BYTES
             raise UnavailableError(
-                f"the build needs {required_bytes + RESERVED_DISK_BYTES} bytes of disk; {free_bytes} are free"
+                f"the build needs about {rounded_bytes} bytes of disk; {free_bytes} are free"
             )
+
+    def has_weights(self, sha256: str) -> bool:
+        return self._models.store.contains(sha256)
 
     def require_index(self, sha256: str) -> VersionIndex:
         index = self._shards.get_index(sha256)

@@ -16,7 +16,7 @@ from tenbridge.index.version_index import VersionIndex
 from tenbridge.node.state.models import NodeModels
 from tenbridge.node.state.shards import LocalShards
 from tenbridge.rollout.signing import Verifier
-from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
+from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet, call_for_each
 from tenbridge.storage.record_file import RecordFile
 from tenbridge.storage.rows import RowSnapshot
 
@@ -140,8 +140,9 @@ class VersionSlots:
         if retired := [self.encoders.pop(sha256) for sha256 in self.encoders.keys() - digests.keys()]:
             # Dropping the last reference unmaps the weights, which takes milliseconds.
             await asyncio.to_thread(retired.clear)
-        for sha256 in digests:
-            if sha256 not in self.encoders:
-                path = await self._models.fetch(sha256)
-                self.encoders[sha256] = await asyncio.to_thread(load_encoder, path, for_server=True)
-                self._shards.report_change()
+        await call_for_each(self._load_encoder, [sha256 for sha256 in digests if sha256 not in self.encoders])
+
+    async def _load_encoder(self, sha256: str) -> None:
+        path = await self._models.fetch(sha256)
+        self.encoders[sha256] = await asyncio.to_thread(load_encoder, path, for_server=True)
+        self._shards.report_change()

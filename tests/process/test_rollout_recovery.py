@@ -1,0 +1,59 @@
+"""Rollouts with outdated records, lost versions and full gateways, and what their progress reveals."""
+
+from tests.process.support import (
+    Gateway,
+    create_cluster,
+    create_texts,
+    get_data_directory,
+    publish_permutation,
+    put_texts,
+)
+from tests.support import wait_until
+from tests.support.commands import run_command
+
+SINGLE_NODE = {"shards": 1, "replicas": 1, "nodes_per_site": 1}
+COORDINATOR, NODE = "coordinator-0", "site-00-node-0"
+
+
+def test_coordinator_learns_only_rounded_progress(tmp_path):
+    with create_cluster(tmp_path, {"reembed_rate_limit": 7}, sites=1, **SINGLE_NODE) as cluster:
+        put_texts(cluster, create_texts("case", 499))
+        coordinator = cluster.create_coordinator_client()
+        publish_permutation(coordinator)
+
+        def find_running_build():
+            builds = coordinator.get_status().sites[0].builds
+            return next((each for each in builds if each.fraction and each.estimated_remaining_s), None)
+
+        build = wait_until(find_running_build)
+        assert build.fraction == round(build.fraction, 2)
+        assert build.estimated_remaining_s == float(f"{build.estimated_remaining_s:.1g}")
+
+
+def test_restored_consortium_serves_although_a_gateway_knows_a_lost_version(tmp_path):
+    with create_cluster(tmp_path / "cluster", sites=1, **SINGLE_NODE) as cluster:
+        put_texts(cluster, create_texts("case", 10))
+        cluster.create_client(role="admin").create_backup(tmp_path / "backup")
+        coordinator, gateway = cluster.create_coordinator_client(), Gateway(cluster)
+        lost_version = publish_permutation(coordinator)
+        wait_until(lambda: gateway.search("loan").get("model_version") == lost_version)
+        cluster.wipe(COORDINATOR, NODE)
+        options = ("--directory", cluster.directory, "--without-coordinator")
+        run_command("cluster", "restore", tmp_path / "backup", *options)
+        cluster.restart(COORDINATOR)
+        client = cluster.create_client(role="admin")
+        wait_until(lambda: client.get_status().active_version == lost_version + 1)
+
+
+def test_gateway_that_cannot_store_a_model_does_not_block_the_cutover(tmp_path):
+    with create_cluster(tmp_path, sites=1, gateways_per_site=2, **SINGLE_NODE) as cluster:
+        model_directory = get_data_directory(cluster, "site-00-gateway-1") / "models"
+        model_directory.rename(tmp_path / "earlier-models")
+        model_directory.touch()
+        coordinator, gateway = cluster.create_coordinator_client(), Gateway(cluster)
+        version = publish_permutation(coordinator)
+        coordinator.wait_for_version(version, 120)
+        problem = "site-00-gateway-1 cannot store a model"
+        wait_until(lambda: problem in gateway.send("GET", "/v1/status", "admin").text)
+        model_directory.unlink()
+        wait_until(lambda: Gateway(cluster, index=1).search("loan").get("model_version") == version)
