@@ -158,3 +158,12 @@ def test_truncated_record_is_refused():
     for size in range(record.index(b"}") + 1):
         with pytest.raises(ValueError, match="not an encoded document"):
             native.build_segment(0, 1, (0,), (record[:size],), get_folding_table(), False)
+
+
+def test_index_of_a_few_large_documents_survives_a_restart(shard):
+    text = " ".join(str(10_000 + index) for index in range(40_000))
+    shard.put_text(text)
+    shard.run_jobs()
+    shard.reopen_terms()
+    assert shard.terms.get_view().pending_row_count == 0
+    assert shard.find_word("49999") == {"only"}

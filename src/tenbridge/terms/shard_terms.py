@@ -41,8 +41,9 @@ MAX_PENDING_ROWS = 65_536
 MAX_BACKLOG_BYTES = 8 * 1024 * 1024
 # Beyond this, pending rows are read from the store again instead of being held in memory.
 MAX_HELD_BYTES = 64 * 1024 * 1024
-# A smaller segment stays in memory, and is built again after a restart.
+# A segment below both stays in memory, and is built again after a restart.
 MIN_FILE_ROWS = 1_024
+MIN_FILE_BYTES = 1024 * 1024
 MAX_MERGE_BYTES = 256 * 1024 * 1024
 MAX_DEAD_SHARE = 0.3
 ROWS_PER_STORED_PART = 1_024
@@ -247,11 +248,9 @@ class ShardTerms:
 
     def _merge_segments(self, segments: list[Segment], rows: RowSnapshot) -> Segment:
         segment = merge_segments(segments, rows)
-        return (
-            segment
-            if segment.stop - segment.start < MIN_FILE_ROWS
-            else save_segment(self._directory, segment, self._on_damage)
-        )
+        if segment.stop - segment.start < MIN_FILE_ROWS and len(segment.content) < MIN_FILE_BYTES:
+            return segment
+        return save_segment(self._directory, segment, self._on_damage)
 
 
 def _is_newer(segment: Segment, rows: RowSnapshot) -> bool:
