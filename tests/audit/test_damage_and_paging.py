@@ -126,3 +126,13 @@ def test_stalled_disk_delays_neither_a_query_nor_a_deferrable_change(tmp_path, m
     monkeypatch.setattr(log, "WRITE_TIMEOUT_S", 0.01)
     chunk = asyncio.run(read_during_stall())
     assert chunk.records[0].fields == {"index": 0} and "could not be written" in chunk.problem
+
+
+def test_restart_syncs_the_block_that_it_continues(tmp_path, monkeypatch):
+    write_blocks(tmp_path, [0])
+    synced_inodes = []
+    for name in ("fsync", "fdatasync"):
+        monkeypatch.setattr(os, name, lambda descriptor: synced_inodes.append(os.fstat(descriptor).st_ino))
+    write_blocks(tmp_path, [1])
+    file_inodes = [path.stat().st_ino for path in list_files(tmp_path)]
+    assert [inode for inode in synced_inodes if inode in file_inodes] == file_inodes

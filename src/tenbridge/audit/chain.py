@@ -165,6 +165,8 @@ class ChainWriter:
     def _recover_chain(self) -> None:
         self._next_sequence = 0
         for path in reversed(list_files(self._directory)):
+            # A crash may have come between the last block's write and its fsync.
+            sync_path(path)
             for block in read_blocks(path):
                 if isinstance(block, Block):
                     self._next_sequence, self._digest = block.sequence + 1, block.digest
