@@ -9,11 +9,11 @@ import math
 
 from msgspec.structs import replace
 
+from tenbridge.executor import ScanExecutor
 from tenbridge.fanout import routing
 from tenbridge.gateway.search import batching
 from tenbridge.gateway.search.scatter import Scatter
 from tenbridge.gateway.search.sites import SiteRoutes
-from tenbridge.node.search.executor import ScanExecutor
 
 
 def duplicate_requests() -> None:

@@ -25,6 +25,7 @@ from tenbridge.gateway.search.metrics import SearchMetrics
 from tenbridge.gateway.search.queries import Scope
 from tenbridge.gateway.search.responses import ResponseBudget
 from tenbridge.gateway.search.versions import VersionTracker
+from tenbridge.index.hits import NO_HITS
 from tenbridge.protocol.api import MissingSite, SearchRequest
 from tenbridge.protocol.audit import QueryOrigin
 from tenbridge.protocol.documents import Document
@@ -478,3 +479,25 @@ def test_another_replica_supplies_the_documents_of_a_silent_one(run_scenario):
         assert result.hits[0].text and not result.trace.rerun_count
 
     run_scenario(scenario)
+
+
+def test_ungrouped_site_is_named_if_it_has_only_identifier_hits(run_scenario):
+    async def scenario(gateway):
+        answer = gateway.answer
+
+        def answer_with_identifier_hits(site, request):
+            block = answer(site, request).hits.block
+            return SiteReply(1, BatchHits(NO_HITS, None, block, (1,), is_ungrouped=site == "site-01"))
+
+        gateway.answer = answer_with_identifier_hits
+        result = await gateway.search("5500-2211-7788-3344", group_by="case_id")
+        assert any(each.code == "not_grouped" and "site-01" in each.detail for each in result.notices)
+
+    run_scenario(scenario)
+
+
+def test_reported_coverage_fraction_meets_a_minimum_of_that_value():
+    for site_count in range(1, 65):
+        record, counts = create_record(1, site_count, required=1), list(range(1, site_count + 1))
+        scopes = [Scope(SearchOptions(), None, count / site_count) for count in counts]
+        assert [count_required_sites(record, scope, 0) for scope in scopes] == counts

@@ -2,10 +2,10 @@ import asyncio
 import threading
 import time
 
+from tenbridge import executor
 from tenbridge.clock import read_clock
 from tenbridge.errors import DeadlineExceededError, OverloadedError
-from tenbridge.node.search import executor
-from tenbridge.node.search.executor import Job, ScanExecutor
+from tenbridge.executor import Job, ScanExecutor
 
 
 def submit_steps(scan_executor, steps, site="site-00", timeout_s=600):

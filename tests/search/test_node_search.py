@@ -11,10 +11,10 @@ import pytest
 from tenbridge.background_budget import BackgroundBudget
 from tenbridge.config import Settings
 from tenbridge.errors import OverloadedError, UnreachableError
+from tenbridge.executor import ScanExecutor
 from tenbridge.fanout.routing import Target
 from tenbridge.index.hits import list_hit_rows, select_hits
 from tenbridge.node.search import documents, local
-from tenbridge.node.search.executor import ScanExecutor
 from tenbridge.node.search.service import MAX_REQUESTS_PER_TURN, SearchService
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.protocol.documents import Document

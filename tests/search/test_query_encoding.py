@@ -30,15 +30,17 @@ def test_long_queries_occupy_one_thread_and_expire_in_its_queue():
     async def run_scenario():
         encoder, encoding = BlockingEncoder(), QueryEncoding()
 
-        async def encode_query(text, timeout_s=60):
-            vectors, _ = await encoding.encode_batch(encoder, [text], False, read_clock() + timeout_s)
+        async def encode_query(text, timeout_s=60, user="user"):
+            (vectors, _), _ = await encoding.encode_batch(
+                encoder, [text], False, user, read_clock() + timeout_s
+            )
             return np.frombuffer(vectors, np.float32).item()
 
         long_results = asyncio.gather(*(encode_query(LONG_QUERY) for _ in range(64)))
         await wait_until(lambda: encoder.long_query_count)
         assert await encode_query("short") == 5
-        with pytest.raises(DeadlineExceededError, match="other long queries"):
-            await encode_query(LONG_QUERY, 0.01)
+        with pytest.raises(DeadlineExceededError, match="before the query was encoded"):
+            await encode_query(LONG_QUERY, 0.01, "other")
         assert encoder.long_query_count == 1
         encoder.resume_event.set()
         assert await long_results == [len(LONG_QUERY)] * 64

@@ -4,6 +4,7 @@ import asyncio
 import gc
 import logging
 import os
+import socket
 import tracemalloc
 
 import pytest
@@ -252,3 +253,20 @@ async def test_draining_finishes_running_requests_and_closes_their_connections(t
         response = await client.read_response()
         assert (response.body, "Connection: close" in response.headers) == (b"released", True)
         await draining
+
+
+@run_on_uvloop
+async def test_waiting_connections_are_accepted_in_one_turn(tmp_path):
+    async with start_server(tmp_path) as state:
+        accepted_sockets, counts_after_turn = [], []
+
+        def record_connection(client_socket):
+            accepted_sockets.append(client_socket)
+            asyncio.get_running_loop().call_soon(lambda: counts_after_turn.append(len(accepted_sockets)))
+
+        state.server.dispatch_connection = record_connection
+        clients = [socket.create_connection(state.server.addresses[0]) for _ in range(8)]
+        await wait_until(lambda: len(counts_after_turn) == len(clients))
+        for each in clients + accepted_sockets:
+            each.close()
+        assert counts_after_turn[0] > 1

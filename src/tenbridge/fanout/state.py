@@ -181,14 +181,19 @@ class Fanout(Generic[UnitT]):
         for subrequest in [each for each in self.pending if each.due_time <= now]:
             route, policy = subrequest.route, subrequest.route.policy
             subrequest.due_time = now + max(POLL_INTERVAL_S, policy.min_delay_s)
-            if not (self._has_untried_target(subrequest) or subrequest.deferred_targets):
-                continue
+            has_target = self._has_untried_target(subrequest) or subrequest.deferred_targets
             targets = [attempt.target for attempt in subrequest.open_attempts]
             is_stalled, subrequest.was_late = subrequest.was_late, True
-            if subrequest.hedge_count < policy.max_hedges and route.spend_hedge_token(is_stalled):
+            if (
+                has_target
+                and subrequest.hedge_count < policy.max_hedges
+                and route.spend_hedge_token(is_stalled)
+            ):
                 subrequest.hedge_count += 1
                 self._add_next_attempts(subrequest, AttemptKind.HEDGE, now)
-            elif all(target.measure_overdue_time(now) >= policy.receive_timeout_s for target in targets):
+            elif has_target and all(
+                target.measure_overdue_time(now) >= policy.receive_timeout_s for target in targets
+            ):
                 self._add_next_attempts(subrequest, AttemptKind.FAILOVER, now)
             else:
                 # The answer tells a long scan from a stopped node.

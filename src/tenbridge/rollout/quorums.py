@@ -1,8 +1,7 @@
 """Quorum arithmetic, and membership changes that preserve it."""
 
-import math
+from bisect import bisect_left
 from collections.abc import Collection, Sequence
-from fractions import Fraction
 
 from msgspec.structs import replace
 
@@ -10,8 +9,8 @@ from tenbridge.protocol.versions import RolloutRecord
 
 
 def compute_required(site_count: int, min_coverage: float) -> int:
-    """Return `ceil(site_count * min_coverage)` for the decimal that was configured, not its binary value."""
-    return max(1, math.ceil(site_count * Fraction(repr(min_coverage))))
+    """Return the lowest count whose `coverage.fraction` is at least `min_coverage`, and at least 1."""
+    return max(1, bisect_left(range(site_count), min_coverage, key=lambda count: count / site_count))
 
 
 def compute_activation_quorum(record: RolloutRecord) -> int:

@@ -25,6 +25,8 @@ DRAIN_IDLE_PERIOD_S = 0.25
 SHUTDOWN_TIMEOUT_S = 2.0
 CONNECTION_BACKLOG = 2048
 MAX_CONNECTIONS = 4096
+# A busy event loop has few turns. The limit bounds the time that TLS handshakes take from one of them.
+MAX_ACCEPTS_PER_TURN = 16
 CHECK_INTERVAL_S = 1.0
 # Spreads the TLS handshakes of the clients that are asked to reconnect.
 RECONNECTIONS_PER_S = 400
@@ -118,7 +120,7 @@ class HttpsServer:
 
     def _watch_listener(self, listener: socket.socket) -> None:
         if listener in self._listeners:
-            self._loop.add_reader(listener, self._accept_connection, listener)
+            self._loop.add_reader(listener, self._accept_connections, listener)
 
     def _stop_listening(self) -> None:
         for listener in self._listeners:
@@ -126,18 +128,19 @@ class HttpsServer:
             listener.close()
         self._listeners.clear()
 
-    def _accept_connection(self, listener: socket.socket) -> None:
-        try:
-            client_socket, _ = listener.accept()
-        except (BlockingIOError, ConnectionError):
-            return
-        except OSError as error:
-            # At the limit of open files, the listener stays readable.
-            logger.warning("cannot accept a connection: %s", error)
-            self._loop.remove_reader(listener)
-            self._loop.call_later(CHECK_INTERVAL_S, self._watch_listener, listener)
-            return
-        self.dispatch_connection(client_socket)
+    def _accept_connections(self, listener: socket.socket) -> None:
+        for _ in range(MAX_ACCEPTS_PER_TURN):
+            try:
+                client_socket, _ = listener.accept()
+            except (BlockingIOError, ConnectionError):
+                return
+            except OSError as error:
+                # At the limit of open files, the listener stays readable.
+                logger.warning("cannot accept a connection: %s", error)
+                self._loop.remove_reader(listener)
+                self._loop.call_later(CHECK_INTERVAL_S, self._watch_listener, listener)
+                return
+            self.dispatch_connection(client_socket)
 
     def _remove_connection(self, connection: HttpProtocol) -> None:
         self._connections.pop(connection, None)

@@ -8,6 +8,7 @@ from tenbridge.audit.origins import SearchAuditor
 from tenbridge.clock import read_clock
 from tenbridge.errors import LimitExceededError, TenbridgeError
 from tenbridge.gateway.parsing import check_query
+from tenbridge.gateway.search.bodies import SearchBodyBudget
 from tenbridge.gateway.search.engine import SearchEngine
 from tenbridge.gateway.search.metrics import SearchMetrics
 from tenbridge.gateway.search.responses import ResponseBudget
@@ -25,14 +26,13 @@ from tenbridge.web.json import create_json_response, decode_json
 from tenbridge.web.routes import Route, annotate_request, get_request_id, get_token, read_body
 
 MAX_SEARCH_BODY_BYTES = 1024 * 1024
-MAX_SHORT_QUERY_CHARACTERS = 2_048
 
 
 class SearchRoute:
     def __init__(self, engine: SearchEngine, metrics: SearchMetrics, auditor: SearchAuditor) -> None:
         self._auditor = auditor
         self._engine = engine
-        self._turn_lock = asyncio.Lock()
+        self._body_budget = SearchBodyBudget()
         self._metrics = metrics
 
     def list_routes(self) -> list[Route]:
@@ -55,13 +55,16 @@ class SearchRoute:
     async def _search(self, request: web.Request) -> web.Response:
         arrival_time = read_clock()
         try:
-            search = decode_json(
-                await read_body(request, MAX_SEARCH_BODY_BYTES), SearchRequest, MAX_JSON_VALUES
-            )
-            check_query(search.query)
-            origin = self._create_origin(request, search)
-            annotate_request(request, **self._auditor.describe_query(origin, search.query))
-            response = await self._create_response(search, origin, arrival_time, ResponseBudget())
+            with self._body_budget.open_reservation(get_token(request).name) as reserve_memory:
+                search = decode_json(
+                    await read_body(request, MAX_SEARCH_BODY_BYTES, reserve_memory),
+                    SearchRequest,
+                    MAX_JSON_VALUES,
+                )
+                check_query(search.query)
+                origin = self._create_origin(request, search)
+                annotate_request(request, **self._auditor.describe_query(origin, search.query))
+                response = await self._create_response(search, origin, arrival_time, ResponseBudget())
         except TenbridgeError as error:
             self._metrics.errors.labels(error.code).inc()
             raise
@@ -70,9 +73,17 @@ class SearchRoute:
 
     async def _search_batch(self, request: web.Request) -> web.Response:
         arrival_time = read_clock()
-        searches = decode_json(
-            await read_body(request, MAX_BATCH_BODY_BYTES), BatchSearchRequest, MAX_JSON_VALUES
-        ).searches
+        with self._body_budget.open_reservation(get_token(request).name) as reserve_memory:
+            batch = decode_json(
+                await read_body(request, MAX_BATCH_BODY_BYTES, reserve_memory),
+                BatchSearchRequest,
+                MAX_JSON_VALUES,
+            )
+            return await self._run_searches(request, batch.searches, arrival_time)
+
+    async def _run_searches(
+        self, request: web.Request, searches: list[SearchRequest], arrival_time: float
+    ) -> web.Response:
         if (total_k := sum(search.k for search in searches)) > MAX_BATCH_K:
             raise LimitExceededError(f"the searches' k add up to {total_k}, above the limit of {MAX_BATCH_K}")
         audit_entries: list[dict[str, object]] = [{} for _ in searches]
@@ -103,10 +114,6 @@ class SearchRoute:
     async def _create_response(
         self, search: SearchRequest, origin: QueryOrigin, arrival_time: float, budget: ResponseBudget
     ) -> SearchResponse:
-        if search.terms or search.filter or search.group_by or len(search.query) > MAX_SHORT_QUERY_CHARACTERS:
-            # These cost the event loop the most, so only one starts per turn.
-            async with self._turn_lock:
-                await asyncio.sleep(0)
         response = await self._engine.search(search, origin, arrival_time, budget)
         self._metrics.latency.observe(response.took_ms / 1000)
         self._metrics.coverage.observe(response.coverage.fraction)

@@ -1,13 +1,17 @@
 """Load shedding: a concurrency limit that applies while searches wait in a standing queue. No I/O."""
 
 import math
+from collections import Counter
 
 from tenbridge.errors import OverloadedError
 
 MIN_LIMIT = 8
+# A few long searches can occupy a site for a whole timeout.
+MIN_LONG_LIMIT = 3
 # A queue is standing if no batch has met the target for this many target delays. A stall is shorter.
 INTERVAL_FACTOR = 5
-# The limit is lifted after this many intervals without a batch above the target.
+# The limit is lifted after this many intervals without a batch above the target. If it has refused a query
+# meanwhile, the excess load is still there, and the limit only doubles.
 RESET_INTERVAL_COUNT = 4
 # The limit grows by this share per round trip while batches meet the target.
 GROWTH_PER_QUERY = 0.1
@@ -18,33 +22,46 @@ BURST_FACTOR = 6
 
 
 class AdmissionController:
-    """Judges by queueing delay alone. A distant, slow or silent site adds latency, but no queue."""
+    """Judges by queueing delay alone. A distant, slow or silent site adds latency, but no queue.
 
-    def __init__(self, target_delay_s: float, max_limit: int) -> None:
+    Beyond the limits, a user who has less than an equal share of the queries in flight is still admitted.
+    """
+
+    def __init__(self, target_delay_s: float, max_limit: int, min_limit: int = MIN_LIMIT) -> None:
         self._target_delay_s = target_delay_s
         self._interval_s = INTERVAL_FACTOR * target_delay_s
+        self._min_limit = min_limit
         self._max_limit = max_limit
+        self._user_counts: Counter[bytes] = Counter()
+        self._refusal_time = -math.inf
         self._limit = float(max_limit)
         self._in_flight_count = self._burst_count = self._proven_count = 0
         self._burst_limit = MIN_BURST_LIMIT
         self._burst_start_time = -math.inf
         self._reduction_time = self._reset_time = math.inf
 
-    def admit_query(self, now: float) -> None:
+    def admit_query(self, now: float, user: bytes = b"") -> None:
         """Raise OverloadedError, or count a query that `release_query` must end."""
         if now >= self._reset_time:
-            self._limit, self._reduction_time, self._reset_time = self._max_limit, math.inf, math.inf
+            self._relax_limit(now)
         if now - self._burst_start_time >= self._interval_s:
             self._burst_start_time, self._burst_count = now, 0
             self._burst_limit = max(
                 BURST_FACTOR * min(self._proven_count, self._in_flight_count), MIN_BURST_LIMIT
             )
-        if self._in_flight_count >= self._limit or self._burst_count >= self._burst_limit:
+        is_at_limit = self._in_flight_count >= self._limit
+        if (is_at_limit or self._burst_count >= self._burst_limit) and not self._is_below_share(user):
+            if is_at_limit:
+                self._refusal_time = now
             raise OverloadedError(f"in_flight_count={self._in_flight_count} searches is the present limit")
         self._in_flight_count += 1
         self._burst_count += 1
+        self._user_counts[user] += 1
 
-    def release_query(self, admission_time: float) -> None:
+    def release_query(self, admission_time: float, user: bytes = b"") -> None:
+        self._user_counts[user] -= 1
+        if not self._user_counts[user]:
+            del self._user_counts[user]
         self._in_flight_count -= 1
         self._burst_count -= admission_time >= self._burst_start_time
 
@@ -57,8 +74,20 @@ class AdmissionController:
         if now >= self._reduction_time:
             # By Little's law, this concurrency removes the excess delay at the present throughput.
             concurrency = min(self._in_flight_count, self._limit)
-            self._limit = max(concurrency * (1 - excess_s / latency_s), MIN_LIMIT)
+            self._limit = max(concurrency * (1 - excess_s / latency_s), self._min_limit)
             # The queries that were admitted under the previous limit take this long to leave.
             self._reduction_time = now + max(latency_s, self._interval_s)
         elif self._reduction_time == math.inf:
             self._reduction_time = now + self._interval_s
+
+    def _relax_limit(self, now: float) -> None:
+        reset_interval_s = RESET_INTERVAL_COUNT * self._interval_s
+        self._reduction_time = math.inf
+        if now - self._refusal_time < reset_interval_s:
+            self._limit, self._reset_time = min(2 * self._limit, self._max_limit), now + reset_interval_s
+        else:
+            self._limit, self._reset_time = self._max_limit, math.inf
+
+    def _is_below_share(self, user: bytes) -> bool:
+        user_count = len(self._user_counts) + (user not in self._user_counts)
+        return (self._user_counts[user] + 1) * user_count <= min(self._limit, self._in_flight_count)

@@ -8,7 +8,7 @@ import math
 from collections.abc import Callable, Iterator
 
 from tenbridge.clock import read_clock
-from tenbridge.gateway.search.queries import Query, Scope
+from tenbridge.gateway.search.queries import MAX_BATCHED_QUERY_CHARACTERS, Query, Scope
 from tenbridge.loop_lag import TIMER_RESOLUTION_S
 from tenbridge.protocol.search import MAX_BATCH_QUERIES
 
@@ -63,6 +63,19 @@ class Batcher:
         for queries in groups.values():
             for batch in _divide_queries(queries, self._last_flush_time):
                 self._dispatch(batch)
+
+
+def divide_by_length(queries: list[Query]) -> Iterator[list[Query]]:
+    """Yield batches for a slow encoder, whose calls take time per character and cannot be interrupted."""
+    batch: list[Query] = []
+    character_count = 0
+    for query in queries:
+        if batch and character_count + len(query.request.query) > MAX_BATCHED_QUERY_CHARACTERS:
+            yield batch
+            batch, character_count = [], 0
+        batch.append(query)
+        character_count += len(query.request.query)
+    yield batch
 
 
 def _divide_queries(queries: list[Query], now: float) -> Iterator[list[Query]]:

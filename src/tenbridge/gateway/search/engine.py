@@ -3,6 +3,8 @@
 import asyncio
 import time
 from collections.abc import Awaitable, Callable, Container
+from contextlib import ExitStack
+from functools import lru_cache
 from itertools import zip_longest
 from typing import Any
 
@@ -11,9 +13,10 @@ import msgspec
 from tenbridge.clock import read_clock
 from tenbridge.config import Consortium
 from tenbridge.encoder.folding import get_folding_table
-from tenbridge.errors import DeadlineExceededError, InvalidRequestError, VersionNotReadyError
-from tenbridge.gateway.search.admission import AdmissionController
-from tenbridge.gateway.search.batching import Batcher
+from tenbridge.errors import DeadlineExceededError, InvalidRequestError, OverloadedError, VersionNotReadyError
+from tenbridge.executor import MAX_WAIT_FRACTION
+from tenbridge.gateway.search.admission import MIN_LIMIT, MIN_LONG_LIMIT, AdmissionController
+from tenbridge.gateway.search.batching import Batcher, divide_by_length
 from tenbridge.gateway.search.coverage import check_coverage, count_required_sites, list_missing_sites
 from tenbridge.gateway.search.document_fetch import PREFETCH_DELAY_S, DocumentFetcher
 from tenbridge.gateway.search.encoding import QueryEncoding
@@ -25,6 +28,9 @@ from tenbridge.gateway.search.queries import (
     DEFAULT_TIMEOUT_MS,
     FETCH_MARGIN_S,
     Query,
+    classify_request,
+    get_timeout,
+    is_large_request,
 )
 from tenbridge.gateway.search.responses import (
     DocumentOmittedError,
@@ -47,6 +53,7 @@ from tenbridge.transport.network import Network
 TARGET_DELAY_FRACTION = 0.05
 MAX_ADMITTED_QUERIES = 4_096
 MAX_ADMITTED_EXACT_QUERIES = 256
+MAX_SITE_FILTER_ADMISSIONS = 256
 
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -68,39 +75,63 @@ class SearchEngine:
         self._tasks = tasks
         self._min_coverage = consortium.settings.min_coverage
         self._responses = ResponseBuilder(network.identity.site, self._min_coverage)
-        self.batcher = Batcher(self._start_batch)
+        self.batcher = Batcher(self._start_batches)
         self._fetcher = DocumentFetcher(network, consortium)
         self._lag_meter = LoopLagMeter()
         self._encoding = QueryEncoding()
         self._slow_log = SlowSearchLog()
         self._admissions = [_create_admission(cost_class) for cost_class in CostClass]
+        # A queue at the sites of one search's filter is no reason to refuse the searches of other sites.
+        self._get_site_admission = lru_cache(MAX_SITE_FILTER_ADMISSIONS)(
+            lambda cost_class, sites: _create_admission(cost_class)
+        )
+        self._turn_lock = asyncio.Lock()
         self.prober = VersionProber(lambda: self._contexts[CostClass.SHORT], versions, tasks)
         self.create_routes(network, consortium)
         tasks.run_periodically(lambda: self.routes.ping_nodes(), 0.1, "ping nodes")
 
     def create_routes(self, network: Network, consortium: Consortium) -> None:
         """Route to the sites of `consortium`. Batches in flight keep their earlier routes."""
-        self._contexts = [
-            ScatterContext(SiteRoutes(network, consortium, cost_class), self._versions, self._metrics)
-            for cost_class in CostClass
-        ]
-        self.routes = self._contexts[CostClass.SHORT].routes
+        routes = [SiteRoutes(network, consortium, cost_class) for cost_class in CostClass]
+        self.routes = routes[CostClass.SHORT]
+        self._contexts = [ScatterContext(each, self._versions, self._metrics, self.routes) for each in routes]
         self.routes.connect_nodes()
 
     async def search(
         self, request: SearchRequest, origin: QueryOrigin, arrival_time: float, budget: ResponseBudget
     ) -> SearchResponse:
         """Return hits under one released version from enough sites, or raise a TenbridgeError."""
-        query = Query(request, origin, arrival_time)
-        admission = self._admissions[query.classify_cost()]
-        admission.admit_query(admission_time := read_clock())
-        try:
+        cost_class, user = classify_request(request), origin.pseudonym
+        with ExitStack() as releases:
+
+            def admit_query(admission: AdmissionController) -> AdmissionController:
+                admission.admit_query(now := read_clock(), user)
+                releases.callback(admission.release_query, now, user)
+                return admission
+
+            admission = admit_query(self._admissions[cost_class])
+            if is_large_request(request):
+                await self._wait_for_turn(MAX_WAIT_FRACTION * get_timeout(request))
+            query = Query(request, origin, arrival_time)
+            if query.scope.sites is not None:
+                admission = admit_query(self._get_site_admission(cost_class, query.scope.sites))
+            query.admission = admission
             while (response := await self._try_query(query, budget)) is None:
                 query.rerun_count += 1
                 self._metrics.reruns.inc()
             return response
+
+    async def _wait_for_turn(self, timeout_s: float) -> None:
+        """Return to one caller per turn of the event loop, or raise OverloadedError."""
+        try:
+            async with asyncio.timeout(timeout_s):
+                await self._turn_lock.acquire()
+        except TimeoutError:
+            raise OverloadedError(f"other large searches were being parsed for {timeout_s:.3g} s") from None
+        try:
+            await asyncio.sleep(0)
         finally:
-            admission.release_query(admission_time)
+            self._turn_lock.release()
 
     def get_min_coverage(self) -> float:
         return self._min_coverage
@@ -131,6 +162,11 @@ class SearchEngine:
         finally:
             self._slow_log.record_search(query, outcome, read_clock())
 
+    def _start_batches(self, queries: list[Query]) -> None:
+        encoder = self._versions.get_active_encoder()
+        for batch in [queries] if encoder is None or encoder.is_fast else divide_by_length(queries):
+            self._start_batch(batch)
+
     def _start_batch(self, queries: list[Query]) -> None:
         task = self._tasks.spawn(self._answer_batch(queries), "search a batch")
         waiting_count = len(queries)
@@ -159,6 +195,9 @@ class SearchEngine:
             if fetch is not None:
                 _resolve_queries(queries, outcome, fetching_indexes)
                 await fetch.finished.wait()
+                # By now, the `future` of another query may belong to its repetition.
+                _resolve_queries(queries, outcome, set(range(len(queries))) - fetching_indexes)
+                return
         _resolve_queries(queries, outcome)
 
     async def _search_batch(self, queries: list[Query]) -> Outcome | None:
@@ -173,7 +212,9 @@ class SearchEngine:
         if scope.sites is not None and (unknown_sites := scope.sites.difference(record.members)):
             raise InvalidRequestError(f"filter.site={min(unknown_sites)!r} is not a member site")
         texts = [query.request.query for query in queries]
-        vectors, lexical_queries = await self._encoding.encode_batch(encoder, texts, is_hybrid, deadline)
+        (vectors, lexical_queries), encoder_delay_s = await self._encoding.encode_batch(
+            encoder, texts, is_hybrid, queries[0].origin.pseudonym.hex(), deadline
+        )
         for query, lexical in zip_longest(queries, lexical_queries):
             query.lexical = lexical
         identifiers = tuple([query.identifiers.hashes for query in queries])
@@ -213,20 +254,30 @@ class SearchEngine:
         if outcome is None:
             return None
         outcome.stage_times = (dispatch_time, send_time, outcome.end_time, read_clock())
-        self._record_batch(queries, outcome, outcome.measure_queue_delay(required_count), send_cpu_s)
+        site_delay_s = outcome.measure_queue_delay(required_count)
+        self._record_batch(queries, outcome, encoder_delay_s, site_delay_s, send_cpu_s)
         return outcome
 
     def _record_batch(
-        self, queries: list[Query], outcome: Outcome, site_delay_s: float | None, send_cpu_s: float
+        self,
+        queries: list[Query],
+        outcome: Outcome,
+        encoder_delay_s: float,
+        site_delay_s: float | None,
+        send_cpu_s: float,
     ) -> None:
         first, now = queries[0], outcome.stage_times[-1]
         cost_class, latency_s = first.classify_cost(), now - first.arrival_time
-        queue_delay_s = min((site_delay_s or 0.0) + self._lag_meter.read_lag(now), latency_s)
+        queue_delay_s = min(
+            encoder_delay_s + (site_delay_s or 0.0) + self._lag_meter.read_lag(now), latency_s
+        )
         self._metrics.record_batch((first.arrival_time, *outcome.stage_times), queue_delay_s, outcome)
-        # A queue at the sites of one search's filter is no reason to delay or refuse the other searches.
-        if site_delay_s is not None and first.scope.sites is None:
-            self._admissions[cost_class].record_batch(len(queries), queue_delay_s, latency_s, now)
-            if cost_class is CostClass.SHORT:
+        # A query that has changed its class since admission has waited in another class's queue.
+        if site_delay_s is not None and (
+            cost_class is CostClass.SHORT or cost_class is classify_request(first.request)
+        ):
+            first.admission.record_batch(len(queries), queue_delay_s, latency_s, now)
+            if cost_class is CostClass.SHORT and first.scope.sites is None:
                 self.batcher.record_batch(send_cpu_s, queue_delay_s)
 
 
@@ -243,4 +294,7 @@ def _create_admission(cost_class: CostClass) -> AdmissionController:
         return AdmissionController(
             TARGET_DELAY_FRACTION * DEFAULT_EXACT_TIMEOUT_MS / 1000, MAX_ADMITTED_EXACT_QUERIES
         )
-    return AdmissionController(TARGET_DELAY_FRACTION * DEFAULT_TIMEOUT_MS / 1000, MAX_ADMITTED_QUERIES)
+    min_limit = MIN_LIMIT if cost_class is CostClass.SHORT else MIN_LONG_LIMIT
+    return AdmissionController(
+        TARGET_DELAY_FRACTION * DEFAULT_TIMEOUT_MS / 1000, MAX_ADMITTED_QUERIES, min_limit
+    )

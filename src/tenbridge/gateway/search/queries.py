@@ -3,14 +3,16 @@
 import asyncio
 from typing import NamedTuple
 
+import msgspec
 from msgspec.structs import replace
 
 from tenbridge.encoder.lexical import LexicalQuery
+from tenbridge.gateway.search.admission import AdmissionController
 from tenbridge.gateway.search.outcome import Outcome
 from tenbridge.protocol.api import DEFAULT_RANKING, Ranking, SearchRequest
 from tenbridge.protocol.audit import QueryOrigin
 from tenbridge.protocol.search import MAX_SHORT_IDENTIFIERS, MAX_SHORT_K, CostClass, SearchOptions
-from tenbridge.terms.filters import create_selection, read_site_filter
+from tenbridge.terms.filters import SITE_KEY, create_selection, read_site_filter
 from tenbridge.terms.text import find_identifiers
 
 DEFAULT_TIMEOUT_MS = 1_000
@@ -22,6 +24,33 @@ MAX_DEADLINE_MARGIN_S = 0.05
 FETCH_MARGIN_S = 0.035
 # A transformer reads all of a query, so a longer one would delay the others of its batch.
 MAX_BATCHED_QUERY_CHARACTERS = 2_048
+MAX_SMALL_SELECTION_BYTES = 1_024
+
+
+def get_timeout(request: SearchRequest) -> float:
+    return (request.timeout_ms or (DEFAULT_EXACT_TIMEOUT_MS if request.exact else DEFAULT_TIMEOUT_MS)) / 1000
+
+
+def is_large_request(request: SearchRequest) -> bool:
+    """Whether creating its `Query` can take milliseconds."""
+    return len(request.query) > MAX_BATCHED_QUERY_CHARACTERS or (
+        bool(request.terms or request.filter)
+        and len(msgspec.json.encode((request.terms, request.filter))) > MAX_SMALL_SELECTION_BYTES
+    )
+
+
+def classify_request(request: SearchRequest) -> CostClass:
+    """Return the class for admission, which precedes the parsing of the query, the terms and the filter."""
+    if request.exact:
+        return CostClass.EXACT
+    is_long = (
+        request.terms
+        or request.group_by
+        or (request.filter and request.filter.keys() != {SITE_KEY})
+        or request.k > MAX_SHORT_K
+        or len(request.query) > MAX_BATCHED_QUERY_CHARACTERS
+    )
+    return CostClass.LONG if is_long else CostClass.SHORT
 
 
 class Scope(NamedTuple):
@@ -37,6 +66,7 @@ class Query:
     """`future` gets the outcome of the query's batch and its index there, or None if it must be repeated."""
 
     __slots__ = (
+        "admission",
         "arrival_time",
         "deadline",
         "future",
@@ -48,6 +78,8 @@ class Query:
         "scope",
     )
 
+    # The controller that is told the queueing delay of the query's batch.
+    admission: AdmissionController
     future: "asyncio.Future[tuple[Outcome, int] | None]"
 
     def __init__(self, request: SearchRequest, origin: QueryOrigin, arrival_time: float) -> None:
@@ -55,9 +87,7 @@ class Query:
         self.request = request
         self.origin = origin
         self.arrival_time = arrival_time
-        timeout_s = (
-            request.timeout_ms or (DEFAULT_EXACT_TIMEOUT_MS if request.exact else DEFAULT_TIMEOUT_MS)
-        ) / 1000
+        timeout_s = get_timeout(request)
         margin_s = min(DEADLINE_MARGIN_FRACTION * timeout_s, MAX_DEADLINE_MARGIN_S)
         self.deadline = arrival_time + timeout_s - margin_s
         options = SearchOptions(request.exact, create_selection(request))

@@ -66,7 +66,9 @@ class ResponseBuilder:
             request,
             min_coverage=self._min_coverage,
             field_kinds={site: each.field_kinds for site, each in selected.items() if each.field_kinds},
-            ungrouped_sites=sorted({hit.site for hit in hits if selected[hit.site].is_ungrouped})
+            ungrouped_sites=sorted(
+                {hit.site for hit in hits + (identifier_hits or []) if selected[hit.site].is_ungrouped}
+            )
             if selected
             else [],
             searched_sites=[site for site in selected if site not in withheld_sites]
@@ -126,7 +128,8 @@ class ResponseBuilder:
                 if (site, case_id) in listed_cases:
                     continue
                 listed_cases.add((site, case_id))
-            if (remaining_bytes := remaining_bytes - len(record)) < 0:
+            remaining_bytes -= len(document.text.encode()) + len(document.metadata)
+            if remaining_bytes < 0:
                 raise create_size_error()
             text = document.text if site == self._own_site else None
             hits.append(

@@ -20,7 +20,6 @@ from tenbridge.gateway.search.versions import VersionTracker
 from tenbridge.protocol.search import (
     SEARCH_SITE,
     SEARCH_SITE_BULK,
-    CostClass,
     QueryBatch,
     SearchOptions,
     SiteReply,
@@ -45,6 +44,7 @@ class ScatterContext:
     routes: SiteRoutes
     versions: VersionTracker
     metrics: SearchMetrics
+    short_routes: SiteRoutes
 
 
 def _get_search_rules(record: RolloutRecord) -> tuple[object, ...]:
@@ -157,6 +157,8 @@ class Scatter(FanoutDriver[str, SiteReply]):
             self._is_superseded = True
         elif reply.failure is None:
             self.set_reply(site, reply)
+            if self._is_searched(site):
+                self._context.routes.responsive_times[site] = now
             self.record_success(attempt, now)
         else:
             self.record_failure(attempt, reply.failure, now)
@@ -192,22 +194,39 @@ class Scatter(FanoutDriver[str, SiteReply]):
         overdue_s = OVERDUE_FACTOR * routes.policy.receive_timeout_s
         if elapsed_s >= overdue_s:
             for subrequest in self.pending:
-                if self._is_overdue(subrequest, now):
-                    routes.overdue_times[subrequest.unit] = now
-        if not all(routes.is_unresponsive(each.unit) for each in self.pending) or self._depends_on_pending():
+                self._record_responsiveness(subrequest, now)
+        if not all(self._is_unresponsive(each.unit) for each in self.pending) or self._depends_on_pending():
             return self._result.done()
         for subrequest in self.pending:
             subrequest.failure, subrequest.end_time = combine_failures("timeout", subrequest.failure), now
         self.report_result()
         return elapsed_s >= 2 * overdue_s
 
-    def _is_overdue(self, subrequest: Subrequest[str], now: float) -> bool:
-        """A long search may be slow by itself, so only silent nodes then count against the site."""
-        route = subrequest.route
-        if self._request.batch.classify_cost() is CostClass.SHORT:
-            return route.last_success_time < self._start_time
-        last_receive_time = max([target.link.last_receive_time for target in route.targets])
-        return now - last_receive_time > route.policy.receive_timeout_s
+    def _is_searched(self, site: str) -> bool:
+        return bool(self._request.batch.limits) and (
+            self._searched_sites is None or site in self._searched_sites
+        )
+
+    def _is_unresponsive(self, site: str) -> bool:
+        routes = self._context.routes
+        return routes.is_unresponsive(site) if self._is_searched(site) else routes.is_ignoring_probes(site)
+
+    def _record_responsiveness(self, subrequest: Subrequest[str], now: float) -> None:
+        """A long search may be slow by itself. Only silent nodes and overdue short searches then count."""
+        routes, short_routes = self._context.routes, self._context.short_routes
+        site, route = subrequest.unit, subrequest.route
+        if not self._is_searched(site):
+            if route.last_success_time < self._start_time:
+                routes.probe_overdue_times[site] = now
+        elif routes is short_routes:
+            if routes.responsive_times.get(site, 0.0) < self._start_time:
+                routes.overdue_times[site] = now
+        else:
+            silence_s = now - max([target.link.last_receive_time for target in route.targets])
+            is_overdue = silence_s > route.policy.receive_timeout_s or (
+                short_routes.is_unresponsive(site) and short_routes.overdue_times[site] > self._start_time
+            )
+            (routes.overdue_times if is_overdue else routes.responsive_times)[site] = now
 
     def _depends_on_pending(self) -> bool:
         pending_sites, answered_sites = {subrequest.unit for subrequest in self.pending}, set(self._replies)

@@ -34,8 +34,11 @@ class SiteRoutes:
         self.policy = create_hedge_policy(cost_class, consortium.settings.max_hedges, MIN_SITE_HEDGE_DELAY_S)
         self.max_shard_count = max(site.shard_count for site in consortium.sites)
         self.cost_meter = BatchCostMeter()
-        # The latest time at which each site left a batch unanswered for long.
+        # The latest times at which each site left a search unanswered for long, and was seen serving one.
         self.overdue_times: dict[str, float] = {}
+        self.responsive_times: dict[str, float] = {}
+        # A version probe needs only shard 0, so its success says nothing about searches.
+        self.probe_overdue_times: dict[str, float] = {}
         self._routes: dict[str, Route] = {}
         for site in consortium.sites:
             targets = [create_peer_target(peer) for peer in network.get_site(site.name).peers]
@@ -61,7 +64,12 @@ class SiteRoutes:
         return (max(self.round_trips_s.values()) + max(self.policy.min_delay_s, MIN_BACKUP_GAIN_S)) / 2
 
     def is_unresponsive(self, site: str) -> bool:
-        return self.overdue_times.get(site, 0.0) > self.get_route(site).last_success_time
+        return self.overdue_times.get(site, 0.0) > self.responsive_times.get(site, 0.0)
+
+    def is_ignoring_probes(self, site: str) -> bool:
+        """Whether the site has answered no request of any kind since one was overdue."""
+        overdue_time = max(self.overdue_times.get(site, 0.0), self.probe_overdue_times.get(site, 0.0))
+        return overdue_time > self.get_route(site).last_success_time
 
     def is_every_site_connected(self) -> bool:
         return all(

@@ -1,14 +1,13 @@
 """The documents that a reply carries with its hits."""
 
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from itertools import chain
 from typing import TypeVar
 
 import msgspec
 
 from tenbridge.errors import UnavailableError
 from tenbridge.index.hits import list_hit_rows, split_hit_block
-from tenbridge.limits import MAX_RESPONSE_DOCUMENT_BYTES
+from tenbridge.limits import MAX_K, MAX_RESPONSE_DOCUMENT_BYTES
 from tenbridge.node.state.shards import LocalShards
 from tenbridge.protocol.documents import decode_document
 from tenbridge.protocol.search import BatchHits, QueryBatch
@@ -21,6 +20,8 @@ T = TypeVar("T")
 HITS_PER_READ = 64
 # A larger reply would delay the others on its connection. The gateway then repeats the query as bulk.
 MAX_REPLY_DOCUMENT_BYTES = 4 * 1024 * 1024
+# A record also holds an id, a source and framing, which the response limit does not count.
+MAX_BULK_DOCUMENT_BYTES = MAX_RESPONSE_DOCUMENT_BYTES + MAX_K * 1024
 
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -32,17 +33,21 @@ def select_documents(
 
     `read_documents` yields the id and the document of each hit of one query's block.
     """
-    max_bytes = MAX_RESPONSE_DOCUMENT_BYTES if batch.options.is_bulk else MAX_REPLY_DOCUMENT_BYTES
+    max_bytes = MAX_BULK_DOCUMENT_BYTES if batch.options.is_bulk else MAX_REPLY_DOCUMENT_BYTES
     bytes_per_hit = max_bytes / sum(batch.limits)
     blocks = [split_hit_block(block) for block in (hits.block, hits.identifier_block) if block]
     documents: dict[str, bytes] = {}
     for limit, query_blocks in zip(batch.limits, zip(*blocks, strict=True), strict=True):
         # At least an equal share, so that another query's large k takes none of it.
-        remaining_bytes = max(limit * bytes_per_hit, max_bytes / len(batch.limits))
-        for document_id, document in chain.from_iterable(map(read_documents, query_blocks)):
-            if (remaining_bytes := remaining_bytes - len(document)) < 0:
-                break
-            documents[document_id] = document
+        share_bytes = max(limit * bytes_per_hit, max_bytes / len(batch.limits))
+        # Each list has the whole share, because the hits of the other may all lose the gateway's merge.
+        for block in query_blocks:
+            remaining_bytes = share_bytes
+            for document_id, document in read_documents(block):
+                if (remaining_bytes := remaining_bytes - len(document)) < 0:
+                    break
+                # One list may need only the `case_id` of a document that the other returns.
+                documents[document_id] = max(document, documents.get(document_id, b""), key=len)
     return documents
 
 

@@ -11,10 +11,10 @@ from itertools import pairwise
 from msgspec.structs import replace
 
 from tenbridge.errors import TenbridgeError
+from tenbridge.executor import TIME_SLICE_S, Job, ScanExecutor
 from tenbridge.fanout.state import classify_error
 from tenbridge.index.version_index import InvalidVectorError
 from tenbridge.node.search.documents import read_hit_documents, select_documents
-from tenbridge.node.search.executor import TIME_SLICE_S, Job, ScanExecutor
 from tenbridge.node.search.merging import join_queries
 from tenbridge.node.search.planning import SearchPlan, plan_search
 from tenbridge.node.state.shards import LocalShards

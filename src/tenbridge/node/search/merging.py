@@ -1,15 +1,18 @@
 """Combines the hits of several scans of one batch."""
 
 import operator
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import reduce
 from itertools import chain
 
+import msgspec
 from msgspec.structs import replace
 
 from tenbridge.index.hits import join_hit_blocks, merge_hit_blocks, select_hits
 from tenbridge.node.search.documents import select_documents
+from tenbridge.protocol.documents import Document, decode_document
 from tenbridge.protocol.search import BatchHits, QueryBatch
+from tenbridge.terms.conditions import CASE_FIELD, get_case_id
 
 
 def join_queries(parts: Sequence[BatchHits]) -> BatchHits:
@@ -49,9 +52,22 @@ def merge_shards(batch: QueryBatch, parts: Sequence[BatchHits], shard_count: int
 
     def find_documents(block: bytes) -> Iterator[tuple[str, bytes]]:
         ids = [document_id for _, document_id, _ in select_hits([block], [max(limits)])[0]]
-        return ((document_id, documents[document_id]) for document_id in ids if document_id in documents)
+        records = ((document_id, documents[document_id]) for document_id in ids if document_id in documents)
+        selection = batch.options.selection
+        return _strip_repeated_cases(records) if selection and selection.group_by_case else records
 
     return replace(hits, documents=select_documents(batch, hits, find_documents))
+
+
+def _strip_repeated_cases(records: Iterable[tuple[str, bytes]]) -> Iterator[tuple[str, bytes]]:
+    """Reduce each further hit of a case to its `case_id`, by which the gateway drops it."""
+    case_ids: set[str | None] = set()
+    for document_id, record in records:
+        case_id = get_case_id(decode_document(record).metadata)
+        if case_id is not None and case_id in case_ids:
+            record = msgspec.msgpack.encode(Document("", "", msgspec.json.encode({CASE_FIELD: case_id})))
+        case_ids.add(case_id)
+        yield document_id, record
 
 
 def _collect_documents(parts: Sequence[BatchHits]) -> dict[str, bytes] | None:

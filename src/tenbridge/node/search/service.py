@@ -11,12 +11,12 @@ from tenbridge.background_budget import BackgroundBudget
 from tenbridge.clock import read_clock
 from tenbridge.config import Consortium
 from tenbridge.errors import InvalidRequestError, OverloadedError
+from tenbridge.executor import Job
 from tenbridge.fanout.routing import MIN_SHARD_HEDGE_DELAY_S, create_hedge_policy
 from tenbridge.index.hits import clear_hit_rows
 from tenbridge.loop_lag import LoopLagMeter
 from tenbridge.node.search.backups import BackupRequests
 from tenbridge.node.search.documents import read_live_rows
-from tenbridge.node.search.executor import Job
 from tenbridge.node.search.local import LocalSearcher
 from tenbridge.node.search.readiness import ReadinessMonitor
 from tenbridge.node.search.router import DEADLINE_FRACTION, ShardRoutes, SiteSearch

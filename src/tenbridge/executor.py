@@ -1,4 +1,7 @@
-"""The threads that run one cost class of scans, fairly among the calling sites."""
+"""The threads that run one cost class of scans, fairly among the calling sites.
+
+A gateway encodes queries with them too. There, a job's `site` is its user.
+"""
 
 import asyncio
 import heapq
@@ -20,16 +23,28 @@ MAX_WAIT_FRACTION = 0.25
 TIME_SLICE_S = 0.002
 # A site's jobs run in order of arrival, except that one yields to those that have run for much less time.
 SERVICE_LEVEL_FACTOR = 4
+# A job that reaches this level is refused if it would delay earlier jobs that have already waited too long.
+# Otherwise all of them share the threads until all miss their deadlines.
+SHEDDING_LEVEL = 2
 
 
 class Job(Generic[ResultT]):
     """`steps` yields wherever the work may be suspended or stopped, and returns the result.
 
     Unless the job is cancelled, `callback` gets the result or the exception in the event loop, with the time
-    that the job waited before its first step.
+    that the job waited for a thread, before and between its time slices.
     """
 
-    __slots__ = ("callback", "deadline", "queue_delay_s", "service_s", "site", "steps", "submit_time")
+    __slots__ = (
+        "callback",
+        "deadline",
+        "max_wait_s",
+        "queue_delay_s",
+        "service_s",
+        "site",
+        "steps",
+        "submit_time",
+    )
 
     def __init__(
         self,
@@ -37,13 +52,18 @@ class Job(Generic[ResultT]):
         site: str,
         deadline: float,
         callback: Callable[[ResultT | Exception, float], None],
+        max_wait_fraction: float = MAX_WAIT_FRACTION,
     ) -> None:
         self.steps = steps
         self.site = site
         self.deadline = deadline
         self.callback: Callable[[ResultT | Exception, float], None] | None = callback
         self.submit_time = read_clock()
+        self.max_wait_s = max_wait_fraction * (deadline - self.submit_time)
         self.service_s = self.queue_delay_s = 0.0
+
+    def measure_wait(self, now: float) -> float:
+        return max(now - self.submit_time - self.service_s, 0.0)
 
     def cancel(self) -> None:
         self.callback = None
@@ -51,10 +71,9 @@ class Job(Generic[ResultT]):
     def run_time_slice(self) -> None:
         """Raises StopIteration with the result."""
         start_time = now = read_clock()
-        if not self.service_s:
-            self.queue_delay_s = now - self.submit_time
-            if self.queue_delay_s > MAX_WAIT_FRACTION * (self.deadline - self.submit_time):
-                raise OverloadedError(f"the scan waited for queue_delay_s={self.queue_delay_s:.3g}")
+        self.queue_delay_s = self.measure_wait(now)
+        if not self.service_s and self.queue_delay_s > self.max_wait_s:
+            raise OverloadedError(f"the scan waited for queue_delay_s={self.queue_delay_s:.3g}")
         while self.callback is not None and now - start_time < TIME_SLICE_S:
             if now > self.deadline:
                 raise DeadlineExceededError("the scan did not finish before its deadline")
@@ -80,6 +99,10 @@ class ScanExecutor:
         self._sequence_numbers = itertools.count()
         # Each idle thread waits for its own lock. The last one to become idle has the warmest caches.
         self._idle_locks: list[threading.Lock] = []
+
+    def measure_longest_wait(self, site: str, now: float) -> float:
+        with self._lock:
+            return max([job.measure_wait(now) for _, _, job in self._queues.get(site, ())], default=0.0)
 
     def submit_job(self, job: Job[Any]) -> None:
         with self._lock:
@@ -111,7 +134,7 @@ class ScanExecutor:
                 self._idle_locks.append(idle_lock)
                 return False
             queue = self._queues.pop(next(iter(self._queues)))
-            _, sequence_number, job = heapq.heappop(queue)
+            previous_level, sequence_number, job = heapq.heappop(queue)
             if queue:
                 self._queues[job.site] = queue
         try:
@@ -124,5 +147,20 @@ class ScanExecutor:
             if job.callback is not None:
                 level = 1 + int(math.log(job.service_s / TIME_SLICE_S, SERVICE_LEVEL_FACTOR))
                 with self._lock:
-                    heapq.heappush(self._queues.setdefault(job.site, []), (level, sequence_number, job))
+                    if previous_level < SHEDDING_LEVEL <= level and self._delays_overdue_job(job):
+                        refusal = OverloadedError("earlier scans have waited for too long")
+                        self._loop.call_soon_threadsafe(job.deliver_result, refusal)
+                    else:
+                        heapq.heappush(self._queues.setdefault(job.site, []), (level, sequence_number, job))
         return True
+
+    def _delays_overdue_job(self, job: Job[Any]) -> bool:
+        """Neither a site with more jobs nor a job with a short timeout causes the refusal of `job`."""
+        now, own_count = read_clock(), len(self._queues.get(job.site, ())) + 1
+        return any(
+            other.callback is not None and other.measure_wait(now) > max(other.max_wait_s, job.max_wait_s)
+            for queue in self._queues.values()
+            if len(queue) <= own_count
+            for level, _, other in queue
+            if level >= SHEDDING_LEVEL
+        )

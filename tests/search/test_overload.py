@@ -1,0 +1,184 @@
+"""Excess load is refused early, falls on the user who sends it, and delays no search beyond its timeout."""
+
+import asyncio
+import threading
+import time
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from tenbridge import executor
+from tenbridge.clock import read_clock
+from tenbridge.encoder.process import CONCURRENT_CALL_COUNT
+from tenbridge.errors import DeadlineExceededError, OverloadedError
+from tenbridge.executor import Job, ScanExecutor
+from tenbridge.gateway.search import queries
+from tenbridge.gateway.search.admission import MIN_BURST_LIMIT, MIN_LIMIT, AdmissionController
+from tenbridge.gateway.search.encoding import QueryEncoding
+from tests.search.test_engine import FakeEncoder, Gateway
+from tests.support.async_waiting import wait_until
+
+
+def count_admissions(controller, now, user=b"flooding", query_count=1_000):
+    for admitted_count in range(query_count):
+        try:
+            controller.admit_query(now, user)
+        except OverloadedError:
+            return admitted_count
+    return query_count
+
+
+def test_user_who_fills_the_limit_leaves_others_an_equal_share():
+    controller = AdmissionController(0.05, MIN_BURST_LIMIT)
+    assert count_admissions(controller, 0) == MIN_BURST_LIMIT
+    assert count_admissions(controller, 0, b"other") == MIN_BURST_LIMIT // 2
+    assert count_admissions(controller, 0) == 0
+
+
+def test_limit_is_not_lifted_while_it_refuses_queries():
+    controller = AdmissionController(0.05, 4_096)
+    for now in (0, 0.25):
+        controller.record_batch(1, 1.0, 1.0, now)
+    assert count_admissions(controller, 1) == MIN_LIMIT
+    assert count_admissions(controller, 1.5) == MIN_LIMIT
+    assert count_admissions(controller, 10) == MIN_BURST_LIMIT
+
+
+def test_refused_search_is_not_parsed(indexed_shards, monkeypatch):
+    parsed_requests, create_selection = [], queries.create_selection
+    monkeypatch.setattr(
+        queries,
+        "create_selection",
+        lambda request: parsed_requests.append(request) or create_selection(request),
+    )
+    monkeypatch.setattr("tenbridge.gateway.search.engine.MAX_ADMITTED_QUERIES", 10)
+
+    async def run_burst():
+        gateway = Gateway(indexed_shards)
+        searches = [gateway.search(filter={"kind": "fraud"}) for _ in range(100)]
+        return await asyncio.gather(*searches, return_exceptions=True)
+
+    assert sum(isinstance(result, OverloadedError) for result in asyncio.run(run_burst())) == 90
+    assert len(parsed_requests) == 10
+
+
+def test_filtered_searches_of_one_request_reach_admission_together(start_cluster):
+    client = start_cluster(sites=1, shards=1, replicas=1, nodes_per_site=1).create_client()
+    search = {"query": "cash", "filter": {"kind": "fraud"}, "timeout_ms": 60_000, "trace": True}
+    # The searches of one fan-out have equal stage times.
+    assert len({result.response.trace.batch_ms for result in client.search_batch([search] * 64)}) == 1
+
+
+def test_queue_at_a_filtered_site_refuses_only_the_searches_of_that_site(indexed_shards):
+    async def run_scenario():
+        gateway = Gateway(indexed_shards)
+        answer = gateway.answer
+        gateway.answer = lambda site, request: replace(answer(site, request), queue_delay_s=60.0)
+        for peer in gateway.network.sites["site-01"]:
+            peer.latency_s = 0.3
+
+        async def count_refusals(site):
+            searches = [gateway.search(filter={"site": site}) for _ in range(50)]
+            results = await asyncio.gather(*searches, return_exceptions=True)
+            return sum(isinstance(result, OverloadedError) for result in results)
+
+        async with asyncio.timeout(30):
+            while not await count_refusals("site-01"):
+                pass
+        assert not await count_refusals("site-02")
+
+    asyncio.run(run_scenario())
+
+
+def simulate_scans(monkeypatch, arrival_times):
+    """Return the result and queueing delay of scans of 0.1 s with a timeout of 1 s, in simulated time."""
+    now, results = 0.0, []
+    monkeypatch.setattr(executor, "read_clock", lambda: now)
+
+    def run_steps():
+        nonlocal now
+        for _ in range(25):
+            now += 0.004
+            yield
+
+    async def run_scans():
+        nonlocal now
+        scan_executor, is_busy = ScanExecutor(0), False
+        while arrival_times or is_busy:
+            if not is_busy:
+                now = max(now, arrival_times[0])
+            while arrival_times and arrival_times[0] <= now:
+                arrival_times.pop(0)
+                scan_executor.submit_job(
+                    Job(run_steps(), "site-00", now + 1, lambda *each: results.append(each))
+                )
+            is_busy = scan_executor._run_next_job(threading.Semaphore())
+            await asyncio.sleep(0)
+
+    asyncio.run(run_scans())
+    return results
+
+
+def test_queue_delay_includes_the_waits_between_time_slices(monkeypatch):
+    _, (_, delay_s) = simulate_scans(monkeypatch, [0, 0])
+    assert delay_s == pytest.approx(0.1, abs=0.01)
+
+
+def test_node_finishes_most_of_its_capacity_at_three_times_that_load(monkeypatch):
+    results = [result for result, _ in simulate_scans(monkeypatch, [index / 30 for index in range(300)])]
+    assert results.count(None) >= 80
+    assert all(result is None or isinstance(result, OverloadedError) for result in results)
+
+
+class StalledEncoder:
+    is_fast = False
+
+    def __init__(self):
+        self.texts = []
+        self.resume_event = threading.Event()
+
+    def encode_queries(self, texts):
+        self.texts += texts
+        self.resume_event.wait(60)
+        return np.zeros(len(texts), np.float32)
+
+
+def test_stalled_encoder_ends_searches_at_their_deadline_and_holds_no_shared_thread():
+    async def run_scenario():
+        encoder, encoding = StalledEncoder(), QueryEncoding()
+
+        def encode_query(text, user, timeout_s):
+            return encoding.encode_batch(encoder, [text], False, user, read_clock() + timeout_s)
+
+        stalled = asyncio.gather(*(encode_query("stalled", "flooding", 600) for _ in range(50)))
+        await wait_until(lambda: len(encoder.texts) >= CONCURRENT_CALL_COUNT)
+        with pytest.raises(DeadlineExceededError):
+            await encode_query("expired", "other", 0.05)
+        with pytest.raises(OverloadedError):
+            await encode_query("refused", "flooding", 0.1)
+        await asyncio.wait_for(asyncio.to_thread(time.sleep, 0), 30)
+        encoder.resume_event.set()
+        await stalled
+        assert set(encoder.texts) == {"stalled"}
+
+    asyncio.run(run_scenario())
+
+
+def test_slow_encoder_gets_short_calls(indexed_shards):
+    call_lengths = []
+
+    class SlowEncoder(FakeEncoder):
+        is_fast = False
+
+        def encode_queries(self, texts):
+            call_lengths.append(sum(map(len, texts)))
+            return super().encode_queries(texts)
+
+    async def run_searches():
+        gateway = Gateway(indexed_shards)
+        gateway.versions.set_encoders({"digest-1": SlowEncoder(1)})
+        await asyncio.gather(*(gateway.search("word " * 200) for _ in range(16)))
+
+    asyncio.run(run_searches())
+    assert max(call_lengths) <= queries.MAX_BATCHED_QUERY_CHARACTERS

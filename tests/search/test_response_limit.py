@@ -1,0 +1,72 @@
+"""Only the texts and metadata of a response's own hits count against its limit."""
+
+import asyncio
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from tenbridge.errors import LimitExceededError
+from tenbridge.index.hits import NO_HITS, join_hit_blocks, split_hit_block
+from tenbridge.limits import MAX_RESPONSE_DOCUMENT_BYTES, MAX_TEXT_BYTES
+from tenbridge.protocol.documents import Document, compute_shard
+from tests.search.test_engine import Gateway
+from tests.support import LocalCluster
+
+TIMEOUT_MS = 120_000
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    directory, settings = tmp_path_factory.mktemp("response-limit"), {"encoder_buckets": 4096}
+    with LocalCluster(directory, settings, sites=1, shards=2, replicas=1, nodes_per_site=2) as cluster:
+        yield cluster
+
+
+def test_limit_is_inclusive_and_counts_no_ids(cluster):
+    text, hit_count = (
+        "inclusive".ljust(MAX_TEXT_BYTES - len("{}"), "."),
+        MAX_RESPONSE_DOCUMENT_BYTES // MAX_TEXT_BYTES,
+    )
+    loader, client = cluster.create_client(role="loader"), cluster.create_client()
+    ids = [f"{index:0500}" for index in range(hit_count)]
+    assert not loader.put_documents([{"id": each, "text": text} for each in ids]).errors
+    search = {"query": "inclusive", "terms": ["inclusive"], "k": hit_count, "timeout_ms": TIMEOUT_MS}
+    assert len(client.search(**search).hits) == hit_count
+    loader.put_document(ids[0], text + ".")
+    with pytest.raises(LimitExceededError):
+        client.search(**search)
+
+
+def test_case_with_chunks_on_several_nodes_counts_once(cluster):
+    text, documents = "grouped".ljust(250_000, "."), []
+    for case in range(50):
+        ids = {compute_shard(each, 2): each for each in (f"case-{case:02}-{index}" for index in range(32))}
+        documents += [{"id": each, "text": text, "metadata": {"case_id": case}} for each in ids.values()]
+    assert not cluster.create_client(role="loader").put_documents(documents).errors
+    response = cluster.create_client().search(
+        "grouped", terms=["grouped"], k=50, group_by="case_id", timeout_ms=TIMEOUT_MS
+    )
+    assert sorted(hit.metadata["case_id"] for hit in response.hits if hit.text == text) == list(range(50))
+
+
+def test_repetition_does_not_get_the_outcome_of_its_first_batch(indexed_shards):
+    async def run_searches():
+        gateway = Gateway(indexed_shards)
+        answer, record = gateway.answer, msgspec.msgpack.encode(Document("", ""))
+
+        def answer_with_omissions(site, request):
+            """Only the second query has an own hit, and only a bulk reply has room for released fields."""
+            reply, is_bulk = answer(site, request), request.batch.options.is_bulk
+            ids = [each for shard_ids in indexed_shards.ids.values() for each in shard_ids]
+            hits = replace(reply.hits, documents=dict.fromkeys(ids if is_bulk else [], record))
+            if site == "site-00" and not is_bulk:
+                hits = replace(reply.hits, block=join_hit_blocks([NO_HITS, split_hit_block(hits.block)[1]]))
+            return replace(reply, hits=hits)
+
+        gateway.answer = answer_with_omissions
+        for peer in gateway.network.sites["site-01"]:
+            peer.latency_s = 0.05
+        return await asyncio.gather(*(gateway.search(query, k=1, trace=True) for query in ("a", "bb")))
+
+    assert [response.trace.rerun_count for response in asyncio.run(run_searches())] == [1, 0]
