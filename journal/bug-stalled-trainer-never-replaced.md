@@ -4,7 +4,7 @@
 
 **Cause.** The coordinator changed nodes only after an error, and the node kept answering that it had no result yet.
 
-**Fix.** After a third of the train phase, the coordinator polls two nodes in turn, and the first result wins. Rotating the first node by round would still have failed every third round.
+**Fix.** After a third of the train phase, the coordinator polls two nodes in turn, and the first result wins. An independent test of this fix showed that the second node's failures dropped a site whose first node was only slow, so they no longer count. Rotating the first node by round would still have failed every third round.
 
 **Cost.** Training that takes over a third of its phase runs at two nodes. A round with a stalled node takes 270 s longer by default. Status does not name that node.
 

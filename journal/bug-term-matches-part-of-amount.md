@@ -6,13 +6,17 @@
 **Cause.** In `phrases.c`, a reading of plain words could start or end anywhere, and a term of one word was never checked against
 the text. An identifier had its other spellings only if it was the whole term.
 
-**Fix.** No match starts within an amount or ends within its integer part. A term's amount is no group of a longer number. Each
+**Fix.** A term's amount, which a currency or separators mark, matches no group of a longer number. Each
 position of a reading can have alternative hashes, which replaces the special case for a lone identifier. Removing an amount's words
 from the index was rejected: it would rebuild every term index, and lose phrases such as `10:30` against `10.30`.
 
+The first version applied that rule to both ends of every term, and took any three numbers of equal length for one identifier. An
+independent test of the fix showed false misses: `March 15` in `March 15,250.00`, and `$9,500` in a list of amounts. An ambiguous
+document now matches.
+
 A document's `9 500` still matches `$500`, because statement lines such as `Mar 15 500.00` have the same form.
 
-**Cost.** A term that is an amount, or a number of up to three digits, now reads its candidates as a phrase does. `$500` no longer
+**Cost.** A term that is an amount now reads its candidates as a phrase does, so `$50` can exceed the read limit among many fractions `.50`. `$500` no longer
 matches a range without a currency beside that number, as in `500-600 EUR`. Terms have new markers, so the wire protocol is `tenbridge/3`.
 
 **Test:** `test_term_matches_only_the_same_value` in `tests/terms/test_spellings.py`.

@@ -2,6 +2,7 @@ import json
 import socket
 import subprocess
 import sys
+from dataclasses import make_dataclass
 from types import SimpleNamespace
 from urllib.parse import unquote
 
@@ -228,3 +229,10 @@ def test_batch_fails_over_if_all_its_searches_failed(start_server, create_client
     client = create_client(isolated, start_server(answer, answer))
     assert [client.search_batch(["q"])[0].error for _ in range(2)] == [None, None]
     assert len(isolated.requests) == 1
+
+
+def test_shared_iterator_and_binary_dataclass_field_are_refused(start_server, create_client):
+    with pytest.raises(errors.InvalidRequestError, match="iterator"):
+        create_client(start_server()).search_batch(["a", "b"], terms=iter(["cash"]))
+    with pytest.raises(errors.InvalidRequestError, match="decode it"):
+        encode_json(make_dataclass("Row", ["id"])(b"abc"))

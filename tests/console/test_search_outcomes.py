@@ -150,14 +150,15 @@ def test_console_refuses_a_query_without_a_word(open_console, query):
     expect(page.get_by_role("status")).to_contain_text("no letter or digit")
 
 
-def test_grouped_case_is_listed_once_beside_an_identifier(cluster, open_console):
+@pytest.mark.parametrize(("case_id", "expected_count"), [("Z", 1), ("", 3)])
+def test_grouped_case_is_listed_once_beside_an_identifier(cluster, open_console, case_id, expected_count):
     for document_id, text in (("z1", "zebu 99887766"), ("z2", "99887766"), ("z3", "zebu yak gnu")):
-        cluster.create_client("site-00", "loader").put_document(document_id, text, {"case_id": "Z"})
+        cluster.create_client("site-00", "loader").put_document(document_id, text, {"case_id": case_id})
     page = open_console("site-00", "analyst")
     page.get_by_label("Best hit of each case").check()
     submit_query(page, "zebu yak gnu 99887766")
     expect(page.get_by_text("Only the best hit of each case is listed.")).to_be_visible()
-    assert len({"z1", "z2", "z3"} & set(page.locator("li bdi").all_inner_texts())) == 1
+    assert len({"z1", "z2", "z3"} & set(page.locator("li bdi").all_inner_texts())) == expected_count
 
 
 def test_holder_of_large_documents_is_listed(cluster, open_console):

@@ -47,6 +47,8 @@ DIMENSION = 16
         "AB12.CD34/EF56",
         "QB71 XD38 ZF59",
         "a123 b456",
+        "2024-03-15 MT84 MALT 0110 0001 2345 MTLC AST0",
+        '"zorblatt"@bank.example',
         "4539    1488    0343    6467",
         "5172\r\n\t    8841",
         "5172  |  8841",
@@ -181,5 +183,5 @@ def test_held_out_pairs_share_no_query_and_no_document_with_training():
 @given(st.text("abDE019٣ -.\n", max_size=40))
 def test_skipping_text_before_the_first_digit_changes_no_match(text):
     folded = fold_text(text).text
-    expected = {match.span() for match in identifiers._NUMBER.finditer(folded)}
+    expected = {match.span() for pattern in identifiers._NUMBERS for match in pattern.finditer(folded)}
     assert set(identifiers._find_numbers(folded)) == expected

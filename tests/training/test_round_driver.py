@@ -261,6 +261,17 @@ async def test_second_node_trains_if_the_first_answers_but_is_stalled(tmp_path):
 
 
 @run_in_event_loop
+async def test_failures_of_a_second_trainer_do_not_drop_the_site(tmp_path):
+    async def fail_job(job):
+        raise MemoryError
+
+    async with start_consortium(tmp_path, 1, node_count=2, round_timeout_s=40) as consortium:
+        first, second = consortium.nodes[0]
+        first.job_hook, second.job_hook = lambda job: wait_until(lambda: len(second.job_types) > 4), fail_job
+        assert (await consortium.run_round()).training_skip_reason is None
+
+
+@run_in_event_loop
 async def test_statistics_commit_if_too_few_trainers_evaluate(tmp_path):
     async def stop_trainer(phase):
         if phase == "evaluate":

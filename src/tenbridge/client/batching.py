@@ -1,7 +1,7 @@
 """Splits an iterable of any length into NDJSON request bodies, holding one body at a time."""
 
 from collections.abc import Iterable, Iterator, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, fields, is_dataclass
 from typing import Any
 
 import msgspec
@@ -107,6 +107,8 @@ def _reject_binary_values(value: object) -> None:
         raise TypeError(f"type={type(value).__name__} is not supported; decode it to str")
     if isinstance(value, msgspec.Struct):
         value = msgspec.structs.astuple(value)
+    elif is_dataclass(value):
+        value = [getattr(value, each.name, None) for each in fields(value)]
     elif isinstance(value, dict):
         value = [*value, *value.values()]
     if isinstance(value, list | tuple | set | frozenset):

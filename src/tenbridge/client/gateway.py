@@ -2,7 +2,7 @@
 
 import operator
 import time
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from itertools import islice
 from numbers import Real
 from typing import Any, Literal
@@ -137,6 +137,8 @@ def search_batch(
 
 def merge_search_options(shared: Mapping[str, Any], own: Mapping[str, Any]) -> dict[str, Any]:
     """`own` overrides `shared`, but adds to its terms and filter, which may keep a query from sites."""
+    if isinstance(shared.get("terms"), Iterator):
+        raise InvalidRequestError("the shared terms are an iterator, which serves one search; pass a list")
     options = {**shared, **own}
     if shared.get("filter"):
         options["filter"] = {**shared["filter"], **(own.get("filter") or {})}

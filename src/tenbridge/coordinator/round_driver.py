@@ -195,6 +195,7 @@ class _PhaseDriver:
             site: sorted(network.get_site(site).peers, key=lambda peer: not peer.is_connected)
             for site in members
         }
+        self._first_trainers: dict[str, str] = {}
         self._download_slots = asyncio.Semaphore(_MAX_DOWNLOADS)
         self._poll_interval_s = state.reply_timeout_s / 10
 
@@ -232,6 +233,7 @@ class _PhaseDriver:
         try:
             while (result := (await self._call_site(site, RUN_ROUND_STEP, request)).result) is None:
                 if phase is Phase.TRAIN and read_clock() > hedge_time:
+                    self._first_trainers.setdefault(site, peers[0].name)
                     peers[:2] = reversed(peers[:2])
             if phase is Phase.MASK and isinstance(result, SignedStatement):
                 await self._download_update(site, result)
@@ -266,9 +268,11 @@ class _PhaseDriver:
             try:
                 reply = await peers[0].call(method, request, timeout_s)
             except TenbridgeError as error:
-                if not error.retryable:
-                    raise
-                state.record_failure(site, error)
+                # A hedge's failure must not drop a site whose first trainer is still working.
+                if not may_fail_over or self._first_trainers.get(site) in (None, peers[0].name):
+                    if not error.retryable:
+                        raise
+                    state.record_failure(site, error)
                 if may_fail_over:
                     peers.append(peers.pop(0))
                 await asyncio.sleep(self._poll_interval_s / 2)

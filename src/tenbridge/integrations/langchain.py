@@ -13,10 +13,8 @@ from tenbridge.client.gateway import merge_search_options
 from tenbridge.errors import ConfigurationError, InsufficientCoverageError, InvalidRequestError
 from tenbridge.protocol.api import Hit, SearchResponse
 
-# With any other notice, matching documents may have been excluded from `hits`.
-_INFORMATIONAL_CODES = frozenset(
-    ("quotes_ignored", "min_coverage_ignored", "ambiguous_identifier", "phrase_required")
-)
+# With any other notice, matching documents may have been excluded.
+_INFORMATIONAL_CODES = frozenset(("quotes_ignored", "min_coverage_ignored", "phrase_required"))
 
 
 class TenbridgeRetriever(BaseRetriever, extra="forbid"):

@@ -11,24 +11,21 @@ _Span = tuple[int, int]
 
 # The patterns apply to folded text. Lookbehinds and atomic groups keep them linear in its length. Python
 # before 3.11.5 matches a possessive quantifier on a group wrongly, so those are on single characters only.
-_ADDRESS_CHARACTER = r'[^\s@<>()\[\],;:"\u3001\u3002]'
+_ADDRESS_CHARACTER = r"[^\s@<>()\[\],;:\u3001\u3002]"
 _EMAIL_ADDRESS = re.compile(f"(?<!{_ADDRESS_CHARACTER}){_ADDRESS_CHARACTER}++(?:@{_ADDRESS_CHARACTER}++)+")
-_NUMBER = re.compile(
-    r"""
-    (?<![a-z\d])
-    (?:
-        # An IBAN of any length. After the bank code, a group of letters must precede another with a digit.
-        [a-z]{2}\d{2} [\W_]*+[a-z\d]{4} (?:(?:[\W_]*+[a-z]{4})?[\W_]*+(?=[a-z]{0,3}\d)[a-z\d]{4}){2,7}
-        # Six or more digits, in adjacent words that each have a digit.
-      | [a-z]*+ \d (?>(?:[a-z]*+[\W_]*+[a-z]*+\d){5,})
-        # A code that mixes six or more digits with letters and dashes.
-      | (?<!-) (?:[a-z-]*+\d){6} [a-z\d-]*+
-    )
-    # The rest of the word, and any further groups that start with a digit.
-    [a-z\d]*+ (?>(?:[\W_]++\d[a-z\d]*+)*)
-    """,
-    re.VERBOSE,
+_NUMBER_STARTS = (
+    # An IBAN of any length. After the bank code, a group of letters must precede another with a digit.
+    r"[a-z]{2}\d{2}[\W_]*+[a-z\d]{4}(?:(?:[\W_]*+[a-z]{4})?[\W_]*+(?=[a-z]{0,3}\d)[a-z\d]{4}){2,7}",
+    # Six or more digits, in adjacent words that each have a digit.
+    r"[a-z]*+\d(?>(?:[a-z]*+[\W_]*+[a-z]*+\d){5,})",
+    # A code that mixes six or more digits with letters and dashes.
+    r"(?<!-)(?:[a-z-]*+\d){6}[a-z\d-]*+",
 )
+# Each continues with the rest of its word, and any further groups that start with a digit. They are
+# separate patterns, because their matches can overlap.
+_NUMBERS = [
+    re.compile(rf"(?<![a-z\d]){start}[a-z\d]*+(?>(?:[\W_]++\d[a-z\d]*+)*)") for start in _NUMBER_STARTS
+]
 # Of the identifiers that a search recognises: IBANs, and codes with six or more digits and no space.
 _CODE = re.compile(r"[a-z]{2}\d{2}.{11,}|(?:[^\s\d]*+\d){6}\S*+", re.DOTALL)
 _DIGIT = re.compile(r"\d")
@@ -90,7 +87,7 @@ def _find_identifiers(folded: str) -> Iterator[_Span]:
 
 
 def _find_numbers(folded: str) -> Iterator[_Span]:
-    """`_NUMBER` is slow, and no match starts before the last space in front of the first digit."""
+    """`_NUMBERS` are slow, and no match starts before the last space in front of the first digit."""
     if digit := _DIGIT.search(folded):
-        for match in _NUMBER.finditer(folded, folded.rfind(" ", 0, digit.start()) + 1):
-            yield match.span()
+        start = folded.rfind(" ", 0, digit.start()) + 1
+        yield from (match.span() for pattern in _NUMBERS for match in pattern.finditer(folded, start))

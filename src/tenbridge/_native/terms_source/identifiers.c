@@ -7,7 +7,7 @@
 /* Among other numbers, a part with this many digits is an identifier by itself too. */
 enum { MIN_STANDALONE_DIGITS = 8 };
 enum { MAX_CALLING_CODE_DIGITS = 3, MAX_DOMESTIC_PREFIX_DIGITS = 4, MAX_SUBSCRIBER_DIGITS = 8 };
-enum { MAX_LETTER_GROUPS = 3, MIN_DOMESTIC_PHONE_DIGITS = 9, CARD_GROUPS = 4, CARD_GROUP_DIGITS = 4 };
+enum { MAX_LETTER_GROUPS = 3, MIN_DOMESTIC_PHONE_DIGITS = 9 };
 
 typedef struct {
     const Text *query;

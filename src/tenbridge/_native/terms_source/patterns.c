@@ -2,7 +2,7 @@
 
 #include "hash.h"
 
-enum { MAX_PHONE_DIGITS = 16, MAX_ENTRY_LENGTH = 7 };
+enum { MAX_FRACTION_DIGITS = 2, MAX_PHONE_DIGITS = 16, MAX_ENTRY_LENGTH = 7 };
 
 static const char CURRENCIES[] =
     " aed ars aud bgn brl cad chf clp cny cop czk dkk egp eur gbp hkd huf idr ils inr jpy kes krw kwd kzt mxn myr ngn"

@@ -8,7 +8,7 @@
 enum { MIN_DIGITS = 4, MIN_LENGTH = 6, MAX_LENGTH = 40, MAX_GROUPS = 12 };
 /* A word with letters and fewer digits, such as "Q3", is no group of a number with letters attached. */
 enum { MIN_ATTACHED_GROUP_DIGITS = 3 };
-enum { MAX_FRACTION_DIGITS = 2, MIN_PHONE_DIGITS = 10 };
+enum { MIN_PHONE_DIGITS = 10, CARD_GROUPS = 4, CARD_GROUP_DIGITS = 4 };
 
 typedef struct {
     const Word *integer_stop, *stop;

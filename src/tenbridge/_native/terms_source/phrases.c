@@ -2,7 +2,7 @@
 #include "patterns.h"
 #include "queries.h"
 
-enum { FILTER_SIZE = 4096, FULL_DATE_DIGITS = 8, THOUSANDS_DIGITS = 3 };
+enum { FILTER_SIZE = 4096, FULL_DATE_DIGITS = 8 };
 
 static void append_value(Buffer *output, uint64_t value) { append_bytes(output, &value, sizeof value); }
 
@@ -27,7 +27,9 @@ static void append_identifier(Buffer *output, const Word *first, const Word *sto
     }
 }
 
-static bool has_adjacent_currency(const Word *word) { return follows_currency(word) || precedes_currency(word); }
+static bool has_adjacent_currency(const Word *first, const Word *stop) {
+    return follows_currency(first) || precedes_currency(stop - 1);
+}
 
 /* A term that is one value of another kind than WORDS is not also read as a phrase of its words. */
 typedef enum { WORDS, ADDRESS, AMOUNT, IDENTIFIER } ValueKind;
@@ -44,26 +46,39 @@ static ValueKind append_joined_value(Buffer *output, const Word *first, const Wo
     /* "1/11/2024" and "11/1/2024" have the same digits, so a date is joined only if it has all eight. */
     bool is_joined = is_identifier(words) && words.length <= MAX_LENGTH && *stop - first <= MAX_GROUPS &&
                      (!date_stop || (first[1].joint && words.length == FULL_DATE_DIGITS));
+    bool has_currency = has_adjacent_currency(first, *stop);
     Amount amount;
-    if (read_amount(first, &amount) && amount.stop >= *stop + is_joined) {
+    if (read_amount(first, &amount) && amount.stop >= *stop + (is_joined && !has_currency)) {
         append_amount(output, &amount);
         *stop = amount.stop;
+        if (has_adjacent_currency(first, *stop)) return AMOUNT;
         /* The words of "250,000" would match "1,250,000". "10.30" and "9 500" need not be amounts. */
         return first->digit_count <= 3 && amount.integer_digit_count >= 3 && !amount.is_spaced ? AMOUNT : WORDS;
+    }
+    if (has_currency && *stop == first + 1 && first->digit_count == first->length && !first->continues_amount &&
+        !first[1].continues_amount) {
+        append_value(output, SEPARATE_AMOUNT);
+        append_value(output, first->hash);
+        return AMOUNT;
     }
     if (is_joined) append_identifier(output, first, *stop);
     else append_words(output, first, *stop);
     return is_joined && words.digit_count >= MIN_LENGTH ? IDENTIFIER : WORDS;
 }
 
-/* An amount stays one value, because the words of "250,000" would match "1 250 000". */
-static void append_words_and_amounts(Buffer *output, const Text *term) {
+/* An amount stays one value, because the words of "250,000" would match "1 250 000". Returns whether it has one. */
+static bool append_words_and_amounts(Buffer *output, const Text *term) {
+    bool has_amount = false;
     for (const Word *first = term->words, *stop; first < term->end; first = stop) {
         size_t initial_size = output->size;
-        if (append_joined_value(output, first, &stop) == AMOUNT) continue;
+        if (append_joined_value(output, first, &stop) == AMOUNT) {
+            has_amount = true;
+            continue;
+        }
         output->size = initial_size;
         append_words(output, first, stop);
     }
+    return has_amount;
 }
 
 /* As "acc 00481516" is in "ACC00481516". */
@@ -76,17 +91,13 @@ static bool may_be_one_word(const Text *term) {
 void hash_term(const Text *term, Buffer *output) {
     if (term->words == term->end) return;
     const Word *first = term->words, *stop;
-    if (first + 1 == term->end && is_number(first, 1, has_adjacent_currency(first) ? SIZE_MAX : THOUSANDS_DIGITS)) {
-        append_value(output, has_adjacent_currency(first) ? SEPARATE_AMOUNT : SHORT_NUMBER);
-        append_value(output, first->hash);
-        return;
-    }
     if (append_joined_value(output, first, &stop) != WORDS && stop == term->end) return;
     while (stop < term->end) append_joined_value(output, stop, &stop);
     append_value(output, NEXT_READING);
-    append_words_and_amounts(output, term);
+    bool has_amount = append_words_and_amounts(output, term);
     if (may_be_one_word(term)) {
         append_value(output, NEXT_READING);
+        if (has_amount) append_value(output, SEPARATE_AMOUNT);
         append_value(output, join_words(term->words, term->end).hash);
     }
 }
@@ -105,28 +116,27 @@ static void collect_key(void *context, WordKey key) {
     if (matcher->filter[key.hash % FILTER_SIZE]) append_bytes(&matcher->keys, &key, sizeof key);
 }
 
-/* As "7627" is in "4417-7627" and in "4417 7627 5678". */
-static bool is_identifier_group(const Word *word) {
-    if (word->digit_count < word->length || has_adjacent_currency(word)) return false;
-    size_t group_count = 1, length = word->length;
-    for (const Word *next = word; group_count < 3 && next->joint && is_number(next - 1, length, length); next--)
-        group_count++;
-    for (const Word *next = word + 1; group_count < 3 && next->joint && is_number(next, length, length); next++)
-        group_count++;
-    return group_count == 3 || has_attached_number(word, word + 1);
+static bool continues_card_number(const Word *word) {
+    return word->separator == ' ' && is_number(word, CARD_GROUP_DIGITS, CARD_GROUP_DIGITS) &&
+           is_number(word - 1, CARD_GROUP_DIGITS, CARD_GROUP_DIGITS);
 }
 
-/* "15 500.00" may be a day and an amount, but "1 250 000" is taken for one number. */
+/* As "7627" is in "4417-7627" and in "4417 7627 5678 9012". Fewer groups may be a list of amounts. */
+static bool is_identifier_group(const Word *word) {
+    if (word->digit_count < word->length || has_adjacent_currency(word, word + 1)) return false;
+    const Word *first = word, *stop = word + 1;
+    while (stop - first < CARD_GROUPS && continues_card_number(first)) first--;
+    while (stop - first < CARD_GROUPS && continues_card_number(stop)) stop++;
+    return stop - first == CARD_GROUPS || has_attached_number(word, word + 1);
+}
+
+/* "15 500.00" may be two numbers, but "1 250 000" and "500 000" are taken for one. */
 static bool is_separate_amount(const Word *first, const Word *stop) {
     Amount amount;
     if (!read_amount(first, &amount)) return stop == first + 1 && !is_identifier_group(first);
-    if (amount.integer_stop > stop) return false;
+    if (amount.integer_stop > stop) return amount.is_spaced && stop == first + 1 && stop->characters[0] != '0';
     return !amount.is_spaced || first->separator != ' ' || first[-1].joint >= DOT_JOINED ||
            !read_amount(first - 1, &amount);
-}
-
-static bool continues_integer(const Word *word) {
-    return word->continues_amount && (word->digit_count > MAX_FRACTION_DIGITS || word[1].continues_amount);
 }
 
 static bool satisfies_marker(uint64_t marker, const Word *first, const Word *stop) {
@@ -153,8 +163,7 @@ static bool match_reading(Matcher *matcher, const uint64_t *first, const uint64_
         for (size_t index = matcher->keys.size / sizeof *keys; index--;) {
             WordKey key = keys[index];
             if (!contains_value(value, step_stop, key.hash)) continue;
-            if (step == first_step ? words[key.start].continues_amount : matcher->steps[key.start] != step - 1) continue;
-            if (step_stop == stop && continues_integer(words + key.stop)) continue;
+            if (step > first_step && matcher->steps[key.start] != step - 1) continue;
             if (!satisfies_marker(*value, words + key.start, words + key.stop)) continue;
             matcher->steps[key.stop] = step;
             has_match = true;

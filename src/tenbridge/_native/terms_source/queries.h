@@ -4,13 +4,11 @@
 #include "keys.h"
 
 /* A term is alternative readings, with NEXT_READING between them. A reading is the hashes of adjacent word keys.
- * Its match neither starts nor ends within the integer part of an amount. The other markers precede a hash.
- * terms/text.py repeats the values. */
+ * The other markers precede a hash. terms/text.py repeats the values. */
 enum {
     NEXT_READING,
     WHOLE_AMOUNT,    /* As SEPARATE_AMOUNT, and no fraction follows the key */
     SEPARATE_AMOUNT, /* The key is no group of a longer number */
-    SHORT_NUMBER,    /* The key may be a group of an amount, so the index alone cannot decide the term */
     ALTERNATIVE,     /* The hash may take the place of the previous one */
     MARKER_COUNT,
 };

@@ -47,8 +47,8 @@ export function createFailure(error) {
 
 export function createResults(response, request, identity) {
   const { identifiers = [], identifier_hits: identifierHits = [] } = response;
-  const getKey = ({ site, id, metadata: { case_id: caseId = null } }) =>
-    request.group_by && caseId !== null ? `${site} ${formatValue(caseId)}` : `${site}/${id}`;
+  const getKey = ({ site, id, metadata: { case_id: caseId } }) =>
+    request.group_by && isCaseId(caseId) ? `${site} ${formatValue(caseId)}` : `${site}/${id}`;
   const shownKeys = new Set(identifierHits.map(getKey));
   const otherHits = response.hits.filter((hit) => !shownKeys.has(getKey(hit)));
   const phrases = request.terms?.map((term) => `“${term}”`).join(" and ");
@@ -67,6 +67,10 @@ export function createResults(response, request, identity) {
     (otherHits.length > 0 || !shownKeys.size) && createSection(title, similarHits),
   ];
 }
+
+/** Equal to the rule of `get_case_id` in terms/conditions.py. */
+const isCaseId = (value) =>
+  typeof value === "string" ? value !== "" : Number.isInteger(value) || JSON.isRawJSON?.(value);
 
 const countAlphanumerics = (text) => text.replace(/[^\p{L}\p{N}]/gu, "").length;
 
