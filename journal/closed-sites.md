@@ -31,3 +31,6 @@ what was lost, and refusing them would fail every search of a small consortium. 
 sets its flag, so it is as current as the hits; a gateway that polled for the closure would miss the first searches.
 
 **Cost.** A new site's shard 0 adopts its first record only once all nodes have answered.
+
+**Later.** [Generations](shard-generations.md) replaced the kit's loss id, the rollout record lists the initialized sites, and a
+closed site also refuses its own analysts ([bug-restore-revives-deletes.md](bug-restore-revives-deletes.md)).

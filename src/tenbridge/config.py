@@ -147,11 +147,16 @@ class SiteProcessConfig(ProcessConfig, kw_only=True, frozen=True):
 
 
 class NodeConfig(SiteProcessConfig, kw_only=True, frozen=True):
-    """`train` and `excluded_terms` only add restrictions to the site's policy."""
+    """`train` and `excluded_terms` only add restrictions to the site's policy.
+
+    `replace --accept-data-loss` sets `min_generation`: an empty replica starts a generation of at least that
+    number. Earlier releases set `data_loss_id` instead, which has no effect.
+    """
 
     listen_address: Address
     train: bool = True
     excluded_terms: tuple[str, ...] = ()
+    min_generation: Annotated[int, Meta(ge=0, lt=1 << 36)] = 0
     data_loss_id: str | None = None
 
 

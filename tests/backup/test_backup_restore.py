@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from tenbridge.errors import ConflictError, CorruptionError, InvalidRequestError, PermissionDeniedError
 from tenbridge.protocol.backup import BackupSummary
 from tenbridge.storage.shard_state import ShardState
+from tests.backup.support import wait_for_policy_copy
 from tests.process.support import get_data_directory
 from tests.support import LocalCluster
 from tests.support.commands import run_command, run_json_command
@@ -183,9 +184,12 @@ def test_policy_survives_the_loss_of_shard_0_on_the_other_nodes(start_cluster):
     # The search succeeds only once both nodes hold the latest revision.
     cluster.wait_until(lambda: analyst.search("a file").hits)
 
+    wait_for_policy_copy(cluster)
     cluster.wipe(host)
     cluster.restart(host)
     cluster.wait_until_healthy()
+    # Only a gateway's copy has the training settings.
+    cluster.wait_until(lambda: admin.get_policy().train)
     assert replace(admin.change_policy(reopen=True), revision=policy.revision) == policy
     assert cluster.wait_until(lambda: analyst.search("a file").hits)
     admin.change_policy(block_sites=["site-01"])

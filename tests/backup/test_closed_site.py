@@ -4,6 +4,7 @@ import pytest
 
 from tenbridge import Client
 from tenbridge.errors import AuthenticationError, PermissionDeniedError
+from tests.backup.support import wait_for_policy_copy
 from tests.process.support import SEARCH_TIMEOUT_MS, get_data_directory
 from tests.support import LocalCluster, wait_until
 from tests.support.commands import run_command, run_json_command
@@ -23,6 +24,7 @@ def prepare_site(cluster):
     loader = cluster.create_client(OWNER, "loader")
     loader.put_documents({"id": f"a-{index}", "text": f"case file {index}"} for index in range(20))
     wait_until((get_data_directory(cluster, f"{OWNER}-gateway-0") / "site-id").exists)
+    wait_for_policy_copy(cluster, cluster.create_client(OWNER, "admin").get_policy().revision)
     wait_until(lambda: not search_from_other_site(cluster).missing_sites)
     return cluster.create_client(OWNER, "admin", read_retry_timeout_s=60)
 
@@ -55,6 +57,7 @@ def check_closure(cluster, reason):
 
 
 def reopen_site(cluster):
+    wait_until(lambda: cluster.create_client(OWNER, "admin").get_policy().serve_foreign)
     assert run_json_command("policy", "reopen", "--directory", cluster.directory)["closed_reason"] is None
     wait_until(lambda: not search_from_other_site(cluster).missing_sites)
     wait_until(lambda: cluster.create_client(OWNER).get_status().problems == [])
@@ -86,7 +89,7 @@ def test_restore_from_nothing_serves_no_member_content_or_token(replicated_clust
     with open_client(cluster, revoked) as client, pytest.raises(AuthenticationError, match="suspended"):
         client.change_policy(reopen=True)
     with open_client(cluster, admin.create_token("new", "analyst")) as client:
-        assert client.search("case file", timeout_ms=SEARCH_TIMEOUT_MS).hits
+        assert client.search("case file", timeout_ms=SEARCH_TIMEOUT_MS).hits == []
     assert admin.change_policy(serve_foreign=True).closed_reason is not None
     admin.revoke_token("revoked")
 
@@ -111,7 +114,7 @@ def test_replacement_closes_the_site_once_and_only_if_data_is_at_risk(replicated
     cluster.wipe(second)
     cluster.restart(second)
     run_command(*replacement)
-    check_closure(cluster, f"{first} was replaced with --accept-data-loss")
+    check_closure(cluster, "shard 0 may have lost acknowledged writes")
     assert admin.list_tokens()[-1].state == "suspended"
 
     reopen_site(cluster)

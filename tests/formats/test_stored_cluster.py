@@ -147,4 +147,4 @@ def test_stored_backup_is_restored(start_cluster, stored_directory):
     cluster = start_cluster(settings=content.SETTINGS, sites=1, shards=1, replicas=1, nodes_per_site=1)
     response = cluster.create_client(role="admin").restore_backup(stored_directory / content.BACKUP_FILE)
     assert response.restored_count == content.DOCUMENT_COUNT
-    assert cluster.create_client().get_document("private").text == content.PRIVATE_TEXT
+    assert cluster.create_client(role="loader").get_document("private").text == content.PRIVATE_TEXT

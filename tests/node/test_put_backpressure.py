@@ -11,7 +11,7 @@ from tenbridge.protocol.documents import Document
 
 def test_puts_wait_for_the_term_index_up_to_a_size_limit(monkeypatch):
     monkeypatch.setattr(document_service, "MAX_WAITING_CHARACTERS", 150)
-    service = document_service.DocumentService(Mock(), Mock(), Mock(), Mock(), Mock())
+    service = document_service.DocumentService(Mock(), Mock(), Mock(), Mock(), Mock(), Mock())
     is_falling_behind = Mock(return_value=True)
     replica = SimpleNamespace(terms=SimpleNamespace(is_falling_behind=is_falling_behind))
 

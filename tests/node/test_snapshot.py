@@ -105,7 +105,6 @@ CHANGES = {
     "applied record": (lambda node: node.adopt_record(2), "version_not_ready"),
     "learned record": (lambda node: node.learn_record(2), "version_not_ready"),
     "learned policy": (lambda node: node.shards.learn_policy(SitePolicy(revision=1)), "incomplete"),
-    "data loss": (lambda node: node.shards.learn_loss("loss", "node"), "incomplete"),
     "installed database": (Node.install_database, {"a", "b"}),
     "added index": (lambda node: node.add_index("other"), {"a", "b"}),
     "removed index": (lambda node: node.shards.remove_index(DIGEST), "version_not_ready"),

@@ -66,6 +66,10 @@ def check_node(cluster, name):
     cluster.wait_until_healthy()
     cluster.wipe(*(other for other in cluster.list_names("node") if other != name))
     cluster.start()
+    # The site cannot know that `name` had every acknowledged write, so each shard closes it.
+    admin = cluster.create_client(role="admin")
+    wait_until(lambda: all(f"shard {shard}" in (admin.get_policy().closed_reason or "") for shard in (0, 1)))
+    admin.change_policy(reopen=True, send_terms=True)
     checker, gateway = ScoreChecker(cluster), Gateway(cluster)
     assert wait_until(lambda: cluster.create_client().get_status().document_count) == len(TEXTS)
     for document_id in list(TEXTS)[::500]:

@@ -127,6 +127,7 @@ def test_restored_site_and_replaced_node_keep_the_features(cluster, tmp_path):
     cluster.wipe(*nodes)
     run_command("cluster", "restore", tmp_path / "backup", "--directory", cluster.directory)
     cluster.wait_until_healthy()
+    cluster.create_client(role="admin").change_policy(reopen=True)
     cluster.wipe(nodes[0])
     cluster.restart(nodes[0])
     cluster.wait_until_healthy()

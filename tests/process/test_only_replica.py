@@ -56,6 +56,7 @@ def test_rollback_reuses_no_vector_of_a_lost_row(cluster, is_retired_before_loss
     cluster.kill(NODE)
     path.write_bytes(content)
     cluster.start()
+    cluster.create_client(role="admin").change_policy(reopen=True, send_terms=True)
     if not is_retired_before_loss:
         coordinator.wait_for_version(publish_permutation(coordinator), 120)
     new_texts = create_texts("new", 10)

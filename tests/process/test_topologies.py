@@ -55,6 +55,7 @@ def test_only_replica_reuses_no_vector_after_losing_the_tail_of_its_log(tmp_path
         cluster.kill("site-00-node-0")
         path.write_bytes(content)
         cluster.start()
+        cluster.create_client(role="admin").change_policy(reopen=True, send_terms=True)
         new_texts = create_texts("new", 10)
         put_texts(cluster, new_texts)
         ScoreChecker(cluster).check_site(Gateway(cluster), texts | new_texts)
@@ -72,6 +73,7 @@ def test_only_replica_reuses_no_segment_after_losing_the_tail_of_its_log(tmp_pat
         cluster.kill("site-00-node-0")
         path.write_bytes(content)
         cluster.start()
+        cluster.create_client(role="admin").change_policy(reopen=True, send_terms=True)
         put_texts(cluster, {"new": "new"})
         gateway = Gateway(cluster)
         for term, expected_ids in {"kept": ["kept"], "lost": [], "new": ["new"]}.items():

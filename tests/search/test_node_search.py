@@ -82,7 +82,6 @@ class Node:
         self.record, self.signed_record = create_record(1), Signed(b"record", b"")
         self.policy, self.audit_records = SitePolicy(), []
         self._snapshot, self.is_replaying = None, False
-        self.pending_losses = {}
         self.shard_count = self.network.consortium.get_site("site-00").shard_count
         self.add_record, self.admit_request = self.audit_records.append, lambda: None
         self.indexes = {"digest-1": shards.index}

@@ -81,7 +81,7 @@ NODE_METHODS = {
         commit_manifest commit_record read_local_witness get_node_status search_shards ping_search
         reserve_number store_model read_witness adopt_record read_model store_features read_segment
         announce_policy report_quota_usage read_policy read_configured_training import_training_settings
-        read_node_history announce_data_loss close_site verify_site_id search_shards_bulk cancel_backup
+        read_node_history announce_restore close_site verify_site_id search_shards_bulk cancel_backup
         add_access_request read_access_request list_access_requests list_requesters
     """,
     "own_gateway": """
@@ -91,6 +91,7 @@ NODE_METHODS = {
         read_policy describe_policy commit_admin_action read_tokens verify_site_id read_audit
         review_access_request decide_access_request list_access_requests
         open_export read_export close_export restore_entries erase_dead_rows
+        await_positions exchange_policy_copy
     """,
     "foreign_node": "",
     "foreign_gateway": """

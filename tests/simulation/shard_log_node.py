@@ -6,13 +6,15 @@ from random import Random
 from tenbridge.errors import NotLeaderError, OverloadedError
 from tenbridge.replication.core import ReplicaCore
 from tenbridge.replication.leases import ClockMonitor
-from tenbridge.replication.log import StoredLog
+from tenbridge.replication.log import LOST_POSITION, StoredLog
 from tenbridge.replication.messages import Position
 from tenbridge.replication.recovery import NEVER
 from tenbridge.replication.settings import MAX_CLOCK_DRIFT, LogLimits, Timing
 
 # Small enough that flow control, overload and read-back from disk all occur.
 LIMITS = LogLimits(window_bytes=200, max_unapplied_bytes=1500, max_cached_bytes=400, max_retained_bytes=1500)
+# The wall clock at a start is later than every earlier generation.
+GENERATIONS_PER_START = 100
 
 
 def get_last_position(entries):
@@ -36,6 +38,7 @@ class Disk:
     base: Position = field(default=Position(0, 0))
     entries: tuple = ()
     flushed_entries: tuple = ()
+    synced_position: Position = field(default=Position(0, 0))
 
     def contains(self, index, entry):
         offset = index - self.base.log_index
@@ -44,9 +47,12 @@ class Disk:
         )
 
     def load_log(self):
-        return StoredLog(self.term, self.base, [(entry.term, len(entry.payload)) for entry in self.entries])
+        entries = [(entry.term, len(entry.payload)) for entry in self.entries]
+        return StoredLog(self.term, self.base, entries, synced_position=self.synced_position)
 
     def write(self, write, entry_count):
+        if write.has_lost_entries and self.synced_position != LOST_POSITION:
+            return replace(self, synced_position=LOST_POSITION).write(write, entry_count)
         if not entry_count:
             return replace(self, term=write.term)
         kept_entries = self.entries[: write.previous.log_index - self.base.log_index]
@@ -102,9 +108,12 @@ class SimulatedNode:
     def start(self):
         if self.core is not None:
             return
+        self.cluster.counters["starts"] += 1
         self.applied_entries = list(self.disk.flushed_entries)
         applied = get_last_position(self.applied_entries)
         stored = self.disk.load_log()
+        if stored.is_incomplete(applied):
+            self.disk = replace(self.disk, synced_position=LOST_POSITION)
         if not stored.contains(applied):
             self.disk = replace(self.disk, base=applied, entries=())
         timing = Timing(self.lease_duration_s, self.random.random())
@@ -119,6 +128,7 @@ class SimulatedNode:
             LIMITS,
             random,
             self.read_clock(),
+            self.cluster.counters["starts"] * GENERATIONS_PER_START,
         )
         self._monitor = ClockMonitor(self.lease_duration_s)
         self._timer_deadline = NEVER
@@ -200,7 +210,7 @@ class SimulatedNode:
         position = get_last_position(entries)
         if self._write is None and self.core.can_install_snapshot(leader_term, position):
             self.cluster.counters["snapshots"] += 1
-            self.disk = Disk(self.disk.term, position, (), entries)
+            self.disk = replace(self.disk, base=position, entries=(), flushed_entries=entries)
             self.applied_entries = list(entries)
             self.core.complete_snapshot(position)
 
@@ -211,6 +221,8 @@ class SimulatedNode:
 
     def _complete_write(self, now):
         self.disk = self.disk.write(self._write, len(self._write.entries))
+        if not self._write.has_lost_entries:
+            self.disk = replace(self.disk, synced_position=self.disk.load_log().last_position)
         self._write = None
         self.core.complete_write(now)
 
@@ -265,7 +277,7 @@ class SimulatedNode:
             self._is_reading = True
             self.schedule_event(0.001, self._load_entries)
         if self.has_lost_data and core.recovery.is_complete and core.recovery.borrowed is None:
-            self.has_lost_data = self.disk.term < core.term
+            self.has_lost_data = self.disk.term < core.term or self.disk.synced_position == LOST_POSITION
 
     def _send_snapshots(self, now):
         for peer in self.core.peers:

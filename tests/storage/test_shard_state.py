@@ -6,6 +6,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tenbridge.errors import CorruptionError, VersionNotReadyError
+from tenbridge.protocol.backup import CONTROL_KEY
 from tenbridge.protocol.documents import Document, TrainingPair
 from tenbridge.protocol.versions import Manifest, ModelReference, RolloutRecord, Signed, StoreModelRequest
 from tenbridge.storage.commands import (
@@ -16,7 +17,6 @@ from tenbridge.storage.commands import (
     PutCommand,
     StoreManifestCommand,
 )
-from tenbridge.storage.document_store import CONTROL_KEY
 from tenbridge.storage.shard_state import ShardState
 from tests.storage.support import apply_command
 

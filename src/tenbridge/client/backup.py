@@ -84,5 +84,8 @@ def _split_frames(file: BinaryIO, pacer: BatchPacer) -> Iterator[tuple[bytes, in
                         part = replace(content, entries=entries[start:stop])
                         yield backup.encode_frame(replace(page, content=part)), cost
                         start, cost = stop, 0
+            case ShardEntries(section="state", entries=entries) as content:
+                if entries := [entry for entry in entries if entry[0] == backup.CONTROL_KEY]:
+                    yield backup.encode_frame(replace(page, content=replace(content, entries=entries))), 0
             case SiteHeader() | ShardEntries(section="pairs" | "tombstones"):
                 yield frame, 0

@@ -1,5 +1,6 @@
 """Replaces a dead node by an empty one of the same name, unless that could lose acknowledged writes."""
 
+from collections.abc import Mapping
 from pathlib import Path
 
 import msgspec
@@ -16,26 +17,32 @@ from tenbridge.config import Consortium, SiteEntry, load_config
 from tenbridge.errors import ConfigurationError, ConflictError
 from tenbridge.files import write_atomically
 from tenbridge.protocol.api import StatusResponse
-from tenbridge.protocol.data_loss import create_random_id
+from tenbridge.storage.generation import read_clock_generation
 
 
 def list_replacement_risks(site: SiteEntry, status: StatusResponse, name: str) -> list[str]:
     """An acknowledged write is on a majority, so it may exist on the dead node and on only one other.
 
     Every other replica must therefore answer and still have its log. It need not have caught up: after a
-    restart it cannot, until the dead node is replaced.
+    restart it cannot, until the dead node is replaced. A rolled-back disk looks intact, so one of them must
+    also hold the newest entry that the gateways have seen committed.
     """
     summaries = {node.name: node for node in status.nodes}
     shards_by_risk: dict[str, list[int]] = {}
     for shard in next(node.shards for node in site.nodes if node.name == name):
         others = [summaries[node.name] for node in site.get_replica_nodes(shard) if node.name != name]
         risks = [] if others else ["there is no other replica of"]
+        has_committed_entries = False
         for other in others:
             replica = next((each for each in other.replicas if each.shard == shard), None)
             if replica is None:
                 risks.append(f"{other.name} does not answer for")
             elif not replica.has_history:
                 risks.append(f"{other.name} has lost its copy of")
+            else:
+                has_committed_entries |= not replica.lacks_committed_entry
+        if not risks and not has_committed_entries:
+            risks.append("no other node has the last writes that a gateway saw in")
         for risk in risks:
             shards_by_risk.setdefault(risk, []).append(shard)
     return [f"{risk} shards {shards}" for risk, shards in shards_by_risk.items()]
@@ -79,13 +86,13 @@ def replace_deployed_node(
     install_consortium(directory, msgspec.structs.replace(consortium, sites=sites))
 
 
-def _update_config(kit: Path, changes: dict[str, str]) -> None:
+def _update_config(kit: Path, changes: Mapping[str, int | str]) -> None:
     """Manual edits of the other fields stay."""
     config = msgspec.toml.decode((kit / CONFIG_FILE).read_text(encoding="utf-8-sig"))
-    write_atomically(kit / CONFIG_FILE, msgspec.toml.encode(config | changes))
+    write_atomically(kit / CONFIG_FILE, msgspec.toml.encode({**config, **changes}))
 
 
-def _plan_replacement(client: Client, site: SiteEntry, name: str, accept_data_loss: bool) -> dict[str, str]:
+def _plan_replacement(client: Client, site: SiteEntry, name: str, accept_data_loss: bool) -> dict[str, int]:
     """Return the changes to the node's configuration.
 
     Shard 0 may be unavailable until the replacement runs, so the replacement itself closes the site.
@@ -99,4 +106,5 @@ def _plan_replacement(client: Client, site: SiteEntry, name: str, accept_data_lo
             f"replacing name={name!r} could lose acknowledged writes: {'; '.join(risks)}. "
             "Bring those copies back, restore a backup, or pass --accept-data-loss"
         )
-    return {"data_loss_id": create_random_id()} if risks else {}
+    generations = [replica.generation + 1 for node in status.nodes for replica in node.replicas]
+    return {"min_generation": max([read_clock_generation(), *generations])} if risks else {}

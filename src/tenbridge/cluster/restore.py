@@ -27,6 +27,7 @@ from tenbridge.errors import (
 )
 from tenbridge.files import sync_path
 from tenbridge.protocol.backup import (
+    CONTROL_KEY,
     READ_VERSION_HISTORY,
     BackupSummary,
     ModelPart,
@@ -38,12 +39,15 @@ from tenbridge.protocol.backup import (
     verify_backup,
 )
 from tenbridge.protocol.data_loss import DataLoss
+from tenbridge.protocol.generations import GENERATION_DURATION_MS
 from tenbridge.protocol.method import Empty
 from tenbridge.protocol.status import GET_NODE_STATUS
 from tenbridge.protocol.versions import Manifest, RolloutRecord
+from tenbridge.replication.host import get_group_directory
+from tenbridge.replication.replica import create_empty_log
 from tenbridge.rollout.signing import Verifier, decode_signed
 from tenbridge.storage.database import open_database, translate_errors
-from tenbridge.storage.document_store import CONTROL_KEY
+from tenbridge.storage.document_store import start_restored_generation
 from tenbridge.storage.generation import write_generation
 from tenbridge.storage.models import ModelStore
 from tenbridge.storage.record_file import RECORD_FILE
@@ -134,11 +138,13 @@ def install_backup(backup_path: Path, config_path: Path, plan: RestorePlan, *, d
         staging = directory / STAGING_DIRECTORY
         remove_staging_directory(directory)
         try:
-            _unpack_backup(backup_path, plan, shards, staging, ModelStore(directory / "models"))
+            terms = _unpack_backup(backup_path, plan, shards, staging, ModelStore(directory / "models"))
             discard_shard_data(directory)
             write_generation(directory, plan.generation)
             staging.rename(directory / "documents")
             sync_path(directory)
+            for shard, term in terms.items():
+                create_empty_log(get_group_directory(directory / "log", shard), term)
         finally:
             remove_staging_directory(directory)
 
@@ -185,7 +191,8 @@ async def _fetch_history(config: NodeConfig, consortium: Consortium, use_coordin
 
 def _unpack_backup(
     backup_path: Path, plan: RestorePlan, shards: tuple[int, ...], directory: Path, models: ModelStore
-) -> None:
+) -> dict[int, int]:
+    """Return the first term of each shard's new generation."""
     model_parts: defaultdict[str, list[bytes]] = defaultdict(list)
     with ExitStack() as resources, translate_errors(directory):
         databases: dict[int, Rdict] = {}
@@ -207,6 +214,8 @@ def _unpack_backup(
                         key, _update_control(value, content.shard, plan) if key == CONTROL_KEY else value
                     )
                 databases[content.shard].write(batch)
+        generation = plan.generation // GENERATION_DURATION_MS
+        terms = {shard: start_restored_generation(each, generation) for shard, each in databases.items()}
         for database in databases.values():
             database.flush()
     for path in [*directory.iterdir(), directory]:
@@ -215,6 +224,7 @@ def _unpack_backup(
         # A node downloads the weights that it lacks from a coordinator.
         with suppress(CorruptionError):
             models.add(b"".join(parts), sha256)
+    return terms
 
 
 def _update_control(encoded: bytes, shard: int, plan: RestorePlan) -> bytes:

@@ -32,6 +32,7 @@ from tenbridge.node.search.service import SearchService
 from tenbridge.node.state.data_loss import DataLossGuard
 from tenbridge.node.state.models import NodeModels
 from tenbridge.node.state.policy import PolicyService
+from tenbridge.node.state.positions import PositionService
 from tenbridge.node.state.rollout import SiteControl
 from tenbridge.node.state.shards import LocalShards
 from tenbridge.node.state.versions import VersionSlots
@@ -80,13 +81,13 @@ async def _run_services(
     audit: AuditLog,
     stop_requested: asyncio.Event,
 ) -> bool:
-    """Return whether the process must restart to replace a corrupt database."""
+    """Return whether the process must restart, to replace a corrupt database or to join a generation."""
     directory, settings = config.data_directory, consortium.settings
     tasks = TaskSet()
     reloader = Reloader(config_path, config, network, tasks)
     shards = LocalShards(network, consortium.get_site(config.site), directory, settings.lease_duration_s)
-    if config.data_loss_id is not None:
-        shards.learn_loss(config.data_loss_id, config.name)
+    for replica in shards.replicas.values():
+        replica.log.core.recovery.require_generation(config.min_generation)
     budget = BackgroundBudget()
     models = NodeModels(network, consortium, directory / "models", budget)
     verifier = Verifier(consortium.signing_public_key)
@@ -96,6 +97,7 @@ async def _run_services(
     worker = WorkerClient(config.name, tasks)
     sampler = SiteSampler(network, shards, budget.create_pacer(settings.round_timeout_s))
     loss_guard = DataLossGuard(network, shards, tasks)
+    PositionService(network, shards, tasks)
     control = SiteControl(network, shards, models, verifier, loss_guard, tasks)
     embedder = RowEmbedder(network, shards, models, worker, directory, settings, budget)
     backfill = Backfill(network, shards, embedder, tasks)
@@ -105,8 +107,9 @@ async def _run_services(
     indexes = IndexMaintenance(shards, models, sampler, worker, sharing, tasks)
     eraser = Eraser(shards, slots, indexes, terms, sharing, directory)
     erasure = ErasureService(network, shards, eraser, audit, directory, settings.erasure_deadline_s, tasks)
-    BackupService(network, shards, DocumentService(network, shards, slots, control, tasks), loss_guard, tasks)
-    CaseDeletionService(network, shards)
+    documents = DocumentService(network, shards, slots, control, loss_guard, tasks)
+    BackupService(network, shards, documents, loss_guard, tasks)
+    CaseDeletionService(network, shards, control)
     DocumentLookupService(network, shards)
     policy = PolicyService(network, shards, directory, tasks)
     SearchService(network, consortium, shards, control, policy, audit, budget)
@@ -136,6 +139,6 @@ async def _run_services(
     finally:
         network.close()
         await tasks.close()
-    if has_failed and not repair.is_repair_needed():
+    if has_failed and not (repair.is_repair_needed() or shards.is_restart_needed):
         raise SystemExit(1)
     return has_failed or repair.is_restart_requested

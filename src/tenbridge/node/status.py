@@ -124,10 +124,10 @@ class StatusService:
         problems = [problem for problem in (self._backfill.problem, self._erasure.problem) if problem]
         problems += self._shards.generation.problems.values()
         if (reason := self._shards.policy.closed_reason) is not None:
-            problems.append(
-                f"the site refuses other members until `tenbridge policy reopen`, because {reason}"
-            )
+            problems.append(f"the site refuses searches until `tenbridge policy reopen`, because {reason}")
         for shard, replica in self._shards.replicas.items():
+            if replica.log.core.recovery.is_outdated:
+                problems.append(f"its copy of shard {shard} predates a loss of data; replace this node")
             if replica.state.directory.is_marked_corrupt():
                 problems.append(f"the database of shard {shard} is corrupt")
             elif replica.state.directory.has_quarantined_database:
@@ -138,14 +138,17 @@ class StatusService:
         status = replica.log.get_status()
         directory = replica.state.directory
         is_damaged = directory.is_marked_corrupt() or directory.has_quarantined_database
-        is_refilling = replica.log.core.recovery.borrowed is not None
         return ReplicaStatus(
             shard=replica.shard,
             is_leader=status.is_leader,
             caught_up=status.caught_up,
             awaited_peers=list(status.awaited_peers),
             applied_index=status.applied_index,
-            has_history=replica.log.core.log.last_index > 0 and not is_damaged and not is_refilling,
+            has_history=replica.log.has_history
+            and not is_damaged
+            and not self._shards.generation.is_outdated,
+            generation=replica.log.generation,
+            lacks_committed_entry=replica.lacks_witnessed_entry,
             has_term_index=replica.terms.get_view().is_searchable,
             document_count=replica.rows.live_count,
             missing_vector_counts={

@@ -23,6 +23,8 @@ MAX_PAGE_ENTRIES = 8_192
 # In the order of a shard's pages. `state` is every other key of its database.
 Section = Literal["documents", "pairs", "tombstones", "state"]
 SECTIONS: tuple[Section, ...] = get_args(Section)
+# The keys of `state` that a restore into a running site reads.
+CONTROL_KEY, POSITION_KEY = b"mcontrol", b"mposition"
 
 _MAGIC = b"TBK1"
 _FRAME_HEADER = struct.Struct(">4sI32s")  # magic, payload size, SHA-256 of the payload

@@ -5,7 +5,10 @@ import secrets
 from msgspec import Struct, field
 
 from tenbridge.protocol.method import Caller, Empty, Method
-from tenbridge.protocol.policy import SitePolicy
+from tenbridge.protocol.policy import SitePolicy, TrainingSettings
+
+# The term and index of an entry, by shard.
+ShardPositions = dict[int, tuple[int, int]]
 
 
 def create_random_id() -> str:
@@ -13,11 +16,22 @@ def create_random_id() -> str:
 
 
 class DataLoss(Struct, frozen=True):
-    """Each `loss_id` closes the site once. `suspends_tokens` says that revocations may have been lost."""
+    """Each `loss_id` closes the site once. `suspends_tokens` says that revocations may have been lost.
+
+    `resets_policy` makes the policy the strictest one, until a copy of the lost policy is found.
+    """
 
     reason: str
     loss_id: str = field(default_factory=create_random_id)
     suspends_tokens: bool = False
+    resets_policy: bool = False
+
+
+class PolicyCopy(Struct, frozen=True):
+    """The policy as a node, a gateway or a backup holds it. A node has no `training`."""
+
+    policy: SitePolicy
+    training: TrainingSettings | None = None
 
 
 class NodeHistory(Struct, frozen=True):
@@ -28,10 +42,15 @@ class NodeHistory(Struct, frozen=True):
 
 
 READ_NODE_HISTORY = Method("read_node_history", Empty, NodeHistory, Caller.OWN_NODE)
-# Takes the `data_loss_id` of the sender's configuration.
-ANNOUNCE_DATA_LOSS = Method("announce_data_loss", str, Empty, Caller.OWN_NODE)
+# Takes the time of the sender's last restore from nothing, in milliseconds since the epoch.
+ANNOUNCE_RESTORE = Method("announce_restore", int, Empty, Caller.OWN_NODE)
+# Takes the committed positions that the caller knows. Returns newer ones, or none after `POSITION_WAIT_S`.
+AWAIT_POSITIONS = Method("await_positions", ShardPositions, ShardPositions, Caller.OWN_GATEWAY)
+POSITION_WAIT_S = 5.0
 
 # Served by the leader of shard 0.
 CLOSE_SITE = Method("close_site", DataLoss, Empty, Caller.OWN_NODE)
+# Takes the caller's copies, which may replace a lost policy, and returns the present policy.
+EXCHANGE_POLICY_COPY = Method("exchange_policy_copy", list[PolicyCopy], PolicyCopy, Caller.OWN_GATEWAY)
 # Takes the site id that the caller has stored, and returns the present one. "" stands for none.
 VERIFY_SITE_ID = Method("verify_site_id", str, str, Caller.OWN_GATEWAY | Caller.OWN_NODE)

@@ -106,8 +106,11 @@ class AddPairsReply(Struct, frozen=True):
 
 
 class GetRequest(Struct, frozen=True):
+    """With `requires_open_site`, a site that is closed after a loss of data refuses the request."""
+
     shard: int
     id: str
+    requires_open_site: bool = False
 
 
 class GetReply(Struct, frozen=True):

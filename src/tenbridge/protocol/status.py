@@ -43,6 +43,10 @@ class ReplicaStatus(Struct, frozen=True, kw_only=True):
     has_history: bool = True
     # False while so much of the term index is missing that the replica leaves term searches to its peers.
     has_term_index: bool = True
+    # Increases whenever the shard may have lost acknowledged writes.
+    generation: int = 0
+    # True for a replica without the newest entry that a gateway has seen committed.
+    lacks_committed_entry: bool = False
 
 
 class ProcessFigures(Struct, frozen=True, kw_only=True):

@@ -52,6 +52,8 @@ class RolloutRecord(Struct, frozen=True, kw_only=True, tag=True):
     `min_confirmations` enlarges `confirmation_count` while a retirement may still use an earlier membership.
     `majority_confirms` is false in stored records that predate it. Their retirements could end at
     `len(members) - required + 1` sites, so a majority does not prove that their version is current.
+    `initialized_sites` have reported a record, so an empty one has lost its data. It is None in stored
+    records that predate it.
     """
 
     sequence: int
@@ -62,6 +64,11 @@ class RolloutRecord(Struct, frozen=True, kw_only=True, tag=True):
     retirement_complete: bool
     retirement_margin: int = 0
     majority_confirms: bool = False
+    initialized_sites: tuple[str, ...] | None = None
+
+    def list_initialized_sites(self) -> tuple[str, ...]:
+        return self.members if self.initialized_sites is None else self.initialized_sites
+
     min_confirmations: int = 0
     # The `revision` of the leader's consortium file.
     consortium_revision: int = 0

@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from random import Random
 
 from tenbridge.errors import LimitExceededError, NotLeaderError, OverloadedError
+from tenbridge.protocol.generations import get_first_term, get_generation
 from tenbridge.replication.barriers import BarrierQueue
 from tenbridge.replication.election import Election
 from tenbridge.replication.follower import LeaderSession
@@ -32,13 +33,16 @@ from tenbridge.replication.messages import (
     VoteReply,
     VoteRequest,
 )
-from tenbridge.replication.recovery import NEVER, RecoveryExchange
+from tenbridge.replication.recovery import NEVER, LogSummary, RecoveryExchange
 from tenbridge.replication.settings import LogLimits, Timing
 from tenbridge.replication.transfer import LeadershipTransfer
 
 
 class ReplicaCore:
-    """`stored` and the state machine's `applied` position are durable. `random` differs at every start."""
+    """`stored` and the state machine's `applied` position are durable. `random` differs at every start.
+
+    If `stored` is incomplete, the driver has durably marked it so, until a `LogWrite` says otherwise.
+    """
 
     def __init__(
         self,
@@ -51,6 +55,7 @@ class ReplicaCore:
         limits: LogLimits,
         random: Random,
         now: float,
+        clock_generation: int,
     ) -> None:
         self.group = group
         self.name = name
@@ -62,7 +67,8 @@ class ReplicaCore:
         self._durable_term = self._written_term = self.term
         self._write_start_time = NEVER
         incarnation = random.getrandbits(62)
-        self.recovery = RecoveryExchange(group, self.peers, incarnation, timing, now)
+        self.recovery = RecoveryExchange(group, self.peers, incarnation, timing, now, clock_generation)
+        self.recovery.has_lost_entries = self._has_written_loss = stored.is_incomplete(applied)
         self.lease = ReadLease(group, self.peers, incarnation, timing, now)
         self.barriers = BarrierQueue(self.lease, timing.barrier_wait_s)
         self._election = Election(group, name, members, timing, random)
@@ -117,6 +123,11 @@ class ReplicaCore:
         if successor is not None and self._transfer is None:
             self._transfer = LeadershipTransfer(successor, now + self._timing.election_timeout_s)
         return self._transfer is not None
+
+    def start_generation(self, min_generation: int, now: float) -> None:
+        """Declare a loss that no replica can see on its disk."""
+        self._enter_term(get_first_term(max(self.generation + 1, min_generation)), now)
+        self._election.expedite_campaign(now)
 
     def report_disconnect(self, peer: str, now: float) -> None:
         if peer == self.leader:
@@ -220,6 +231,7 @@ class ReplicaCore:
             if self.leadership is not None:
                 self.leadership.reset_follower(sender, now)
             self.report_disconnect(sender, now)
+            self._election.report_restart()
             if sender in self.recovery.get_awaited_peers():
                 self._outbox.append((sender, self.recovery.create_request()))
         commit_position = self.log.get_position(self.log.commit_index)
@@ -230,15 +242,27 @@ class ReplicaCore:
             self._get_durable_position(),
             commit_position,
             self._timing.configured_lease_duration_s,
+            self.log.get_term(self.log.last_index),
+            self.recovery.has_lost_entries,
         )
         self._outbox.append((sender, reply))
 
     def _finish_recovery_round(self, now: float) -> None:
-        was_complete = self.recovery.is_complete
-        if self.recovery.finish_round(self._get_durable_position()) and not was_complete:
-            self.term = max(self.term, self.recovery.highest_term)
+        recovery, was_complete = self.recovery, self.recovery.is_complete
+        summary = LogSummary(self.term, self.log.get_term(self.log.last_index), recovery.has_lost_entries)
+        if recovery.finish_round(self._get_durable_position(), summary) and (
+            not was_complete or get_generation(recovery.highest_term) > self.generation
+        ):
+            self._enter_term(recovery.highest_term, now)
             self._election.abstain_from_voting()
             self._election.expedite_campaign(now)
+
+    @property
+    def generation(self) -> int:
+        return get_generation(self.term)
+
+    def is_current_generation(self, position: Position) -> bool:
+        return get_generation(position.term) == self.generation
 
     def _get_durable_position(self) -> Position:
         return self.log.get_position(self.log.durable_index)
@@ -312,13 +336,18 @@ class ReplicaCore:
 
     @property
     def has_pending_write(self) -> bool:
-        return self.log.has_unwritten_entries or self._written_term < self.term
+        return (
+            self.log.has_unwritten_entries
+            or self._written_term < self.term
+            or self._has_written_loss != self.recovery.has_lost_entries
+        )
 
     def take_write(self, now: float) -> LogWrite:
         """Return everything unwritten. Call `complete_write` after its fsync and before the next call."""
         self._written_term = self.term
         self._write_start_time = now
-        return self.log.start_write(self.term)
+        self._has_written_loss = self.recovery.has_lost_entries
+        return self.log.start_write(self.term, self._has_written_loss)
 
     def complete_write(self, now: float) -> None:
         self._durable_term = self._written_term
@@ -385,7 +414,9 @@ class ReplicaCore:
         consumed_index = log.applied_index
         if self.leadership is not None:
             self.leadership.update_visible_index(now)
-            self.leadership.send_appends(is_heartbeat, self.barriers.newest_index, now, outbox)
+            # No message may outlive the leader's knowledge that its generation has an entry.
+            if self.is_current_generation(self._get_durable_position()):
+                self.leadership.send_appends(is_heartbeat, self.barriers.newest_index, now, outbox)
             consumed_index = min(consumed_index, self.leadership.get_sent_index(now))
             if (transfer := self._transfer) and transfer.is_campaign_due(self.leadership, log, self.barriers):
                 transfer.is_campaign_requested = True
@@ -393,6 +424,8 @@ class ReplicaCore:
         elif self._session is not None:
             self._session.send_ack(is_heartbeat, now, outbox)
         log.evict_payloads(consumed_index)
-        self.lease.send_probes(now, is_heartbeat, self._get_probe_index(), outbox)
+        # Until a generation has an entry, a read could miss acknowledged entries and not know of their loss.
+        if self.is_current_generation(self._get_vote_position()):
+            self.lease.send_probes(now, is_heartbeat, self._get_probe_index(), outbox)
         self.lease.extend_expiry(log.applied_index)
         return outbox

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from random import Random
 
+from tenbridge.protocol.generations import get_generation
 from tenbridge.replication.messages import Position, VoteReply, VoteRequest
 from tenbridge.replication.recovery import NEVER
 from tenbridge.replication.settings import Timing
@@ -13,6 +14,10 @@ from tenbridge.replication.settings import Timing
 class Campaign:
     request: VoteRequest
     voters: set[str]
+
+    @property
+    def starts_generation(self) -> bool:
+        return get_generation(self.request.position.term) < get_generation(self.request.term)
 
 
 class Election:
@@ -67,13 +72,22 @@ class Election:
             self.deadline = now + self._timing.election_timeout_s * (0.5 + self._random.random())
         return request
 
+    def report_restart(self) -> None:
+        """A member that has voted may be back on a disk that holds no term of the new generation."""
+        if self.campaign is not None and self.campaign.starts_generation:
+            self.campaign = None
+
     def count_vote(self, voter: str, reply: VoteReply) -> Campaign | None:
-        """Return the campaign if this vote wins it."""
+        """Return the campaign if this vote wins it.
+
+        The first leader of a generation needs every vote, so that every disk holds a term of that generation.
+        """
         campaign = self.campaign
         if campaign is None or reply.ballot != campaign.request.ballot or not reply.is_granted:
             return None
         campaign.voters.add(voter)
-        if len(campaign.voters) <= len(self._ranks) // 2:
+        member_count = len(self._ranks)
+        if len(campaign.voters) < (member_count if campaign.starts_generation else member_count // 2 + 1):
             return None
         self.campaign = None
         return campaign

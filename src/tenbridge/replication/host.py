@@ -138,6 +138,10 @@ class ReplicationHost:
             self._report_failure(error)
         self._schedule_turn()
 
+    def suspend(self) -> None:
+        """Neither replicate nor serve from now on. `run` continues, so the process can report the cause."""
+        self._stop()
+
     def report_disconnect(self, peer: str) -> None:
         """Start elections early in the groups that `peer` leads. A false report deposes no leader."""
         for group, replica in self.replicas.items():

@@ -9,19 +9,36 @@ from typing import NamedTuple
 from tenbridge.replication.messages import Entry, Position
 from tenbridge.replication.settings import ENTRY_OVERHEAD_BYTES, LogLimits
 
+# No log reaches this `synced_position`, so a loss stays known across restarts.
+LOST_POSITION = Position(2**64 - 1, 0)
+
 
 @dataclass(slots=True)
 class StoredLog:
     """What a disk holds: the current term, and the term and payload size of each entry after `base`.
 
     The state machine once held the entries up to `compacted_index` durably. An empty log has no `base`
-    that would tell so.
+    that would tell so. The log once reached `synced_position` durably.
     """
 
     term: int = 0
     base: Position = field(default=Position(0, 0))
     entries: list[tuple[int, int]] = field(default_factory=list)
     compacted_index: int = 0
+    synced_position: Position = field(default=Position(0, 0))
+
+    @property
+    def last_position(self) -> Position:
+        term = self.entries[-1][0] if self.entries else self.base.term
+        return Position(term, self.base.log_index + len(self.entries))
+
+    def is_incomplete(self, applied: Position) -> bool:
+        """Return whether the log is new, or visibly lacks entries that a state machine at `applied` lacks."""
+        return (
+            not self.term
+            or max(self.last_position, applied) < self.synced_position
+            or bool(self.find_missing_indexes(applied.log_index))
+        )
 
     def find_missing_indexes(self, applied_index: int) -> range:
         """Return the discarded entries that a state machine at `applied_index` cannot replay."""
@@ -49,6 +66,7 @@ class LogWrite(NamedTuple):
     term: int
     previous: Position
     entries: Sequence[Entry]
+    has_lost_entries: bool = False
 
 
 class ReplicaLog:
@@ -147,11 +165,11 @@ class ReplicaLog:
     def has_unwritten_entries(self) -> bool:
         return self._written_index < self.last_index
 
-    def start_write(self, term: int) -> LogWrite:
+    def start_write(self, term: int, has_lost_entries: bool = False) -> LogWrite:
         previous = self.get_position(self._written_index)
         entries = [self._recent[index] for index in range(self._written_index + 1, self.last_index + 1)]
         self._written_index = self.last_index
-        return LogWrite(term, previous, entries)
+        return LogWrite(term, previous, entries, has_lost_entries)
 
     def complete_write(self) -> None:
         # Entries that were replaced during the write have lowered `_written_index`.

@@ -95,11 +95,15 @@ class RecoveryRequest(GroupMessage, tag=6):
 
 
 class RecoveryReply(GroupMessage, tag=7):
+    """`last_term` is the term of the sender's last entry, durable or not."""
+
     nonce: int
     term: int
     durable_position: Position
     commit_position: Position
     lease_duration_s: float
+    last_term: int = 0
+    has_lost_entries: bool = False
 
 
 class SnapshotOffer(GroupMessage, tag=8):

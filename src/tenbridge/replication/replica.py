@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections import deque
 from collections.abc import Sequence
+from contextlib import closing
 from pathlib import Path
 from random import Random
 
@@ -11,15 +12,17 @@ from msgspec import Struct
 
 from tenbridge.clock import read_clock
 from tenbridge.errors import CorruptionError, TenbridgeError, UnavailableError
+from tenbridge.protocol.generations import get_generation
 from tenbridge.replication.catch_up import SnapshotTransfers
 from tenbridge.replication.core import ReplicaCore
-from tenbridge.replication.log import StoredLog
+from tenbridge.replication.log import LogWrite, StoredLog
 from tenbridge.replication.messages import Outbox, Position
 from tenbridge.replication.runtime import Runtime
 from tenbridge.replication.segments import SegmentedLog
 from tenbridge.replication.settings import LogLimits, Timing
 from tenbridge.replication.state_machine import StateMachine
 from tenbridge.replication.storage import ReplicaStorage
+from tenbridge.storage.generation import read_clock_generation
 
 logger = logging.getLogger(__name__)
 
@@ -50,6 +53,13 @@ def verify_only_replica(directory: Path, applied_index: int) -> None:
     _require_all_entries(stored, applied_index, directory)
 
 
+def create_empty_log(directory: Path, term: int) -> None:
+    """Give a restored state machine a log, so that its replica does not count as damaged."""
+    with closing(SegmentedLog(directory / _LOG_DIRECTORY, LogLimits().segment_bytes)) as segments:
+        segments.load()
+        segments.write(LogWrite(term, Position(0, 0), ()))
+
+
 def _require_all_entries(stored: StoredLog, applied_index: int, directory: Path) -> None:
     if missing := stored.find_missing_indexes(applied_index):
         raise CorruptionError(
@@ -77,13 +87,31 @@ class Replica:
         applied = Position(state_machine.applied_term, state_machine.applied_index)
         if len(members) == 1:
             _require_all_entries(stored, applied.log_index, directory)
+        if stored.is_incomplete(applied):
+            segments.mark_entries_lost()
         if not stored.contains(applied):
+            if applied.log_index and get_generation(applied.term) < get_generation(stored.last_position.term):
+                raise CorruptionError(
+                    f"the database of shard {group} is of an earlier generation than the log in {directory}; "
+                    "replace this node"
+                )
             # The state machine becomes the only local copy of what it has applied.
             state_machine.flush()
             if stored.entries:
                 logger.warning("the log of shard %d lacks applied_index=%d", group, applied.log_index)
                 segments.discard_entries(applied.log_index)
-        self.core = ReplicaCore(group, name, members, stored, applied, timing, limits, Random(), read_clock())
+        self.core = ReplicaCore(
+            group,
+            name,
+            members,
+            stored,
+            applied,
+            timing,
+            limits,
+            Random(),
+            read_clock(),
+            read_clock_generation(),
+        )
         self.storage = ReplicaStorage(self.core, segments, state_machine, limits, runtime)
         self.transfers = SnapshotTransfers(self.core, self.storage, directory / "snapshots", runtime)
         self._state_machine = state_machine
@@ -111,8 +139,40 @@ class Replica:
         return self.core.leader
 
     @property
+    def generation(self) -> int:
+        return self.core.generation
+
+    @property
+    def last_position(self) -> Position:
+        return self.core.log.get_position(self.core.log.last_index)
+
+    @property
+    def has_current_entry(self) -> bool:
+        """Whether this replica holds an entry of its generation."""
+        return self.last_position.log_index > 0 and self.core.is_current_generation(self.last_position)
+
+    @property
+    def has_history(self) -> bool:
+        """Whether this replica holds every entry that it has acknowledged, as far as it can tell."""
+        recovery = self.core.recovery
+        return self.has_current_entry and not (
+            recovery.has_lost_entries or recovery.is_outdated or recovery.borrowed is not None
+        )
+
+    @property
     def is_caught_up(self) -> bool:
-        return read_clock() < self.lease.granted_expiry
+        return read_clock() < self.lease.granted_expiry and not self._is_stopped
+
+    def lacks_entry(self, position: Position) -> bool:
+        """Return whether the committed entry at `position` is absent, and no later generation says so."""
+        log = self.core.log
+        if get_generation(position.term) != self.generation:
+            return get_generation(position.term) > self.generation
+        return position.log_index >= log.base_index and not log.contains(*position)
+
+    def start_generation(self, min_generation: int) -> None:
+        self.core.start_generation(max(min_generation, read_clock_generation()), read_clock())
+        self._runtime.schedule(self.core.group)
 
     def has_lease(self, now: float) -> bool:
         """Return whether a read may be served alone. `now` is `read_clock()` after the request arrived."""

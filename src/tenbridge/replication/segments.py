@@ -2,7 +2,11 @@
 
 Every entry record names its predecessor's term. On replay a record replaces everything after its
 predecessor, or the whole log if that is absent. So conflicts, snapshots and damaged regions need no
-record type of their own, and no file is ever modified in place.
+record type of their own, and no segment is ever modified in place.
+
+A torn write and a damaged tail look alike. A separate file therefore holds the last position that was
+fsynced, and a log that ends before it has lost entries. That file is written after the fsync and without
+one, so it is never ahead of an intact log. After a power loss it may be some seconds behind.
 """
 
 import logging
@@ -16,7 +20,7 @@ from typing import BinaryIO, NamedTuple
 
 from tenbridge.errors import CorruptionError
 from tenbridge.files import sync_path
-from tenbridge.replication.log import LogWrite, StoredLog
+from tenbridge.replication.log import LOST_POSITION, LogWrite, StoredLog
 from tenbridge.replication.messages import Entry, Position
 from tenbridge.replication.settings import ENTRY_OVERHEAD_BYTES
 
@@ -68,6 +72,8 @@ class SegmentedLog:
         self._locations = array("Q")
         self._segment_numbers: list[int] = []
         self._file: BinaryIO | None = None
+        self._synced_position = Position(0, 0)
+        self._synced_position_path = directory.with_suffix(".synced")
 
     def _get_path(self, segment_number: int) -> Path:
         return self._directory / f"{segment_number:010d}.log"
@@ -93,7 +99,32 @@ class SegmentedLog:
             sync_path(directory)
         self._term = stored.term
         self._base_index = stored.base.log_index
+        stored.synced_position = self._synced_position = self._read_synced_position()
         return stored
+
+    def mark_entries_lost(self) -> None:
+        """The mark stays until a write without `has_lost_entries`."""
+        self._write_synced_position(LOST_POSITION)
+
+    def _read_synced_position(self) -> Position:
+        if self._synced_position_path.exists():
+            with self._synced_position_path.open("rb") as file:
+                if (record := _read_record(file, 0)) is not None:
+                    return Position(record.term, record.log_index)
+        return Position(0, 0)
+
+    def _write_synced_position(self, position: Position) -> None:
+        if position == self._synced_position:
+            return
+        descriptor = os.open(self._synced_position_path, os.O_WRONLY | os.O_CREAT, 0o600)
+        try:
+            os.write(descriptor, _Record(position.log_index, position.term).encode())
+            if LOST_POSITION in (position, self._synced_position):
+                os.fdatasync(descriptor)
+                sync_path(self._directory.parent)
+        finally:
+            os.close(descriptor)
+        self._synced_position = position
 
     def _scan_segment(self, segment_number: int) -> Iterator[tuple[int, _Record]]:
         path = self._get_path(segment_number)
@@ -112,6 +143,8 @@ class SegmentedLog:
 
     def write(self, write: LogWrite) -> None:
         """Make `write` durable, with one fsync unless it starts a segment."""
+        if write.has_lost_entries:
+            self.mark_entries_lost()
         records = []
         if write.term != self._term:
             self._term = write.term
@@ -127,6 +160,8 @@ class SegmentedLog:
             self._locations.extend(self._start_segment(records))
         else:
             self._locations.extend(self._write_records(self._file, self._segment_numbers[-1], records))
+        if not write.has_lost_entries:
+            self._write_synced_position(Position(previous_term, previous_index + len(write.entries)))
 
     def _start_segment(self, records: Iterable[_Record]) -> list[int]:
         """Atomically add a segment with the current term and `records`; return the entries' locations."""

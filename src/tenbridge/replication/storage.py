@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 from pathlib import Path
 
 from tenbridge.clock import read_clock
@@ -40,6 +41,9 @@ class ReplicaStorage:
         self._is_checkpointing = False
         self._checkpoint_index = core.log.base_index
         self._checkpoint_time = read_clock()
+        self._durable_generation = core.generation
+        # Called once a term of a new generation is durable, and before this replica votes in it.
+        self.on_new_generation: Callable[[], None] = lambda: None
 
     def start_due_work(self, now: float) -> None:
         log = self._core.log
@@ -62,7 +66,11 @@ class ReplicaStorage:
         core, run_blocking = self._core, self._runtime.run_blocking
         async with self._segments_lock:
             if core.has_pending_write:
+                generation = core.generation
                 await run_blocking(self._segments.write, core.take_write(read_clock()))
+                if generation != self._durable_generation:
+                    self._durable_generation = generation
+                    self.on_new_generation()
                 core.complete_write(read_clock())
                 self._runtime.schedule(core.group)
             if first_index := core.log.missing_index:

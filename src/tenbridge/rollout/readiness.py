@@ -28,7 +28,9 @@ def summarize_site(site: SiteEntry, nodes: Sequence[NodeStatus]) -> SiteStatus:
         serving_nodes = _omit_refilling_replicas(site, nodes, record.active.version)
         builds.append(_assess_build(site, serving_nodes, record.building))
     newest_replicas: dict[int, ReplicaStatus] = {}
-    for replica in sorted((item for node in nodes for item in node.replicas), key=lambda r: r.applied_index):
+    for replica in sorted(
+        (item for node in nodes for item in node.replicas), key=lambda r: (r.generation, r.applied_index)
+    ):
         newest_replicas[replica.shard] = replica
     problems = _list_problems(site, nodes, record)
     document_count = sum(replica.document_count for replica in newest_replicas.values())

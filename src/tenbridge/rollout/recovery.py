@@ -55,6 +55,7 @@ def recover_checkpoint(
             members=tuple(sorted(sites)),
             required=compute_required(len(sites), min_coverage),
             retirement_complete=True,
+            initialized_sites=(),
         )
     if registered is None:
         return Checkpoint(newest_record, now)

@@ -198,6 +198,7 @@ class RolloutState:
             if record.min_confirmations and self._is_witnessed(record):
                 record = replace(record, min_confirmations=0)
         record = replace(record, consortium_revision=self._consortium_revision)
+        record = replace(record, initialized_sites=self._list_initialized_sites(record))
         if record == previous.record and get_epoch(record) == self.epoch:
             return None
         sequence = max(previous.record.sequence, self.epoch << EPOCH_SHIFT) + 1
@@ -207,6 +208,12 @@ class RolloutState:
 
     def apply_checkpoint(self, checkpoint: Checkpoint) -> None:
         self.checkpoint = checkpoint
+
+    def _list_initialized_sites(self, record: RolloutRecord) -> tuple[str, ...]:
+        """A site that leaves the consortium is forgotten, so that it can join again as a new one."""
+        sites = {site for site, report in self.reports.items() if report.record is not None}
+        sites.update(self.record.list_initialized_sites(), record.list_initialized_sites())
+        return tuple(sorted(sites.intersection(self.sites)))
 
     def _find_newer_record(self) -> RolloutRecord | None:
         """Find an activation that only a lost registry and a minority of sites knew of."""

@@ -159,7 +159,7 @@ class AccessRequestStore:
         """Return a document that other sites may ask for, and its revision."""
         if (row := self._store.find_row(document_id)) is None or not self._store.shared_rows.is_live(row):
             return None
-        return self._store.open_reader().read_documents([row])[0], row + 1
+        return self._store.open_reader().read_documents([row])[0], self._store.get_revision(row)
 
     def read_request(self, request_id: str) -> AccessRequest:
         request = self._add_remarks(self._get_header(request_id).request)
@@ -192,7 +192,7 @@ class AccessRequestStore:
                 f"revision={approval.revision} is not the document's current revision={revision}; "
                 "review it again"
             )
-        return self._store.open_reader().read_records([revision - 1])[0]
+        return self._store.open_reader().read_records([revision - self._store.get_revision(0)])[0]
 
     def _is_record_unchanged(self, header: _Header, record: bytes) -> bool:
         return header.record_digest == hashlib.sha256(record).digest()

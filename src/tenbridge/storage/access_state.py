@@ -21,8 +21,9 @@ from tenbridge.protocol.administration import (
     TokenCreation,
     TokenRevocation,
 )
-from tenbridge.protocol.data_loss import DataLoss
+from tenbridge.protocol.data_loss import DataLoss, PolicyCopy
 from tenbridge.protocol.policy import REASON_SEPARATOR, SitePolicy, StoredToken, TrainingSettings
+from tenbridge.storage.policy_recovery import PolicyRecovery
 
 MAX_TOKENS = 5_000
 
@@ -39,6 +40,7 @@ class AccessState(msgspec.Struct):
     training: TrainingSettings = msgspec.field(default_factory=TrainingSettings)
     import_digests: dict[str, bytes] = {}
     site_id: str = ""
+    policy_recovery: PolicyRecovery | None = None
 
     def apply_action(self, action: AdminAction) -> AdminOutcome:
         """A refused action changes nothing."""
@@ -86,6 +88,31 @@ class AccessState(msgspec.Struct):
         )
         if loss.suspends_tokens:
             self._set_token_suspension(True)
+        if loss.suspends_tokens or loss.resets_policy:
+            recovery = self.policy_recovery or PolicyRecovery("", policy.revision, policy.revision)
+            self.policy_recovery = replace(recovery, loss_id=loss.loss_id, may_relax=loss.resets_policy)
+        if loss.resets_policy:
+            self.policy = replace(
+                self.policy, serve_foreign=False, send_terms=False, release_matched_terms=False
+            )
+            self.training = replace(self.training, train=False)
+
+    def needs_policy_copy(self, copy: PolicyCopy) -> bool:
+        return self.policy_recovery is not None and self.policy_recovery.loss_id not in copy.policy.loss_ids
+
+    def reinstate_policy(self, copy: PolicyCopy) -> None:
+        """Continue from a copy that precedes the loss, unless the policy was changed since."""
+        if self.policy_recovery is not None and self.needs_policy_copy(copy):
+            policy = self.policy_recovery.merge_policy(self.policy, copy)
+            self.training = self.policy_recovery.merge_training(self.training, copy)
+            # The nodes' configured restrictions are imported again.
+            self.import_digests = {}
+            self.policy = replace(
+                policy,
+                revision=max(self.policy.revision, copy.policy.revision) + 1,
+                closed_reason=self.policy.closed_reason,
+                loss_ids=self.policy.loss_ids,
+            )
 
     def has_imported(self, node_name: str, settings: TrainingSettings) -> bool:
         return self.import_digests.get(node_name) == _hash_settings(settings)
@@ -145,6 +172,7 @@ class AccessState(msgspec.Struct):
 
     def _change_policy(self, change: PolicyChange) -> None:
         policy, fields, terms = self.policy, change.released_fields, change.excluded_terms
+        self.policy_recovery = None
         self.policy = replace(
             policy,
             revision=policy.revision + 1,

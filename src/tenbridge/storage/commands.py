@@ -5,7 +5,7 @@ import msgspec
 from tenbridge.protocol.access_api import AccessRequest
 from tenbridge.protocol.access_requests import Decision
 from tenbridge.protocol.administration import AdminAction
-from tenbridge.protocol.data_loss import DataLoss
+from tenbridge.protocol.data_loss import DataLoss, PolicyCopy
 from tenbridge.protocol.documents import TrainingPair
 from tenbridge.protocol.policy import SitePolicy, StoredToken, TrainingSettings
 from tenbridge.protocol.versions import Reservation, Signed, StoreModelRequest
@@ -91,6 +91,8 @@ class DeleteRowsCommand(BaseCommand, tag=15):
 
 
 class SetPolicyCommand(BaseCommand, tag=20):
+    """Only in logs of earlier releases."""
+
     policy: SitePolicy
 
 
@@ -129,6 +131,29 @@ class ImportTrainingCommand(BaseCommand, tag=26):
     settings: TrainingSettings
 
 
+class ReinstatePolicyCommand(BaseCommand, tag=40):
+    copy: PolicyCopy
+
+
+class RecordLossCommand(BaseCommand, tag=41):
+    """States that the shard lacks documents that it had before its present generation."""
+
+
+class MarkDeletedCasesCommand(BaseCommand, tag=42):
+    """A restore skips the documents of `case_ids`, other than the `except_ids` of the same `deletion_key`."""
+
+    deletion_key: bytes
+    case_ids: list[str]
+    except_ids: list[str]
+
+
+class RestorePrivateFlagCommand(BaseCommand, tag=43):
+    """Replaces `row` by the private copy in `put`. Yields None, and saves nothing, unless `row` is live."""
+
+    row: int
+    put: PutCommand | PutKeepingFlagsCommand
+
+
 class AddAccessRequestCommand(BaseCommand, tag=30):
     """`keeps_approvals` is false only in logs of release 0.1."""
 
@@ -141,9 +166,13 @@ class DecideAccessRequestCommand(BaseCommand, tag=31):
 
 
 class RestoreDocumentsCommand(BaseCommand, tag=32):
-    """Yields None, and saves nothing, if the shard holds or has deleted any of the ids."""
+    """Yields None, and saves nothing, if the shard holds or has deleted any of the ids.
+
+    `case_ids` has the case of each document.
+    """
 
     put: PutCommand | PutKeepingFlagsCommand
+    case_ids: list[str | None] = []
 
 
 class RestoreReferencesCommand(BaseCommand, tag=33):
@@ -176,6 +205,10 @@ Command = (
     | CloseSiteCommand
     | SetSiteIdCommand
     | ImportTrainingCommand
+    | ReinstatePolicyCommand
+    | RecordLossCommand
+    | MarkDeletedCasesCommand
+    | RestorePrivateFlagCommand
 )
 
 encode_command = msgspec.msgpack.Encoder().encode

@@ -14,7 +14,9 @@ import msgspec
 from rocksdict import Rdict, WriteBatch
 
 from tenbridge.errors import ConfigurationError
+from tenbridge.protocol.backup import POSITION_KEY
 from tenbridge.protocol.documents import Document, TrainingPair, decode_document
+from tenbridge.protocol.generations import get_first_term, get_generation
 from tenbridge.storage.compaction import Compaction
 from tenbridge.storage.database import (
     copy_database,
@@ -44,7 +46,8 @@ _TOMBSTONE = b"t"  # id that a delete has named, known or not -> nothing
 _PRIVATE_ROWS = b"v"  # first row of a put -> its private rows
 _DEAD_ROWS = b"x"  # log index -> rows that the entry removed
 
-CONTROL_KEY = _VALUE + b"control"
+# More rows than a shard can assign in the duration of one generation number. Revisions stay below 2**53.
+_REVISIONS_PER_GENERATION = 100_000
 
 _pack_number = struct.Struct(">Q").pack
 _encode = msgspec.msgpack.Encoder().encode
@@ -77,6 +80,15 @@ def read_applied_index(directory: Path) -> int:
     """Return the log index of a closed database, without changing its files."""
     with translate_errors(directory, is_opening=True):
         return _read_position(open_database(directory, read_only=True))[0]
+
+
+def start_restored_generation(database: Rdict, min_generation: int) -> int:
+    """Make a database from a backup the first state of a new generation, and return its term."""
+    index, term = _read_position(database)
+    generation = max(min_generation, get_generation(term) + 1)
+    database.put(POSITION_KEY, _encode((index, get_first_term(generation))))
+    database.put(_VALUE + b"loss_generation", _encode(generation))
+    return get_first_term(generation)
 
 
 class DocumentReader:
@@ -113,6 +125,8 @@ class DocumentStore:
             raise ConfigurationError(f"{directory} has format={format_version}, expected {FORMAT_VERSION}")
         self.write_value("format", FORMAT_VERSION)
         self.applied_index, self.applied_term = _read_position(self._database)
+        # The generation that followed the shard's last loss of data, or 0.
+        self.loss_generation = self.read_value("loss_generation", int, 0)
         # A seek reads a block of every level, so a delete seeks only if its document may have pairs.
         self._pair_filter = HashFilter(partial(scan_prefix, self._database, _PAIR))
         self._feature_prefixes: list[bytes] = self.read_value("feature_prefixes", list[bytes], [])
@@ -141,6 +155,14 @@ class DocumentStore:
             self._table.remove_rows(self._dead_rows)
             self.rows, self.shared_rows = self._table.create_snapshots()
             self._new_ids, self._private_rows, self._dead_rows = [], [], []
+
+    def record_loss(self, term: int) -> None:
+        self.loss_generation = max(get_generation(term), 1)
+        self.write_value("loss_generation", self.loss_generation)
+
+    def get_revision(self, row: int) -> int:
+        """A shard assigns lost rows again, so each loss moves the revisions beyond all earlier ones."""
+        return self.loss_generation * _REVISIONS_PER_GENERATION + row + 1
 
     def put_documents(
         self,

@@ -3,12 +3,15 @@
 import logging
 import threading
 from collections.abc import Callable
+from itertools import zip_longest
 from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
 from tenbridge.errors import ConflictError, CorruptionError, TenbridgeError, VersionNotReadyError
+from tenbridge.protocol.data_loss import DataLoss
+from tenbridge.protocol.generations import GENERATION_DURATION_MS, get_generation
 from tenbridge.protocol.versions import Manifest, RolloutRecord, Signed
 from tenbridge.rollout.signing import decode_signed
 from tenbridge.rollout.witness import WitnessState
@@ -28,10 +31,14 @@ from tenbridge.storage.commands import (
     DeleteRowsCommand,
     FenceCommand,
     ImportTrainingCommand,
+    MarkDeletedCasesCommand,
     PutCommand,
     PutKeepingFlagsCommand,
+    RecordLossCommand,
+    ReinstatePolicyCommand,
     ReserveCommand,
     RestoreDocumentsCommand,
+    RestorePrivateFlagCommand,
     RestoreReferencesCommand,
     RevokeTokenCommand,
     SetPolicyCommand,
@@ -43,6 +50,7 @@ from tenbridge.storage.commands import (
 from tenbridge.storage.database import DatabaseDirectory, translate_errors
 from tenbridge.storage.document_store import DocumentStore
 from tenbridge.storage.private_flags import resolve_private_flags
+from tenbridge.storage.restore_marks import is_restorable, mark_assumed_flags, mark_deleted_cases
 
 logger = logging.getLogger(__name__)
 
@@ -64,10 +72,13 @@ class ControlState(msgspec.Struct):
 class ShardState:
     """Implements `replication.host.StateMachine`. A refused command yields a TenbridgeError as its result."""
 
+    applied_index: int
+    applied_term: int
     control: ControlState
     record: RolloutRecord | None
 
-    def __init__(self, directory: Path, *, is_replicated: bool) -> None:
+    def __init__(self, directory: Path, *, is_replicated: bool, holds_policy: bool = False) -> None:
+        self._holds_policy = holds_policy
         self.on_vectors: Callable[[int, int, dict[str, bytes]], None] = lambda first_row, count, vectors: None
         self.on_records: Callable[[int, list[bytes]], None] = lambda first_row, records: None
         self.on_snapshot: Callable[[], None] = lambda: None
@@ -88,15 +99,27 @@ class ShardState:
     def apply_entry(self, index: int, term: int, payload: bytes) -> object:
         result: object = None
         command = decode_command(payload) if payload else None
-        is_control_change = False
+        is_control_change = self.applied_index > 0 and get_generation(term) > get_generation(
+            self.applied_term
+        )
         with translate_errors(self._database_path):
+            if is_control_change:
+                self._start_generation(term)
             if isinstance(command, KeyedCommand):
                 result = self._apply_once(command)
             elif isinstance(command, AddAccessRequestCommand | DecideAccessRequestCommand):
                 result = self.access_requests.apply_command(command)
             elif isinstance(command, RestoreDocumentsCommand):
-                if not any(map(self.store.knows_id, command.put.ids)):
+                documents = zip_longest(command.put.ids, command.case_ids)
+                if all(is_restorable(self.store, *each) for each in documents):
                     result = self._apply_once(command.put)
+            elif isinstance(command, RestorePrivateFlagCommand):
+                if self.store.rows.is_live(command.row):
+                    result = self._apply_once(command.put)
+            elif isinstance(command, MarkDeletedCasesCommand):
+                mark_deleted_cases(command, self.store)
+            elif isinstance(command, RecordLossCommand):
+                self.store.record_loss(term)
             elif isinstance(command, RestoreReferencesCommand):
                 self.store.restore_references(command.pairs, command.deleted_ids)
             elif isinstance(command, StoreFeaturesCommand):
@@ -126,6 +149,21 @@ class ShardState:
 
     def is_key_applied(self, key: bytes) -> bool:
         return self.store.read_result(self.control.key_epoch, key) is not None
+
+    def _start_generation(self, term: int) -> None:
+        """Acknowledged entries may be missing, so the site must close before the shard serves.
+
+        Without a record the shard serves nothing, and its leader closes the site before it adopts one.
+        """
+        self.store.record_loss(term)
+        if self._holds_policy:
+            reason = "shard 0 may have lost acknowledged writes"
+            time_ms = get_generation(term) * GENERATION_DURATION_MS
+            loss = DataLoss(reason, str(time_ms), suspends_tokens=True, resets_policy=True)
+            self.control.access.close_site(loss, time_ms)
+        else:
+            self.control.record = self.record = None
+        self._write_control()
 
     def _open_store(self) -> None:
         self._database_path = self.directory.current_path
@@ -175,6 +213,7 @@ class ShardState:
             compares_records = not isinstance(command, PutKeepingFlagsCommand)
             features = None
             if isinstance(command, PutKeepingFlagsCommand):
+                mark_assumed_flags(command, self.store)
                 features, command = command.features, resolve_private_flags(command, self.store)
             result = self.store.put_documents(command.ids, command.records, command.private_indexes, features)
             self.access_requests.handle_puts(command, compares_records=compares_records)
@@ -215,6 +254,8 @@ class ShardState:
                 return self._apply_once(command)
             case CloseSiteCommand(loss, time_ms):
                 control.access.close_site(loss, time_ms)
+            case ReinstatePolicyCommand(copy):
+                control.access.reinstate_policy(copy)
             case SetSiteIdCommand(site_id):
                 control.access.site_id = control.access.site_id or site_id
             case ImportTrainingCommand(node_name, settings):

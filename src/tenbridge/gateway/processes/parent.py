@@ -22,6 +22,7 @@ from tenbridge.gateway.processes.metrics import MetricSum, export_metrics, sum_m
 from tenbridge.gateway.processes.pool import ChildProcess, ProcessPool
 from tenbridge.gateway.processes.scaling import SAMPLE_INTERVAL_S, compute_max_processes
 from tenbridge.gateway.site_id import SiteIdWitness
+from tenbridge.gateway.witnesses import PolicyWitness, PositionWitness
 from tenbridge.gateway.writes.bodies import LARGE_BUDGET_BYTES, ByteBudget
 from tenbridge.operations.metrics import ProcessMonitor
 from tenbridge.protocol.admin_api import AuditQuery
@@ -59,7 +60,8 @@ class ParentGateway(GatewayProcess):
             self._is_loaded_by_children,
         )
         self._slots.start(self.tasks)
-        SiteIdWitness(config.data_directory, self.site, self.tasks)
+        for witness_type in (SiteIdWitness, PositionWitness, PolicyWitness):
+            witness_type(config.data_directory, self.site, self.tasks)
 
     async def expire_tokens(self) -> None:
         self.named_tokens.expire_copy()

@@ -28,9 +28,11 @@ from tenbridge.protocol.backup import (
     ShardEntries,
     SiteHeader,
 )
+from tenbridge.protocol.data_loss import EXCHANGE_POLICY_COPY, PolicyCopy
 from tenbridge.protocol.document_limits import check_id, check_metadata_size, create_document
 from tenbridge.protocol.documents import Document, TrainingPair
 from tenbridge.protocol.versions import READ_MODEL, ReadModelRequest
+from tenbridge.storage.shard_state import ControlState
 from tenbridge.transport.network import SiteClient
 from tenbridge.web.json import create_json_response, decode_json, decode_query
 from tenbridge.web.routes import Route, annotate_request
@@ -188,6 +190,11 @@ class BackupRoutes:
                     _parse_tombstone,
                     lambda chunk: RestoreRequest(chunk.shard, deleted_ids=chunk.items),
                 )
+            case ShardEntries(section="state", shard=0):
+                if copies := [
+                    _parse_policy(value) for key, value in content.entries if key == backup.CONTROL_KEY
+                ]:
+                    await self._site.call_leader(0, EXCHANGE_POLICY_COPY, copies, CALL_TIMEOUT_S)
         return RestoreResponse(0, 0)
 
     async def _send_entries(
@@ -229,6 +236,14 @@ def _parse_document(key: bytes, value: bytes) -> tuple[str, Document]:
     return document.id, create_document(
         document.id, document.text, metadata, document.private, document.is_chunk, document.source
     )
+
+
+def _parse_policy(value: bytes) -> PolicyCopy:
+    try:
+        access = msgspec.msgpack.decode(value, type=ControlState).access
+    except (ValueError, RecursionError) as error:
+        raise InvalidRequestError("the policy in section=state is invalid") from error
+    return PolicyCopy(access.policy, access.training)
 
 
 def _parse_pair(key: bytes, value: bytes) -> tuple[str, TrainingPair]:

@@ -27,7 +27,7 @@ from tenbridge.protocol.documents import GET_DOCUMENT, GetRequest, compute_shard
 from tenbridge.protocol.method import Empty
 from tenbridge.transport.network import SiteClient
 from tenbridge.web.json import JSON_MEDIA_TYPE, create_json_response, decode_json
-from tenbridge.web.routes import Route, annotate_request
+from tenbridge.web.routes import Route, annotate_request, get_token
 
 NDJSON_MEDIA_TYPE = "application/x-ndjson"
 READ_TIMEOUT_S = 5.0
@@ -180,7 +180,9 @@ class DocumentRoutes:
     async def _get_document(self, request: web.Request) -> web.Response:
         document_id = _read_path_id(request)
         shard = compute_shard(document_id, self._site.entry.shard_count)
-        reply = await self._site.call_any(GET_DOCUMENT, GetRequest(shard, document_id), READ_TIMEOUT_S, shard)
+        # A loader must find the lost deletes of a closed site in order to repeat them.
+        get_request = GetRequest(shard, document_id, requires_open_site=get_token(request).role != "loader")
+        reply = await self._site.call_any(GET_DOCUMENT, get_request, READ_TIMEOUT_S, shard)
         if reply.document is None:
             raise NotFoundError(f"id={document_id!r} names no document of this site")
         metadata = msgspec.json.decode(reply.document.metadata)

@@ -78,13 +78,12 @@ class ResponseBuilder:
         notices += explain_identifiers(query.identifiers, bool(identifier_hits))
         if limited_sites := list_limited_sites(outcome):
             notices.append(Notice("read_limit", describe_read_limit(limited_sites)))
-        for site, site_hits in zip(outcome.covered_sites, outcome.site_hits, strict=True):
-            if site_hits.has_lost_data:
-                detail = (
-                    f"{site} has lost data and is not yet reopened, so it may lack documents or hold "
-                    "deleted ones. `tenbridge status` gives the cause."
-                )
-                notices.append(Notice("data_loss", detail))
+        if outcome.failures.get(self._own_site) == "refused":
+            detail = (
+                f"{self._own_site} has lost data and may hold deleted documents, so it is not searched until "
+                "it is reopened. `tenbridge status` gives the cause."
+            )
+            notices.append(Notice("data_loss", detail))
         now = read_clock()
         return SearchResponse(
             outcome.record.active.version,

@@ -137,7 +137,11 @@ class Backfill:
                 if compute_block_range(block)[0] >= row_count:
                     break
                 request = VectorRequest(
-                    replica.shard, sha256, block, embed=True, generation=self._shards.generation.number
+                    replica.shard,
+                    sha256,
+                    block,
+                    embed=True,
+                    generation=self._shards.get_generation(replica.shard),
                 )
                 for name in rotation:
                     if not len(self._find_missing_rows(request)):
@@ -204,7 +208,7 @@ class Backfill:
 
     async def _serve_vectors(self, caller: Identity, request: VectorRequest) -> VectorReply:
         replica = self._shards.get_replica(request.shard)
-        if request.generation != self._shards.generation.number:
+        if request.generation != self._shards.get_generation(request.shard):
             raise VersionNotReadyError(f"this node's rows are not those of generation={request.generation}")
         start, stop = compute_block_range(request.block)
         if request.embed and not replica.log.get_status().caught_up:

@@ -50,7 +50,7 @@ class RowFeatures:
     async def _compute_features(
         self, replica: ShardReplica, backbone_id: str, model_path: str, rows: list[int]
     ) -> bytes:
-        generation = self._shards.generation.number
+        generation = self._shards.get_generation(replica.shard)
         records = await asyncio.to_thread(replica.open_reader().read_records, rows)
         content = await self._worker.run(FeatureJob(model_path, records), bytes)
         self.computed_row_count += len(rows)
@@ -66,7 +66,7 @@ class RowFeatures:
     async def _commit_features(self, caller: Identity, request: StoreFeaturesRequest) -> Empty:
         replica = self._shards.get_replica(request.shard)
         replica.require_leadership()
-        if request.generation != self._shards.generation.number:
+        if request.generation != self._shards.get_generation(request.shard):
             raise ConflictError(f"this node's rows are not those of generation={request.generation}")
         # A row that was deleted during the job may already have been erased, so it must not enter the log.
         # A new leader may not yet have applied the newest rows.

@@ -68,7 +68,7 @@ class SegmentSharing:
         row_count = sum(item.stop for item in job.ranges)
         if job.level or row_count < MIN_SHARED_ROWS or path.exists():
             return False
-        request = SegmentRequest(sha256, 0, self._shards.generation.number)
+        request = SegmentRequest(sha256, 0, self._sum_generations())
         temporary_path = path.with_suffix(".copy.tmp")
         for peer in self._peers:
             try:
@@ -86,6 +86,10 @@ class SegmentSharing:
             finally:
                 await asyncio.to_thread(temporary_path.unlink, missing_ok=True)
         return False
+
+    def _sum_generations(self) -> int:
+        """A segment spans all shards of a node. Generations only increase, so a sum identifies them."""
+        return sum(map(self._shards.get_generation, self._shards.replicas))
 
     async def _wait_for_segment(self, peer: Peer, request: SegmentRequest, timeout_s: float) -> bool:
         start_time = building_time = read_clock()
@@ -135,7 +139,7 @@ class SegmentSharing:
         )
 
     async def _read_chunk(self, caller: Identity, request: SegmentRequest) -> SegmentChunk:
-        if request.generation != self._shards.generation.number or request.sha256 not in self._shards.indexes:
+        if request.generation != self._sum_generations() or request.sha256 not in self._shards.indexes:
             raise VersionNotReadyError(
                 f"this node has no index for sha256={request.sha256} in generation={request.generation}"
             )

@@ -46,7 +46,7 @@ class TermMaintenance:
         loop, wake_event = asyncio.get_running_loop(), asyncio.Event()
         on_damage = partial(loop.call_soon_threadsafe, wake_event.set)
         terms = await loop.run_in_executor(
-            self._executor, ShardTerms, directory, replica, len(replica.members) > 1, on_damage
+            self._executor, ShardTerms, directory, replica, not replica.may_reassign_rows, on_damage
         )
 
         def add_records(first_row: int, records: list[bytes]) -> None:

@@ -76,7 +76,6 @@ class TrainingPolicy:
         for name, settings in configured.items():
             if not replica.state.control.access.has_imported(name, settings):
                 await replica.commit_command(ImportTrainingCommand(name, settings))
-        self._shards.require_no_pending_loss()
         access = replica.state.control.access
         if unknown_names := [
             peer.name for peer in self._site.peers if peer.name not in access.import_digests

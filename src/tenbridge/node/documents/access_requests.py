@@ -8,7 +8,7 @@ import msgspec
 
 from tenbridge.audit.completion import run_to_completion
 from tenbridge.audit.log import AuditLog
-from tenbridge.errors import NotFoundError, PermissionDeniedError, TenbridgeError
+from tenbridge.errors import NotFoundError, PermissionDeniedError, TenbridgeError, UnavailableError
 from tenbridge.limits import MAX_ID_BYTES
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.protocol import access_requests as methods
@@ -196,7 +196,8 @@ class ShardAccessService:
     async def _read_request(self, caller: Identity, request_id: str) -> bytes:
         replica = self._get_replica(request_id)
         await replica.log.confirm_read()
-        self._shards.require_no_pending_loss()
+        if replica.record is None:
+            raise UnavailableError(f"shard={replica.shard} has no rollout record, so it may have lost data")
         return msgspec.json.encode(replica.state.access_requests.read_request(request_id))
 
     async def _review_request(self, caller: Identity, request_id: str) -> bytes:

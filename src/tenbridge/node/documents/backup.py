@@ -4,11 +4,13 @@ import asyncio
 import secrets
 import time
 
+from msgspec.structs import replace
+
 from tenbridge.clock import read_clock
 from tenbridge.errors import ConflictError, OverloadedError
 from tenbridge.node.documents.service import DocumentService
 from tenbridge.node.state.data_loss import DataLossGuard
-from tenbridge.node.state.shards import LocalShards
+from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.protocol.backup import (
     CLOSE_EXPORT,
     OPEN_EXPORT,
@@ -21,8 +23,14 @@ from tenbridge.protocol.backup import (
 )
 from tenbridge.protocol.method import Identity
 from tenbridge.service import TaskSet
-from tenbridge.storage.commands import RestoreDocumentsCommand, RestoreReferencesCommand
+from tenbridge.storage.commands import (
+    RestoreDocumentsCommand,
+    RestorePrivateFlagCommand,
+    RestoreReferencesCommand,
+)
 from tenbridge.storage.export import DatabaseExport
+from tenbridge.storage.restore_marks import has_assumed_flag, is_restorable
+from tenbridge.terms.conditions import get_case_id
 from tenbridge.transport.network import Network
 
 # An open export keeps replaced table files on disk, and so delays an erasure.
@@ -89,10 +97,28 @@ class BackupService:
             await replica.commit_command(RestoreReferencesCommand(request.pairs, request.deleted_ids))
         documents = request.documents
         await self._documents.wait_for_term_index(replica, documents)
-        while documents := [each for each in documents if not replica.state.store.knows_id(each.id.encode())]:
+        for document in documents:
+            if document.private:
+                await self._restore_private_flag(replica, document.id)
+        case_ids = {each.id: get_case_id(each.metadata) for each in documents}
+        while documents := [
+            each
+            for each in documents
+            if is_restorable(replica.state.store, each.id.encode(), case_ids[each.id])
+        ]:
             # The shard has also lost what happened to these documents after the backup.
             await self._loss_guard.close_site("lost documents were restored from a backup")
             put = await self._documents.create_put_command(replica, secrets.token_bytes(16), documents)
-            if await replica.commit_command(RestoreDocumentsCommand(put)) is not None:
+            command = RestoreDocumentsCommand(put, [case_ids[each.id] for each in documents])
+            if await replica.commit_command(command) is not None:
                 break
         return len(documents)
+
+    async def _restore_private_flag(self, replica: ShardReplica, document_id: str) -> None:
+        """A put without `private` could not keep the flag of a document that the shard had lost."""
+        while (row := replica.state.store.find_row(document_id)) is not None and has_assumed_flag(
+            replica.state.store, document_id.encode()
+        ):
+            document = replace(replica.open_reader().read_documents([row])[0], private=True)
+            put = await self._documents.create_put_command(replica, secrets.token_bytes(16), [document])
+            await replica.commit_command(RestorePrivateFlagCommand(row, put), barrier=True)

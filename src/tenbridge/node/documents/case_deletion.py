@@ -7,8 +7,9 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from tenbridge.errors import OverloadedError
+from tenbridge.errors import OverloadedError, VersionNotReadyError
 from tenbridge.limits import MAX_ENTRY_ITEMS
+from tenbridge.node.state.rollout import SiteControl
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.protocol.documents import (
     DELETE_CASES,
@@ -19,7 +20,7 @@ from tenbridge.protocol.documents import (
     DeleteCasesRequest,
 )
 from tenbridge.protocol.method import Identity
-from tenbridge.storage.commands import DeleteRowsCommand
+from tenbridge.storage.commands import DeleteRowsCommand, MarkDeletedCasesCommand
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.rows import RowSnapshot
 from tenbridge.terms.conditions import encode_case_ranges, get_case_id, select_rows
@@ -36,7 +37,8 @@ _decode_ids = msgspec.msgpack.Decoder(list[str]).decode
 class CaseDeletionService:
     """The leader finds the rows and the log names them, so a concurrent overwrite is never deleted."""
 
-    def __init__(self, network: Network, shards: LocalShards) -> None:
+    def __init__(self, network: Network, shards: LocalShards, control: SiteControl) -> None:
+        self._control = control
         self._shards = shards
         network.register(DELETE_CASES, self._delete_cases)
         network.register(LIST_CASE_DOCUMENTS, self._list_documents)
@@ -64,12 +66,33 @@ class CaseDeletionService:
         document_count = 0
         # A late duplicate must not delete what was written after the first request was acknowledged.
         if not replica.state.is_key_applied(request.key):
+            # An empty shard learns with its first record whether it has lost documents.
+            await self._control.update_shard_record(replica)
+            if replica.record is None:
+                raise VersionNotReadyError("the site has not yet received its first model")
+            if replica.state.store.loss_generation and not request.dry_run:
+                await _mark_deleted_cases(replica, request)
             reader = replica.open_reader()
             candidates = await _find_candidates(replica, request, request.except_id_slices)
             document_count = await _delete_candidates(replica, reader, request, candidates)
         if not request.dry_run:
             await replica.commit_command(DeleteRowsCommand(request.key, []), barrier=True)
         return document_count
+
+
+async def _mark_deleted_cases(replica: ShardReplica, request: DeleteCasesRequest) -> None:
+    """Keep a later restore from bringing back the lost documents of these cases."""
+    # Deletions that except no lost document share one key, so repeating them takes no space.
+    deletion_key = b""
+    for encoded_ids in request.except_id_slices:
+        store = replica.state.store
+        if ids := [each for each in _decode_ids(encoded_ids) if not store.knows_id(each.encode())]:
+            deletion_key = request.key
+            await replica.commit_command(MarkDeletedCasesCommand(deletion_key, [], ids))
+        await asyncio.sleep(0)
+    for start in range(0, len(request.case_ids), MAX_ENTRY_ITEMS):
+        case_ids = request.case_ids[start : start + MAX_ENTRY_ITEMS]
+        await replica.commit_command(MarkDeletedCasesCommand(deletion_key, case_ids, []))
 
 
 async def _delete_candidates(

@@ -14,6 +14,7 @@ from tenbridge.clock import read_clock
 from tenbridge.encoder.base import Encoder
 from tenbridge.encoder.head import Features
 from tenbridge.errors import ConflictError, OverloadedError, VersionNotReadyError
+from tenbridge.node.state.data_loss import DataLossGuard
 from tenbridge.node.state.rollout import SiteControl
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.node.state.versions import VersionSlots
@@ -81,11 +82,18 @@ def _require_result(result: T | None) -> T:
 
 class DocumentService:
     def __init__(
-        self, network: Network, shards: LocalShards, slots: VersionSlots, control: SiteControl, tasks: TaskSet
+        self,
+        network: Network,
+        shards: LocalShards,
+        slots: VersionSlots,
+        control: SiteControl,
+        loss_guard: DataLossGuard,
+        tasks: TaskSet,
     ) -> None:
         self._shards = shards
         self._slots = slots
         self._control = control
+        self._loss_guard = loss_guard
         self._executor = ThreadPoolExecutor(EMBEDDING_THREAD_COUNT, "embed")
         self._waiting_character_count = 0
         self._epoch_start_times: dict[int, tuple[int, float]] = {}
@@ -104,7 +112,7 @@ class DocumentService:
         # A private document may replace a shared one, which must disappear as if it were deleted.
         # An absent flag needs no barrier, because it never hides a shared document.
         first_row = await replica.commit_command(command, barrier=bool(command.private_indexes))
-        return PutReply(_require_result(first_row) + 1)
+        return PutReply(replica.state.store.get_revision(_require_result(first_row)))
 
     async def wait_for_term_index(self, replica: ShardReplica, documents: list[Document]) -> None:
         """A refused request would be sent and decoded again and again, which slows the builds too."""
@@ -166,10 +174,12 @@ class DocumentService:
     async def _get_document(self, caller: Identity, request: GetRequest) -> GetReply:
         replica = self._shards.get_replica(request.shard)
         await replica.log.confirm_read()
+        if request.requires_open_site:
+            await self._loss_guard.require_open_site(replica)
         row = replica.state.store.find_row(request.id)
         if row is None:
             return GetReply(None, 0)
-        return GetReply(replica.open_reader().read_documents([row])[0], row + 1)
+        return GetReply(replica.open_reader().read_documents([row])[0], replica.state.store.get_revision(row))
 
     async def _advance_key_epochs(self) -> None:
         """Epochs are timed from when this process first saw them, so no clock step can shorten one."""

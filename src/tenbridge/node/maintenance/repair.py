@@ -51,5 +51,5 @@ class DatabaseRepair:
 
 def restart_process() -> NoReturn:
     """Start the same command under the same pid, so that no supervisor is needed."""
-    logger.warning("restarting to replace a corrupt database")
+    logger.warning("restarting to replace a corrupt database or the indexes of lost rows")
     os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])

@@ -143,7 +143,7 @@ class _LocalSearch:
             if len(self._results) == len(self._operations):
                 hits = join_queries([self._results[index] for index in range(len(self._results))])
                 shards = self._searcher.shards
-                if shards.policy.closed_reason or shards.pending_losses:
+                if shards.policy.closed_reason:
                     hits = replace(hits, has_lost_data=True)
                 self._send_reply(ShardReply(plan.shards, hits, delay_s, plan.failure, plan.needs_lease))
         elif isinstance(result, InvalidVectorError):

@@ -62,7 +62,7 @@ def _create_plan(node: NodeSnapshot, request: ShardRequest, confirmed_shards: tu
         return SearchPlan(failure="version_not_ready", superseding_record=node.signed_record)
     plan = SearchPlan()
     if request.policy_revision is not None:
-        if node.current_policy is None or node.current_policy.revision != request.policy_revision:
+        if node.current_policy.revision != request.policy_revision:
             return SearchPlan(failure="incomplete")
         plan.released_fields = node.current_policy.released_fields
     for shard in request.shards:

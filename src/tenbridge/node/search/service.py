@@ -171,6 +171,8 @@ class SearchService:
         self._searcher.executors[CostClass.SHORT].submit_job(job)
 
     def _send_reply(self, call: IncomingCall, request: SiteRequest, result: ShardReply) -> None:
+        if result.hits.has_lost_data:
+            result = ShardReply(queue_delay_s=result.queue_delay_s, failure="refused")
         hits, record = result.hits, self._shards.record
         is_foreign = call.caller.site != self._site_name
         if hits.block and is_foreign:

@@ -1,34 +1,44 @@
-"""Closes the site to other members when it has lost data, until an administrator reopens it.
+"""Closes the site when it has lost data, until an administrator reopens it.
 
-A shard that has lost every copy looks like a new one. Neither can serve before it adopts its first rollout
-record, so that adoption is where they are told apart. Shard 0 stores a *site id* once every shard has a
-record: another shard is lost if the id exists, and shard 0 is lost if another shard has a record. The
-gateways store the id too, which reveals the loss of all shards.
+No shard serves without a rollout record, so a loss is handled before the shard adopts one. A shard that has
+lost some entries drops its record when its new generation starts; shard 0 closes the site in that same entry.
+
+A shard that has lost every copy looks like a new one. Shard 0 stores a *site id* once every shard has a
+record: another shard is lost if the id exists. Shard 0 is lost if another shard has a record, or if the
+record lists the site as initialized. The gateways store the id too, for records that predate that list.
 """
 
-import contextlib
 import time
-from operator import attrgetter
+from collections.abc import Iterable
 
-from tenbridge.errors import ConflictError, UnavailableError
+from tenbridge.errors import PermissionDeniedError, UnavailableError
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.protocol.data_loss import (
     CLOSE_SITE,
+    EXCHANGE_POLICY_COPY,
     READ_NODE_HISTORY,
     VERIFY_SITE_ID,
     DataLoss,
     NodeHistory,
+    PolicyCopy,
     create_random_id,
 )
 from tenbridge.protocol.method import Empty, Identity
-from tenbridge.protocol.policy import READ_POLICY
+from tenbridge.protocol.policy import READ_POLICY, SitePolicy
+from tenbridge.protocol.versions import RolloutRecord
 from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
-from tenbridge.storage.commands import CloseSiteCommand, SetPolicyCommand, SetSiteIdCommand
+from tenbridge.storage.commands import (
+    CloseSiteCommand,
+    RecordLossCommand,
+    ReinstatePolicyCommand,
+    SetSiteIdCommand,
+)
 from tenbridge.transport.network import Network
 
 CALL_TIMEOUT_S = 60.0
 NODE_TIMEOUT_S = 2.0
 RETRY_INTERVAL_S = 0.25
+TOTAL_LOSS_REASON = "shard {} lost every copy"
 
 
 class DataLossGuard:
@@ -38,12 +48,11 @@ class DataLossGuard:
         network.register(CLOSE_SITE, lambda _, loss: self._commit_closure(loss))
         network.register(VERIFY_SITE_ID, self._verify_site_id)
         network.register(READ_NODE_HISTORY, self._read_history)
+        network.register(EXCHANGE_POLICY_COPY, self._exchange_policy_copy)
         tasks.run_periodically(
-            self._report_replacements,
-            FALLBACK_INTERVAL_S,
-            "report data loss",
-            shards.create_change_event(),
-            RETRY_INTERVAL_S,
+            shards.generation.announce_restore,
+            lambda: RETRY_INTERVAL_S if shards.generation.number else FALLBACK_INTERVAL_S,
+            "announce the last restore",
         )
         if 0 in shards.replicas:
             tasks.run_periodically(
@@ -53,24 +62,52 @@ class DataLossGuard:
                 shards.create_change_event(),
             )
 
-    async def close_site(self, reason: str) -> None:
+    async def close_site(self, reason: str, *, resets_policy: bool = False) -> None:
         """Return once the site is closed, with `reason` among the causes."""
-        policy = await self._site.call_any(READ_POLICY, Empty(), CALL_TIMEOUT_S, 0)
-        if reason not in policy.list_closed_reasons():
-            await self._site.call_leader(0, CLOSE_SITE, DataLoss(reason), CALL_TIMEOUT_S)
+        if reason not in (await self._read_policy()).list_closed_reasons():
+            loss = DataLoss(reason, resets_policy=resets_policy)
+            await self._site.call_leader(0, CLOSE_SITE, loss, CALL_TIMEOUT_S)
 
-    async def detect_shard_loss(self, replica: ShardReplica) -> None:
-        """Close the site if the shard has lost every copy. Its leader calls this before adopting a record."""
-        if replica.record is not None or not await self._was_initialized(replica.shard):
+    async def require_open_site(self, replica: ShardReplica) -> None:
+        """A shard that never lost data holds no deleted document, so its reads need not ask shard 0."""
+        may_be_closed = replica.state.store.loss_generation or self._shards.policy.closed_reason
+        if may_be_closed and (reason := (await self._read_policy()).closed_reason):
+            raise PermissionDeniedError(
+                f"the site may hold deleted documents, because {reason}; "
+                "only the role loader can read until `tenbridge policy reopen`"
+            )
+
+    async def detect_shard_loss(self, replica: ShardReplica, record: RolloutRecord) -> None:
+        """Close the site if the shard has lost data. Call it before the shard adopts `record`."""
+        if replica.record is not None:
             return
+        replica.require_leadership()
         # A new leader may not yet have applied the record that its predecessor committed.
         await replica.log.confirm_read()
-        if replica.record is None:
-            await self.close_site(f"shard {replica.shard} lost every copy")
+        if replica.shard and replica.record is None and replica.rows.row_count:
+            await self.close_site(f"shard {replica.shard} may have lost acknowledged writes")
+        elif await self._was_initialized(replica, record):
+            await replica.log.confirm_read()
+            if replica.record is None:
+                await self.close_site(
+                    TOTAL_LOSS_REASON.format(replica.shard), resets_policy=not replica.shard
+                )
+                await replica.commit_command(RecordLossCommand())
 
-    async def _was_initialized(self, shard: int) -> bool:
-        if shard != 0:
-            return bool(await self._site.call_leader(0, VERIFY_SITE_ID, "", CALL_TIMEOUT_S))
+    async def _read_policy(self) -> SitePolicy:
+        return await self._site.call_any(READ_POLICY, Empty(), CALL_TIMEOUT_S, 0)
+
+    async def _was_initialized(self, replica: ShardReplica, record: RolloutRecord) -> bool:
+        if replica.record is not None:
+            return False
+        if replica.shard != 0:
+            site_id = await self._site.call_leader(0, VERIFY_SITE_ID, "", CALL_TIMEOUT_S)
+            return bool(site_id or (await self._read_policy()).loss_ids)
+        if (
+            self._site.entry.name in record.list_initialized_sites()
+            or replica.state.control.access.policy.loss_ids
+        ):
+            return True
         histories = await self._collect_histories()
         if any(history.initialized_shards for history in histories.values()):
             return True
@@ -91,8 +128,11 @@ class DataLossGuard:
         replica.require_leadership()
         if not stored_id or not self._is_expected_id(stored_id):
             await replica.log.confirm_read()
+        if not self._get_site_id() and not replica.log.generation and replica.record is not None:
+            # Release 0.1.0 stored no site id, and its logs have generation 0.
+            await replica.commit_command(SetSiteIdCommand(create_random_id()))
         if stored_id and not self._is_expected_id(stored_id):
-            await self._commit_closure(DataLoss("shard 0 lost every copy", stored_id))
+            await self._commit_closure(DataLoss(TOTAL_LOSS_REASON.format(0), stored_id, resets_policy=True))
         return self._get_site_id()
 
     def _is_expected_id(self, stored_id: str) -> bool:
@@ -100,28 +140,30 @@ class DataLossGuard:
         access = self._shards.get_replica(0).state.control.access
         return stored_id == access.site_id or bool(access.policy.loss_ids)
 
-    async def _report_replacements(self) -> None:
-        shard_0_names = [node.name for node in self._site.entry.get_replica_nodes(0)]
-        for loss_id, name in list(self._shards.pending_losses.items()):
-            loss = DataLoss(f"{name} was replaced with --accept-data-loss", loss_id, name in shard_0_names)
-            await self._site.call_leader(0, CLOSE_SITE, loss, CALL_TIMEOUT_S)
-
     async def _commit_closure(self, loss: DataLoss) -> Empty:
         replica = self._shards.get_replica(0)
         replica.require_leadership()
-        if not replica.state.control.access.policy.revision:
-            await self._reinstate_policy(replica)
+        # The closure replaces the nodes' copies. A node with revision 0 may merely have restarted.
+        histories = (await self._collect_histories()).values() if loss.resets_policy else ()
+        copies = [PolicyCopy(history.policy) for history in histories if history.policy.revision]
         await replica.commit_command(CloseSiteCommand(loss, time.time_ns() // 1_000_000), barrier=True)
+        await self._reinstate_policy(replica, copies)
         return Empty()
 
-    async def _reinstate_policy(self, replica: ShardReplica) -> None:
-        """Give an empty shard 0 the newest copy of the policy that a running node holds."""
-        policies = [history.policy for history in (await self._collect_histories()).values()]
-        newest = max([self._shards.policy, *policies], key=attrgetter("revision"))
-        if newest.revision:
-            # A conflict means that shard 0 has a policy by now.
-            with contextlib.suppress(ConflictError):
-                await replica.commit_command(SetPolicyCommand(newest))
+    async def _exchange_policy_copy(self, caller: Identity, copies: list[PolicyCopy]) -> PolicyCopy:
+        replica = self._shards.get_replica(0)
+        replica.require_leadership()
+        await replica.log.confirm_read()
+        await self._reinstate_policy(replica, copies)
+        if replica.record is None or replica.lacks_witnessed_entry:
+            raise UnavailableError("shard 0 may not yet know that it has lost the policy")
+        access = replica.state.control.access
+        return PolicyCopy(access.policy, access.training)
+
+    async def _reinstate_policy(self, replica: ShardReplica, copies: Iterable[PolicyCopy]) -> None:
+        for copy in copies:
+            if replica.state.control.access.needs_policy_copy(copy):
+                await replica.commit_command(ReinstatePolicyCommand(copy), barrier=True)
 
     async def _collect_histories(self) -> dict[str, NodeHistory]:
         return await self._site.call_all(READ_NODE_HISTORY, Empty(), NODE_TIMEOUT_S)

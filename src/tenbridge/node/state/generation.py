@@ -1,40 +1,72 @@
-"""Keeps the disks of a site apart from those that it had before a restore from nothing.
+"""Keeps a node out of service if a restore from nothing has omitted its disk.
 
-Such a restore reuses log positions and row numbers, so an earlier disk's log could win an election, and its
-vectors would belong to other documents. Each restore therefore starts a generation, and nodes exchange log
-entries and vectors only within one. A site that was never restored has generation 0.
+A shard's log excludes the disks that missed its own generation (`protocol/generations.py`). A restore
+starts a generation of every shard at once, and may have reached no replica of some. So each node stores the
+time of the last restore, and announces it to the whole site. A site that was never restored has 0.
 """
 
 import logging
-from collections.abc import Callable
+from collections.abc import Collection
 from pathlib import Path
 
+from tenbridge.protocol.data_loss import ANNOUNCE_RESTORE
+from tenbridge.protocol.generations import GENERATION_DURATION_MS
+from tenbridge.replication.host import Replica, ReplicationHost
 from tenbridge.storage.generation import read_generation, write_generation
+from tenbridge.transport.network import IncomingCall, Network
 
 logger = logging.getLogger(__name__)
 
 
 class SiteGeneration:
-    def __init__(self, data_directory: Path, has_log_entries: Callable[[], bool]) -> None:
+    """`number` is the time of the restore in milliseconds since the epoch."""
+
+    def __init__(self, data_directory: Path, network: Network, host: ReplicationHost) -> None:
         self.number = read_generation(data_directory)
         # By peer, while it has another generation.
         self.problems: dict[str, str] = {}
+        # Whether a peer has named a later restore, which this node's entries precede.
+        self.is_outdated = False
         self._directory = data_directory
-        self._has_log_entries = has_log_entries
-        self._had_indexes = any(data_directory.glob("indexes/*/*")) or any(data_directory.glob("terms/*/*"))
+        self._network = network
+        self._host = host
+        self._replicas: Collection[Replica] = host.replicas.values()
+        network.register_callback(ANNOUNCE_RESTORE, self._handle_announcement)
 
     def admit_peer(self, name: str, number: int) -> bool:
-        """An empty node joins the newest generation. One that holds data never discards it by itself."""
-        if number > self.number and not self._had_indexes and not self._has_log_entries():
-            write_generation(self._directory, number)
-            self.number = number
+        """A node joins a later restore unless it holds older entries. It never discards those by itself."""
+        if number > self.number:
+            self.is_outdated = any(
+                replica.last_position.log_index and not _follows_restore(replica, number)
+                for replica in self._replicas
+            )
+            if not self.is_outdated:
+                write_generation(self._directory, number)
+                self.number = number
         if number == self.number:
             self.problems.pop(name, None)
+            self.is_outdated &= bool(self.problems)
             return True
         if name not in self.problems:
             self.problems[name] = (
                 f"ignores {name}, whose generation={number} differs from its own generation={self.number}; "
-                "replace the node whose disk predates the site's restore"
+                "replace the node whose disk predates the site's restore, or install the backup on it"
             )
             logger.warning("this node %s", self.problems[name])
         return False
+
+    async def announce_restore(self) -> None:
+        """A serving replica must confirm `number`, so that a damaged file stops no other node."""
+        if self.number and any(
+            replica.is_caught_up and _follows_restore(replica, self.number) for replica in self._replicas
+        ):
+            for peer in self._network.get_site(self._network.identity.site).peers:
+                peer.notify(ANNOUNCE_RESTORE, self.number)
+
+    def _handle_announcement(self, call: IncomingCall, number: int) -> None:
+        if number > self.number and not self.admit_peer(call.caller.name, number):
+            self._host.suspend()
+
+
+def _follows_restore(replica: Replica, restore_time_ms: int) -> bool:
+    return replica.generation >= restore_time_ms // GENERATION_DURATION_MS

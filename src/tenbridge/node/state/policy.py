@@ -70,7 +70,6 @@ class PolicyService:
         return 0 in self._shards.replicas and not self._shards.replicas[0].log.is_caught_up
 
     async def _commit_action(self, caller: Identity, request: AdminRequest) -> AdminOutcome:
-        self._shards.require_no_pending_loss()
         command = AdminCommand(request.key, request.action)
         outcome = await self._shards.get_replica(0).commit_command(command, barrier=True)
         return msgspec.msgpack.decode(outcome, type=AdminOutcome)
@@ -79,7 +78,6 @@ class PolicyService:
         replica = self._shards.get_replica(0)
         if not replica.log.has_lease(read_clock()):
             await replica.log.confirm_read()
-        self._shards.require_no_pending_loss()
         return replica.state.control.access
 
     async def _describe_policy(self, caller: Identity, request: Empty) -> PolicyResponse:

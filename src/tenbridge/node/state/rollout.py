@@ -103,7 +103,7 @@ class SiteControl:
         """Bring the slots of a shard that this node leads up to the site's record."""
         record, signed = self._shards.record, self._shards.signed_record
         if record is not None and signed is not None and record.supersedes(replica.record):
-            await self._loss_guard.detect_shard_loss(replica)
+            await self._loss_guard.detect_shard_loss(replica, record)
             await replica.commit_command(AdoptRecordCommand(signed))
 
     async def _adopt_offered_record(self) -> None:
@@ -125,7 +125,7 @@ class SiteControl:
         """
         record = self._verifier.open_record(signed)
         replica = self._shards.get_replica(0)
-        await self._loss_guard.detect_shard_loss(replica)
+        await self._loss_guard.detect_shard_loss(replica, record)
         if record.supersedes(replica.record):
             if replica.record is None or record.active.version > replica.record.active.version:
                 await self._fence_versions(record.active.version)

@@ -14,11 +14,12 @@ from tenbridge.errors import InvalidRequestError, NotLeaderError, TenbridgeError
 from tenbridge.index.version_index import VersionIndex
 from tenbridge.node.state.generation import SiteGeneration
 from tenbridge.node.state.snapshot import NodeSnapshot, ReplicaSnapshot
-from tenbridge.protocol.data_loss import ANNOUNCE_DATA_LOSS
+from tenbridge.protocol.generations import GENERATION_DURATION_MS
 from tenbridge.protocol.policy import SitePolicy
 from tenbridge.protocol.site import REPLICATE
 from tenbridge.protocol.versions import RolloutRecord, Signed
 from tenbridge.replication.host import Replica, ReplicationHost, get_group_directory
+from tenbridge.replication.messages import Position
 from tenbridge.replication.replica import verify_only_replica
 from tenbridge.storage.commands import Command, encode_command
 from tenbridge.storage.database import DatabaseDirectory
@@ -32,7 +33,7 @@ logger = logging.getLogger(__name__)
 
 
 class ShardReplica:
-    __slots__ = ("log", "members", "shard", "state", "terms")
+    __slots__ = ("log", "may_reassign_rows", "members", "shard", "state", "terms", "witnessed_position")
 
     terms: ShardTerms  # Set by `LocalShards.attach_terms`.
 
@@ -41,6 +42,14 @@ class ShardReplica:
         self.members = members
         self.state = state
         self.log = log
+        # If so, the node discards at its start what it has derived from rows beyond those of the database.
+        self.may_reassign_rows = len(members) == 1 or not log.has_current_entry
+        # The highest position that a gateway has seen committed.
+        self.witnessed_position = Position(0, 0)
+
+    @property
+    def lacks_witnessed_entry(self) -> bool:
+        return self.log.lacks_entry(self.witnessed_position)
 
     @property
     def rows(self) -> RowSnapshot:
@@ -86,7 +95,7 @@ def _open_state(data_directory: Path, shard: int, *, is_replicated: bool) -> Sha
     if not is_replicated and any(path.glob("*.sst")):
         # Opening for writing deletes the table files that a damaged MANIFEST omits, and no peer has them.
         verify_only_replica(get_group_directory(data_directory / "log", shard), read_applied_index(path))
-    return ShardState(directory, is_replicated=is_replicated)
+    return ShardState(directory, is_replicated=is_replicated, holds_policy=shard == 0)
 
 
 class LocalShards:
@@ -100,16 +109,14 @@ class LocalShards:
         self.record: RolloutRecord | None = None
         self.signed_record: Signed | None = None
         self.policy = SitePolicy()
-        # The names of the nodes that were replaced with a loss of data, by loss id, until `policy` has it.
-        self.pending_losses: dict[str, str] = {}
+        self.is_restart_needed = False
+        # Set whenever a replica has applied an entry.
+        self.apply_event = asyncio.Event()
         self._network = network
         self.indexes: Mapping[str, VersionIndex] = {}
         self._snapshot: NodeSnapshot | None = None
         self._change_events: list[asyncio.Event] = []
 
-        self.generation = SiteGeneration(
-            directory, lambda: any(replica.log.core.log.last_index for replica in self.replicas.values())
-        )
         name = network.identity.name
         groups: dict[int, tuple[list[str], ShardState]] = {}
         for shard in range(site.shard_count):
@@ -117,7 +124,7 @@ class LocalShards:
             if name in members:
                 state = _open_state(directory, shard, is_replicated=len(members) > 1)
                 state.on_vectors = partial(self._store_vectors, shard)
-                state.on_change = self._discard_snapshot
+                state.on_change = self._handle_applied_entry
                 state.on_control_change = partial(self._handle_control_change, state)
                 self._handle_control_change(state)
                 groups[shard] = (members, state)
@@ -133,14 +140,13 @@ class LocalShards:
             shard: ShardReplica(shard, members, state, self.host.replicas[shard])
             for shard, (members, state) in groups.items()
         }
+        self.generation = SiteGeneration(directory, network, self.host)
         for replica in self.replicas.values():
+            replica.log.storage.on_new_generation = partial(self._handle_new_generation, replica)
             if replica.state.directory.has_quarantined_database:
                 # If every replica is quarantined, the shard must stay unavailable and not start empty.
                 replica.log.core.recovery.require_nonempty_log()
         network.register_callback(REPLICATE, self._receive_payload)
-        network.register_callback(
-            ANNOUNCE_DATA_LOSS, lambda call, loss_id: self.learn_loss(loss_id, call.caller.name)
-        )
         network.watch_sender_clocks(self.host.observe_clock)
         for peer in network.get_site(site.name).peers:
             if peer.name != name:
@@ -153,7 +159,7 @@ class LocalShards:
             self._snapshot = NodeSnapshot(
                 self.record,
                 self.signed_record,
-                None if self.pending_losses else self.policy,
+                self.policy,
                 {shard: replica.create_snapshot() for shard, replica in self.replicas.items()},
                 self.indexes,
                 plans={},
@@ -164,6 +170,10 @@ class LocalShards:
         if shard not in self.replicas:
             raise UnavailableError(f"this node does not host shard={shard}")
         return self.replicas[shard]
+
+    def get_generation(self, shard: int) -> int:
+        """Return a number that two replicas of `shard` share only if their rows are the same documents."""
+        return max(self.get_replica(shard).log.generation * GENERATION_DURATION_MS, self.generation.number)
 
     def get_index(self, sha256: str) -> VersionIndex | None:
         return self.indexes.get(sha256)
@@ -212,29 +222,23 @@ class LocalShards:
         """Take note of a policy that the site's shard 0 has committed."""
         if policy.revision > self.policy.revision:
             self.policy = policy
-            for loss_id in policy.loss_ids:
-                self.pending_losses.pop(loss_id, None)
             self.report_change()
 
-    def learn_loss(self, loss_id: str, node_name: str) -> None:
-        if loss_id not in self.policy.loss_ids and loss_id not in self.pending_losses:
-            self.pending_losses[loss_id] = node_name
-            self.report_change()
+    def _handle_applied_entry(self) -> None:
+        self._discard_snapshot()
+        self.apply_event.set()
 
-    def require_no_pending_loss(self) -> None:
-        if self.pending_losses:
-            raise UnavailableError("a node was replaced, and shard 0 has not yet recorded that")
+    def _handle_new_generation(self, replica: ShardReplica) -> None:
+        """The open indexes may hold rows that the shard has lost, and only a start discards those."""
+        if not replica.may_reassign_rows:
+            self.is_restart_needed = True
+            raise UnavailableError(f"shard={replica.shard} starts generation={replica.log.generation}")
 
     def _discard_snapshot(self) -> None:
         self._snapshot = None
 
     def _send_payload(self, peer_name: str, payload: bytes) -> None:
-        """A peer learns of this node's loss before the payloads that let it serve what remains."""
-        peer = self._network.get_peer(peer_name)
-        for loss_id, node_name in self.pending_losses.items():
-            if node_name == self._network.identity.name:
-                peer.notify(ANNOUNCE_DATA_LOSS, loss_id)
-        peer.notify(REPLICATE, (self.generation.number, payload))
+        self._network.get_peer(peer_name).notify(REPLICATE, (self.generation.number, payload))
 
     def _receive_payload(self, call: IncomingCall, message: tuple[int, bytes]) -> None:
         generation, payload = message

@@ -32,8 +32,7 @@ class NodeSnapshot(NamedTuple):
 
     record: RolloutRecord | None
     signed_record: Signed | None
-    # None while the node knows of a loss of data that the policy does not record.
-    current_policy: SitePolicy | None
+    current_policy: SitePolicy
     replicas: Mapping[int, ReplicaSnapshot]
     indexes: Mapping[str, VersionIndex]
     plans: dict[Hashable, object]

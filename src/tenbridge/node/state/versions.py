@@ -52,9 +52,8 @@ class VersionSlots:
 
     async def start(self, tasks: TaskSet) -> None:
         """Open the indexes before the log is replayed, so that they receive the vectors in its entries."""
-        # A shard's only replica may have lost the tail of its log, and then reassigns those rows.
         replicas = self._shards.replicas.values()
-        snapshots = {each.shard: each.rows for each in replicas if len(each.members) == 1}
+        snapshots = {each.shard: each.rows for each in replicas if each.may_reassign_rows}
         if snapshots:
             await asyncio.to_thread(self._discard_newer_vectors, snapshots)
         await self._update_indexes()

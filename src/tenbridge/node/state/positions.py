@@ -1,0 +1,76 @@
+"""Compares this node's logs with the positions that the site's gateways have seen committed.
+
+A rolled-back disk looks intact. If the other copies of an entry are lost or rolled back too, only a process
+outside the shard can know of that entry.
+"""
+
+import asyncio
+import contextlib
+import logging
+
+from tenbridge.node.state.shards import LocalShards, ShardReplica
+from tenbridge.protocol.data_loss import AWAIT_POSITIONS, POSITION_WAIT_S, ShardPositions
+from tenbridge.protocol.generations import get_generation
+from tenbridge.protocol.method import Identity
+from tenbridge.replication.messages import Position
+from tenbridge.service import TaskSet
+from tenbridge.transport.network import Network
+
+logger = logging.getLogger(__name__)
+
+CHECK_INTERVAL_S = 1.0
+RECHECK_INTERVAL_S = 0.05
+CONFIRMATION_TIMEOUT_S = 2.0
+
+
+class PositionService:
+    def __init__(self, network: Network, shards: LocalShards, tasks: TaskSet) -> None:
+        self._shards = shards
+        self._check_event = asyncio.Event()
+        network.register(AWAIT_POSITIONS, self._await_positions)
+        tasks.run_periodically(self._check_logs, self._get_interval, "check log positions", self._check_event)
+
+    async def _await_positions(self, caller: Identity, known_positions: ShardPositions) -> ShardPositions:
+        for shard, replica in self._shards.replicas.items():
+            if shard in known_positions:
+                replica.witnessed_position = max(
+                    replica.witnessed_position, Position(*known_positions[shard])
+                )
+        if self._list_lacking_replicas():
+            self._check_event.set()
+        if not self._find_newer_positions(known_positions):
+            self._shards.apply_event.clear()
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(POSITION_WAIT_S):
+                    await self._shards.apply_event.wait()
+        return self._find_newer_positions(known_positions)
+
+    def _find_newer_positions(self, known_positions: ShardPositions) -> ShardPositions:
+        """A position that continues a loss must not replace the one that reveals it."""
+        return {
+            shard: position
+            for shard, replica in self._shards.replicas.items()
+            if (position := (replica.state.applied_term, replica.state.applied_index))
+            > known_positions.get(shard, (0, 0))
+            and not replica.lacks_witnessed_entry
+        }
+
+    def _list_lacking_replicas(self) -> list[ShardReplica]:
+        return [replica for replica in self._shards.replicas.values() if replica.lacks_witnessed_entry]
+
+    def _get_interval(self) -> float:
+        return RECHECK_INTERVAL_S if self._list_lacking_replicas() else CHECK_INTERVAL_S
+
+    async def _check_logs(self) -> None:
+        leaders = [replica for replica in self._list_lacking_replicas() if replica.log.is_leader]
+        async with asyncio.timeout(CONFIRMATION_TIMEOUT_S):
+            await asyncio.gather(*map(_detect_lost_entry, leaders))
+
+
+async def _detect_lost_entry(replica: ShardReplica) -> None:
+    position = replica.witnessed_position
+    # A deposed leader lacks its successor's entries.
+    await replica.log.confirm_read()
+    if replica.log.lacks_entry(position):
+        logger.error("shard=%d has lost the committed entry at index=%d", replica.shard, position.log_index)
+        replica.log.start_generation(get_generation(position.term) + 1)
