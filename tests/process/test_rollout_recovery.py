@@ -1,5 +1,10 @@
 """Rollouts with outdated records, lost versions and full gateways, and what their progress reveals."""
 
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from tenbridge.config import Consortium, encode_config, load_config
 from tests.process.support import (
     Gateway,
     create_cluster,
@@ -28,6 +33,31 @@ def test_coordinator_learns_only_rounded_progress(tmp_path):
         build = wait_until(find_running_build)
         assert build.fraction == round(build.fraction, 2)
         assert build.estimated_remaining_s == float(f"{build.estimated_remaining_s:.1g}")
+
+
+def test_search_covers_a_member_that_joined_while_the_own_site_was_down(tmp_path):
+    with create_cluster(tmp_path, sites=4, **SINGLE_NODE) as cluster:
+        path = Path(cluster.state.consortium_file)
+        consortium = load_config(path, Consortium)
+
+        def count_members(site):
+            return (
+                Gateway(cluster, site).search("loan", timeout_ms=1_000).get("coverage", {}).get("site_count")
+            )
+
+        def change_members(site_count):
+            path.write_bytes(encode_config(replace(consortium, sites=consortium.sites[:site_count])))
+            cluster.restart(COORDINATOR)
+            wait_until(lambda: count_members("site-01") == site_count)
+
+        change_members(3)
+        wait_until(lambda: count_members("site-00") == 3)
+        cluster.kill(*cluster.list_names(site="site-00"))
+        change_members(4)
+        cluster.kill(COORDINATOR)
+        cluster.restart(*cluster.list_names(site="site-00"))
+        body = wait_until(lambda: "hits" in (body := Gateway(cluster).search("loan")) and body)
+        assert body["coverage"]["site_count"] == 4
 
 
 def test_restored_consortium_serves_although_a_gateway_knows_a_lost_version(tmp_path):

@@ -41,6 +41,7 @@ from tenbridge.protocol.search import (
     SiteReply,
     SiteRequest,
 )
+from tenbridge.protocol.versions import Signed
 from tenbridge.transport.network import IncomingCall, Network
 from tenbridge.transport.server import translate_error
 
@@ -170,6 +171,13 @@ class SearchService:
         call.on_cancel = job.cancel
         self._searcher.executors[CostClass.SHORT].submit_job(job)
 
+    def _find_newer_record(self, request: SiteRequest) -> Signed | None:
+        """The gateway's site may have missed a change of the members, which keeps the active version."""
+        record, sequence = self._shards.record, request.record_sequence
+        if record is None or sequence is None or record.active.version != request.batch.version:
+            return None
+        return self._shards.signed_record if record.sequence > sequence else None
+
     def _send_reply(self, call: IncomingCall, request: SiteRequest, result: ShardReply) -> None:
         if result.hits.has_lost_data:
             result = ShardReply(queue_delay_s=result.queue_delay_s, failure="refused")
@@ -190,7 +198,7 @@ class SearchService:
             0 if record is None else record.active.version,
             hits,
             result.failure,
-            result.record,
+            result.record or self._find_newer_record(request),
             queue_delay_s,
             self._readiness.is_catching_up(),
             is_foreign and not self._shards.policy.is_serving(call.caller.site),
