@@ -23,3 +23,7 @@ every fault. It now accepts dense ranking only when the gateway itself had a fau
 has not had 15 s to recover, and verifies the scores for the stated ranking.
 
 **Test.** `tests/gateway/test_term_policy.py`; `tests/faults/test_ranking_checker.py` for the limits of the check.
+
+An independent review found the fault check's first exemption too wide: it accepted dense ranking after one node's fault, or
+another gateway's. It now needs a fault of the answering gateway, or 7 s of faults that involve two of its site's nodes or separate
+it from one. The review also proposed to require the wait for a renewal; a search inherits that from its batch, so it is not checked.

@@ -90,6 +90,11 @@ async def record_history(arguments, cluster, injector):
         arguments.full_recall,
         # Only sites that have private documents from the start, so that the others still share scans.
         dict.fromkeys(site_names[::4], RELEASED_FIELDS),
+        {
+            url: f"{site.name}-gateway-{index}"
+            for site in cluster.sites
+            for index, url in enumerate(site.gateway_urls)
+        },
     )
     may_fail_searches = not isinstance(injector, FailoverInjector)
     size = WorkloadSize(

@@ -54,6 +54,8 @@ class Parameters(msgspec.Struct):
     has_full_recall: bool = False
     # By site name. The initial policies, which are set before the first document is loaded.
     released_fields: dict[str, list[str]] = {}
+    # By URL.
+    gateway_names: dict[str, str] = {}
 
     @property
     def required_site_count(self):

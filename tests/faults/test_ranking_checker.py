@@ -6,6 +6,7 @@ from tests.faults.checkers import CHECKERS
 from tests.faults.example_history import ExampleHistory
 from tests.faults.test_feature_checkers import add_fault, change_policy
 
+TWO_NODES = ("a-node-0", "a-node-1")
 LONG_QUERY = " ".join(["first", *(f"word{index}" for index in range(16))])
 
 
@@ -32,15 +33,23 @@ def search_densely(history, score_name="dense_score", matched_terms=()):
     return record
 
 
-def search_densely_after_fault(history, start, end, name):
-    add_fault(history, start, end, [name])
-    search_densely(history).request.pop("ranking")
+def search_densely_after_fault(history, start, end, *names):
+    add_fault(history, start, end, list(names))
+    record = search_densely(history)
+    del record.request["ranking"]
+    history.parameters.gateway_names = {record.url: "a-gateway-0"}
 
 
 VIOLATIONS = [
     ("ranking", "expected hybrid", lambda history: search_densely_after_fault(history, 40, 55, "b-node-0")),
-    ("ranking", "expected hybrid", lambda history: search_densely_after_fault(history, 45, 55, "a-node-0")),
-    ("ranking", "expected hybrid", lambda history: search_densely_after_fault(history, 10, 30, "a-node-0")),
+    ("ranking", "expected hybrid", lambda history: search_densely_after_fault(history, 45, 55, *TWO_NODES)),
+    ("ranking", "expected hybrid", lambda history: search_densely_after_fault(history, 40, 55, "a-node-0")),
+    (
+        "ranking",
+        "expected hybrid",
+        lambda history: search_densely_after_fault(history, 40, 55, "a-gateway-1"),
+    ),
+    ("ranking", "expected hybrid", lambda history: search_densely_after_fault(history, 10, 30, *TWO_NODES)),
     ("ranking", "not the common words", lambda history: get_hit(history, "a/1").update(matched_terms=[])),
     (
         "ranking",
@@ -68,7 +77,8 @@ VIOLATIONS = [
 ]
 ALLOWED_CHANGES = {
     "dense ranking": search_densely,
-    "expired policy": lambda history: search_densely_after_fault(history, 40, 55, "a-node-0"),
+    "expired policy": lambda history: search_densely_after_fault(history, 40, 55, *TWO_NODES),
+    "restarted gateway": lambda history: search_densely_after_fault(history, 40, 49, "a-gateway-0"),
     "withheld terms": lambda history: withhold_terms(history).pop("matched_terms"),
     "search concurrent with the policy change": lambda history: withhold_terms(history, 49.05),
     "inflection": lambda history: get_hit(history, "b/1", "seconds").update(matched_terms=["seconds"]),

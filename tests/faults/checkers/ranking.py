@@ -1,8 +1,7 @@
 """`ranking` and `matched_terms`. The scores of both rankings belong to the P4 checker."""
 
 from tests.faults.checkers.boundaries import list_all_hits
-from tests.faults.checkers.deadlines import is_site_affected
-from tests.faults.history import get_ranking
+from tests.faults.history import NO_RESPONSE, get_ranking
 
 # A gateway's copy of `send_terms` is valid for 9.5 s, and may be 2.5 s old when a fault starts.
 MIN_POLICY_OUTAGE_S = 7
@@ -17,7 +16,7 @@ def check_ranking(analysis):
         # No workload turns `send_terms` off or sets `lexical_weight=0`.
         ranking, expected_ranking = get_ranking(record), record.request.get("ranking", "hybrid")
         if ranking != expected_ranking:
-            if ranking == "dense" and may_policy_be_expired(faults, record):
+            if ranking == "dense" and may_policy_be_expired(analysis.history, faults, record):
                 expired_policy_count += 1
             else:
                 yield f"ranking={ranking}, expected {expected_ranking}", [record]
@@ -32,28 +31,45 @@ def check_ranking(analysis):
         yield f"matched_terms={hit['matched_terms']} of id={hit['id']} are not the common words", [record]
 
 
-def may_policy_be_expired(faults, record):
-    """Whether the gateway itself had a fault, or its site had one for long enough."""
+def may_policy_be_expired(history, faults, record):
+    """Whether the answering gateway had a fault, or may have lacked shard 0 for long enough."""
     if not faults:
         # The times of external faults are unknown, but a site that answered can also confirm its policy.
-        is_missing = any(entry["site"] == record.site for entry in record.response["missing_sites"])
-        return is_missing or record.site not in record.request.get("filter", {}).get("site", [record.site])
+        if record.site in record.request.get("filter", {}).get("site", [record.site]):
+            return lacks_own_site(record)
+        return any(
+            other.url == record.url
+            and abs(other.end - record.end) < RECOVERY_TIMEOUT_S
+            and lacks_own_site(other)
+            for other in history.select("search")
+        )
+    gateway = history.parameters.gateway_names.get(record.url)
+    outage_start, nodes, is_separated = record.start, set(), False
+    for fault in sorted(faults, key=lambda fault: -fault.end):
+        if fault.start > record.end or fault.end + RECOVERY_TIMEOUT_S < outage_start:
+            continue
+        if gateway in fault.response["names"] and record.start < fault.end + RECOVERY_TIMEOUT_S:
+            return True
+        sides = fault.response.get("sides", [[], []])
+        node_sides = [select_nodes(side, record.site) for side in sides]
+        separates_gateway = any(
+            gateway in side and other for side, other in zip(sides, node_sides[::-1], strict=True)
+        )
+        failed_nodes = select_nodes(fault.response["names"], record.site) | min(node_sides, key=len)
+        if failed_nodes or separates_gateway:
+            outage_start = min(outage_start, fault.start)
+            nodes |= failed_nodes
+            is_separated |= separates_gateway
+    return outage_start + MIN_POLICY_OUTAGE_S <= record.end and (len(nodes) > 1 or is_separated)
 
-    def list_site_faults(start, end):
-        return [
-            fault
-            for fault in faults
-            if fault.start < end
-            and start < fault.end + RECOVERY_TIMEOUT_S
-            and is_site_affected(fault, record.site)
-        ]
 
-    current_faults = list_site_faults(record.start, record.end)
-    names = [name for fault in current_faults for name in fault.response["names"]]
-    earlier_faults = list_site_faults(record.start - MIN_POLICY_OUTAGE_S, record.end - MIN_POLICY_OUTAGE_S)
-    return any(name.startswith(f"{record.site}-gateway") for name in names) or bool(
-        current_faults and earlier_faults
-    )
+def select_nodes(names, site):
+    return {name for name in names if name.startswith(f"{site}-node-")}
+
+
+def lacks_own_site(record):
+    missing_sites = [entry["site"] for entry in record.response.get("missing_sites", ())]
+    return record.status == NO_RESPONSE or record.site in missing_sites
 
 
 def list_possible_releases(analysis, record, site):
