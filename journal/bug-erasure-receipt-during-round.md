@@ -6,7 +6,8 @@ during a round. The receipt came at once, and the training node's sample kept th
 **Cause.** A pass waited for the round's files only if a local shard had new dead rows, but a sample is drawn from all shards.
 The wait for snapshot transfers had the same condition.
 
-**Fix.** Every pass waits for both. Discarding the sample instead would fail the round, which three banks cannot absorb.
+**Fix.** Every pass waits for both. A round's directory is therefore removed repeatedly until it is gone.
+Discarding the sample instead would fail the round, which three banks cannot absorb.
 
 **Cost.** An erasure during a round always waits for it, up to `round_timeout_s`, also if nothing was deleted.
 

@@ -18,4 +18,6 @@ fault: it is about stored features, but needed a random model to pass a check of
 **Fix.** The module sets `release_gate_tolerance=1`, which still rejects a non-finite model. Its assertions are unchanged. A
 statistics-only round beforehand, or `lexical_weight=0` (0 rejections in 300), would only have made the failure rarer.
 
+An independent review found that weaker, so `tests/training/test_frozen_round.py` puts seeded rounds through the default gate.
+
 **Cost:** none in the product.

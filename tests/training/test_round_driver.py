@@ -1,6 +1,7 @@
 import asyncio
 import functools
 import inspect
+import shutil
 
 import numpy as np
 import pytest
@@ -318,3 +319,12 @@ async def test_round_without_pairs_keeps_an_uploaded_lexical_weight(tmp_path):
         consortium.base_manifest = consortium.reference_manifest = manifest
         consortium.nodes[0][0].sample = SiteSample([], create_sample(0).texts)
         assert (await consortium.run_round()).evaluation["lexical_weight"] == 3
+
+
+@run_in_event_loop
+async def test_incomplete_removal_of_round_files_is_repeated(tmp_path, monkeypatch):
+    async with start_consortium(tmp_path, 1) as consortium:
+        removals = iter([lambda *_, **__: None, shutil.rmtree])
+        monkeypatch.setattr(shutil, "rmtree", lambda *args, **kwargs: next(removals)(*args, **kwargs))
+        await consortium.run_round()
+        await wait_until(lambda: not consortium.list_round_files())

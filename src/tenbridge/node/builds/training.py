@@ -51,6 +51,7 @@ logger = logging.getLogger(__name__)
 
 MAX_SAMPLE_PAIRS = 16_384
 MAX_SAMPLE_TEXTS = 2_048
+_REMOVAL_RETRY_S = 1.0
 
 
 class _ActiveRound(msgspec.Struct):
@@ -165,9 +166,7 @@ class TrainingService:
         self._models.round_digests = frozenset()
         for task in active.step_tasks.values():
             task.cancel()
-        # This includes an earlier round's directory, if a cancelled job wrote to it during its removal.
-        for directory in self._scratch_directory.iterdir():
-            self._tasks.spawn(asyncio.to_thread(shutil.rmtree, directory, True), "remove round files")
+        self._tasks.spawn(_remove_directory(active.directory), "remove round files")
 
     async def _run_step(self, active: _ActiveRound, kind: SumKind, step: Step) -> StepResult:
         state = active.states[kind]
@@ -245,6 +244,13 @@ class TrainingService:
         )
         run_job = self._worker.run if active.update_job is None else self._worker.run_isolated
         return await run_job(job, EvaluationReport)
+
+
+async def _remove_directory(directory: Path) -> None:
+    """A cancelled job can write to it during the removal, and an erasure waits until it is gone."""
+    while directory.exists():
+        await asyncio.to_thread(shutil.rmtree, directory, ignore_errors=True)
+        await asyncio.sleep(_REMOVAL_RETRY_S)
 
 
 def _read_chunk(path: Path, offset: int) -> bytes:
