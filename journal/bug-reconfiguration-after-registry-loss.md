@@ -18,7 +18,8 @@ bank could not be removed while it blocks that build.
 **Measured.** The simulator had kept membership changes and registry losses apart. `ReconfiguredWorld` combines them with changes of
 `min_coverage`. P5 failed in 49 of 1,500 seeds before, and in 0 of 15,000 after. With an upgrade from 0.1.0 in the same run, it
 failed in 71 of 1,500 before and 13 of 15,000 after. In the two that were traced, a site was removed while the record was still one of
-0.1.0, whose retirement a single site completes. No count of the remaining sites intersects that.
+0.1.0, whose retirement a single site completes. No count of the remaining sites intersects that. This case stays open, with the expected
+failure `test_confirmations_after_a_removal_intersect_an_unknown_retirement_of_the_first_release`.
 
 **Cost.** After a change, searches with a site filter can need one more site per added or removed one: for seconds, or until the
 running rollout ends. The record has one more optional field.

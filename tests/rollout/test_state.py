@@ -242,3 +242,11 @@ def test_cutover_waits_for_a_late_site_if_a_ready_one_refuses_other_members():
     state.observe_report("site-9", msgspec.structs.replace(state.reports["site-9"], serves_members=False))
     assert submit_reports(state, ["site-0"], TIMEOUT_S, remaining_s=1) == (1, 2)
     assert submit_reports(state, ["site-0"], TIMEOUT_S + 1) == (2, None)
+
+
+@pytest.mark.xfail(reason="in release 0.1.0, the removed site alone can complete a retirement", strict=True)
+def test_confirmations_after_a_removal_intersect_an_unknown_retirement_of_the_first_release():
+    record = msgspec.structs.replace(create_state(3, 0.9).record, majority_confirms=False)
+    changed = change_membership(record, record.members[1:], 0.9)
+    # Such a retirement leaves `required - 1` sites serving the version.
+    assert changed.confirmation_count >= record.required
