@@ -131,6 +131,12 @@ def test_node_finishes_most_of_its_capacity_at_three_times_that_load(monkeypatch
     assert all(result is None or isinstance(result, OverloadedError) for result in results)
 
 
+@pytest.mark.xfail(reason="the scans that are refused take about half of the thread's time", strict=True)
+def test_node_finishes_most_of_its_capacity_at_six_times_that_load(monkeypatch):
+    results = [result for result, _ in simulate_scans(monkeypatch, [index / 60 for index in range(600)])]
+    assert results.count(None) >= 80
+
+
 class StalledEncoder:
     is_fast = False
 

@@ -86,3 +86,10 @@ def test_a_phrase_that_needs_too_many_reads_fails_instead_of_omitting_hits(searc
     monkeypatch.setattr(scan, "MAX_READ_COUNT", 100)
     with pytest.raises(LimitExceededError):
         search(terms=["a b"])
+
+
+@pytest.mark.xfail(reason="phrases and groups need documents", raises=LimitExceededError, strict=True)
+@pytest.mark.parametrize("options", [{"terms": ["a b"]}, {"group_by": "case_id", "filter": {"case_id": 1}}])
+def test_search_beyond_the_read_limit_is_answered(search, monkeypatch, options):
+    monkeypatch.setattr(scan, "MAX_READ_COUNT", 100)
+    assert all(search(**options))
