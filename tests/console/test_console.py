@@ -152,6 +152,7 @@ def test_access_request_releases_only_the_selected_content(open_console):
     expect(approver.get_by_text("No approved requests.")).to_be_visible()
     click_button(analyst, "Read")
     expect(analyst.get_by_role("listitem")).to_contain_text(["declined"])
+    expect(analyst.get_by_role("listitem")).to_contain_text(["An approval was withdrawn"])
 
 
 def test_bank_that_was_not_searched_never_looks_like_no_match(cluster, open_console):

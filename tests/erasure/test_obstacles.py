@@ -1,17 +1,22 @@
 """Erasure beside abandoned readers and leftover files, and the report of a missed deadline."""
 
+import asyncio
 import shutil
 import time
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 
+from tenbridge.config import GatewayConfig
 from tenbridge.errors import TenbridgeError
+from tenbridge.protocol.backup import OPEN_EXPORT
 from tests.erasure.test_erasure import SETTINGS, SITE, create_canary, find_files, hold_passes
 from tests.operations.support import read_gateway_metric
 from tests.process.support import (
     Gateway,
     apply_patches,
+    create_network,
     create_texts,
     get_data_directory,
     publish_permutation,
@@ -154,6 +159,27 @@ def test_erasure_does_not_wait_for_the_backfill_of_a_rollback(start_cluster):
     assert not segment_path.exists()
     (directory / "low-disk").unlink()
     coordinator.wait_for_version(version)
+
+
+def test_backup_that_would_make_an_erasure_overdue_is_ended(start_cluster):
+    settings = SETTINGS | {"erasure_deadline_s": 12}
+    cluster = start_cluster(settings=settings, sites=1, shards=1, replicas=1, nodes_per_site=1)
+    loader, admin, text = (
+        cluster.create_client(SITE, "loader"),
+        cluster.create_client(SITE, "admin"),
+        create_canary(),
+    )
+    loader.put_document("a", text)
+    admin.erase_deleted_documents()
+
+    async def open_export():
+        with closing(create_network(cluster, f"{SITE}-gateway-0", GatewayConfig)) as network:
+            await network.get_peer(NODE).call(OPEN_EXPORT, 0, 20)
+
+    asyncio.run(open_export())
+    loader.delete_document("a")
+    admin.erase_deleted_documents(timeout_s=40)
+    assert find_files(cluster, text) == []
 
 
 def test_overdue_erasure_is_a_problem_and_a_metric_until_the_pass_ends(start_cluster):

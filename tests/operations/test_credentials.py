@@ -3,9 +3,13 @@
 import asyncio
 import shutil
 import ssl
+import tomllib
+from datetime import timedelta
 from pathlib import Path
 
 import pytest
+import tomli_w
+from cryptography import x509
 from msgspec.structs import replace
 
 from tenbridge import CoordinatorClient
@@ -87,6 +91,32 @@ def test_reload_with_a_mismatched_key_changes_nothing(cluster):
     key_file.write_bytes(key)
     reload_processes(cluster, ["site-00-gateway-0"])
     assert sum(sample.value for sample in read_gateway_metric(cluster, "tenbridge_reload_failed")) == 0
+
+
+@pytest.mark.parametrize("name", ["site-00-node-0", "site-00-gateway-0"])
+def test_reload_with_an_expired_certificate_changes_nothing(cluster, name, tmp_path):
+    kit, valid_kit = Path(cluster.get_process(name).kit_directory), copy_kit(cluster, name, tmp_path)
+    public_key = x509.load_pem_x509_certificate((kit / "certificate.pem").read_bytes()).public_key()
+    expired = open_organisation(cluster, "site-00").authority.issue_certificate(
+        public_key, role=name.split("-")[2], name=name, hosts=["127.0.0.1"], validity=timedelta(seconds=-1)
+    )
+    (kit / "certificate.pem").write_bytes(certificates.encode_certificate(expired))
+    reload_processes(cluster, [name], "reload failed")
+    cluster.wait_until_healthy()
+    shutil.copy(valid_kit / "certificate.pem", kit)
+    reload_processes(cluster, [name])
+
+
+def test_coordinator_returns_to_its_earlier_files_if_the_reloaded_ones_fail(cluster):
+    process = cluster.get_process("coordinator-0")
+    path = Path(process.kit_directory) / "config.toml"
+    content = path.read_text()
+    config = tomllib.loads(content)
+    path.write_text(tomli_w.dumps(config | {"https_address": config["listen_address"]}))
+    reload_processes(cluster, [process.name], "reload failed")
+    cluster.wait_until(cluster.create_coordinator_client().get_status)
+    path.write_text(content)
+    reload_processes(cluster, [process.name])
 
 
 def test_revocation_closes_open_connections_at_the_own_site_and_then_at_others(cluster, tmp_path):

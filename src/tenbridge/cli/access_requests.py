@@ -142,7 +142,9 @@ def _print_rows(requests: "list[AccessRequest]") -> None:
     rows = [
         (
             request.request_id,
-            f"{request.state} ({request.end_reason})" if request.end_reason else request.state,
+            f"{request.state} ({request.end_reason or 'withdrawn'})"
+            if request.end_reason or request.withdrawn
+            else request.state,
             time.strftime("%Y-%m-%d %H:%M", time.gmtime(request.created_at)),
             f"{request.requester}@{request.requester_site}",
             request.document_id,

@@ -36,20 +36,32 @@ from tenbridge.web.server import start_https_server
 
 logger = logging.getLogger(__name__)
 
+Files = tuple[CoordinatorConfig, Consortium]
+
 
 def run(config_path: Path) -> None:
     config, _ = prepare_process(config_path, CoordinatorConfig)
 
     async def serve_until_stopped(stop_requested: asyncio.Event) -> None:
+        files = await serve(config_path, stop_requested)
         while not stop_requested.is_set():
-            await serve(config_path, stop_requested)
+            try:
+                files = await serve(config_path, stop_requested)
+            except (ConfigurationError, OSError) as error:
+                logger.error("reload failed: %s", error)
+                files = await serve(config_path, stop_requested, files)
 
     run_service(config.name, serve_until_stopped)
 
 
-async def serve(config_path: Path, stop_requested: asyncio.Event) -> None:
-    """Return on `stop_requested`, or after a reload that needs a new term as leader or new clients."""
-    config, consortium = prepare_process(config_path, CoordinatorConfig)
+async def serve(
+    config_path: Path, stop_requested: asyncio.Event, earlier_files: Files | None = None
+) -> Files:
+    """Return on `stop_requested`, or after a reload that needs a new term as leader or new clients.
+
+    The result is the last files that it served. They are the `earlier_files` if the reloaded ones fail.
+    """
+    config, consortium = earlier_files or prepare_process(config_path, CoordinatorConfig)
     signing_key = _load_signing_key(config.signing_key_file, consortium)
     async with AsyncExitStack() as resources:
         registry = _open_registry(config, consortium)
@@ -62,6 +74,7 @@ async def serve(config_path: Path, stop_requested: asyncio.Event) -> None:
         tasks = TaskSet()
         resources.push_async_callback(tasks.close)
         reloader = Reloader(config_path, config, network, tasks)
+        reloader.has_failed = earlier_files is not None
 
         context = CoordinatorContext(config.name, consortium, network, models, signing_key)
         service = CoordinatorService(context, registry)
@@ -87,9 +100,10 @@ async def serve(config_path: Path, stop_requested: asyncio.Event) -> None:
         resources.push_async_callback(server.cleanup)
 
         restart_requested = asyncio.Event()
-        initial_certificate = network.certificate
+        initial_certificate, files = network.certificate, (config, consortium)
 
         def apply_reload(new_config: CoordinatorConfig, new_consortium: Consortium) -> None:
+            nonlocal files
             _load_signing_key(new_config.signing_key_file, new_consortium)
             server.load_certificate(new_config.certificate_file, new_config.key_file)
             has_stale_etcd_client = config.etcd is not None and network.certificate != initial_certificate
@@ -99,6 +113,8 @@ async def serve(config_path: Path, stop_requested: asyncio.Event) -> None:
             if is_changed or has_stale_etcd_client:
                 logger.info("restarting the service to apply the reloaded files")
                 restart_requested.set()
+            else:
+                files = new_config, new_consortium
 
         reloader.callbacks.append(apply_reload)
         async with asyncio.TaskGroup() as group:
@@ -106,6 +122,7 @@ async def serve(config_path: Path, stop_requested: asyncio.Event) -> None:
             waits = [tasks.spawn(event.wait(), "wait") for event in (stop_requested, restart_requested)]
             await asyncio.wait(waits, return_when=asyncio.FIRST_COMPLETED)
             service_task.cancel()
+    return files
 
 
 def _get_term_inputs(consortium: Consortium) -> object:

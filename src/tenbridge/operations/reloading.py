@@ -11,6 +11,7 @@ import msgspec
 
 from tenbridge.config import Consortium, ProcessConfig, Section, SectionT, load_config, load_consortium
 from tenbridge.errors import ConfigurationError
+from tenbridge.security.tls import TrustStore
 from tenbridge.service import TaskSet
 from tenbridge.transport.network import Network
 
@@ -56,6 +57,7 @@ class Reloader(Generic[ConfigT]):
         try:
             config = load_config(self._config_path, type(self._initial_config))
             consortium = load_consortium(config)
+            TrustStore(consortium).read_identity(config, checks_dates=True)
             network.update_trust(config, consortium)
             for callback in self.callbacks:
                 callback(config, consortium)

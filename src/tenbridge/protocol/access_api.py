@@ -61,6 +61,7 @@ class AccessRequest(Struct, frozen=True, kw_only=True):
     """`site` owns the document. Times are in seconds since the epoch, by the owner's clocks.
 
     An `ended` request has an `end_reason`, and no `justification`, `note` or `content`. Lists omit `content`.
+    `withdrawn` says that it was approved before it was declined, so its content may have been read.
     """
 
     request_id: str
@@ -75,6 +76,7 @@ class AccessRequest(Struct, frozen=True, kw_only=True):
     note: str | None = None
     content: ReleasedContent | None = None
     end_reason: EndReason | None = None
+    withdrawn: bool = False
 
     @property
     def cursor(self) -> str:

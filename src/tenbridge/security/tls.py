@@ -70,9 +70,10 @@ class TrustStore:
             raise AuthenticationError(f"role={role!r} is not valid for organisation={site!r}")
         return Identity(site, cast(Role, role), name), (certificate, authority)
 
-    def read_identity(self, config: ProcessConfig) -> Identity:
+    def read_identity(self, config: ProcessConfig, *, checks_dates: bool = False) -> Identity:
         try:
-            identity, _ = self._verify_chain(ssl.PEM_cert_to_DER_cert(config.certificate_file.read_text()))
+            der = ssl.PEM_cert_to_DER_cert(config.certificate_file.read_text())
+            identity = self.verify_certificate(der) if checks_dates else self._verify_chain(der)[0]
         except (OSError, ValueError, AuthenticationError) as error:
             raise ConfigurationError(f"certificate_file={config.certificate_file}: {error}") from error
         if identity.name != config.name:

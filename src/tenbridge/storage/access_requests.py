@@ -128,7 +128,10 @@ class AccessRequestStore:
             content = msgspec.json.encode(select_content(document, approval))
             record_digest = hashlib.sha256(record).digest()
         request = replace(
-            request, state="approved" if approval else "declined", decided_at=decision.decided_at
+            request,
+            state="approved" if approval else "declined",
+            decided_at=decision.decided_at,
+            withdrawn=request.state == "approved",
         )
         self._write_header(_Header(request, header.cursor, decision_digest, record_digest, decision.approver))
         justification = self._add_remarks(request).justification

@@ -9,6 +9,7 @@ from collections.abc import Container, Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
+from weakref import WeakSet
 
 import msgspec
 from rocksdict import Rdict, WriteBatch
@@ -118,6 +119,7 @@ class DocumentStore:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         self._database = open_database(directory)
+        self.exports: WeakSet[DatabaseExport] = WeakSet()
         self.snapshots = ReadSnapshots(self._database)
         self._batch = WriteBatch(raw_mode=True)
         format_version = self.read_value("format", int, FORMAT_VERSION)
@@ -307,9 +309,11 @@ class DocumentStore:
             self._database.flush()
 
     def open_export(self) -> DatabaseExport:
-        return DatabaseExport(
+        export = DatabaseExport(
             self._database, {"documents": _RECORD, "pairs": _PAIR, "tombstones": _TOMBSTONE}, self.rows
         )
+        self.exports.add(export)
+        return export
 
     def create_compaction(self) -> Compaction:
         return Compaction(self._database)

@@ -58,7 +58,7 @@ class DatabaseExport:
 
     def _scan_section(self, section: Section, start_key: bytes) -> Iterator[tuple[bytes, bytes]]:
         if not (ranges := self._ranges):
-            raise ConflictError("the export is closed; start a new backup")
+            raise ConflictError("the export is closed, as when it delays an erasure; start a new backup")
         for _, first_key, iterator in (each for each in ranges if each[0] == section):
             if section == "documents":
                 yield from self._scan_records(iterator, first_key, int.from_bytes(start_key[1:]))

@@ -111,6 +111,7 @@ export function createRequestList({ path, initialState, describeParty, getAction
       ),
       request.justification && createText("p.content", request.justification),
       request.note && createText("p.content", createText("b", "Approver's note: "), request.note),
+      request.withdrawn && createText("p.muted", "An approval was withdrawn. Its content may have been read."),
       request.state === "ended" &&
         createText("p.muted", END_REASONS[request.end_reason] ?? "The document was changed or removed."),
       failure,

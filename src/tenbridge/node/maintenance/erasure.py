@@ -9,6 +9,7 @@ from pathlib import Path
 import msgspec
 
 from tenbridge.audit.log import AuditLog
+from tenbridge.clock import read_clock
 from tenbridge.errors import OverloadedError
 from tenbridge.files import write_atomically
 from tenbridge.node.maintenance.erasure_pass import Eraser, ErasureMark
@@ -134,6 +135,7 @@ class ErasureService:
         if not (waiting or is_scheduled or is_incomplete or is_replaced):
             return
         self._eraser.is_urgent = bool(waiting)
+        self._eraser.backup_deadline = read_clock() + self._interval_s / 2
         covered_at = started_at
         if not await self._confirm_logs():
             if not is_scheduled:

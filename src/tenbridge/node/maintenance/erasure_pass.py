@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from itertools import islice
@@ -60,7 +61,10 @@ class _Target:
 
 
 class Eraser:
-    """`step` says what the running pass is doing. With `is_urgent`, it makes no pauses."""
+    """`step` says what the running pass is doing. With `is_urgent`, it makes no pauses.
+
+    A backup that still holds dead rows at `backup_deadline`, by `read_clock`, is ended.
+    """
 
     def __init__(
         self,
@@ -73,6 +77,7 @@ class Eraser:
     ) -> None:
         self.step = "starting"
         self.is_urgent = False
+        self.backup_deadline = math.inf
         self._shards = shards
         self._slots = slots
         self._indexes = indexes
@@ -158,11 +163,17 @@ class Eraser:
             await asyncio.to_thread(compaction.compact_range, key_range)
             if not self.is_urgent:
                 await asyncio.sleep(PAUSE_RATIO * (read_clock() - start_time))
-        timeout_s = POLL_INTERVAL_S
+        timeout_s, exports = POLL_INTERVAL_S, list(target.store.exports)
         while obsolete_files := compaction.list_obsolete_files():
+            timeout_s *= 2
+            if (remaining_s := self.backup_deadline - read_clock()) > 0:
+                timeout_s = min(timeout_s, remaining_s)
+            else:
+                for export in exports:
+                    export.close()
             await asyncio.to_thread(compaction.remove_unused_files)
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(timeout_s := 2 * timeout_s):
+                async with asyncio.timeout(timeout_s):
                     await self._wait_for_removal(f"a backup of shard {shard}", obsolete_files)
 
     async def _erase_vectors(self, targets: list[_Target]) -> None:
