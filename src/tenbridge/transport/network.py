@@ -14,6 +14,7 @@ from tenbridge.protocol.method import Identity, Method, ReplyT, RequestT
 from tenbridge.security.tls import TrustStore
 from tenbridge.transport.connection import Connection
 from tenbridge.transport.flushing import Flusher
+from tenbridge.transport.forwarding import CallForwarder
 from tenbridge.transport.frames import WIRE_PROTOCOL
 from tenbridge.transport.peer import Peer
 from tenbridge.transport.server import Dispatcher, IncomingCall, ServerConnection
@@ -37,6 +38,8 @@ class Network:
         self._peers: dict[str, Peer] = {}
         self._sites: dict[str, SiteClient] = {}
         self.update_trust(config, consortium)
+        if self.identity.role == "node":
+            CallForwarder(self._dispatcher, self._peers)
 
     def update_trust(self, config: ProcessConfig, consortium: Consortium) -> None:
         """Adopt the credentials and the members, and close every connection that is no longer trusted.

@@ -21,7 +21,8 @@ from tenbridge.errors import (
     UnreachableError,
 )
 from tenbridge.limits import MAX_FRAME_BYTES
-from tenbridge.protocol.method import Identity, Method, ReplyT, RequestT
+from tenbridge.protocol.forwarding import PING_NODE
+from tenbridge.protocol.method import Empty, Identity, Method, ReplyT, RequestT
 from tenbridge.security.tls import TrustStore
 from tenbridge.transport.connection import Connection
 from tenbridge.transport.flushing import Flusher
@@ -32,6 +33,7 @@ MAX_RECONNECT_DELAY_S = 0.5
 MAX_UNSENT_CALLS = 1_024
 # Bounds the kernel's SYN backoff, so that a healed partition is noticed promptly.
 SYN_TIMEOUT_S = 3.0
+PING_TIMEOUT_S = 2.0
 
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -165,6 +167,7 @@ class Peer:
         self.address = address
         self.is_closed = False
         self.last_receive_time = 0.0
+        self._ping_time = 0.0
         self.round_trip_s = 0.0
         self.on_disconnect: Callable[[str], None] | None = None
         # Indexed by `Method.bulk`, which is also the lowest bit of a call id.
@@ -184,6 +187,14 @@ class Peer:
             self.round_trip_s += 0.5 * max(excess_s, -self.round_trip_s)
         elif excess_s > 0:
             self.round_trip_s += 0.05 * min(excess_s, 0.02)
+
+    def detect_silence(self) -> bool:
+        """Return whether nothing has arrived for `PING_TIMEOUT_S` since an earlier call sent a ping."""
+        now = read_clock()
+        if self._ping_time <= self.last_receive_time:
+            self._ping_time = now
+            self.start_call(PING_NODE, _encode(Empty()), PING_TIMEOUT_S, lambda _: None)
+        return now - self._ping_time > PING_TIMEOUT_S
 
     def connect(self) -> None:
         self._channels[0].start()

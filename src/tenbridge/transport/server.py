@@ -124,6 +124,15 @@ class Dispatcher:
             method, lambda call, request: call.answer_in_task(partial(handler, call.caller, request))
         )
 
+    def authorize_method(self, caller: Identity, method_code: int) -> tuple[Method[Any, Any], CallHandler]:
+        entry = self.handlers.get(method_code)
+        if entry is None or classify_caller(caller, self.identity) not in entry[0].callers:
+            name = method_code if entry is None else entry[0].name
+            raise PermissionDeniedError(
+                f"role={caller.role} of site={caller.site} may not call method={name}"
+            )
+        return entry
+
 
 def translate_error(method_name: str, error: Exception) -> TenbridgeError:
     """An unexpected error stays in the local log: its text could hold data of this site."""
@@ -196,11 +205,5 @@ class ServerConnection(Connection):
         call.run_handler(handler, call, request)
 
     def _authorize_method(self, method_code: int) -> tuple[Method[Any, Any], CallHandler]:
-        entry = self._dispatcher.handlers.get(method_code)
-        if entry is None or classify_caller(self.caller, self._dispatcher.identity) not in entry[0].callers:
-            name = method_code if entry is None else entry[0].name
-            raise PermissionDeniedError(
-                f"role={self.caller.role} of site={self.caller.site} may not call method={name}"
-            )
-        self._permitted[method_code] = entry
+        entry = self._permitted[method_code] = self._dispatcher.authorize_method(self.caller, method_code)
         return entry

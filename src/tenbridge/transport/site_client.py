@@ -4,14 +4,17 @@ import asyncio
 import random
 from collections.abc import Sequence
 from contextlib import suppress
+from copy import copy
+from typing import Any, NamedTuple
 
 import msgspec
 
 from tenbridge.clock import read_clock
 from tenbridge.config import SiteEntry
 from tenbridge.errors import DeadlineExceededError, OverloadedError, TenbridgeError, UnreachableError
-from tenbridge.protocol.method import Method, ReplyT, RequestT
-from tenbridge.transport.peer import Peer
+from tenbridge.protocol.forwarding import FORWARD_CALL, PING_NODE, ForwardRequest
+from tenbridge.protocol.method import Empty, Method, ReplyT, RequestT
+from tenbridge.transport.peer import PING_TIMEOUT_S, Peer
 
 # A node that does not reply in this time keeps its attempt, and the next node is asked as well.
 HEDGE_DELAY_S = 0.5
@@ -19,6 +22,13 @@ HEDGE_DELAY_S = 0.5
 DELAY_S_PER_BYTE, MAX_SIZE_DELAY_S = 1e-5, 2.5
 MIN_RETRY_DELAY_S = 0.02
 MAX_RETRY_DELAY_S = 0.2
+
+
+class _Route(NamedTuple):
+    """With `is_forwarded`, `peer` passes the request on to the leader."""
+
+    peer: Peer
+    is_forwarded: bool = False
 
 
 class SiteClient:
@@ -46,6 +56,18 @@ class SiteClient:
         await asyncio.gather(*map(call_node, self.peers))
         return replies
 
+    async def list_unreachable_nodes(self, names: Sequence[str]) -> list[str]:
+        """Return those of `names` that answer no ping within `PING_TIMEOUT_S`."""
+
+        async def ping_node(peer: Peer) -> str | None:
+            with suppress(TenbridgeError):
+                await _call_with_failover([peer], PING_NODE, Empty(), PING_TIMEOUT_S)
+                return peer.name
+            return None
+
+        reachable = await asyncio.gather(*(ping_node(peer) for peer in self.peers if peer.name in names))
+        return [name for name in names if name not in reachable]
+
     async def call_any(
         self, method: Method[RequestT, ReplyT], request: RequestT, timeout_s: float, shard: int | None = None
     ) -> ReplyT:
@@ -56,7 +78,10 @@ class SiteClient:
     async def call_leader(
         self, shard: int, method: Method[RequestT, ReplyT], request: RequestT, timeout_s: float
     ) -> ReplyT:
-        """Return the reply of the shard's leader, waiting through an election."""
+        """Return the reply of the shard's leader, waiting through an election.
+
+        If the leader is unreachable or silent, a follower that names it forwards the request.
+        """
         return await _call_with_failover(self._leader_order[shard], method, request, timeout_s)
 
     async def call_replicas(
@@ -78,22 +103,32 @@ async def _call_with_failover(
     deadline = read_clock() + timeout_s
     body = msgspec.msgpack.encode(request)
     size_delay_s = min(len(body) * DELAY_S_PER_BYTE, MAX_SIZE_DELAY_S)
-    results: asyncio.Queue[tuple[Peer, ReplyT | TenbridgeError]] = asyncio.Queue()
-    attempts: dict[Peer, int] = {}
+    results: asyncio.Queue[tuple[_Route, ReplyT | TenbridgeError]] = asyncio.Queue()
+    attempts: dict[_Route, int] = {}
+    unreachable_routes: set[_Route] = set()
     candidates = list(order)
     retry_delay_s = MIN_RETRY_DELAY_S
     last_error: TenbridgeError | None = None
 
-    def start_attempt(peer: Peer) -> None:
-        attempts[peer] = peer.start_call(
-            method, body, deadline - read_clock(), lambda result: results.put_nowait((peer, result))
+    def start_attempt(route: _Route, sent_method: Method[Any, Any], sent_body: bytes) -> None:
+        attempts[route] = route.peer.start_call(
+            sent_method, sent_body, deadline - read_clock(), lambda each: results.put_nowait((route, each))
         )
+
+    def forward_if_needed(follower: Peer, leader: Peer) -> None:
+        if any(route.is_forwarded for route in attempts):
+            return
+        if leader.detect_silence() if _Route(leader) in attempts else _Route(leader) in unreachable_routes:
+            forward_method: Method[Any, Any] = copy(FORWARD_CALL)
+            forward_method.decode_reply = method.decode_reply
+            forward_body = msgspec.msgpack.encode(ForwardRequest(leader.name, method.code, body))
+            start_attempt(_Route(follower, is_forwarded=True), forward_method, forward_body)
 
     try:
         while (remaining_s := deadline - read_clock()) > 0:
             if candidates:
                 for _ in range(len(candidates) if is_concurrent else 1):
-                    start_attempt(candidates.pop(0))
+                    start_attempt(_Route(candidates.pop(0)), method, body)
                 wait_s = HEDGE_DELAY_S + size_delay_s
             else:
                 wait_s, retry_delay_s = retry_delay_s, min(2 * retry_delay_s, MAX_RETRY_DELAY_S)
@@ -101,24 +136,31 @@ async def _call_with_failover(
                     wait_s += size_delay_s
             try:
                 async with asyncio.timeout(min(wait_s, remaining_s)):
-                    peer, result = await results.get()
+                    route, result = await results.get()
             except TimeoutError:
-                candidates = candidates or [peer for peer in order if peer not in attempts]
+                candidates = candidates or [peer for peer in order if _Route(peer) not in attempts]
                 continue
-            del attempts[peer]
+            del attempts[route]
             if not isinstance(result, TenbridgeError):
-                order.remove(peer)
-                order.insert(0, peer)
+                if not route.is_forwarded:
+                    order.remove(route.peer)
+                    order.insert(0, route.peer)
                 return result
             if not result.retryable or (isinstance(result, OverloadedError) and not is_concurrent):
                 raise result
             if last_error is None or not isinstance(result, UnreachableError):
                 last_error = result
-            leader = result.fields.get("leader")
-            candidates.sort(key=lambda candidate: candidate.name != leader)
+            if isinstance(result, UnreachableError):
+                unreachable_routes.add(route)
+            else:
+                unreachable_routes.discard(route)
+            leader = next((peer for peer in order if peer.name == result.fields.get("leader")), None)
+            if leader is not None and not route.is_forwarded:
+                forward_if_needed(route.peer, leader)
+            candidates.sort(key=lambda candidate: candidate is not leader)
     finally:
-        for peer, call_id in attempts.items():
-            peer.cancel_call(call_id)
+        for route, call_id in attempts.items():
+            route.peer.cancel_call(call_id)
     if attempts or last_error is None:
         message = f"no node completed method={method.name} in timeout_s={timeout_s:.3g}"
         raise DeadlineExceededError(f"{message}; last error: {last_error}" if last_error else message)

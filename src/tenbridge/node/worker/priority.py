@@ -16,6 +16,11 @@ STARVATION_SHARE = 0.012
 BOOST_DURATION_S = 20.0
 
 
+def read_cpu_seconds(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
 class WorkerPriority:
     """The worker runs in the idle scheduling class, which any search preempts.
 
@@ -44,18 +49,14 @@ class WorkerPriority:
 
     async def _wait_for_starvation(self, has_jobs: Callable[[], bool]) -> None:
         while True:
-            start_cpu_s = self._read_cpu_seconds() if has_jobs() else None
+            start_cpu_s = read_cpu_seconds(self._pid) if has_jobs() else None
             await asyncio.sleep(SAMPLE_INTERVAL_S)
             if start_cpu_s is None or not has_jobs():
                 continue
-            if self._read_cpu_seconds() - start_cpu_s < STARVATION_SHARE * SAMPLE_INTERVAL_S:
+            if read_cpu_seconds(self._pid) - start_cpu_s < STARVATION_SHARE * SAMPLE_INTERVAL_S:
                 return
 
     def _set_policy(self, policy: int) -> None:
         for thread in Path(f"/proc/{self._pid}/task").glob("*"):
             with contextlib.suppress(ProcessLookupError):
                 os.sched_setscheduler(int(thread.name), policy, os.sched_param(0))
-
-    def _read_cpu_seconds(self) -> float:
-        fields = Path(f"/proc/{self._pid}/stat").read_bytes().rpartition(b")")[2].split()
-        return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
