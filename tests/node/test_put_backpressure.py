@@ -13,7 +13,7 @@ def test_puts_wait_for_the_term_index_up_to_a_size_limit(monkeypatch):
     monkeypatch.setattr(document_service, "MAX_WAITING_CHARACTERS", 150)
     service = document_service.DocumentService(Mock(), Mock(), Mock(), Mock(), Mock(), Mock())
     is_falling_behind = Mock(return_value=True)
-    replica = SimpleNamespace(terms=SimpleNamespace(is_falling_behind=is_falling_behind))
+    replica = Mock(terms=SimpleNamespace(is_falling_behind=is_falling_behind))
 
     async def start_waiting():
         task = asyncio.create_task(service.wait_for_term_index(replica, [Document("a", "x" * 100)]))

@@ -83,13 +83,14 @@ NODE_METHODS = {
         announce_policy report_quota_usage read_policy read_configured_training import_training_settings
         read_node_history announce_restore close_site verify_site_id search_shards_bulk cancel_backup
         add_access_request read_access_request list_access_requests list_requesters
+        ping_node forward_call serve_forwarded_call
     """,
     "own_gateway": """
         put_documents delete_documents delete_cases add_pairs get_document search_site ping_search
         find_chunk_ids list_case_documents read_documents search_site_bulk read_rows await_retirement
         get_search_counters get_site_status gateway_heartbeat adopt_record read_model
         read_policy describe_policy commit_admin_action read_tokens verify_site_id read_audit
-        review_access_request decide_access_request list_access_requests
+        review_access_request decide_access_request list_access_requests ping_node forward_call
         open_export read_export close_export restore_entries erase_dead_rows
         await_positions exchange_policy_copy
     """,
@@ -99,7 +100,7 @@ NODE_METHODS = {
         submit_access_request read_own_access_request list_own_access_requests list_own_requesters
     """,
     "coordinator": """
-        get_site_progress run_round_step read_masked_update end_round fence_versions
+        get_site_progress run_round_step read_masked_update end_round fence_versions ping_node forward_call
         reserve_number store_model read_witness adopt_record read_model
     """,
 }

@@ -127,11 +127,11 @@ class LossWorkload(RandomWorkload):
         self.cluster.schedule(REPLACEMENT_INTERVAL_S, self._replace_outdated_nodes)
 
 
-def run_seed(seed):
+def run_seed(seed, workload_type=LossWorkload):
     """Return the run's event counts, or raise with the seed in a note."""
     try:
         cluster = create_cluster(seed, MEMBER_COUNTS[seed % len(MEMBER_COUNTS)])
-        workload = LossWorkload(cluster)
+        workload = workload_type(cluster)
         cluster.run_for(FAULT_PERIOD_S)
         workload.clear_faults()
         cluster.run_until(lambda: has_converged(cluster), PROGRESS_TIMEOUT_S, step_s=0.1)

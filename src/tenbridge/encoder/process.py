@@ -23,6 +23,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from tenbridge.cpu_time import read_cpu_seconds
 from tenbridge.encoder import process_protocol as protocol
 from tenbridge.encoder.base import Encoder, InvalidModelError
 from tenbridge.encoder.head import Features
@@ -92,6 +93,10 @@ class _ChildProcess:
             raise InvalidModelError(greeting.description)
         self.attributes: protocol.Attributes = greeting
 
+    @property
+    def is_idle(self) -> bool:
+        return self.failure is None and self._idle_connections.qsize() == CONCURRENT_CALL_COUNT
+
     def send_request(self, request: protocol.Request, timeout_s: float) -> bytearray:
         """The wait for a free socket is bounded by the timeouts of the calls that hold them."""
         connection = self._idle_connections.get()
@@ -140,6 +145,11 @@ class ProcessEncoder(Encoder):
     @property
     def pid(self) -> int:
         return self._child.pid
+
+    def read_busy_cpu_seconds(self) -> float | None:
+        """Return the child's CPU time while it has a call or awaits its replacement, and otherwise None."""
+        child = self._child
+        return None if child.is_idle else read_cpu_seconds(child.pid)
 
     def encode_queries(self, texts: Sequence[str]) -> NDArray[np.float32]:
         content = self._send_request(protocol.EncodeQueries(pack_texts(texts)), texts)

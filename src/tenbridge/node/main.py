@@ -28,6 +28,7 @@ from tenbridge.node.maintenance.erasure_pass import Eraser
 from tenbridge.node.maintenance.leadership import LeadershipBalancer
 from tenbridge.node.maintenance.repair import DatabaseRepair, restart_process
 from tenbridge.node.maintenance.scrubbing import VectorScrubber
+from tenbridge.node.maintenance.stalls import StallMonitor
 from tenbridge.node.search.service import SearchService
 from tenbridge.node.state.data_loss import DataLossGuard
 from tenbridge.node.state.models import NodeModels
@@ -104,6 +105,8 @@ async def _run_services(
     sharing = SegmentSharing(
         network, shards, slots.directory, budget.create_pacer(settings.rollout_timeout_s)
     )
+    stalls = StallMonitor(shards, slots, backfill, worker, tasks)
+    sharing.is_build_stalled = stalls.is_build_stalled
     indexes = IndexMaintenance(shards, models, sampler, worker, sharing, tasks)
     eraser = Eraser(shards, slots, indexes, terms, sharing, directory)
     erasure = ErasureService(network, shards, eraser, audit, directory, settings.erasure_deadline_s, tasks)
@@ -116,14 +119,14 @@ async def _run_services(
     ForeignAccessService(network, audit)
     ShardAccessService(network, shards)
     monitor = ProcessMonitor(directory, network, reloader, audit)
-    StatusService(network, shards, slots, backfill, embedder, erasure, monitor)
+    StatusService(network, shards, slots, backfill, embedder, erasure, monitor, stalls)
     network.register(READ_AUDIT, lambda _, query: audit.read_chunk(query))
     training_policy = TrainingPolicy(network, reloader.config, shards, tasks)
     training = TrainingService(
         network, reloader.config, network.consortium, training_policy, sampler, worker, models
     )
     reloader.callbacks += [training.apply_config, training_policy.apply_config]
-    leadership = LeadershipBalancer(shards, slots, tasks)
+    leadership = LeadershipBalancer(shards, slots, stalls, tasks)
     VectorScrubber(shards, tasks)
     repair = DatabaseRepair(network, shards, tasks, stop_requested.set)
 
@@ -136,6 +139,8 @@ async def _run_services(
         if not replication.done():
             await leadership.transfer_leadership()
         has_failed = replication.done()
+        if not has_failed:
+            await shards.announce_stop()
     finally:
         network.close()
         await tasks.close()

@@ -8,6 +8,7 @@ from tenbridge.errors import TenbridgeError
 from tenbridge.node.builds.backfill import Backfill
 from tenbridge.node.builds.embedding import RowEmbedder
 from tenbridge.node.maintenance.erasure import ErasureService
+from tenbridge.node.maintenance.stalls import StallMonitor
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.node.state.versions import VersionSlots
 from tenbridge.operations.metrics import ProcessMonitor
@@ -43,6 +44,7 @@ class StatusService:
         embedder: RowEmbedder,
         erasure: ErasureService,
         monitor: ProcessMonitor,
+        stalls: StallMonitor,
     ) -> None:
         self._name = network.identity.name
         self._site = network.get_site(network.identity.site)
@@ -50,6 +52,7 @@ class StatusService:
         self._slots = slots
         self._backfill = backfill
         self._embedder = embedder
+        self._stalls = stalls
         self._erasure = erasure
         self._monitor = monitor
         self._gateways: dict[str, tuple[float, GatewayHeartbeat]] = {}
@@ -118,7 +121,20 @@ class StatusService:
             lease_lapse_count=sum(replica.log.lease_lapse_count for replica in shards.replicas.values()),
             erasure_overdue_s=self._erasure.overdue_s,
             figures=self._monitor.read_figures(),
+            stalls=self._list_stalls(),
+            stalled_versions=[each.version for each in models if self._stalls.is_build_stalled(each.sha256)],
         )
+
+    def _list_stalls(self) -> list[str]:
+        stalls = []
+        if self._shards.has_slow_disk:
+            stalls.append("has a disk that is much slower than those of its peers")
+        if self._stalls.is_encoder_stalled():
+            stalls.append("has an encoder process that makes no progress")
+        replicas = self._shards.replicas
+        if shards := [shard for shard, each in replicas.items() if self._stalls.is_term_index_stalled(each)]:
+            stalls.append(f"cannot extend the term index of shards {shards}; check its disk and its log")
+        return stalls
 
     def _list_problems(self) -> list[str]:
         problems = [problem for problem in (self._backfill.problem, self._erasure.problem) if problem]

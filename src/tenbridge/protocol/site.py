@@ -35,11 +35,15 @@ class StoreFeaturesRequest(Struct, frozen=True):
 
 
 class VectorReply(Struct, frozen=True):
-    """`rows` is int64 and `vectors` float16. With `is_pending`, both are empty: ask again."""
+    """`rows` is int64 and `vectors` float16. With `is_pending`, both are empty: ask again.
+
+    `is_stalled` adds that the callee's embedding has made no progress for a while.
+    """
 
     rows: bytes = b""
     vectors: bytes = b""
     is_pending: bool = False
+    is_stalled: bool = False
 
 
 class SegmentRequest(Struct, frozen=True):

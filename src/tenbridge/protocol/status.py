@@ -73,6 +73,10 @@ class NodeStatus(Struct, frozen=True, kw_only=True):
     vector_rates: dict[int, float]
     gateway_models: dict[str, list[str]]
     problems: list[str]
+    # Why the node cannot accept writes, each as a predicate of its name.
+    stalls: list[str] = []
+    # The site's readiness for these does not wait for this node, if a majority remains without it.
+    stalled_versions: list[int] = []
     embedded_row_count: int = 0
     backbone_row_count: int = 0
     lease_lapse_count: int = 0

@@ -12,6 +12,7 @@ from random import Random
 from tenbridge.errors import LimitExceededError, NotLeaderError, OverloadedError
 from tenbridge.protocol.generations import get_first_term, get_generation
 from tenbridge.replication.barriers import BarrierQueue
+from tenbridge.replication.disk_lag import DiskLagMonitor
 from tenbridge.replication.election import Election
 from tenbridge.replication.follower import LeaderSession
 from tenbridge.replication.leader import Leadership
@@ -29,6 +30,7 @@ from tenbridge.replication.messages import (
     Probe,
     RecoveryReply,
     RecoveryRequest,
+    StopNotice,
     TransferRequest,
     VoteReply,
     VoteRequest,
@@ -78,6 +80,12 @@ class ReplicaCore:
         self._session: LeaderSession | None = None
         self.leader: str | None = None
         self._peer_incarnations: dict[str, int] = {}
+        # A peer's stop notice awaits its next incarnation, and is then returned to that one only.
+        self._pending_stop_notices: dict[str, StopNotice] = {}
+        self._assigned_stop_notices: dict[str, StopNotice | None] = {}
+        self.disk_lag = DiskLagMonitor(timing)
+        # Set by the node. It only guides the choice of a leader.
+        self.is_writable = True
         self._heartbeat_deadline = timing.get_next_heartbeat(now)
         self._is_heartbeat_due = False
         self._outbox: Outbox = []
@@ -124,6 +132,17 @@ class ReplicaCore:
             self._transfer = LeadershipTransfer(successor, now + self._timing.election_timeout_s)
         return self._transfer is not None
 
+    def create_stop_notice(self, connected_peers: Sequence[str]) -> Outbox:
+        """Return at most one message. The driver must send and acknowledge nothing after it."""
+        peers = [peer for peer in self.peers if peer in connected_peers]
+        duration_s = self._timing.lease_duration_s
+        is_recovered = self.recovery.is_complete and self.recovery.borrowed is None
+        if not peers or not is_recovered or duration_s != self._timing.configured_lease_duration_s:
+            return []
+        peer = max(peers, key=self.lease.probe_arrival_times.__getitem__)
+        probe_id = self.lease.get_peer_probe_id(peer)
+        return [(peer, StopNotice(self.group, probe_id, self.term, self._get_durable_position(), duration_s))]
+
     def start_generation(self, min_generation: int, now: float) -> None:
         """Declare a loss that no replica can see on its disk."""
         self._enter_term(get_first_term(max(self.generation + 1, min_generation)), now)
@@ -167,10 +186,20 @@ class ReplicaCore:
         if delay_s > self._timing.heartbeat_interval_s:
             # This process was paused, and the peers' messages are probably waiting in its sockets.
             self._election.deadline = max(self._election.deadline, now + self._timing.heartbeat_interval_s)
+            self.disk_lag.discard_samples()
+        elif self._detect_disk_lag(now) and self.leadership is not None:
+            # A transfer would wait for the local disk.
+            if (successor := self.leadership.select_successor(self.peers, now)) is not None:
+                self._outbox.append((successor, CampaignRequest(self.group, self.term)))
+            self._become_follower(now)
         elif self.leadership is not None and (
             not self.leadership.has_quorum(now) or now - self._write_start_time > self._timing.write_timeout_s
         ):
             self._become_follower(now)
+
+    def _detect_disk_lag(self, now: float) -> bool:
+        index = self.leadership.get_follower_majority_index() if self.leadership else self.log.commit_index
+        return self.disk_lag.detect_lag(self.log.durable_index, index, now)
 
     # Incoming messages
 
@@ -185,6 +214,9 @@ class ReplicaCore:
             self._limit_lease_duration(sender, message.lease_duration_s, now)
             self.recovery.add_reply(sender, message)
             self._finish_recovery_round(now)
+        elif isinstance(message, StopNotice):
+            if self.lease.is_after_restart(sender, message.probe_id):
+                self._pending_stop_notices[sender] = message
         elif self.recovery.is_complete:
             if message.term > self.term:
                 self._enter_term(message.term, now)
@@ -228,6 +260,7 @@ class ReplicaCore:
     def _answer_recovery_request(self, sender: str, request: RecoveryRequest, now: float) -> None:
         if self._peer_incarnations.get(sender) != request.incarnation:
             self._peer_incarnations[sender] = request.incarnation
+            self._assigned_stop_notices[sender] = self._pending_stop_notices.pop(sender, None)
             if self.leadership is not None:
                 self.leadership.reset_follower(sender, now)
             self.report_disconnect(sender, now)
@@ -244,6 +277,7 @@ class ReplicaCore:
             self._timing.configured_lease_duration_s,
             self.log.get_term(self.log.last_index),
             self.recovery.has_lost_entries,
+            self._assigned_stop_notices[sender],
         )
         self._outbox.append((sender, reply))
 
@@ -422,7 +456,8 @@ class ReplicaCore:
                 transfer.is_campaign_requested = True
                 outbox.append((transfer.successor, CampaignRequest(self.group, self.term)))
         elif self._session is not None:
-            self._session.send_ack(is_heartbeat, now, outbox)
+            is_writable = self.is_writable and not self.disk_lag.has_recent_lag(now)
+            self._session.send_ack(is_heartbeat, is_writable, now, outbox)
         log.evict_payloads(consumed_index)
         # Until a generation has an entry, a read could miss acknowledged entries and not know of their loss.
         if self.is_current_generation(self._get_vote_position()):

@@ -36,7 +36,7 @@ class LeaderSession:
         if append.commit_index > log.commit_index:
             log.commit_index = max(log.commit_index, min(append.commit_index, self._verified_index))
 
-    def send_ack(self, is_heartbeat: bool, now: float, outbox: Outbox) -> None:
+    def send_ack(self, is_heartbeat: bool, is_writable: bool, now: float, outbox: Outbox) -> None:
         """Acknowledge newly durable and newly applied entries."""
         log = self._log
         match_index = min(max(self._verified_index, log.commit_index), log.durable_index)
@@ -44,6 +44,7 @@ class LeaderSession:
         if is_heartbeat or progress != self._acknowledged:
             self._acknowledged = progress
             ack = AppendAck(self._group, self._term, self._epoch, match_index, log.applied_index)
+            ack.is_writable = is_writable
             if self._barrier_index:
                 ack.probe_ages_s = {
                     peer: now - time for peer, time in self._lease.probe_arrival_times.items()

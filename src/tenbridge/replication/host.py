@@ -142,6 +142,17 @@ class ReplicationHost:
         """Neither replicate nor serve from now on. `run` continues, so the process can report the cause."""
         self._stop()
 
+    def announce_stop(self, connected_peers: Sequence[str]) -> list[str]:
+        """Suspend, send each group's stop notice, and return the recipients."""
+        self._stop()
+        notices: defaultdict[str, list[Message]] = defaultdict(list)
+        for replica in self.replicas.values():
+            for peer, notice in replica.core.create_stop_notice(connected_peers):
+                notices[peer].append(notice)
+        for peer, messages in notices.items():
+            self._send_payload(peer, encode_messages(messages))
+        return list(notices)
+
     def report_disconnect(self, peer: str) -> None:
         """Start elections early in the groups that `peer` leads. A false report deposes no leader."""
         for group, replica in self.replicas.items():

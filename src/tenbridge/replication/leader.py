@@ -27,6 +27,7 @@ class FollowerProgress:
     sent_commit_index: int = 0
     is_append_due: bool = True
     needs_snapshot: bool = False
+    is_writable: bool = True
     # Upper bounds, on the leader's clock, of when each peer's last probe reached this follower,
     # as reported at a time when the follower durably held `probe_report_index`.
     probe_arrival_times: dict[str, float] = field(default_factory=dict)
@@ -69,6 +70,7 @@ class Leadership:
         follower.contact_time = now
         if ack.epoch != follower.epoch:
             return
+        follower.is_writable = ack.is_writable
         follower.applied_index = max(follower.applied_index, ack.applied_index)
         if ack.probe_ages_s is not None and ack.match_index >= follower.probe_report_index:
             follower.probe_arrival_times = {peer: now - age_s for peer, age_s in ack.probe_ages_s.items()}
@@ -109,6 +111,11 @@ class Leadership:
             index = min(index, match_indexes[-self._required_follower_count])
         if index > log.commit_index and log.get_term(index) == self._term:
             log.commit_index = index
+
+    def get_follower_majority_index(self) -> int:
+        """Return the index that a majority *without the leader* holds durably, or 0."""
+        match_indexes = sorted([follower.match_index for follower in self.followers.values()], reverse=True)
+        return max(match_indexes[self._required_follower_count :], default=0)
 
     def update_visible_index(self, now: float) -> None:
         """Find the index that the leader and every follower that keeps up have applied.
@@ -170,13 +177,14 @@ class Leadership:
         """Return the match index of the slowest follower that keeps up, which the others may not outrun.
 
         At full throughput it would otherwise fall behind and lose its read lease. A follower that has
-        stalled or is already far behind holds back nobody.
+        stalled, is not writable or is already far behind holds back nobody.
         """
         log = self._log
         index = log.last_index
         for follower in self.followers.values():
             if (
                 log.base_index < follower.match_index < index
+                and follower.is_writable
                 and now - follower.progress_time < self._timing.election_timeout_s
                 and log.count_bytes(follower.match_index, log.commit_index) < 4 * self._limits.window_bytes
             ):
@@ -187,14 +195,15 @@ class Leadership:
         return now - follower.contact_time < self._timing.quorum_timeout_s
 
     def select_successor(self, candidates: Sequence[str], now: float) -> str | None:
-        """Return the candidate with the longest durable log among those whose disks keep up."""
+        """Among the candidates whose disks keep up, prefer a writable one, then the longest durable log."""
         eligible = [
             peer
             for peer in candidates
             if self.followers[peer].match_index >= max(self._log.base_index, 1)
             and now - self.followers[peer].progress_time < self._timing.election_timeout_s
         ]
-        return max(eligible, key=lambda peer: self.followers[peer].match_index, default=None)
+        writable = [peer for peer in eligible if self.followers[peer].is_writable]
+        return max(writable or eligible, key=lambda peer: self.followers[peer].match_index, default=None)
 
     def has_quorum(self, now: float) -> bool:
         responsive_count = sum([self.is_responsive(follower, now) for follower in self.followers.values()])

@@ -70,6 +70,13 @@ class ReadLease:
         self._peer_restart_ids[peer] = self._probe_id
         self._set_peer_duration(peer, min(duration_s, self._peer_durations_s[peer]))
 
+    def get_peer_probe_id(self, peer: str) -> int:
+        return self._peer_probe_ids[peer]
+
+    def is_after_restart(self, peer: str, probe_id: int) -> bool:
+        """Return whether this process sent `probe_id` after the last recovery message of `peer` arrived."""
+        return self._peer_restart_ids[peer] < probe_id <= self._probe_id
+
     def _set_peer_duration(self, peer: str, peer_duration_s: float) -> None:
         self._peer_durations_s[peer] = peer_duration_s
         duration_s = min(self._timing.configured_lease_duration_s, *self._peer_durations_s.values())
@@ -112,7 +119,7 @@ class ReadLease:
             self._urgent_peers.append(sender)
         probe_id = probe.answered_id
         if probe.lease_duration_s != self._peer_durations_s[sender]:
-            if self._peer_restart_ids[sender] < probe_id <= self._probe_id:
+            if self.is_after_restart(sender, probe_id):
                 self._set_peer_duration(sender, probe.lease_duration_s)
             else:
                 self.request_probe()

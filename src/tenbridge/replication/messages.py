@@ -42,6 +42,7 @@ class AppendAck(GroupMessage, tag=1):
     """The sender holds the leader's log up to `match_index` durably.
 
     While a barrier is pending, `probe_ages_s` gives the time since each peer's last probe arrived.
+    `is_writable` says whether the sender's node could accept writes as the leader.
     """
 
     term: int
@@ -49,6 +50,7 @@ class AppendAck(GroupMessage, tag=1):
     match_index: int
     applied_index: int
     probe_ages_s: dict[str, float] | None = None
+    is_writable: bool = True
 
 
 class AppendRejection(GroupMessage, tag=2):
@@ -94,8 +96,23 @@ class RecoveryRequest(GroupMessage, tag=6):
     lease_duration_s: float
 
 
+class StopNotice(GroupMessage, tag=13):
+    """The last message of a replica that stops cleanly, sent to one peer only.
+
+    `probe_id` is that peer's newest probe, and shows that no later process of the sender has contacted it.
+    """
+
+    probe_id: int
+    term: int
+    durable_position: Position
+    lease_duration_s: float
+
+
 class RecoveryReply(GroupMessage, tag=7):
-    """`last_term` is the term of the sender's last entry, durable or not."""
+    """`last_term` is the term of the sender's last entry, durable or not.
+
+    `stop_notice` is that of the recipient's previous process.
+    """
 
     nonce: int
     term: int
@@ -104,6 +121,7 @@ class RecoveryReply(GroupMessage, tag=7):
     lease_duration_s: float
     last_term: int = 0
     has_lost_entries: bool = False
+    stop_notice: StopNotice | None = None
 
 
 class SnapshotOffer(GroupMessage, tag=8):
@@ -142,7 +160,8 @@ class CampaignRequest(GroupMessage, tag=12):
 
 
 ElectionMessage = VoteRequest | VoteReply | TransferRequest | CampaignRequest
-CoreMessage = Append | AppendAck | AppendRejection | ElectionMessage | Probe | RecoveryRequest | RecoveryReply
+RecoveryMessage = RecoveryRequest | RecoveryReply | StopNotice
+CoreMessage = Append | AppendAck | AppendRejection | ElectionMessage | Probe | RecoveryMessage
 SnapshotMessage = SnapshotOffer | ChunkRequest | Chunk
 Message = CoreMessage | SnapshotMessage
 Outbox = list[tuple[str, Message]]

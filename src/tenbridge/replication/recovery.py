@@ -30,6 +30,9 @@ class RecoveryExchange:
 
     If a majority has lost entries, no peer may hold some acknowledged ones, and the exchange starts a
     generation. No round ends while a member holds entries and has missed the start of a generation.
+
+    One peer's reply suffices if it holds the stop notice of this replica's previous process, and the disk
+    matches it: nothing has been forgotten then. Proof: journal/bug-dead-replica-and-restart.md.
     """
 
     def __init__(
@@ -50,6 +53,8 @@ class RecoveryExchange:
         self._clock_generation = clock_generation
         self._min_generation = 0
         self._retry_s = timing.initial_retry_s
+        self._silent_peer_deadline = now + timing.election_timeout_s
+        self._has_silent_peer = False
         self.is_complete = False
         self.highest_term = 0
         self.borrowed: Position | None = None
@@ -73,6 +78,7 @@ class RecoveryExchange:
         return self.outdated_peers or [peer for peer in self._peers if peer not in self._replies]
 
     def send_requests(self, now: float, outbox: Outbox) -> None:
+        self._has_silent_peer = now > self._silent_peer_deadline
         for peer in self._peers:
             if peer not in self._replies:
                 outbox.append((peer, self.create_request()))
@@ -89,7 +95,7 @@ class RecoveryExchange:
             self._replies[sender] = reply
 
     def finish_round(self, own_position: Position, own_summary: LogSummary) -> bool:
-        """Update `borrowed` if every peer has answered the current nonce, and return whether they have."""
+        """Update `borrowed` if the replies to the current nonce suffice, and return whether they do."""
         summaries = {
             peer: LogSummary(reply.term, reply.last_term, reply.has_lost_entries)
             for peer, reply in self._replies.items()
@@ -97,7 +103,7 @@ class RecoveryExchange:
         if self._detect_outdated_members(own_summary, summaries):
             self._start_round()
             return False
-        if len(self._replies) < len(self._peers):
+        if len(self._replies) < len(self._peers) and not self._can_omit_peers(own_position, own_summary):
             return False
         self.outdated_peers, self.is_outdated = [], False
         self._choose_term(own_summary, [own_summary, *summaries.values()])
@@ -120,6 +126,17 @@ class RecoveryExchange:
             self.borrowed = None
             self.has_lost_entries = False
             self.deadline = NEVER
+
+    def _can_omit_peers(self, own_position: Position, own_summary: LogSummary) -> bool:
+        if self.is_complete or self.has_lost_entries or not self._has_silent_peer:
+            return False
+        return any(
+            (notice := reply.stop_notice) is not None
+            and own_summary.term >= notice.term
+            and own_position >= notice.durable_position
+            and self._timing.configured_lease_duration_s == notice.lease_duration_s
+            for reply in self._replies.values()
+        )
 
     def _start_round(self) -> None:
         self._replies = {}

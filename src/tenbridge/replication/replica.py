@@ -163,6 +163,10 @@ class Replica:
     def is_caught_up(self) -> bool:
         return read_clock() < self.lease.granted_expiry and not self._is_stopped
 
+    @property
+    def has_slow_disk(self) -> bool:
+        return self.core.disk_lag.has_recent_lag(read_clock())
+
     def lacks_entry(self, position: Position) -> bool:
         """Return whether the committed entry at `position` is absent, and no later generation says so."""
         log = self.core.log
@@ -210,6 +214,13 @@ class Replica:
         """Start a transfer to the most up-to-date follower. Return False if there is none to wait for."""
         self._runtime.schedule(self.core.group)
         return self.core.transfer_leadership(self.core.peers, read_clock())
+
+    def resign_to_writable_follower(self) -> None:
+        """Without such a follower this replica stays the leader, and still commits deletes."""
+        if (leadership := self.core.leadership) is not None:
+            candidates = [peer for peer, follower in leadership.followers.items() if follower.is_writable]
+            self.core.transfer_leadership(candidates, read_clock())
+            self._runtime.schedule(self.core.group)
 
     async def confirm_read(self) -> None:
         """Return once a probe sent after this call is satisfied: every acknowledged entry is then applied."""

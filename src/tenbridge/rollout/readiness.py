@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
@@ -73,6 +73,12 @@ def _list_problems(site: SiteEntry, nodes: Sequence[NodeStatus], record: Rollout
     for node in nodes:
         if version not in node.loaded_versions:
             problems.append(f"{node.name} has not loaded version {version}")
+        problems += [f"{node.name} {stall}" for stall in node.stalls]
+        problems += [
+            f"{node.name} makes no progress in building version {stalled_version}"
+            for stalled_version in node.stalled_versions
+            if not _has_built(node, stalled_version)
+        ]
         shards_by_problem: dict[str, list[int]] = {}
         for replica in node.replicas:
             if replica.awaited_peers:
@@ -95,25 +101,46 @@ def _omit_refilling_replicas(site: SiteEntry, nodes: Sequence[NodeStatus], versi
 
     It still counts where its shard has no serving majority, so that a late site reports its progress.
     """
+    return _omit_replicas(
+        site, nodes, lambda _, replica: replica.caught_up and replica.missing_vector_counts.get(version) == 0
+    )
 
-    def is_serving(replica: ReplicaStatus) -> bool:
-        return replica.caught_up and replica.missing_vector_counts.get(version) == 0
 
-    counts = Counter(replica.shard for node in nodes for replica in node.replicas if is_serving(replica))
+def _omit_replicas(
+    site: SiteEntry, nodes: Sequence[NodeStatus], is_kept: Callable[[NodeStatus, ReplicaStatus], bool]
+) -> list[NodeStatus]:
+    """Omit the other replicas of each shard in which `is_kept` holds for a majority."""
+    counts = Counter(replica.shard for node in nodes for replica in node.replicas if is_kept(node, replica))
     served_shards = {
         shard for shard, count in counts.items() if count > len(site.get_replica_nodes(shard)) // 2
     }
     return [
         replace(
             node,
-            replicas=[each for each in node.replicas if is_serving(each) or each.shard not in served_shards],
+            replicas=[
+                each for each in node.replicas if is_kept(node, each) or each.shard not in served_shards
+            ],
         )
         for node in nodes
     ]
 
 
+def _has_built(node: NodeStatus, version: int) -> bool:
+    has_vectors = all(replica.missing_vector_counts.get(version) == 0 for replica in node.replicas)
+    return has_vectors and version in node.loaded_versions and version in node.indexed_versions
+
+
+def _omit_stalled_replicas(site: SiteEntry, nodes: Sequence[NodeStatus], version: int) -> list[NodeStatus]:
+    """A node whose build has stalled counts as a dead one, in the shards that have a majority without it."""
+    stalled_names = {
+        node.name for node in nodes if version in node.stalled_versions and not _has_built(node, version)
+    }
+    return _omit_replicas(site, nodes, lambda node, each: each.caught_up and node.name not in stalled_names)
+
+
 def _assess_build(site: SiteEntry, nodes: Sequence[NodeStatus], model: ModelReference) -> BuildProgress:
     """A build is ready when it is complete on every replica that can serve, and on a majority per shard."""
+    nodes = _omit_stalled_replicas(site, nodes, model.version)
     blockers: list[str] = []
     live_replica_counts = [0] * site.shard_count
     total_rows = missing_rows = 0

@@ -3,8 +3,10 @@
 Python imports this module at start-up when its directory is on PYTHONPATH; see `support.apply_patches`.
 """
 
+import errno
 import os
 import shutil
+import time
 from functools import partial
 from pathlib import Path
 
@@ -53,6 +55,21 @@ def shorten_log():
     from tenbridge.replication import host
 
     host.LogLimits = partial(host.LogLimits, checkpoint_bytes=16_384, segment_bytes=16_384)
+
+
+def simulate_disk_faults():
+    """An fsync under `DIR` waits while `DIR.hang-fsync` exists, and fails if `DIR.fail-fsync` does."""
+
+    def sync_file(sync, file):
+        descriptor = file if isinstance(file, int) else file.fileno()
+        directories = Path(f"/proc/self/fd/{descriptor}").readlink().parents
+        while any(Path(f"{directory}.hang-fsync").exists() for directory in directories):
+            time.sleep(0.1)
+        if any(Path(f"{directory}.fail-fsync").exists() for directory in directories):
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        sync(file)
+
+    os.fsync, os.fdatasync = partial(sync_file, os.fsync), partial(sync_file, os.fdatasync)
 
 
 def simulate_low_disk():

@@ -100,6 +100,8 @@ class StatusRoutes:
         builds = status.progress.builds if status else []
         nodes = {node.name: node for node in status.nodes} if status else {}
         problems = status.problems if status else ["no node of the site answered"]
+        cut_off_names = await self._site.list_unreachable_nodes(list(nodes))
+        problems = problems + [f"{self._gateway_name} cannot reach {name}" for name in cut_off_names]
         search_problems = self._list_search_problems(active_version, missing_sites)
         replicas_healthy = status is not None and status.healthy
         return create_json_response(
@@ -108,7 +110,7 @@ class StatusRoutes:
                 active_version=active_version,
                 index_versions=sorted(build.version for build in builds),
                 document_count=status.document_count if status else None,
-                healthy=replicas_healthy and not search_problems,
+                healthy=replicas_healthy and not search_problems and not cut_off_names,
                 replicas_healthy=replicas_healthy,
                 builds=builds,
                 problems=problems + search_problems + await self._list_process_problems(nodes),

@@ -2,8 +2,8 @@
 
 A shard's rows form blocks, and its replicas own the blocks in rotation. A replica asks a block's owner for
 the vectors; the owner copies them from any peer that has them, and embeds the rest. When the owner does not
-answer, the next replica in the rotation takes over. The same steps serve a new version, a late site, a
-rollback, an empty disk and a corrupt file.
+answer or has stalled, the next replica in the rotation takes over. The same steps serve a new version, a late
+site, a rollback, an empty disk and a corrupt file.
 
 No coroutine keeps an index in a variable. A traceback's reference cycle would keep its files mapped, and
 so on disk, long after the version has been retired.
@@ -40,6 +40,8 @@ PEER_TIMEOUT_S = 4.0
 # How long an owner may lag behind this node in opening the index or applying the rows.
 OWNER_LAG_TIMEOUT_S = 3.0
 FAILED_PEER_SKIP_S = 10.0
+# An owner has stalled if for this long it has finished no row or block, and its worker has not computed.
+STALL_TIMEOUT_S = 10.0
 # Search structures and row checksums, besides the float16 vector.
 OVERHEAD_BYTES_PER_ROW = 128
 
@@ -59,10 +61,21 @@ class Backfill:
         self._build: tuple[str, asyncio.Task[None]] | None = None
         self._owned_blocks: dict[tuple[int, str, int], asyncio.Task[None]] = {}
         self._skip_until: dict[str, float] = {}
+        self._progress_time = read_clock()
+        self._seen_row_count = 0
         network.register(GET_VECTORS, self._serve_vectors)
         tasks.run_periodically(
             self._supervise_build, self._get_interval, "supervise backfill", shards.create_change_event()
         )
+
+    @property
+    def is_stalled(self) -> bool:
+        return bool(self._owned_blocks) and read_clock() - self._progress_time > STALL_TIMEOUT_S
+
+    def _record_progress(self) -> None:
+        row_count = self._embedder.embedded_row_count
+        if not self._owned_blocks or row_count != self._seen_row_count or self._embedder.is_computing:
+            self._progress_time, self._seen_row_count = read_clock(), row_count
 
     def _get_interval(self) -> float:
         """No event reports that a replica has caught up, which may let its backfill start."""
@@ -71,6 +84,7 @@ class Backfill:
 
     async def _supervise_build(self) -> None:
         """Work on the active version if it is incomplete, and otherwise on the building one."""
+        self._record_progress()
         models = self._shards.record.models if self._shards.record else ()
         # An active version without weights must not block the rollback that replaces it.
         candidates = sorted(models, key=lambda model: not self._embedder.has_weights(model.sha256))
@@ -159,7 +173,7 @@ class Backfill:
         return index.find_missing_rows(request.shard, rows, start, min(stop, rows.row_count))
 
     async def _copy_block(self, peer_name: str, request: VectorRequest) -> None:
-        """Store what the peer delivers. A peer that fails is skipped for a while."""
+        """Store what the peer delivers. A peer that fails or stalls is skipped for a while."""
         lag_deadline = read_clock() + OWNER_LAG_TIMEOUT_S
         while read_clock() >= self._skip_until.get(peer_name, 0):
             try:
@@ -176,6 +190,9 @@ class Backfill:
             if not reply.is_pending:
                 await self._store_reply(request, reply)
                 return
+            # While all replicas wait for the weights, a takeover would only duplicate work.
+            if reply.is_stalled and not self.is_stalled:
+                self._skip_until[peer_name] = read_clock() + FAILED_PEER_SKIP_S
 
     async def _store_reply(self, request: VectorRequest, reply: VectorReply) -> None:
         rows = np.frombuffer(reply.rows, np.int64)
@@ -205,6 +222,7 @@ class Backfill:
         if len(rows := self._find_missing_rows(request)):
             self._embedder.check_disk_space()
             await self._embedder.embed_rows(replica, request.sha256, rows)
+        self._progress_time = read_clock()
 
     async def _serve_vectors(self, caller: Identity, request: VectorRequest) -> VectorReply:
         replica = self._shards.get_replica(request.shard)
@@ -218,7 +236,7 @@ class Backfill:
             with suppress(TimeoutError):
                 await asyncio.wait_for(asyncio.shield(task), PENDING_REPLY_S)
             if not task.done():
-                return VectorReply(is_pending=True)
+                return VectorReply(is_pending=True, is_stalled=self.is_stalled)
         # The receiver computes new checksums, so a damaged vector must not leave.
         self._shards.discard_corrupt_vectors(request.sha256, request.shard, start, stop)
         live_rows = replica.rows.find_live_rows(start, stop)

@@ -65,7 +65,13 @@ class RowEmbedder:
         self._node_rate_limit = settings.encoder_max_documents_per_s or math.inf
         self._job_semaphore = asyncio.Semaphore(JOBS_IN_FLIGHT)
         self._next_start_time = 0.0
+        self._running_call_count = 0
         self._pacer = budget.create_pacer(settings.rollout_timeout_s)
+
+    @property
+    def is_computing(self) -> bool:
+        """Whether the worker uses CPU time while a call of `embed_rows` has its weights."""
+        return self._running_call_count > 0 and self._worker.is_computing
 
     def check_disk_space(self, required_bytes: int = 0) -> None:
         free_bytes = shutil.disk_usage(self._directory).free
@@ -88,6 +94,15 @@ class RowEmbedder:
     async def embed_rows(self, replica: ShardReplica, sha256: str, rows: NDArray[np.int64]) -> None:
         """Embed and store those of `rows` that are still live when their turn comes."""
         model_path = await self._models.fetch(sha256, SERVED_VERIFICATION_INTERVAL_S)
+        self._running_call_count += 1
+        try:
+            await self._run_jobs(replica, sha256, model_path, rows)
+        finally:
+            self._running_call_count -= 1
+
+    async def _run_jobs(
+        self, replica: ShardReplica, sha256: str, model_path: Path, rows: NDArray[np.int64]
+    ) -> None:
         backbone_id = await asyncio.to_thread(_read_backbone_id, model_path)
         while len(rows):
             async with self._job_semaphore:

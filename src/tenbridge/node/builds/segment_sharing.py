@@ -7,7 +7,7 @@ usable copy builds its own, so a failure costs only time. Measurements are in jo
 import asyncio
 import logging
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -43,6 +43,7 @@ class SegmentSharing:
 
     def __init__(self, network: Network, shards: LocalShards, directory: Path, pacer: TaskPacer) -> None:
         self.erased_row_counts: dict[int, int] = {}
+        self.is_build_stalled: Callable[[str], bool] = lambda sha256: False
         self._shards = shards
         self._directory = directory
         self._pacer = pacer
@@ -143,7 +144,7 @@ class SegmentSharing:
             raise VersionNotReadyError(
                 f"this node has no index for sha256={request.sha256} in generation={request.generation}"
             )
-        is_building = request.sha256 in self._building_digests
+        is_building = request.sha256 in self._building_digests and not self.is_build_stalled(request.sha256)
         path = get_segment_path(self._directory / request.sha256, 0)
         content, total_bytes = await asyncio.to_thread(_read_file_range, path, request.offset)
         return SegmentChunk(content, is_building, total_bytes)

@@ -120,6 +120,7 @@ class DocumentService:
             return
         with self._count_waiting_characters(sum(len(each.text) + len(each.metadata) for each in documents)):
             while replica.terms.is_falling_behind():
+                replica.require_leadership()
                 await asyncio.sleep(BACKPRESSURE_DELAY_S)
 
     async def create_put_command(

@@ -1,4 +1,4 @@
-"""Keeps each shard's leadership at its preferred replica, and transfers it before a shutdown.
+"""Keeps each shard's leadership at its preferred replica, and transfers it on a stall or a shutdown.
 
 A leader embeds its shard's writes, so a site that has all leaders on one node writes at that node's speed.
 """
@@ -6,6 +6,7 @@ A leader embeds its shard's writes, so a site that has all leaders on one node w
 import asyncio
 
 from tenbridge.clock import read_clock
+from tenbridge.node.maintenance.stalls import StallMonitor
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.node.state.versions import VersionSlots
 from tenbridge.service import TaskSet
@@ -13,18 +14,24 @@ from tenbridge.service import TaskSet
 CHECK_INTERVAL_S = 1.0
 # A replica must pass this many consecutive checks before each request, so an unstable node gets no shards.
 REQUIRED_CHECK_COUNT = 10
+# A leader resigns after failing this many, so one that is merely loading a model keeps its shards.
+RESIGNATION_CHECK_COUNT = 3
 TRANSFER_TIMEOUT_S = 1.0
 TRANSFER_POLL_INTERVAL_S = 0.01
 
 
 class LeadershipBalancer:
-    def __init__(self, shards: LocalShards, slots: VersionSlots, tasks: TaskSet) -> None:
+    def __init__(
+        self, shards: LocalShards, slots: VersionSlots, stalls: StallMonitor, tasks: TaskSet
+    ) -> None:
         self._shards = shards
         self._slots = slots
+        self._stalls = stalls
         preferred_shards = [shard for shard, each in shards.replicas.items() if each.log.is_preferred_leader]
         self._passed_check_counts = dict.fromkeys(preferred_shards, 0)
+        self._failed_check_counts = dict.fromkeys(shards.replicas, 0)
         self._task = tasks.run_periodically(
-            self._request_leaderships, CHECK_INTERVAL_S, "balance shard leaders"
+            self._update_leaderships, CHECK_INTERVAL_S, "balance shard leaders"
         )
 
     async def transfer_leadership(self) -> None:
@@ -35,7 +42,15 @@ class LeadershipBalancer:
         while any(log.is_leader or log.leader is None for log in logs) and read_clock() < deadline:
             await asyncio.sleep(TRANSFER_POLL_INTERVAL_S)
 
-    async def _request_leaderships(self) -> None:
+    async def _update_leaderships(self) -> None:
+        for shard, replica in self._shards.replicas.items():
+            replica.log.core.is_writable = is_writable = self._can_accept_writes(replica)
+            self._failed_check_counts[shard] = 0 if is_writable else self._failed_check_counts[shard] + 1
+            if self._failed_check_counts[shard] >= RESIGNATION_CHECK_COUNT:
+                replica.log.resign_to_writable_follower()
+        self._request_leaderships()
+
+    def _request_leaderships(self) -> None:
         for shard, previous_count in self._passed_check_counts.items():
             replica = self._shards.replicas[shard]
             check_count = previous_count + 1 if self._is_candidate(replica) else 0
@@ -45,7 +60,16 @@ class LeadershipBalancer:
 
     def _is_candidate(self, replica: ShardReplica) -> bool:
         """Whether `replica` is a follower that could accept writes at once."""
-        status, record = replica.log.get_status(), replica.record
-        has_encoder = record is not None and record.active.sha256 in self._slots.encoders
-        is_intact = not replica.state.directory.is_marked_corrupt()
-        return status.caught_up and not status.is_leader and has_encoder and is_intact
+        status = replica.log.get_status()
+        is_ready = status.caught_up and replica.record is not None and not self._shards.has_slow_disk
+        return is_ready and not status.is_leader and self._can_accept_writes(replica)
+
+    def _can_accept_writes(self, replica: ShardReplica) -> bool:
+        """Before the site's first model, no replica is a better leader than another."""
+        return (
+            (replica.record is None or replica.record.active.sha256 in self._slots.encoders)
+            and not self._stalls.is_encoder_stalled()
+            and replica.terms.get_view().is_searchable
+            and not self._stalls.is_term_index_stalled(replica)
+            and not replica.state.directory.is_marked_corrupt()
+        )

@@ -153,6 +153,10 @@ class LocalShards:
                 peer.on_disconnect = self.host.report_disconnect
                 peer.connect()
 
+    @property
+    def has_slow_disk(self) -> bool:
+        return any(replica.log.has_slow_disk for replica in self.replicas.values())
+
     def get_snapshot(self) -> NodeSnapshot:
         """The first call after a change creates the snapshot, so applying an entry does not."""
         if self._snapshot is None:
@@ -165,6 +169,13 @@ class LocalShards:
                 plans={},
             )
         return self._snapshot
+
+    async def announce_stop(self) -> None:
+        """Stop replicating, and return once the peers have the stop notices, or after a timeout."""
+        site = self._network.get_site(self._network.identity.site)
+        recipients = self.host.announce_stop([peer.name for peer in site.peers if peer.is_connected])
+        # The pings follow the notices on the same connections.
+        await site.list_unreachable_nodes(recipients)
 
     def get_replica(self, shard: int) -> ShardReplica:
         if shard not in self.replicas:

@@ -3,23 +3,32 @@
 import asyncio
 import contextlib
 import itertools
+import logging
 import os
 import sys
 from typing import TypeVar
 
 import msgspec
 
+from tenbridge.cpu_time import read_cpu_seconds
 from tenbridge.errors import UnavailableError
 from tenbridge.node.worker.jobs import JOB_HEADER, JobReply
 from tenbridge.node.worker.priority import WorkerPriority
 from tenbridge.service import TaskSet
 from tenbridge.transport.frames import decode_error
 
+logger = logging.getLogger(__name__)
+
 ResultT = TypeVar("ResultT")
+
+CHECK_INTERVAL_S = 1.0
+# Consecutive checks in which a worker with jobs has used no CPU time. The second allows for a large fsync.
+STALL_CHECK_COUNT = 10
+KILL_CHECK_COUNT = 120
 
 
 class WorkerClient:
-    """Starts the worker for the first job, and again for the first job after it has died."""
+    """Starts the worker for the first job, and again for the first job after it has died or hung."""
 
     def __init__(self, node_name: str, tasks: TaskSet) -> None:
         self._node_name = node_name
@@ -29,6 +38,15 @@ class WorkerClient:
         self._start_lock = asyncio.Lock()
         self._job_ids = itertools.count()
         self._replies: dict[int, asyncio.Future[JobReply | None]] = {}
+        self._idle_check_count = 0
+
+    @property
+    def is_computing(self) -> bool:
+        return bool(self._replies) and not self._idle_check_count
+
+    @property
+    def is_stalled(self) -> bool:
+        return self._idle_check_count >= STALL_CHECK_COUNT
 
     async def run(self, job: msgspec.Struct, result_type: type[ResultT]) -> ResultT:
         """A cancelled job still runs to its end in the worker."""
@@ -81,19 +99,32 @@ class WorkerClient:
                     self._read_replies(process, process.stdout), "read worker replies"
                 )
                 self._reader.add_done_callback(lambda _: priority_task.cancel())
+                watchdog = self._tasks.spawn(self._kill_when_hung(process), "watch worker")
+                self._reader.add_done_callback(lambda _: watchdog.cancel())
             return self._job_input
+
+    async def _kill_when_hung(self, process: asyncio.subprocess.Process) -> None:
+        while self._idle_check_count < KILL_CHECK_COUNT:
+            start_cpu_s = read_cpu_seconds(process.pid) if self._replies else None
+            await asyncio.sleep(CHECK_INTERVAL_S)
+            is_idle = bool(self._replies) and read_cpu_seconds(process.pid) == start_cpu_s
+            self._idle_check_count = self._idle_check_count + 1 if is_idle else 0
+        logger.warning("killing the worker with pid=%d, which has jobs but uses no CPU time", process.pid)
+        process.kill()
 
     async def _read_replies(self, process: asyncio.subprocess.Process, output: asyncio.StreamReader) -> None:
         try:
             while True:
                 length, job_id = JOB_HEADER.unpack(await output.readexactly(JOB_HEADER.size))
                 reply = msgspec.msgpack.decode(await output.readexactly(length), type=JobReply)
+                self._idle_check_count = 0
                 if (future := self._replies.get(job_id)) is not None and not future.done():
                     future.set_result(reply)
         except asyncio.IncompleteReadError as error:
             raise UnavailableError(f"the worker with pid={process.pid} ended") from error
         finally:
             self._job_input = None
+            self._idle_check_count = 0
             for future in self._replies.values():
                 if not future.done():
                     future.set_result(None)

@@ -9,16 +9,13 @@ import os
 from collections.abc import Callable
 from pathlib import Path
 
+from tenbridge.cpu_time import read_cpu_seconds
+
 NICENESS = 10
 SAMPLE_INTERVAL_S = 2.0
 # A thread of the idle class gets about 0.3% of a core that has other work.
 STARVATION_SHARE = 0.012
 BOOST_DURATION_S = 20.0
-
-
-def read_cpu_seconds(pid: int) -> float:
-    fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
 class WorkerPriority:
