@@ -22,7 +22,7 @@ def test_leader_with_a_slow_disk_is_replaced_before_a_lease_lapses(write_delay_s
         assert leader not in cluster.list_leaders()
         assert write_entry(cluster) < 0.1
         run_writes(cluster, 30, followers)
-        assert leader.core.disk_lag.has_recent_lag(leader.read_clock())
+        assert leader.core.disk_lag.has_repeated_lag(leader.read_clock())
 
 
 def test_equally_slow_disks_cause_no_election():

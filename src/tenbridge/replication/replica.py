@@ -165,7 +165,7 @@ class Replica:
 
     @property
     def has_slow_disk(self) -> bool:
-        return self.core.disk_lag.has_recent_lag(read_clock())
+        return self.core.disk_lag.has_repeated_lag(read_clock())
 
     def lacks_entry(self, position: Position) -> bool:
         """Return whether the committed entry at `position` is absent, and no later generation says so."""

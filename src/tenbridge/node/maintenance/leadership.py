@@ -61,7 +61,8 @@ class LeadershipBalancer:
     def _is_candidate(self, replica: ShardReplica) -> bool:
         """Whether `replica` is a follower that could accept writes at once."""
         status = replica.log.get_status()
-        is_ready = status.caught_up and replica.record is not None and not self._shards.has_slow_disk
+        is_slow = self._shards.has_slow_disk or replica.log.core.disk_lag.has_recent_lag(read_clock())
+        is_ready = status.caught_up and replica.record is not None and not is_slow
         return is_ready and not status.is_leader and self._can_accept_writes(replica)
 
     def _can_accept_writes(self, replica: ShardReplica) -> bool:
