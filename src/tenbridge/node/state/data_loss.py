@@ -23,6 +23,7 @@ from tenbridge.protocol.data_loss import (
     PolicyCopy,
     create_random_id,
 )
+from tenbridge.protocol.generations import get_generation
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.protocol.policy import READ_POLICY, SitePolicy
 from tenbridge.protocol.versions import RolloutRecord
@@ -79,7 +80,9 @@ class DataLossGuard:
 
     async def detect_shard_loss(self, replica: ShardReplica, record: RolloutRecord) -> None:
         """Close the site if the shard has lost data. Call it before the shard adopts `record`."""
-        if replica.record is not None:
+        # The first entry of a generation drops the record, and may not have been applied yet.
+        is_generation_applied = get_generation(replica.state.applied_term) == replica.log.generation
+        if replica.record is not None and is_generation_applied:
             return
         replica.require_leadership()
         # A new leader may not yet have applied the record that its predecessor committed.
