@@ -13,3 +13,6 @@
 **Cost.** See [shard-generations.md](shard-generations.md). The loss stays silent if every gateway has lost its disk too, or if it is confined to the last 50 ms. Without `replace`, the shard serves until a gateway reaches its leader.
 
 **Test.** `test_rolled_back_peer_blocks_a_replacement` and `test_rollback_of_every_disk_closes_the_site` in `tests/backup/test_generations.py`.
+
+**Still open.** If no node and no gateway has a trace of a write, the site's state equals one in which it never happened.
+`test_rollback_closes_a_site_whose_gateways_lost_their_disks` in `tests/backup/test_restore_limits.py` is the expected failure.

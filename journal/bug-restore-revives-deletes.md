@@ -13,3 +13,14 @@
 **Cost.** With fewer than ten banks and the default coverage, the closed bank's own searches fail, as the others' already did.
 
 **Test.** `test_restore_from_nothing_keeps_later_restrictions_and_hides_deleted_documents` in `tests/backup/test_emptied_site.py`.
+
+**Still open.** After a reopening without repeating the deletes, the documents are served again. No complete fix exists: gateways may
+lose their disks at any time, and a site that then loses its nodes is in the same state with and without the delete. Repeating the
+deletes that surviving gateways know of was considered, and not built:
+
+- Audit logs hold only the first 1,000 ids of a deletion, no `except_ids` and no log position. Ordered by clocks against the backup,
+  a repeated delete could remove a document that was saved again.
+- A separate journal needs an fsync before each acknowledgement, must reach back to the oldest backup, and would keep ids where no
+  erasure reaches. It would help whenever the gateways survive.
+
+`test_delete_after_the_backup_survives_a_restore_and_reopening` in `tests/backup/test_restore_limits.py` is the expected failure.

@@ -33,16 +33,20 @@ def stored_directory(tmp_path_factory, request):
     return directory
 
 
+def install_stored_data(cluster, stored_directory):
+    cluster.kill(*cluster.list_names())
+    shutil.rmtree(cluster.directory / "data")
+    shutil.copytree(stored_directory / "data", cluster.directory / "data")
+    path = Path(cluster.state.consortium_file)
+    public_key = (stored_directory / content.PUBLIC_KEY_FILE).read_text()
+    path.write_bytes(encode_config(replace(load_config(path, Consortium), signing_public_key=public_key)))
+
+
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory, stored_directory):
     """The stored data under new certificates. No coordinator runs, because its signing key is not stored."""
     with LocalCluster(tmp_path_factory.mktemp("cluster"), content.SETTINGS, **content.TOPOLOGY) as cluster:
-        cluster.kill(*cluster.list_names())
-        shutil.rmtree(cluster.directory / "data")
-        shutil.copytree(stored_directory / "data", cluster.directory / "data")
-        path = Path(cluster.state.consortium_file)
-        public_key = (stored_directory / content.PUBLIC_KEY_FILE).read_text()
-        path.write_bytes(encode_config(replace(load_config(path, Consortium), signing_public_key=public_key)))
+        install_stored_data(cluster, stored_directory)
         cluster.restart(*cluster.list_names("node"), *cluster.list_names("gateway"))
         cluster.wait_until_healthy()
         yield cluster
@@ -148,3 +152,13 @@ def test_stored_backup_is_restored(start_cluster, stored_directory):
     response = cluster.create_client(role="admin").restore_backup(stored_directory / content.BACKUP_FILE)
     assert response.restored_count == content.DOCUMENT_COUNT
     assert cluster.create_client(role="loader").get_document("private").text == content.PRIVATE_TEXT
+
+
+def test_shard_that_is_lost_during_the_upgrade_closes_the_site(start_cluster, stored_directory):
+    cluster = start_cluster(settings=content.SETTINGS, **content.TOPOLOGY)
+    install_stored_data(cluster, stored_directory)
+    for path in list(cluster.directory.glob("data/site-00-node-*/*/shard-1")):
+        shutil.rmtree(path)
+    cluster.restart(*cluster.list_names("node"), *cluster.list_names("gateway"))
+    cluster.wait_until_healthy()
+    assert cluster.create_client(role="admin").get_policy().closed_reason == "shard 1 lost every copy"

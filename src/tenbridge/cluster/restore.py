@@ -48,7 +48,7 @@ from tenbridge.replication.replica import create_empty_log
 from tenbridge.rollout.signing import Verifier, decode_signed
 from tenbridge.storage.database import open_database, translate_errors
 from tenbridge.storage.document_store import start_restored_generation
-from tenbridge.storage.generation import write_generation
+from tenbridge.storage.generation import read_generation, write_generation
 from tenbridge.storage.models import ModelStore
 from tenbridge.storage.record_file import RECORD_FILE
 from tenbridge.storage.shard_state import ControlState
@@ -117,6 +117,12 @@ def _require_no_documents(data_directory: Path) -> None:
         )
 
 
+def _has_run_generation(data_directory: Path, generation: int) -> bool:
+    with suppress(CorruptionError):
+        return read_generation(data_directory) == generation and (data_directory / RECORD_FILE).exists()
+    return False
+
+
 def install_backup(backup_path: Path, config_path: Path, plan: RestorePlan, *, discard_data: bool) -> None:
     """Give a stopped node its shards. Its former data goes only after the whole backup has been read."""
     config = load_config(config_path, NodeConfig)
@@ -135,6 +141,11 @@ def install_backup(backup_path: Path, config_path: Path, plan: RestorePlan, *, d
             raise ConflictError(f"name={config.name!r} is running; stop it first") from error
         if not discard_data:
             _require_no_documents(directory)
+        if _has_run_generation(directory, plan.generation):
+            raise ConflictError(
+                f"name={config.name!r} has run since it got the plan's generation={plan.generation}; "
+                "create a new plan, and install it on every node"
+            )
         staging = directory / STAGING_DIRECTORY
         remove_staging_directory(directory)
         try:

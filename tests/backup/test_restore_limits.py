@@ -1,0 +1,61 @@
+"""Installations that are refused, and losses of which no trace remains."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from tenbridge.storage.record_file import RECORD_FILE
+from tests.process.support import create_cluster, get_data_directory
+from tests.support import wait_until
+from tests.support.commands import run_command
+from tests.support.documents import read_texts
+
+NODE, GATEWAY = "site-00-node-0", "site-00-gateway-0"
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with create_cluster(tmp_path / "cluster", sites=1, shards=1, replicas=1, nodes_per_site=1) as cluster:
+        cluster.create_client(role="loader").put_document("report", "case file")
+        cluster.create_client(role="admin").create_backup(tmp_path / "backup")
+        yield cluster
+
+
+def test_plan_is_refused_once_its_node_has_run(cluster, tmp_path):
+    arguments = (
+        tmp_path / "backup",
+        "--config",
+        Path(cluster.get_process(NODE).kit_directory, "config.toml"),
+    )
+    installation = ("backup", "install", *arguments, "--plan", tmp_path / "plan", "--discard-data")
+    cluster.kill(NODE)
+    run_command("backup", "plan", *arguments, "--output", tmp_path / "plan")
+    for _ in range(2):
+        run_command(*installation)
+    cluster.restart(NODE)
+    wait_until((get_data_directory(cluster, NODE) / RECORD_FILE).exists)
+    cluster.kill(NODE)
+    assert "create a new plan" in run_command(*installation, expected_exit_code=1).stderr
+
+
+@pytest.mark.xfail(reason="only the lost nodes held the delete", strict=True, raises=AssertionError)
+def test_delete_after_the_backup_survives_a_restore_and_reopening(cluster, tmp_path):
+    cluster.create_client(role="loader").delete_document("report")
+    cluster.wipe(NODE)
+    run_command("cluster", "restore", tmp_path / "backup", "--directory", cluster.directory)
+    cluster.wait_until_healthy()
+    cluster.create_client(role="admin").change_policy(reopen=True)
+    assert read_texts(cluster.create_client(), "report") == [None]
+
+
+@pytest.mark.xfail(reason="no disk of the site knows of the later writes", strict=True, raises=AssertionError)
+def test_rollback_closes_a_site_whose_gateways_lost_their_disks(cluster, tmp_path):
+    cluster.kill(NODE)
+    old_disk = shutil.copytree(get_data_directory(cluster, NODE), tmp_path / "old-disk")
+    cluster.start()
+    cluster.create_client(role="loader").delete_document("report")
+    cluster.wipe(NODE, GATEWAY)
+    old_disk.rename(get_data_directory(cluster, NODE))
+    cluster.start()
+    assert cluster.create_client(role="admin").get_policy().closed_reason is not None
