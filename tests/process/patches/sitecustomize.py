@@ -83,5 +83,54 @@ def simulate_low_disk():
     shutil.disk_usage = read_reduced_disk_usage
 
 
+def simulate_unreachable_peers():
+    """A process cannot call the peer NAME while its data directory holds a file named `unreachable-NAME`."""
+    from tenbridge.transport.network import Network
+    from tenbridge.transport.peer import Channel, ClientConnection
+
+    initialize, open_connection = Network.__init__, Channel._open_connection
+    send_frame, directories = ClientConnection.send_frame, set()
+
+    def is_unreachable(peer):
+        return any(Path(directory, f"unreachable-{peer.name}").exists() for directory in directories)
+
+    def record_directory(self, config, *arguments, **options):
+        directories.add(config.data_directory)
+        initialize(self, config, *arguments, **options)
+
+    async def open_or_refuse_connection(self):
+        if is_unreachable(self.peer):
+            raise ConnectionRefusedError
+        return await open_connection(self)
+
+    def send_frame_or_close(self, header, body):
+        if is_unreachable(self._peer):
+            self.close()
+        else:
+            send_frame(self, header, body)
+
+    Network.__init__, Channel._open_connection = record_directory, open_or_refuse_connection
+    ClientConnection.send_frame = send_frame_or_close
+
+
+def simulate_slow_embedding():
+    """A put embeds 20,000 characters per second, about the rate of a small transformer."""
+    from tenbridge.node.documents import service
+
+    embed_texts = service._embed_texts
+
+    def embed_texts_slowly(encoders, texts):
+        time.sleep(sum(map(len, texts)) / 20_000)
+        return embed_texts(encoders, texts)
+
+    service._embed_texts = embed_texts_slowly
+
+
+def advance_wall_clock():
+    """`time.time` is one hour ahead."""
+    read_time = time.time
+    time.time = lambda: read_time() + 3_600
+
+
 for patch_name in os.environ.get("TEST_PATCHES", "").split():
     globals()[patch_name]()

@@ -1,0 +1,75 @@
+"""What other parties can infer from the data that they receive by design."""
+
+import numpy as np
+import pytest
+
+from tenbridge import load_encoder
+from tenbridge.encoder.hashed import create_hashed_encoder
+from tenbridge.training.coordinator_round import Phase
+from tenbridge.training.samples import SiteSample
+from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
+from tests.process.support import SEARCH_TIMEOUT_MS
+from tests.training.consortium import create_sample, start_consortium
+from tests.training.support import SITES, ModelRound
+from tests.training.test_round_driver import run_in_event_loop
+
+NAMES = ["okafor", "lopez", "nakamura", "schmidt"]
+
+
+@pytest.mark.xfail(reason="each score is linear in the vector", raises=KnownIssueError, strict=True)
+def test_scores_do_not_reveal_a_document_vector(start_cluster, tmp_path):
+    cluster, text = start_cluster(settings=SETTINGS, sites=2, **SINGLE_NODE), "Lopez forged payslips"
+    cluster.create_client("site-01", "loader").put_document("case", text)
+    (tmp_path / "model").write_bytes(cluster.create_coordinator_client().download_weights(1))
+    encoder, client = load_encoder(tmp_path / "model"), cluster.create_client(read_retry_timeout_s=120)
+    queries = create_sample(0, 2 * encoder.dimension).texts
+    scores = [client.search(query, timeout_ms=SEARCH_TIMEOUT_MS).hits[0].dense_score for query in queries]
+    estimate = np.linalg.lstsq(encoder.encode_queries(queries), scores, rcond=None)[0]
+    cosine = estimate @ encoder.encode_documents([text])[0] / np.linalg.norm(estimate)
+    with detect_known_issue():
+        assert cosine < 0.9
+
+
+@pytest.mark.xfail(reason="every member holds the encoder", raises=KnownIssueError, strict=True)
+def test_query_vector_does_not_reveal_a_name():
+    encoder = create_hashed_encoder(4096)
+    scores = encoder.encode_queries(NAMES) @ encoder.encode_queries(["lopez payslips"])[0]
+    with detect_known_issue():
+        assert NAMES[scores.argmax()] != "lopez"
+
+
+@pytest.mark.xfail(reason="term hashes have no key", raises=KnownIssueError, strict=True)
+def test_term_hashes_do_not_reveal_a_name():
+    lexical = create_hashed_encoder(4096).lexical
+
+    def compute_hashes(text):
+        return set(lexical.parse_query(text).list_terms()["hash"])
+
+    sent_hashes = compute_hashes("lopez payslips")
+    with detect_known_issue():
+        assert [name for name in NAMES if compute_hashes(name) <= sent_hashes] != ["lopez"]
+
+
+@pytest.mark.xfail(reason="only listed names are removed", raises=KnownIssueError, strict=True)
+@run_in_event_loop
+async def test_published_model_does_not_reveal_a_frequent_name(tmp_path):
+    async with start_consortium(tmp_path, 3) as consortium:
+        for node, text in zip(consortium.list_nodes(), ["lopez payslips", "cash", "wire"], strict=True):
+            node.sample = SiteSample([], [text] * 10)
+        outcome = await consortium.run_round()
+        lexical = load_encoder(consortium.models.get_path(outcome.sha256)).lexical
+    scores = lexical.score_texts([" ".join(NAMES)], NAMES)[0]
+    with detect_known_issue():
+        assert NAMES[scores.argmin()] != "lopez"
+
+
+@pytest.mark.xfail(reason="sums have no noise", raises=KnownIssueError, strict=True)
+def test_difference_of_two_rounds_does_not_reveal_the_counts_of_a_site():
+    first_round, second_round = ModelRound(4), ModelRound(4, round_number=2)
+    first_round.run_phases()
+    second_round.run_phases(dropouts={Phase.TRAIN: SITES[:1]})
+    difference = (
+        first_round.coordinator.compute_aggregate()[1] - second_round.coordinator.compute_aggregate()[1]
+    )
+    with detect_known_issue():
+        assert difference.tolist() != first_round.sites[SITES[0]].statistics.tolist()
