@@ -17,3 +17,5 @@ disk miss every member's `timeout_ms`. This was not tried.
 wait for up to 30 s and then get 503. Not measured.
 
 **Test.** `test_crash_loses_no_record_of_a_document_read` in `tests/audit/test_site_queries.py`.
+
+**Expected failure.** `test_crash_loses_no_audit_record_of_an_answered_request` in `tests/known_issues/test_access.py`.

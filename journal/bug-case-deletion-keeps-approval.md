@@ -10,3 +10,6 @@ An overwritten document counts as deleted before the put, so its access requests
 
 **Cost:** a new field in the log entry, so that older logs replay as before. **Test:** `test_case_deletion_ends_the_request_of_an_overwritten_row`
 and `test_dry_run_counts_documents_that_are_overwritten_meanwhile`.
+
+**Expected failure.** `test_case_deletion_removes_the_pairs_of_an_overwritten_row` in `tests/known_issues/test_storage.py`. No fix
+was tried for the pairs.

@@ -18,3 +18,6 @@ longer by the offset.
 **Cost.** Expired tokens stay in the list. The log entry has a new field.
 
 **Test.** `test_creation_on_a_fast_clock_removes_only_the_tokens_that_it_displaces` in `tests/security/test_access_state.py`.
+
+**Expected failure.** `test_token_from_a_gateway_with_a_fast_clock_expires_after_its_lifetime` in
+`tests/known_issues/test_access.py`. No fix was tried for that case.

@@ -14,3 +14,6 @@ copy's shard before the empty copy, and the original's only after the second rea
 
 **Cost:** a new field in the API, the wire protocol and the log entry. **Test:** `tests/loading/test_numbered_rows.py`,
 `test_row_replacement.py` and `test_site_requests.py`.
+
+**Expected failure.** `test_case_deletion_that_spans_the_move_of_a_chunk_deletes_the_copy` in
+`tests/known_issues/test_loading.py`.

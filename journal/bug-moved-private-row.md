@@ -15,3 +15,6 @@ and its start, is a new row to the loader.
 
 **Cost:** a lookup per batch of numbered rows, and temporary disk for changed ones. **Test:**
 `tests/loading/test_numbered_rows.py`, which compares 500 generated interruptions with clean runs.
+
+**Expected failure.** `test_private_row_that_moves_from_a_case_outside_the_input_is_not_shared` in
+`tests/known_issues/test_loading.py`. Comparing each row with all private documents of the site was not tried.

@@ -19,3 +19,6 @@ already, it repeats the scan at that site only, with the documents in the reply,
 scan and `timeout_ms` has no room for a second one, or if its own hits exceed one reply's 4 MiB.
 
 **Test.** `test_own_hit_that_changes_during_the_wait_for_a_site_repeats_no_query` in `tests/search/test_engine.py`.
+
+**Expected failure.** `test_search_that_waits_for_a_slow_site_survives_an_overwritten_hit` in
+`tests/known_issues/test_searches.py`. No fix was tried for those two cases.

@@ -22,3 +22,6 @@ no record. No hits leave for it.
 `tests/access_requests/test_access_request_api.py`; `test_nodes_refuse_other_sites_but_serve_their_own_gateway` in
 `tests/audit/test_write_failures.py`; `test_backlog_beyond_one_turn_is_refused_and_the_rest_is_answered` in
 `tests/search/test_node_search.py`.
+
+**Expected failure.** `test_owner_records_a_search_that_was_cancelled_before_its_dispatch` in `tests/known_issues/test_access.py`.
+No fix was tried for that case.

@@ -10,7 +10,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from tenbridge.errors import DeadlineExceededError, LimitExceededError
+from tenbridge.errors import DeadlineExceededError, InsufficientCoverageError, LimitExceededError
 from tenbridge.gateway.search.queries import DEFAULT_TIMEOUT_MS
 from tenbridge.protocol.documents import Document
 from tests.index.support import IndexedShards, create_vectors
@@ -19,7 +19,11 @@ from tests.process.support import SEARCH_TIMEOUT_MS, Gateway, put_texts, repeat_
 from tests.search.test_engine import Gateway as ScriptedGateway
 
 
-@pytest.mark.xfail(reason="no time is left to repeat the scan", raises=(DeadlineExceededError, InsufficientCoverageError), strict=False)
+@pytest.mark.xfail(
+    reason="no time is left to repeat the scan",
+    raises=(DeadlineExceededError, InsufficientCoverageError),
+    strict=False,
+)
 @pytest.mark.parametrize("cause", ["slow_scan", "truncated_prefetch"])
 def test_search_that_waits_for_a_slow_site_survives_an_overwritten_hit(tmp_path, cause):
     shards, timeout_s = IndexedShards(tmp_path / "index", 16, shards=(0, 1)), 6
