@@ -53,3 +53,10 @@ message has only the argument above. Generations that `min_generation` or a gate
 - Two visibly lost disks of three close the site, even if the third has every entry.
 - A replica that starts with an empty log discards that shard's vectors, the node's segments that cover them, and the retired index.
 - After a total loss, the wall clock must be later than the start of the lost generation.
+
+## Faults that an independent test of this change found
+
+- Status advised replacing a returned disk that held the only copy of lost writes. `replace` now refuses that while the site is closed.
+- A gateway copied the strictest policy of an emptied site, and imposed it on a later restore. Such a copy is now ignored there.
+- A later generation of one shard confirmed a restore by an earlier release, which stopped the intact shards of generation 0. Only the
+  restore's own generation confirms it now.

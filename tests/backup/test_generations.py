@@ -238,3 +238,17 @@ def test_revision_from_before_a_restore_approves_no_other_text(tmp_path):
         assert reviewed_revision < revision < 2**53
         approved = approver.approve_access_request(request_id, revision, full_text=True)
         assert approved.content.text == "unreviewed text"
+
+
+def test_returned_disk_is_not_discarded_while_the_site_is_closed(cluster):
+    put_texts(cluster, create_texts("only-copy", 1))
+    old_disk = copy_disk(cluster, NODES[0])
+    cluster.wipe(*NODES)
+    cluster.restart(*NODES)
+    admin = cluster.create_client(role="admin", read_retry_timeout_s=60)
+    wait_until(lambda: admin.get_policy().closed_reason)
+    cluster.wait_until_healthy()
+    install_disk(cluster, NODES[0], old_disk)
+    cluster.restart(NODES[0])
+    wait_until(lambda: any("predates a loss" in each for each in admin.get_status().problems))
+    assert "the only copy" in replace_node(cluster, NODES[0], expected_exit_code=1)

@@ -4,7 +4,7 @@ from hypothesis import strategies as st
 
 from tenbridge.errors import ConflictError, LimitExceededError
 from tenbridge.protocol.administration import TokenCreation
-from tenbridge.protocol.data_loss import DataLoss
+from tenbridge.protocol.data_loss import DataLoss, PolicyCopy
 from tenbridge.protocol.policy import SitePolicy, StoredToken
 from tenbridge.security.quotas import QuotaLedger
 from tenbridge.storage import access_state
@@ -113,3 +113,11 @@ def test_closed_site_names_each_cause_once():
     for reason in ("shard 1 was lost", "shard 2 was lost", "shard 1 was lost"):
         state.close_site(DataLoss(reason), 0)
     assert state.policy.closed_reason == "shard 1 was lost; shard 2 was lost"
+
+
+def test_strictest_policy_of_an_emptied_site_does_not_restrict_a_restored_one():
+    emptied, restored = AccessState(), AccessState()
+    emptied.close_site(DataLoss("emptied", resets_policy=True), 1_000)
+    restored.close_site(DataLoss("restored", suspends_tokens=True), 2_000)
+    restored.reinstate_policy(PolicyCopy(emptied.policy, emptied.training))
+    assert restored.policy.serve_foreign and restored.training.train

@@ -92,6 +92,16 @@ def _update_config(kit: Path, changes: Mapping[str, int | str]) -> None:
     write_atomically(kit / CONFIG_FILE, msgspec.toml.encode({**config, **changes}))
 
 
+def _holds_earlier_generation(status: StatusResponse, name: str) -> bool:
+    own_replicas = next(node.replicas for node in status.nodes if node.name == name)
+    return any(
+        replica.shard == own.shard and replica.generation > own.generation
+        for own in own_replicas
+        for node in status.nodes
+        for replica in node.replicas
+    )
+
+
 def _plan_replacement(client: Client, site: SiteEntry, name: str, accept_data_loss: bool) -> dict[str, int]:
     """Return the changes to the node's configuration.
 
@@ -101,6 +111,11 @@ def _plan_replacement(client: Client, site: SiteEntry, name: str, accept_data_lo
     own_replicas = next(node.replicas for node in status.nodes if node.name == name)
     if any(replica.caught_up for replica in own_replicas):
         raise ConflictError(f"name={name!r} is serving; stop it first if it must be replaced")
+    if not accept_data_loss and _holds_earlier_generation(status, name) and client.get_policy().closed_reason:
+        raise ConflictError(
+            f"name={name!r} has a disk from before the loss of data, which may hold the only copy of the "
+            "lost writes. Bring back its peers' disks of that time too, or pass --accept-data-loss"
+        )
     if (risks := list_replacement_risks(site, status, name)) and not accept_data_loss:
         raise ConflictError(
             f"replacing name={name!r} could lose acknowledged writes: {'; '.join(risks)}. "

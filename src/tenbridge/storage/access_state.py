@@ -98,7 +98,10 @@ class AccessState(msgspec.Struct):
             self.training = replace(self.training, train=False)
 
     def needs_policy_copy(self, copy: PolicyCopy) -> bool:
-        return self.policy_recovery is not None and self.policy_recovery.loss_id not in copy.policy.loss_ids
+        """The copy of a closed site may hold the strictest policy, which must not restrict a backup's."""
+        if (recovery := self.policy_recovery) is None or recovery.loss_id in copy.policy.loss_ids:
+            return False
+        return recovery.may_relax or copy.policy.closed_reason is None
 
     def reinstate_policy(self, copy: PolicyCopy) -> None:
         """Continue from a copy that precedes the loss, unless the policy was changed since."""

@@ -56,9 +56,13 @@ class SiteGeneration:
         return False
 
     async def announce_restore(self) -> None:
-        """A serving replica must confirm `number`, so that a damaged file stops no other node."""
+        """A serving replica must confirm `number`, so that a damaged file stops no other node.
+
+        A restore by an earlier release started no generation, and is therefore never announced.
+        """
         if self.number and any(
-            replica.is_caught_up and _follows_restore(replica, self.number) for replica in self._replicas
+            replica.is_caught_up and replica.generation == self.number // GENERATION_DURATION_MS
+            for replica in self._replicas
         ):
             for peer in self._network.get_site(self._network.identity.site).peers:
                 peer.notify(ANNOUNCE_RESTORE, self.number)
