@@ -161,6 +161,39 @@ def test_new_gateway_kit_omits_removed_tokens(deployment, north, is_kit_deleted,
     assert {token.role for token in config.tokens} == expected_roles
 
 
+def test_retired_gateway_kit_restores_no_token(deployment, north):
+    site = load_config(deployment.root / "north.toml", SiteDescription)
+    gateway = msgspec.structs.replace(site.gateways[0], name="new-gateway")
+    provisioning.provision_site(msgspec.structs.replace(site, gateways=(gateway,)), north)
+    config = load_config(north.kits_directory / "new-gateway/config.toml", GatewayConfig)
+    assert {token.role for token in config.tokens} == {"admin"}
+
+
+def test_outdated_operator_entry_is_not_published(deployment, north, tmp_path):
+    hub = OrganisationDirectory(shutil.copytree(deployment.root / "hub", tmp_path / "hub"))
+    outdated_entry = hub.entry_file.read_bytes()
+    serials = rotation.revoke_certificates(hub, hub.list_kits()[0].name)
+    rotation.add_next_authority(hub)
+    hub.entry_file.write_bytes(outdated_entry)
+    consortium = load_config(provisioning.write_consortium_file(hub, [north.entry_file], {}), Consortium)
+    assert (list(consortium.revoked_serials), consortium.ca_certificate) == (serials, hub.ca_file.read_text())
+    provisioning.install_consortium(hub, consortium)
+    with pytest.raises(ConfigurationError, match="differs"):
+        provisioning.install_consortium(hub, deployment.consortium)
+
+
+def test_outdated_entry_restores_no_removed_authority(deployment, north):
+    rotation.add_next_authority(north)
+    rotation.switch_authority(north)
+    outdated_entry = north.entry_file.read_bytes()
+    rotation.remove_previous_authority(north)
+    expected_entry = north.entry_file.read_bytes()
+    north.entry_file.write_bytes(outdated_entry)
+    north.ca_file.unlink()
+    provisioning.provision_site(load_config(deployment.root / "north.toml", SiteDescription), north)
+    assert north.entry_file.read_bytes() == expected_entry
+
+
 def test_bank_refuses_a_consortium_file_that_alters_its_entry(deployment, north):
     own, other = deployment.consortium.sites
     extra_node = NodeEntry(name="extra", address="extra.example:1", shards=(0,))

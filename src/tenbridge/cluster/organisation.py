@@ -106,8 +106,13 @@ class OrganisationDirectory:
         public_format = serialization.PublicFormat.SubjectPublicKeyInfo
         return key.public_key().public_bytes(serialization.Encoding.PEM, public_format).decode()
 
-    def ensure_tokens(self, roles: Sequence[TokenRole]) -> tuple[TokenEntry, ...]:
-        """Return the tokens for a new kit, without those that were removed from an existing kit."""
+    def ensure_tokens(
+        self, roles: Sequence[TokenRole], processes: Sequence[ProcessDescription]
+    ) -> tuple[TokenEntry, ...]:
+        """Return the tokens for a new kit, without those that were removed from an existing kit.
+
+        `processes` are the described processes that accept tokens.
+        """
         tables = map(_read_table, sorted(self.kits_directory.glob(f"*/{CONFIG_FILE}")))
         kit_tokens = [table.get("tokens", []) for table in tables if "https_address" in table]
         if not self.tokens_file.exists():
@@ -125,9 +130,11 @@ class OrganisationDirectory:
             write_atomically(self.tokens_file, encode_config(tokens))
             return tokens.entries
         entries = self.load_tokens().entries
-        if not kit_tokens and "gateway" in self._list_issued_roles():
+        has_current_kit = any((self.kits_directory / each.name / CONFIG_FILE).exists() for each in processes)
+        if not has_current_kit and "gateway" in self._list_issued_roles():
             # The deleted kits were the only record of which tokens had been removed.
-            return tuple(entry for entry in entries if entry.role == "admin")
+            # A retired gateway's kit lacks the later removals.
+            entries = tuple(entry for entry in entries if entry.role == "admin")
         kit_digests = [{token.get("sha256") for token in each} for each in kit_tokens]
         return tuple(entry for entry in entries if all(entry.sha256 in digests for digests in kit_digests))
 
@@ -191,11 +198,12 @@ class OrganisationDirectory:
         self.write_entry(replace(self.load_entry(), ca_certificate=bundle.decode()))
 
     def load_entry(self) -> SiteEntry | Consortium:
-        """The operator's entry is a consortium without sites."""
-        revoked_serials = self.list_revoked_serials()
-        if self.authority.organisation == OPERATOR:
-            return replace(load_config(self.entry_file, Consortium), revoked_serials=revoked_serials)
-        return replace(load_config(self.entry_file, SiteEntry), revoked_serials=revoked_serials)
+        """The operator's entry is a consortium without sites. An outdated `entry_file` restores no trust."""
+        is_operator = self.authority.organisation == OPERATOR
+        trust = {"ca_certificate": self.ca_file.read_text(), "revoked_serials": self.list_revoked_serials()}
+        if is_operator:
+            return replace(load_config(self.entry_file, Consortium), **trust)
+        return replace(load_config(self.entry_file, SiteEntry), **trust)
 
     def list_revoked_serials(self) -> tuple[str, ...]:
         """Read every copy of the entry, so that an outdated one undoes no revocation."""
@@ -210,7 +218,8 @@ class OrganisationDirectory:
             write_atomically(path, encode_config(entry), PUBLIC_MODE)
 
     def _list_entry_files(self) -> list[Path]:
-        paths = (self.entry_file, self._private_entry_file, *(kit / ENTRY_FILE for kit in self.list_kits()))
+        """The public copy is last, because it is the likeliest to be outdated."""
+        paths = (self._private_entry_file, *(kit / ENTRY_FILE for kit in self.list_kits()), self.entry_file)
         return [path for path in paths if path.exists()]
 
     def _restore_public_files(self) -> None:
@@ -224,7 +233,7 @@ class OrganisationDirectory:
             write_atomically(self.entry_file, entry_files[0].read_bytes(), PUBLIC_MODE)
         if not self.ca_file.exists():
             write_atomically(
-                self.ca_file, _read_table(self.entry_file)["ca_certificate"].encode(), PUBLIC_MODE
+                self.ca_file, _read_table(entry_files[0])["ca_certificate"].encode(), PUBLIC_MODE
             )
 
     def _list_issued_roles(self) -> set[str]:

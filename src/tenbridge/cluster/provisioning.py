@@ -79,7 +79,7 @@ def provision_site(
     else:
         # Before any certificate is issued, so that an interrupted first run can be resumed.
         directory.write_entry(entry)
-    tokens = directory.ensure_tokens(ALL_ROLES)
+    tokens = directory.ensure_tokens(ALL_ROLES, site.gateways)
     pseudonym_key = directory.load_tokens().pseudonym_key
     for process in site.processes:
         common = _get_common_fields(site, process, consortium_file)
@@ -130,7 +130,7 @@ def provision_operator(
     )
     if not directory.entry_file.exists():
         directory.write_entry(entry)
-    tokens = directory.ensure_tokens([OPERATOR_TOKEN_ROLE])
+    tokens = directory.ensure_tokens([OPERATOR_TOKEN_ROLE], operator.coordinators)
     etcd = EtcdConfig(
         urls=tuple(member.url for member in operator.etcd),
         ca_file=Path(CA_FILE),
@@ -173,14 +173,15 @@ def write_consortium_file(
     directory: OrganisationDirectory, entry_files: Sequence[Path], overrides: Mapping[str, object]
 ) -> Path:
     """Assemble the file in the operator's `directory`. It keeps the settings of the file it replaces."""
-    if (organisation := directory.authority.organisation) != OPERATOR:
+    own_entry = directory.load_entry()
+    if not isinstance(own_entry, Consortium):
         raise ConfigurationError(
-            f"directory={directory.path} belongs to {organisation!r}, not to the operator"
+            f"directory={directory.path} belongs to {own_entry.name!r}, not to the operator"
         )
     path = directory.path / CONSORTIUM_FILE
     previous = load_config(path, Consortium) if path.exists() else None
     consortium = assemble_consortium(
-        load_config(directory.entry_file, Consortium),
+        own_entry,
         [load_config(entry_file, SiteEntry) for entry_file in entry_files],
         override_settings(previous.settings if previous else Settings(), overrides),
     )
@@ -205,13 +206,13 @@ def install_consortium(directory: OrganisationDirectory, consortium: Consortium)
     An altered entry could add a foreign node to a site's shard groups, so it is refused.
     """
     organisation = directory.authority.organisation
-    if organisation == OPERATOR:
-        own_entry = load_config(directory.entry_file, Consortium)
+    own_entry = directory.load_entry()
+    if isinstance(own_entry, Consortium):
         own_entry = msgspec.structs.replace(own_entry, revision=consortium.revision)
         is_unchanged = assemble_consortium(own_entry, consortium.sites, consortium.settings) == consortium
     else:
         _check_distinct("site", [site.name for site in consortium.sites])
-        is_unchanged = consortium.get_site(organisation) == load_config(directory.entry_file, SiteEntry)
+        is_unchanged = consortium.get_site(organisation) == own_entry
     if not is_unchanged:
         raise ConfigurationError(
             f"the consortium file's entry for {organisation!r} differs from {directory.entry_file}"
