@@ -1,15 +1,31 @@
 """A token that ends while its request is in progress."""
 
 import asyncio
+from unittest.mock import AsyncMock, Mock
 
+import msgspec
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestClient, TestServer
 
 from tenbridge.config import Principal
 from tenbridge.errors import AuthenticationError
+from tenbridge.gateway.routes.search import SearchRoute
 from tenbridge.gateway.writes.bodies import ByteBudget, WriteAdmission
 from tenbridge.web.routes import Route, create_application, read_body
+from tests.audit.support import open_log, read_records
+
+
+class FullCoverage(msgspec.Struct, frozen=True):
+    fraction: float = 1.0
+
+
+class EmptySearchResponse(msgspec.Struct):
+    hits: tuple = ()
+    identifier_hits: tuple = ()
+    model_version: int = 1
+    took_ms: float = 0.0
+    coverage: FullCoverage = FullCoverage()
 
 
 class RevocableAuthenticator:
@@ -26,12 +42,13 @@ def authenticator():
     return RevocableAuthenticator()
 
 
-def fetch_status(authenticator, method, handler):
+def fetch_status(authenticator, method, handler, audit=None, body=b"{}", **route_options):
     async def exchange_request():
-        application = create_application([Route(method, "/", handler, "", ["loader"])], authenticator, "test")
+        routes = [Route(method, "/", handler, "", ["loader"], **route_options)]
+        application = create_application(routes, authenticator, "test", audit)
         async with TestClient(TestServer(application)) as client:
             return (
-                await client.request(method, "/", data=b"{}", headers={"Authorization": "Bearer a"})
+                await client.request(method, "/", data=body, headers={"Authorization": "Bearer a"})
             ).status
 
     return asyncio.run(exchange_request())
@@ -64,3 +81,39 @@ def test_revocation_withholds_a_read_but_not_the_outcome_of_a_write(authenticato
         return web.Response()
 
     assert fetch_status(authenticator, method, handle_request) == expected_status
+
+
+def test_revocation_during_the_audit_write_withholds_a_read(authenticator, tmp_path, monkeypatch):
+    async def revoke_token():
+        authenticator.is_revoked = True
+
+    async def handle_read(request):
+        return web.Response()
+
+    audit = open_log(tmp_path)
+    monkeypatch.setattr(audit, "persist_records", revoke_token)
+    assert fetch_status(authenticator, "GET", handle_read, audit) == 401
+    asyncio.run(audit.flush())
+    assert len(read_records(tmp_path, kind="response_withheld")) == 1
+
+
+@pytest.mark.parametrize(
+    "is_stalled_on_arrival",
+    [False, pytest.param(True, marks=pytest.mark.xfail(reason="the first check precedes the body"))],
+)
+@pytest.mark.parametrize(
+    ("route_index", "body"),
+    [(0, b'{"query":"a","timeout_ms":1}'), (1, b'{"searches":[{"query":"a","timeout_ms":1}]}')],
+    ids=["single", "batch"],
+)
+def test_token_check_ends_at_the_search_deadline(route_index, body, is_stalled_on_arrival):
+    async def authenticate_token(secret, allowed_roles):
+        if is_stalled_on_arrival or engine.search.called:
+            await asyncio.sleep(1)
+        return Principal(name="ana", role="loader")
+
+    engine, auditor = AsyncMock(), Mock(**{"describe_query.return_value": {}})
+    engine.search.return_value = EmptySearchResponse()
+    handler = SearchRoute(engine, Mock(), auditor).list_routes()[route_index].handler
+    authenticator = Mock(authenticate=authenticate_token)
+    assert fetch_status(authenticator, "POST", handler, body=body, is_read_only=True) == 503

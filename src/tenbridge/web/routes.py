@@ -14,7 +14,7 @@ from tenbridge.audit.log import AuditRecorder
 from tenbridge.config import Principal
 from tenbridge.errors import InvalidRequestError, PermissionDeniedError, TenbridgeError
 from tenbridge.security.tokens import Authenticator, MissingRoleError, parse_authorization
-from tenbridge.web.authorization import set_authorization_check
+from tenbridge.web.authorization import confirm_authorization, set_authorization_check
 from tenbridge.web.bodies import defer_continue, read_body
 from tenbridge.web.json import create_json_response
 from tenbridge.web.openapi import create_openapi_document
@@ -107,7 +107,7 @@ def _require_role(route: Route, authenticator: Authenticator, audit: AuditRecord
                 raise InvalidRequestError(f"{route_name} takes no query parameters; a '?' in an id is %3F")
             response = await route.handler(request)
             if is_read_only:
-                await authorize()
+                await confirm_authorization(request)
             fields["status"] = response.status
             return response
         except TenbridgeError as error:
@@ -139,6 +139,7 @@ def _require_durable_record(handler: Handler, audit: AuditRecorder) -> Handler:
         response = await handler(request)
         try:
             await audit.persist_records()
+            await confirm_authorization(request)
         except TenbridgeError:
             # The first record cannot be withdrawn, since its write may still succeed.
             audit.record_event("response_withheld", get_token(request), get_request_id(request))

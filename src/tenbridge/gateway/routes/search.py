@@ -11,6 +11,7 @@ from tenbridge.gateway.parsing import check_query
 from tenbridge.gateway.search.bodies import SearchBodyBudget
 from tenbridge.gateway.search.engine import SearchEngine
 from tenbridge.gateway.search.metrics import SearchMetrics
+from tenbridge.gateway.search.queries import get_timeout
 from tenbridge.gateway.search.responses import ResponseBudget
 from tenbridge.limits import MAX_BATCH_BODY_BYTES, MAX_BATCH_K, MAX_JSON_VALUES
 from tenbridge.protocol.api import (
@@ -22,6 +23,7 @@ from tenbridge.protocol.api import (
     SearchResponse,
 )
 from tenbridge.protocol.audit import QueryOrigin
+from tenbridge.web.authorization import set_authorization_deadline
 from tenbridge.web.json import create_json_response, decode_json
 from tenbridge.web.routes import Route, annotate_request, get_request_id, get_token, read_body
 
@@ -68,6 +70,7 @@ class SearchRoute:
         except TenbridgeError as error:
             self._metrics.errors.labels(error.code).inc()
             raise
+        set_authorization_deadline(request, arrival_time + get_timeout(search))
         annotate_request(request, **_describe_response(response))
         return create_json_response(response)
 
@@ -106,6 +109,7 @@ class SearchRoute:
             return BatchSearchResult(response)
 
         results = await asyncio.gather(*map(run_search, searches, audit_entries))
+        set_authorization_deadline(request, arrival_time + max(map(get_timeout, searches), default=0))
         return create_json_response(BatchSearchResponse(results))
 
     def _create_origin(self, request: web.Request, search: SearchRequest) -> QueryOrigin:

@@ -1,0 +1,20 @@
+# The last token check ignored a search's deadline
+
+**Found by.** An independent test of the changes to access control and the audit log.
+
+**Symptom.** With shard 0 paused, a search with a named token and `timeout_ms=1000` got its 503 after 2,000 ms.
+
+**Cause.** The gateway's copy of the tokens expired during the search, and the check before the response waited for a whole
+read.
+
+**Fix.** That check ends at the search's deadline, or the latest one of a batch, with the code `timeout`. It always gets 100 ms.
+
+**Rejected.** Omitting the check, which would let a long search outlive a revocation. A check without the minimum: a partial
+answer is ready at most 50 ms before its deadline, so a healthy read of the tokens could fail it.
+
+**Cost.** Such a refusal can be up to 100 ms late.
+
+**Test.** `test_token_check_ends_at_the_search_deadline` in `tests/web/test_ended_tokens.py`.
+
+**Open.** The checks that precede the decoding of the body do not know `timeout_ms`. Bounding them means reading bodies before
+authentication, which would let anyone use the gateway's memory. That was not tried.
