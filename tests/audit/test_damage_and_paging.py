@@ -136,3 +136,84 @@ def test_restart_syncs_the_block_that_it_continues(tmp_path, monkeypatch):
     write_blocks(tmp_path, [1])
     file_inodes = [path.stat().st_ino for path in list_files(tmp_path)]
     assert [inode for inode in synced_inodes if inode in file_inodes] == file_inodes
+
+
+def zero_bytes(path, offset, byte_count):
+    with path.open("r+b") as file:
+        file.seek(offset)
+        file.write(bytes(byte_count))
+
+
+@pytest.mark.parametrize("intact_bytes", [0, 10, 60])
+def test_zeroed_tail_is_reported(tmp_path, intact_bytes):
+    write_blocks(tmp_path, range(8))
+    (path,) = list_files(tmp_path)
+    half_bytes = path.stat().st_size // 2
+    zero_bytes(path, half_bytes + intact_bytes, half_bytes - intact_bytes)
+    for command in ("export", "verify"):
+        assert f"offset={half_bytes}" in run_command("audit", command, tmp_path, expected_exit_code=1).stderr
+
+
+@pytest.mark.parametrize(
+    "intact_bytes",
+    [60, pytest.param(0, marks=pytest.mark.xfail(reason="identical to one interrupted write", strict=True))],
+)
+def test_zeroed_blocks_are_reported_after_a_restart(tmp_path, intact_bytes):
+    write_blocks(tmp_path, range(8))
+    (path,) = list_files(tmp_path)
+    half_bytes = path.stat().st_size // 2
+    zero_bytes(path, half_bytes + intact_bytes, half_bytes - intact_bytes)
+    write_blocks(tmp_path, [9])
+    assert read_indexes(tmp_path) == [0, 1, 2, 3, 9] and read_problem(tmp_path)
+
+
+@pytest.mark.parametrize("remaining_fraction", [0, 0.5, 0.9])
+def test_running_process_reports_its_missing_blocks(tmp_path, remaining_fraction):
+    async def read_after_truncation():
+        audit = open_log(tmp_path)
+        for index in range(2):
+            audit.record_event("test", None, None, index=index)
+            await audit.flush()
+        assert (await audit.read_chunk(AuditQuery())).problem is None
+        (path,) = list_files(tmp_path)
+        os.truncate(path, int(path.stat().st_size * remaining_fraction))
+        return await audit.read_chunk(AuditQuery())
+
+    assert "missing" in asyncio.run(read_after_truncation()).problem
+
+
+@pytest.mark.parametrize(
+    "damaged_indexes",
+    [
+        [0],
+        [2, 3, 4],
+        [6],
+        pytest.param([1, 5], marks=pytest.mark.xfail(reason="only the final run is recovered", strict=True)),
+    ],
+    ids=str,
+)
+def test_blocks_after_a_damaged_header_are_returned(tmp_path, damaged_indexes):
+    write_blocks(tmp_path, range(8))
+    (path,) = list_files(tmp_path)
+    block_bytes = path.stat().st_size // 8
+    for index in damaged_indexes:
+        zero_bytes(path, index * block_bytes, block_bytes)
+    write_blocks(tmp_path, [8])
+    assert read_indexes(tmp_path, limit=1) == [index for index in range(9) if index not in damaged_indexes]
+    assert read_problem(tmp_path)
+
+
+def test_block_inside_a_damaged_payload_is_not_returned(tmp_path):
+    write_blocks(tmp_path / "embedded", [7])
+    audit = open_log(tmp_path)
+    for index, content in enumerate([list_files(tmp_path / "embedded")[0].read_bytes(), b""]):
+        audit.record_event("test", None, None, index=index, content=content)
+        asyncio.run(audit.flush())
+    zero_bytes(list_files(tmp_path)[0], 0, 20)
+    assert read_indexes(tmp_path) == [1]
+
+
+def test_deferrable_change_does_not_wait_for_the_write_timeout(tmp_path, monkeypatch):
+    audit = open_log(tmp_path)
+    monkeypatch.setattr(audit, "flush", asyncio.Event().wait)
+    asyncio.run(asyncio.wait_for(audit.persist_records(is_deferrable=True), log.WRITE_TIMEOUT_S / 2))

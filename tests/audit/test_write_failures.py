@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from tenbridge.errors import InsufficientCoverageError, UnavailableError
+from tenbridge.errors import InsufficientCoverageError, NotFoundError, UnavailableError
 from tests.audit.support import read_records
 from tests.operations.support import read_gateway_metric
 from tests.security.support import get_config_path, open_http_client
@@ -77,6 +77,9 @@ def test_gateway_refuses_all_but_diagnosis_and_the_withdrawal_of_access(cluster)
         assert http.get(f"{cluster.state.sites[0].gateway_urls[0]}/readyz").status_code == 503
         assert read_metric(cluster, "audit_failing", "process")[GATEWAY] == 1
         assert read_metric(cluster, "search_errors_total", "code")["unavailable"] > 0
+        approver = cluster.create_client(role="approver", write_retry_timeout_s=0)
+        with pytest.raises(NotFoundError):
+            approver.decline_access_request(f"site-00.0.{'0' * 32}")
         admin.revoke_token("ana")
         admin.change_policy(block_sites=["site-01"])
     for kind in ("token_revocation", "policy_change", "requests_refused"):

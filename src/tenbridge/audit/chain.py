@@ -38,7 +38,10 @@ BlockSelector = Callable[[int, float, float], bool]
 
 
 class TruncatedBlockError(CorruptionError):
-    """The file ends inside the block at `fields["offset"]`: a write is in progress or was interrupted."""
+    """The file ends inside the block at `fields["offset"]`: a write is in progress or was interrupted.
+
+    With `fields["is_zero_filled"]`, no write is in progress, and the cause may also be damage.
+    """
 
 
 @dataclass(frozen=True, slots=True)
@@ -65,7 +68,7 @@ def read_first_write_time(path: Path) -> float:
 
 def read_blocks(path: Path, is_selected: BlockSelector | None = None) -> Iterator[Block | CorruptionError]:
     """Yield the blocks of one file, with an error in place of each part that cannot be read."""
-    expected_sequence, is_after_damage = int(path.stem), False
+    expected_sequence = int(path.stem)
     with path.open("rb") as file:
         file_bytes = os.fstat(file.fileno()).st_size
         while (offset := file.tell()) < file_bytes:
@@ -75,7 +78,6 @@ def read_blocks(path: Path, is_selected: BlockSelector | None = None) -> Iterato
             (record_time,) = _FIRST_RECORD_TIME.unpack_from(prefix, _HEADER.size)
             is_complete = offset + _HEADER.size + payload_bytes + _DIGEST_BYTES <= file_bytes
             is_plausible = sequence == expected_sequence and payload_bytes > 0
-            expected_sequence += 1
             if is_complete:
                 is_skipped = (
                     is_plausible and is_selected and not is_selected(sequence, write_time, record_time)
@@ -83,19 +85,49 @@ def read_blocks(path: Path, is_selected: BlockSelector | None = None) -> Iterato
                 file.seek(offset + _HEADER.size + (payload_bytes if is_skipped else 0))
                 payload, digest = b"" if is_skipped else file.read(payload_bytes), file.read(_DIGEST_BYTES)
                 if is_skipped or hashlib.sha256(prefix[: _HEADER.size] + payload).digest() == digest:
-                    is_after_damage = False
+                    expected_sequence = sequence + 1
                     yield Block(sequence, previous_digest, payload, digest)
                     continue
-            if is_after_damage:
-                # The boundaries of the remaining blocks are unknown.
-                return
-            if _is_interrupted_write(os.pread(file.fileno(), file_bytes - offset, offset)):
-                yield TruncatedBlockError(f"{path} ends inside the block at offset={offset}", offset=offset)
+            tail = os.pread(file.fileno(), file_bytes - offset, offset)
+            next_offset = _find_next_block(tail, _HEADER.size + payload_bytes + _DIGEST_BYTES)
+            if next_offset is None and _is_interrupted_write(tail):
+                detail = f"{path} ends in {len(tail)} unreadable bytes at offset={offset}"
+                yield TruncatedBlockError(detail, offset=offset, is_zero_filled=is_complete)
                 return
             yield CorruptionError(f"{path}: the block at offset={offset} does not match its digest")
-            if not is_complete:
+            if next_offset is None:
                 return
-            is_after_damage = True
+            file.seek(offset + next_offset)
+
+
+def _find_next_block(tail: bytes, declared_offset: int) -> int | None:
+    """Return the offset at which reading continues after the invalid block that starts `tail`.
+
+    A payload holds other members' bytes, which may imitate a block. So any offset other than
+    `declared_offset` must start a run of valid blocks that ends exactly at the end of `tail`.
+    """
+    if _measure_valid_block(tail, declared_offset):
+        return declared_offset
+    end = 0
+    while match := _HEADER_PATTERN.search(tail, end + 1 + _HEADER_PATTERN_OFFSET):
+        start = end = match.start() - _HEADER_PATTERN_OFFSET
+        while block_bytes := _measure_valid_block(tail, end):
+            end += block_bytes
+        if end == len(tail):
+            return start
+    return None
+
+
+def _measure_valid_block(content: bytes, offset: int) -> int:
+    """Return the size of the block at `offset`, or 0 unless it matches its digest."""
+    if offset + _HEADER.size > len(content):
+        return 0
+    payload_bytes: int = _HEADER.unpack_from(content, offset)[2]
+    digest_offset = offset + _HEADER.size + payload_bytes
+    digest = content[digest_offset : digest_offset + _DIGEST_BYTES]
+    if not digest or hashlib.sha256(memoryview(content)[offset:digest_offset]).digest() != digest:
+        return 0
+    return _HEADER.size + payload_bytes + _DIGEST_BYTES
 
 
 def _is_interrupted_write(tail: bytes) -> bool:
@@ -113,6 +145,9 @@ def _is_interrupted_write(tail: bytes) -> bool:
         # The block is complete if only its size field is wrong.
         header = _HEADER.pack(sequence, write_time, len(payload), previous_digest)
         return hashlib.sha256(header + payload).digest() != digest
+    if any(previous_digest) and write_time and len(payload) > payload_bytes:
+        # The header is intact, and a later write starts only once this block is durable.
+        return False
     # A file system may persist a file's size before its data, which then reads as zeros.
     return not write_time or not any(digest) or bytes(_SECTOR_BYTES) in payload
 

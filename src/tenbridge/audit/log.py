@@ -31,6 +31,8 @@ FLUSH_INTERVAL_S = 1.0
 RETENTION_INTERVAL_S = 60.0
 # A write that takes longer counts as failed until it ends.
 WRITE_TIMEOUT_S = 30.0
+# The longest delay that a stalled disk adds to a restriction of access.
+DEFERRABLE_TIMEOUT_S = 2.0
 MAX_PENDING_BYTES = 64 * 1024 * 1024
 # Below the timeout with which a gateway reads a node's log.
 QUERY_FLUSH_TIMEOUT_S = 8.0
@@ -94,12 +96,14 @@ class AuditRecorder(ABC):
     async def persist_records(self, is_deferrable: bool = False) -> None:
         """Return once every earlier record is durable, or raise UnavailableError.
 
-        With `is_deferrable`, records that cannot be written stay in memory, and nothing is raised.
+        With `is_deferrable`, nothing is raised, and after `DEFERRABLE_TIMEOUT_S` the records stay in memory.
         """
         cause = self.write_failure
         if cause is None:
             try:
-                await asyncio.wait_for(self.flush(), WRITE_TIMEOUT_S)
+                await asyncio.wait_for(
+                    self.flush(), DEFERRABLE_TIMEOUT_S if is_deferrable else WRITE_TIMEOUT_S
+                )
             except OSError as error:
                 cause = self.write_failure or error.strerror or type(error).__name__
         if cause is not None and not is_deferrable:

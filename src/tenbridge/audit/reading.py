@@ -58,7 +58,8 @@ def iterate_chain(
             continue
         for index, block in enumerate(read_blocks(path, is_selected)):
             if isinstance(block, CorruptionError):
-                if next_path is not None or not isinstance(block, TruncatedBlockError):
+                is_partial = isinstance(block, TruncatedBlockError) and not block.fields["is_zero_filled"]
+                if next_path is not None or not is_partial:
                     yield block
                 continue
             if block.sequence >= end_sequence:
@@ -113,6 +114,7 @@ def read_chunk(
     records: list[AuditRecord] = []
     problem: str | None = None
     scanned_bytes = decoded_bytes = 0
+    next_sequence = first_sequence
     request_id = query.request_id
     patterns = (request_id.encode(), bytes.fromhex(request_id)) if request_id else (b"",)
     min_time = query.since.timestamp() if query.since else -math.inf
@@ -136,10 +138,13 @@ def read_chunk(
             or decoded_bytes > MAX_DECODED_BYTES
         ):
             return AuditChunk(records, block.sequence, end_sequence, problem)
+        next_sequence = block.sequence + 1
         scanned_bytes += len(block.payload) or SKIPPED_BLOCK_BYTES
         if block.payload and any(pattern in block.payload for pattern in patterns):
             decoded_bytes += len(block.payload)
             records += (record for record in _expand_block(block, process) if _is_match(record, query))
+    if problem is None and end_sequence is not None and next_sequence < end_sequence:
+        problem = f"{directory}: the written blocks {next_sequence} to {end_sequence - 1} are missing"
     return AuditChunk(records, None, end_sequence, problem)
 
 

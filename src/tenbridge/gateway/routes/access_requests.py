@@ -101,6 +101,7 @@ class AccessRequestRoutes:
                 self._decline_request,
                 "Decline a request, or withdraw its approval",
                 request_type=Denial,
+                is_audit_deferrable=True,
             ),
         ]
 
