@@ -108,7 +108,7 @@ def test_revocation_during_the_audit_write_withholds_a_read(authenticator, tmp_p
 )
 def test_token_check_ends_at_the_search_deadline(route_index, body, is_stalled_on_arrival):
     async def authenticate_token(secret, allowed_roles):
-        if is_stalled_on_arrival or engine.search.called:
+        if is_stalled_on_arrival != engine.search.called:
             await asyncio.sleep(1)
         return Principal(name="ana", role="loader")
 
