@@ -10,6 +10,6 @@
 
 **Rejected.** Reporting a closed site as not ready: with fewer than ten banks, it would block every rollout.
 
-**Cost.** A later cutover in that case. Blocks of single members are not considered.
+**Cost.** A later cutover in that case. For blocks of single members, see `bug-cutover-counts-blocking-site.md`.
 
 **Test.** `test_cutover_waits_for_a_late_site_if_a_ready_one_refuses_other_members` in `tests/rollout/test_state.py`.

@@ -21,8 +21,8 @@ failed in 71 of 1,500 before and 13 of 15,000 after. In the two that were traced
 0.1.0, whose retirement a single site completes. No count of the remaining sites intersects that. This case stays open, with the expected
 failure `test_confirmations_after_a_removal_intersect_an_unknown_retirement_of_the_first_release`.
 
-**Cost.** After a change, searches with a site filter can need one more site per added or removed one: for seconds, or until the
-running rollout ends. The record has one more optional field.
+**Cost.** After a change, searches can need one more site per added or removed one: for seconds, or until the running rollout ends
+(`bug-member-swap-needs-every-site.md`). The record has one more optional field.
 
 **Tests.** `test_promises_hold_when_reconfiguration_and_registry_loss_coincide` in `tests/simulation/test_rollout_simulation.py`, and
 `test_membership_change_raises_the_confirmations_while_an_activation_may_be_unknown` in `tests/rollout/test_state.py`.

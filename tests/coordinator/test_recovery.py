@@ -9,8 +9,8 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from tenbridge.errors import UnavailableError
-from tenbridge.protocol.versions import Signed
+from tenbridge.errors import ConflictError, UnavailableError
+from tenbridge.protocol.versions import Reservation, Signed
 from tests.coordinator.test_coordinator import in_consortium
 from tests.simulation.rollout_consortium import read_time, run_in_virtual_time, start_consortium
 
@@ -169,3 +169,116 @@ async def test_leader_with_a_full_disk_resigns(world):
     await asyncio.sleep(10)
     assert world.find_leading_process() not in (None, failing_process)
     assert "No space left" in failure_reason
+
+
+async def start_slow_build(world):
+    await world.wait_for_active_version(1)
+    await asyncio.sleep(5)
+    world.sites["site-0"].build_duration_s = 100
+    await world.run_round()
+    await asyncio.sleep(5)
+
+
+async def replace_last_member(world):
+    """Return the record of site-0 after site-2 has left and site-3 has joined."""
+    world.configured_sites.remove("site-2")
+    await world.restart_coordinator()
+    await asyncio.sleep(15)
+    world.configured_sites.append(world.add_site().name)
+    await world.restart_coordinator()
+    await asyncio.sleep(15)
+    record = world.sites["site-0"].record
+    assert (record.active.version, record.members) == (1, ("site-0", "site-1", "site-3"))
+    return record
+
+
+async def lose_registry_during_activation(world, failing_method):
+    """Return a registry with an activation that no site holds. The build at site-0 then starts again."""
+    handle_call = world.handle_call
+
+    def fail_call(site, method_name, request):
+        if method_name == failing_method:
+            raise UnavailableError("the request is delayed")
+        return handle_call(site, method_name, request)
+
+    await start_slow_build(world)
+    with patch.object(world, "handle_call", fail_call):
+        await asyncio.sleep(110)
+        assert (await world.get_leader()).rollout.state.record.active.version == 2
+        await world.stop_coordinator("coordinator-0")
+    site = world.sites["site-0"]
+    site.build_duration_s = 1_000
+    site.build_end_times[site.record.building] += 1_000
+    registry, world.registry = world.registry, {}
+    return registry
+
+
+@in_consortium(min_coverage=0.6, rollout_timeout_s=1_000)
+async def test_majority_confirms_after_a_member_is_replaced_during_a_build(world):
+    await start_slow_build(world)
+    assert (await replace_last_member(world)).confirmation_count == 2
+
+
+@in_consortium(min_coverage=0.6, rollout_timeout_s=1_000)
+async def test_confirmation_count_stays_raised_while_a_lost_activation_may_be_in_flight(world):
+    await lose_registry_during_activation(world, "adopt_record")
+    assert (await replace_last_member(world)).confirmation_count == 3
+
+
+@in_consortium(min_coverage=0.6, rollout_timeout_s=1_000)
+async def test_activation_in_a_rolled_back_registry_is_not_announced(world):
+    registry = await lose_registry_during_activation(world, "fence_versions")
+    assert (await replace_last_member(world)).confirmation_count == 2
+    await world.stop_coordinator("coordinator-0")
+    world.registry = registry
+    await world.restart_coordinator()
+    await asyncio.sleep(15)
+    assert world.sites["site-0"].active_version == 1
+
+
+@in_consortium()
+async def test_fence_after_a_later_epoch_does_not_count(world):
+    handle_call = world.handle_call
+
+    def reserve_before_fence(site, method_name, request):
+        if method_name == "fence_versions":
+            site.witness.reserve_number(
+                Reservation("epoch", site.witness.get_highest_number("epoch") + 1, b"")
+            )
+        return handle_call(site, method_name, request)
+
+    await start_slow_build(world)
+    with patch.object(world, "handle_call", reserve_before_fence):
+        await asyncio.sleep(110)
+        assert {site.active_version for site in world.sites.values()} == {1}
+
+
+@in_consortium()
+async def test_rollback_to_a_model_above_the_index_dimension_is_refused(world):
+    await world.wait_for_active_version(1)
+    leader = await world.get_leader()
+    manifest = leader.history.manifests[1]
+    version = await leader.publish_model(replace(manifest, model=replace(manifest.model, dimension=1536)))
+    with pytest.raises(ConflictError, match="dimension=1536"):
+        await leader.roll_back(version)
+
+
+@in_consortium()
+async def test_record_of_a_lost_version_whose_number_was_reused_is_replaced_by_a_rollback(world):
+    await world.wait_for_active_version(1)
+    await asyncio.sleep(5)
+    site = world.sites["site-0"]
+    backup = back_up_site(site)
+    for _ in range(3):
+        await world.restart_coordinator()
+        await world.wait_for_active_version(1)
+    await activate_round(world)
+    surviving_record = site.signed_record
+    await restore_sites(world, 3 * [backup])
+    await world.restart_coordinator()
+    await world.wait_for_active_version(1)
+    assert await (await world.get_leader()).roll_back(1) == 2
+    await asyncio.sleep(10)
+    site.adopt_record(surviving_record, read_time())
+    await asyncio.sleep(30)
+    assert {each.active_version for each in world.sites.values()} == {3}

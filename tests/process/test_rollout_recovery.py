@@ -87,3 +87,40 @@ def test_gateway_that_cannot_store_a_model_does_not_block_the_cutover(tmp_path):
         wait_until(lambda: problem in gateway.send("GET", "/v1/status", "admin").text)
         model_directory.unlink()
         wait_until(lambda: Gateway(cluster, index=1).search("loan").get("model_version") == version)
+
+
+def test_cutover_waits_while_the_only_gateway_cannot_store_the_model(tmp_path):
+    with create_cluster(tmp_path, sites=1, gateways_per_site=1, **SINGLE_NODE) as cluster:
+        model_directory = get_data_directory(cluster, "site-00-gateway-0") / "models"
+        model_directory.rename(tmp_path / "earlier-models")
+        model_directory.touch()
+        coordinator = cluster.create_coordinator_client()
+        version = publish_permutation(coordinator)
+        wait_until(lambda: "cannot store a model" in str(coordinator.get_status().blockers))
+        assert coordinator.get_status().building_version == version
+        model_directory.unlink()
+        wait_until(lambda: Gateway(cluster).search("loan").get("model_version") == version)
+
+
+def test_late_gateway_replaces_a_lost_model_whose_number_was_reused(tmp_path):
+    late_name = "site-00-gateway-1"
+    with create_cluster(tmp_path / "cluster", sites=1, gateways_per_site=2, **SINGLE_NODE) as cluster:
+        put_texts(cluster, create_texts("case", 10))
+        cluster.create_client(role="admin").create_backup(tmp_path / "backup")
+        coordinator, late_gateway = cluster.create_coordinator_client(), Gateway(cluster, index=1)
+        for _ in range(2):
+            cluster.restart(COORDINATOR)
+            coordinator.wait_for_version(1, 120)
+        lost_version = publish_permutation(coordinator)
+        wait_until(lambda: late_gateway.search("loan").get("model_version") == lost_version)
+        cluster.kill(late_name)
+        cluster.wipe(COORDINATOR, NODE, "site-00-gateway-0")
+        options = ("--directory", cluster.directory)
+        run_command("cluster", "restore", tmp_path / "backup", *options, "--without-coordinator")
+        cluster.restart(COORDINATOR, "site-00-gateway-0")
+        coordinator.wait_for_version(1, 120)
+        run_command("policy", "reopen", *options)
+        version = publish_permutation(coordinator)
+        coordinator.wait_for_version(version, 120)
+        cluster.restart(late_name)
+        wait_until(lambda: late_gateway.search("loan").get("model_version", 0) >= version)

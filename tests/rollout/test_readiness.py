@@ -100,3 +100,12 @@ def test_term_index_rebuild_makes_the_site_unhealthy_but_does_not_delay_a_cutove
     status = summarize_site(SITE, reports)
     assert (status.healthy, status.problems) == (False, ["a is rebuilding the term index of shards [0]"])
     assert status.progress.builds[1].ready
+
+
+def test_gateway_that_cannot_store_the_model_blocks_unless_another_has_loaded_it():
+    def list_blockers(**gateway_models):
+        fields = {"gateway_models": gateway_models, "gateway_failures": {"full": "No space"}}
+        return assess_build(*(replace(create_report(name), **fields) for name in "abc")).blockers
+
+    assert list_blockers(full=["one"]) == ["full cannot store a model: No space"]
+    assert list_blockers(full=["one"], other=["one", "two"]) == []

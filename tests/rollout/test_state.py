@@ -250,3 +250,13 @@ def test_confirmations_after_a_removal_intersect_an_unknown_retirement_of_the_fi
     changed = change_membership(record, record.members[1:], 0.9)
     # Such a retirement leaves `required - 1` sites serving the version.
     assert changed.confirmation_count >= record.required
+
+
+def test_cutover_waits_for_a_late_site_if_a_ready_one_blocks_a_member():
+    state = create_state(4, 0.75)
+    publish_version(state, 2)
+    submit_reports(state, state.sites[1:], TIMEOUT_S - 1)
+    state.observe_report("site-3", msgspec.structs.replace(state.reports["site-3"], blocks_members=True))
+    assert submit_reports(state, ["site-0"], TIMEOUT_S, remaining_s=1) == (1, 2)
+    state.observe_failure("site-0")
+    assert advance_state(state, TIMEOUT_S) == (2, None)

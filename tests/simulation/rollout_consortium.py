@@ -183,7 +183,9 @@ class SimulatedConsortium:
             case "reserve_number":
                 return site.witness.reserve_number(request)
             case "read_witness":
-                return site.witness.create_report(site.signed_record)
+                return site.witness.create_report(site.signed_record, site.fenced_below)
+            case "fence_versions":
+                site.fenced_below = max(site.fenced_below, request)
             case "get_site_progress":
                 return site.get_progress(read_time())
             case "store_model":

@@ -21,6 +21,7 @@ class SimulatedSite:
         self.is_reachable = True
         self.witness = WitnessState()
         self.document_count = 0
+        self.fenced_below = 0
         self.record = None
         self.signed_record = None
         self.build_end_times = {}

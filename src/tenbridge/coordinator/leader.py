@@ -11,6 +11,7 @@ from tenbridge.coordinator.context import CoordinatorContext
 from tenbridge.coordinator.history import ClockReading, History
 from tenbridge.coordinator.rollout_driver import RolloutDriver
 from tenbridge.coordinator.rounds import RoundScheduler
+from tenbridge.coordinator.uploads import MAX_INDEX_DIMENSION
 from tenbridge.coordinator.witnesses import Witnesses
 from tenbridge.errors import ConflictError, NotFoundError, OverloadedError, TenbridgeError
 from tenbridge.protocol.backup import VersionHistory
@@ -24,7 +25,7 @@ from tenbridge.protocol.coordinator_api import (
 from tenbridge.protocol.versions import Manifest
 from tenbridge.rollout.progress import estimate_remaining_time, list_blockers
 from tenbridge.rollout.signing import sign_message
-from tenbridge.rollout.state import RolloutState
+from tenbridge.rollout.state import RolloutState, select_newest_model
 from tenbridge.service import TaskSet
 from tenbridge.storage.models import REPAIR_INTERVAL_S, SERVED_VERIFICATION_INTERVAL_S
 
@@ -35,6 +36,14 @@ CLOCK_SAVE_INTERVAL_S = 5.0
 RECOVERY_CHECK_INTERVAL_S = 2.0
 CLEANUP_INTERVAL_S = 600.0
 MAX_PENDING_COMMANDS = 16
+
+
+def _find_rollback_conflict(target: Manifest) -> str | None:
+    if target.rejection_reason is not None:
+        return f"was rejected: {target.rejection_reason}"
+    if target.model.dimension > MAX_INDEX_DIMENSION:
+        return f"has dimension={target.model.dimension}; the index supports at most {MAX_INDEX_DIMENSION}"
+    return None
 
 
 class Leader:
@@ -86,8 +95,8 @@ class Leader:
 
     async def roll_back(self, version: int, request_key: str | None = None) -> int:
         target = self._get_manifest(version)
-        if target.rejection_reason is not None:
-            raise ConflictError(f"version={version} was rejected: {target.rejection_reason}")
+        if (conflict := _find_rollback_conflict(target)) is not None:
+            raise ConflictError(f"version={version} {conflict}")
         await self.fetch_weights(version)
         draft = Manifest(model=target.model, encoder=target.encoder, rollback_of=version)
         return await self.publish_model(draft, request_key)
@@ -203,15 +212,19 @@ class Leader:
 
     async def _recover_active_version(self) -> None:
         """After a restore from backups, a late site or a surviving disk may activate an unknown version."""
-        version, stored_versions = self.rollout.state.record.active.version, self._witnesses.stored_versions
-        if version <= max(self.history.manifests):
+        state = self.rollout.state
+        version, stored_versions = state.record.active.version, self._witnesses.stored_versions
+        if (
+            state.is_committed(state.record.active)
+            or version < select_newest_model(state.manifests).model.version
+        ):
             return
-        if any(version in versions for versions in stored_versions.values()):
+        if version not in state.manifests and any(version in each for each in stored_versions.values()):
             raise self.history.lease.revoke(f"a takeover must recover version={version} from a site")
         if not stored_versions.keys() >= set(self._witnesses.members).intersection(self._context.sites):
             return
         for target, manifest in sorted(self.history.manifests.items(), reverse=True):
-            is_accepted = manifest.rejection_reason is None
+            is_accepted = _find_rollback_conflict(manifest) is None
             if is_accepted and await self._witnesses.can_fetch_weights(manifest.model.sha256):
                 logger.warning("no site holds the active version=%d; rolling back to %d", version, target)
                 await self.roll_back(target)

@@ -60,6 +60,7 @@ class RolloutDriver:
         """Commit and announce every record that the reports and manifests allow."""
         async with self._step_lock:
             while not self.state.is_deposed:
+                self.state.observe_inherited_fences(self._witnesses.inherited_fences)
                 checkpoint = self.state.plan_checkpoint(self._context.read_time())
                 if checkpoint is None:
                     return
@@ -142,6 +143,7 @@ class RolloutDriver:
             builds=progress.builds,
             rounded_document_count=progress.rounded_document_count,
             serves_members=progress.serves_members,
+            blocks_members=progress.blocks_members,
             holds_all_versions=stored_versions >= self._history.manifests.keys(),
         )
         if record is not None:
@@ -163,6 +165,7 @@ class RolloutDriver:
                 self._poll_events[site].set()
         elif not state.is_fenced(site):
             await client.call_replicas(0, FENCE_VERSIONS, record.active.version, ADOPTION_TIMEOUT_S)
+            await self._witnesses.confirm_epoch_at_site(site)
             is_announced = state.may_announce_record
             state.observe_fence(site, record.active.version)
             self._offer_events[site].set()

@@ -21,7 +21,12 @@ from tenbridge.protocol.versions import (
     WitnessReport,
 )
 from tenbridge.registry.base import MAX_WRITES_PER_TRANSACTION
-from tenbridge.rollout.recovery import recover_checkpoint, select_newest_record, select_recovered_manifests
+from tenbridge.rollout.recovery import (
+    is_record_rolled_back,
+    recover_checkpoint,
+    select_newest_record,
+    select_recovered_manifests,
+)
 from tenbridge.rollout.signing import decode_signed, sign_message
 from tenbridge.rollout.state import RolloutState, get_epoch
 
@@ -73,7 +78,7 @@ async def _read_witnesses(
     context: CoordinatorContext, history: History, witnesses: Witnesses
 ) -> tuple[dict[str, WitnessReport], RolloutRecord | None]:
     """Reserve an epoch and read a majority, again if the newest record names other members."""
-    record = history.checkpoint.record if history.checkpoint else None
+    record = registered_record = history.checkpoint.record if history.checkpoint else None
     witnesses.observe_number("version", max(history.manifests, default=0))
     witnesses.observe_number("round", max(history.rounds, default=0))
     while True:
@@ -86,6 +91,8 @@ async def _read_witnesses(
             for kind, number in report.highest_numbers.items():
                 witnesses.observe_number(kind, number)
         site_records = [context.verifier.open_record(each.record) for each in reports.values() if each.record]
+        if record is registered_record and is_record_rolled_back(record, site_records):
+            record = None
         record = select_newest_record([record, *site_records])
         if record is None or (record.members == witnesses.members and get_epoch(record) < witnesses.epoch):
             return reports, record

@@ -46,6 +46,7 @@ class Witnesses:
     """One leader's view of the witnesses.
 
     `stored_versions` has an entry for each site that has reserved this leader's epoch and was read since.
+    `inherited_fences` holds the highest version whose activation an earlier leader began at such a site.
     """
 
     def __init__(self, context: CoordinatorContext, lease: Lease, tasks: TaskSet) -> None:
@@ -53,6 +54,7 @@ class Witnesses:
         self.members: Sequence[str] = ()
         self.highest_numbers: dict[NumberKind, int] = {"epoch": 0, "round": 0, "version": 0}
         self.stored_versions: dict[str, set[int]] = {}
+        self.inherited_fences: dict[str, int] = {}
         self.abandoned_versions: tuple[int, ...] = ()
         self._context = context
         self._lease = lease
@@ -103,13 +105,19 @@ class Witnesses:
         """Return only if no later leader has taken over."""
         await self._call_quorum(f"confirm epoch={self.epoch}", self._fence_site)
 
+    async def confirm_epoch_at_site(self, site: str) -> None:
+        """Return only if every later leader reads `site` after this call began."""
+        await self._fence_site(site)
+
     async def read_site(self, site: str) -> WitnessReport:
         """Fence earlier leaders at `site`, and then read it. A bad signature fails only this site."""
         await self._fence_site(site)
         client = self._context.network.get_site(site)
         report = await client.call_leader(0, READ_WITNESS, Empty(), CALL_TIMEOUT_S)
         if report.record is not None:
-            self._context.verifier.open_record(report.record)
+            record = self._context.verifier.open_record(report.record)
+            if report.fenced_below is not None:
+                self.inherited_fences.setdefault(site, max(report.fenced_below, record.active.version))
         for signed in set(report.manifests) - self._verified_manifests:
             self._context.verifier.open_manifest(signed)
             self._verified_manifests.add(signed)

@@ -118,7 +118,7 @@ class ModelSlots(EncoderSlots):
         heartbeat = GatewayHeartbeat(loaded_digests, self._disk_failure)
         reply = await peer.call(SEND_GATEWAY_HEARTBEAT, heartbeat, HEARTBEAT_TIMEOUT_S)
         if reply.record is not None:
-            record = self._versions.adopt_record(reply.record)
+            record = self._versions.adopt_record(reply.record, is_from_own_site=True)
             self._versions.report_site_version(self._site.entry.name, record.active.version)
             # Searches offer a record only once, but a restore returns a site to an older one.
             is_behind = record.active.version < self._versions.site_versions[self._site.entry.name]

@@ -109,9 +109,7 @@ class StatusService:
                 if (index := shards.get_index(model.sha256)) is not None and index.is_indexed(snapshots)
             ],
             vector_rates={model.version: self._measure_rate(model.version, replicas) for model in models},
-            gateway_models={
-                name: each.loaded_digests for name, each in heartbeats.items() if not each.disk_failure
-            },
+            gateway_models={name: each.loaded_digests for name, each in heartbeats.items()},
             gateway_failures={
                 name: each.disk_failure for name, each in heartbeats.items() if each.disk_failure
             },

@@ -29,6 +29,7 @@ class SiteProgress(Struct, frozen=True, kw_only=True):
     stored_version_count: int
     rounded_document_count: int = 0
     serves_members: bool = True
+    blocks_members: bool = False
 
 
 class ReplicaStatus(Struct, frozen=True, kw_only=True):
@@ -82,7 +83,7 @@ class NodeStatus(Struct, frozen=True, kw_only=True):
     lease_lapse_count: int = 0
     erasure_overdue_s: float = 0.0
     figures: ProcessFigures | None = None
-    # Live gateways that cannot store a model, with the cause. They are not in `gateway_models`.
+    # Live gateways that cannot store a model, with the cause.
     gateway_failures: dict[str, str] = {}
 
 

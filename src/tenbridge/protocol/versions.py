@@ -149,6 +149,8 @@ class WitnessReport(Struct, frozen=True):
     manifests: list[Signed]
     record: Signed | None
     abandoned: AbandonedVersions = AbandonedVersions()
+    # The highest version whose activation has begun at this site.
+    fenced_below: int | None = None
 
 
 class ReadModelRequest(Struct, frozen=True):

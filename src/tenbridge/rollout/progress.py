@@ -33,7 +33,7 @@ def list_blockers(state: RolloutState, now: float) -> list[str]:
             blockers += [
                 f"{site} refuses other members, so it does not count for the coverage"
                 for site, report in sorted(state.reports.items())
-                if not report.serves_members
+                if report.blocks_members or not report.serves_members
             ]
     for site in state.sites:
         if site not in record.members:

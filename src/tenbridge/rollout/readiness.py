@@ -59,14 +59,19 @@ def describe_to_coordinator(progress: SiteProgress, policy: SitePolicy) -> SiteP
         )
         for build in progress.builds
     ]
-    return replace(progress, builds=builds, serves_members=policy.serve_foreign and not policy.closed_reason)
+    members = decode_signed(progress.record, RolloutRecord).members if progress.record else ()
+    return replace(
+        progress,
+        builds=builds,
+        serves_members=policy.serve_foreign and not policy.closed_reason,
+        blocks_members=not policy.blocked_sites.isdisjoint(members),
+    )
 
 
 def _list_problems(site: SiteEntry, nodes: Sequence[NodeStatus], record: RolloutRecord | None) -> list[str]:
     answered_names = {node.name for node in nodes}
     problems = [f"{node.name} does not answer" for node in site.nodes if node.name not in answered_names]
-    gateway_failures = {name: cause for node in nodes for name, cause in node.gateway_failures.items()}
-    problems += [f"{name} cannot store a model: {cause}" for name, cause in sorted(gateway_failures.items())]
+    problems += sorted(_describe_gateway_failures(nodes).values())
     if record is None:
         return [*problems, "the site has not yet received a model from the coordinator"]
     version = record.active.version
@@ -94,6 +99,28 @@ def _list_problems(site: SiteEntry, nodes: Sequence[NodeStatus], record: Rollout
             shards_by_problem.setdefault(problem, []).append(replica.shard)
         problems += [f"{node.name} {text} shards {shards}" for text, shards in shards_by_problem.items()]
     return problems
+
+
+def _describe_gateway_failures(nodes: Sequence[NodeStatus]) -> dict[str, str]:
+    return {
+        name: f"{name} cannot store a model: {cause}"
+        for node in nodes
+        for name, cause in node.gateway_failures.items()
+    }
+
+
+def _list_gateway_blockers(nodes: Sequence[NodeStatus], model: ModelReference) -> list[str]:
+    """A gateway that cannot store `model` is ignored only if another gateway of the site has loaded it."""
+    gateways = {name for node in nodes for name in node.gateway_models}
+    loaded_gateways = {
+        name for node in nodes for name, digests in node.gateway_models.items() if model.sha256 in digests
+    }
+    failures = _describe_gateway_failures(nodes)
+    return [
+        failures.get(name, f"{name} is loading the model")
+        for name in sorted(gateways - loaded_gateways)
+        if name not in failures or not loaded_gateways
+    ]
 
 
 def _omit_refilling_replicas(site: SiteEntry, nodes: Sequence[NodeStatus], version: int) -> list[NodeStatus]:
@@ -172,11 +199,7 @@ def _assess_build(site: SiteEntry, nodes: Sequence[NodeStatus], model: ModelRefe
         if live_count <= len(site.get_replica_nodes(shard)) // 2
     ]:
         blockers.append(f"shards {minority_shards} have no majority of live replicas")
-    gateways = {name for node in nodes for name in node.gateway_models}
-    loaded_gateways = {
-        name for node in nodes for name, digests in node.gateway_models.items() if model.sha256 in digests
-    }
-    blockers += [f"{name} is loading the model" for name in sorted(gateways - loaded_gateways)]
+    blockers += _list_gateway_blockers(nodes, model)
     known_times = [seconds for seconds in remaining_times if seconds is not None]
     return BuildProgress(
         version=model.version,

@@ -5,7 +5,7 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from tenbridge.protocol.versions import Manifest, RolloutRecord
 from tenbridge.rollout.quorums import compute_required
-from tenbridge.rollout.state import Checkpoint
+from tenbridge.rollout.state import Checkpoint, get_epoch
 
 
 def select_newest_record(records: Iterable[RolloutRecord | None]) -> RolloutRecord | None:
@@ -14,6 +14,11 @@ def select_newest_record(records: Iterable[RolloutRecord | None]) -> RolloutReco
         if record is not None and record.supersedes(newest):
             newest = record
     return newest
+
+
+def is_record_rolled_back(registered: RolloutRecord | None, site_records: Iterable[RolloutRecord]) -> bool:
+    """Whether a later leader used another registry. It may have ruled out the activation in `registered`."""
+    return registered is not None and any(get_epoch(each) > get_epoch(registered) for each in site_records)
 
 
 def select_recovered_manifests(

@@ -52,6 +52,7 @@ class SiteReport(Struct, frozen=True, kw_only=True):
     is_reachable: bool = True
     rounded_document_count: int = 0
     serves_members: bool = True
+    blocks_members: bool = False
 
     def is_fresh(self, now: float) -> bool:
         return self.is_reachable and 0 <= now - self.time <= REPORT_FRESHNESS_S
@@ -84,6 +85,7 @@ class RolloutState:
         self._consortium_revision = consortium_revision
         self._fenced_versions: dict[str, int] = {}
         self._newest_inherited_version = select_newest_model(manifests).model.version
+        self._knows_all_activations = False
 
     @property
     def record(self) -> RolloutRecord:
@@ -112,6 +114,14 @@ class RolloutState:
     def observe_fence(self, site: str, version: int) -> None:
         self._fenced_versions[site] = version
 
+    def observe_inherited_fences(self, fenced_versions: Mapping[str, int]) -> None:
+        """`fenced_versions` were read after this epoch was reserved, so no earlier leader counts a later one.
+
+        If they leave no retirement quorum fenced, no such leader has announced a newer version, or ever will.
+        """
+        if self.record.majority_confirms and self.confirms_active_version(fenced_versions, self.record):
+            self._knows_all_activations = True
+
     def is_fenced(self, site: str) -> bool:
         return self._fenced_versions.get(site, 0) >= self.record.active.version
 
@@ -128,11 +138,19 @@ class RolloutState:
         return build is not None and build.ready
 
     def keeps_coverage(self, model: ModelReference, now: float) -> bool:
-        """Whether searches that succeed now also would under `model`. A refusing site covers none."""
+        """Whether searches that succeed now also would under `model`. A refusing site covers none.
+
+        Sites do not disclose whom they block, so all ready sites with a block may refuse the same member.
+        """
         reports = {site: self.reports[site] for site in self.record.members if site in self.reports}
         serving_sites = [site for site, each in reports.items() if each.is_fresh(now) and each.serves_members]
-        ready_count = sum(self.is_ready(site, model, now) for site in serving_sites)
-        return ready_count >= min(self.record.required, len(serving_sites))
+        ready_sites = [site for site in serving_sites if self.is_ready(site, model, now)]
+        unrestricted_count = sum(not reports[site].blocks_members for site in ready_sites)
+        return ready_sites == serving_sites or unrestricted_count >= self.record.required
+
+    def is_committed(self, model: ModelReference) -> bool:
+        """After a restore from backups, the version of `model` may be unknown, or name other weights."""
+        return model.version in self.manifests and self.manifests[model.version].model == model
 
     def has_retired(self, site: str) -> bool:
         """Whether `site` has retired every version below the active one."""
@@ -193,10 +211,15 @@ class RolloutState:
             newest = select_newest_model(self.manifests).model
             record = replace(record, building=newest if newest.version > record.active.version else None)
         # A newer inherited version may have been released by a retirement that a majority does not intersect.
-        if record.active.version >= self._newest_inherited_version:
+        is_newest = record.active.version >= self._newest_inherited_version
+        if is_newest:
             record = replace(record, majority_confirms=True)
-            if record.min_confirmations and self._is_witnessed(record):
-                record = replace(record, min_confirmations=0)
+        if (
+            record.min_confirmations
+            and (is_newest or self._knows_all_activations)
+            and self._is_witnessed(record)
+        ):
+            record = replace(record, min_confirmations=0)
         record = replace(record, consortium_revision=self._consortium_revision)
         record = replace(record, initialized_sites=self._list_initialized_sites(record))
         if record == previous.record and get_epoch(record) == self.epoch:
@@ -256,7 +279,7 @@ class RolloutState:
         """
         if record.building is None:
             return False
-        return record.building.version not in self.manifests or any(
+        return not self.is_committed(record.building) or any(
             version > record.building.version and manifest.round is None and manifest.rejection_reason is None
             for version, manifest in self.manifests.items()
         )

@@ -44,8 +44,8 @@ class WitnessState(Struct):
         abandoned = AbandonedVersions(request.epoch, request.abandoned_versions)
         self.abandoned = max(self.abandoned, abandoned, key=AbandonedVersions.get_sort_key)
 
-    def create_report(self, record: Signed | None) -> WitnessReport:
+    def create_report(self, record: Signed | None, fenced_below: int | None = None) -> WitnessReport:
         kinds: tuple[NumberKind, ...] = ("epoch", "round", "version")
         manifests = [self.manifests[version] for version in sorted(self.manifests)]
         numbers = {kind: self.get_highest_number(kind) for kind in kinds}
-        return WitnessReport(numbers, manifests, record, self.abandoned)
+        return WitnessReport(numbers, manifests, record, self.abandoned, fenced_below)

@@ -203,7 +203,8 @@ class SiteControl:
     async def _read_witness(self, caller: Identity, request: Empty) -> WitnessReport:
         replica = self._shards.get_replica(0)
         await replica.log.confirm_read()
-        return replica.state.control.witness.create_report(replica.state.control.record)
+        control = replica.state.control
+        return control.witness.create_report(control.record, control.fenced_below)
 
     async def _maintain_archive(self) -> None:
         """Only shard 0's nodes know the manifests, so the others keep just the models of the two slots."""
