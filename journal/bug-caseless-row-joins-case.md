@@ -15,3 +15,5 @@ real case until they are loaded again.
 
 **Cost:** `delete_cases` and filters need `row:ID`; `tenbridge delete --case ID` fails and says so. **Test:**
 `tests/loading/test_case_replacement.py`.
+
+The prefix was later [limited to collisions](bug-case-deletion-misses-split-row.md).

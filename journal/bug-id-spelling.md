@@ -13,3 +13,5 @@ refused.
 miss. The API and SDK stay exact.
 
 **Cost:** a lookup per batch of numeric ids, which can need another shard. **Test:** `tests/loading/test_spellings.py`.
+
+Stripping was later undone [in typed formats](bug-padded-ids-merge-or-miss.md) and [in `delete`](bug-repeated-delete-removes-other-document.md).

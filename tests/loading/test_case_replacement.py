@@ -123,3 +123,29 @@ def test_private_text_file_is_not_shared_under_another_name(tmp_path):
     write_file(tmp_path / "case_id=K/new.txt", "secret")
     assert len(site.load_paths(tmp_path, replace_cases=True)) == 1
     assert site.list_contents() == [("secret", True)]
+
+
+def test_text_files_with_one_name_neither_replace_nor_share_a_private_document(tmp_path):
+    site = MemorySite()
+    site.store_document("notes", "feb", private=True)
+    paths = [write_file(tmp_path / each / "notes.txt", each).parent for each in ("jan", "feb")]
+    (rejection,) = site.load_paths(*paths)
+    assert rejection.file.endswith("jan/notes.txt") and site.list_contents() == [("feb", True)]
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_own_case_has_a_prefix_only_beside_a_real_case(step):
+    site = MemorySite()
+    rows = [create_row("81", None), create_row("82", None), create_row("9001", "81")]
+    assert site.load_rows(*rows[::step], batch_size=1) == []
+    assert [site.documents[each].metadata["case_id"] for each in ("81", "82")] == ["row:81", "82"]
+
+
+@pytest.mark.parametrize("dry_run", [False, True])
+def test_edited_chunk_is_deleted_with_the_own_case_of_its_row(dry_run):
+    site = MemorySite()
+    site.load_rows(create_row("c", None))
+    site.store_document("c#2", "edited", {"case_id": "c"})
+    site.store_document("c#3", "another row")
+    assert site.load_rows(create_row("c", None), replace_cases=True, dry_run=dry_run) == []
+    assert (site.summary.deleted_count, "c#2" in site.documents) == (1, dry_run)

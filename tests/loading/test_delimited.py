@@ -50,9 +50,9 @@ def test_row_with_displaced_cells_is_rejected(tmp_path, content, expected_lines)
 @pytest.mark.parametrize("last_columns", ["", ",branch", ",branch,note"])
 def test_fragment_of_a_private_row_is_not_shared(tmp_path, text, last_columns):
     text = text.replace(",\n", "," * (1 + last_columns.count(",")) + "\n")
-    lines = ["id,text,private", "1,a,", "2,b,yes", f"3,{text},true", "4,d,"]
+    lines = ["id,text,private", "1,a,", "2,b,no", f"3,{text},true", "4,d,"]
     rows, _ = read_table(tmp_path, "".join(f"{line}{last_columns}\n" for line in lines))
-    assert rows == [("1", "a", None), ("2", "b", True), ("4", "d", None)]
+    assert rows == [("1", "a", None), ("2", "b", False), ("4", "d", None)]
 
 
 @pytest.mark.parametrize(
@@ -64,6 +64,8 @@ def test_fragment_of_a_private_row_is_not_shared(tmp_path, text, last_columns):
         "id,text,private\nn1,Frozen account 4417,\nwe paid, late, twice,true\n",
         "id,private,text\nn1,true,Asked about it\nHe said, no, use 4417\n",
         "id,private,text\nn1,true,Asked about it\n12,no,use 4417\nand hung up\n",
+        "id,private,text\n11,true,Asked about it\n12,no,use 4417\nand hung up\n",
+        "id,text,private\n9001,Frozen account 4417,no\n12,13,\nit stays frozen,true\n",
         pytest.param(
             "id,text,private\nn1,Frozen account 4417,\nn7,late,true\n",
             marks=pytest.mark.xfail(strict=True, reason="the same bytes are a valid export of two rows"),
@@ -250,3 +252,26 @@ def test_row_with_column_names_as_values_is_no_header(tmp_path):
 def test_trailer_rejects_no_row_after_a_private_one(tmp_path):
     content = "id,private,text\nn9,true,a\nn10,,b\n(2 rows)\n"
     assert read_table(tmp_path, content) == ([("n9", "a", True), ("n10", "b", None)], [4])
+
+
+def test_trailer_rejects_no_row_with_an_integer_id(tmp_path):
+    assert read_table(tmp_path, "id,private,text\n9,true,a\n10,,b\n(2 rows)\n")[1] == [4]
+
+
+def test_unquoted_delimiter_in_a_private_row_rejects_no_complete_row(tmp_path):
+    assert read_table(tmp_path, "id,text,private\n8,a,no\n9,b,no\n10,one, two,yes\n")[1] == [4]
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "id\ttext\tauthor\nn\ta\tCORP\\n123456\n",
+        "id,text,privately_held\nn,a,yes\n",
+        pytest.param(
+            "id,text,channel,segment\nn,a,Text,Private\n",
+            marks=pytest.mark.xfail(strict=True, reason="the line is also a valid second header"),
+        ),
+    ],
+)
+def test_metadata_that_resembles_a_defect_is_loaded(tmp_path, content):
+    assert read_table(tmp_path, content) == ([("n", "a", None)], [])

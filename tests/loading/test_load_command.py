@@ -35,7 +35,7 @@ def test_shorter_case_loses_its_old_rows_wherever_they_are(client, load_csv):
 
 def test_shorter_text_loses_its_old_chunks(client, load_csv):
     assert load_csv(f'id,text\nlong,"{LONG_TEXT}"\n', "--chunk-size", 100)["acknowledged"] == 3
-    assert client.get_document("long#3").metadata == {"case_id": "row:long"}
+    assert client.get_document("long#3").metadata == {"case_id": "long"}
     load_csv("id,text\nlong,short\n", "--chunk-size", 100)
     assert read_texts(client, "long", "long#2", "long#3") == ["short", None, None]
 
@@ -156,17 +156,20 @@ def test_chunk_and_row_with_the_same_id_are_both_kept(client, load_csv, step):
     assert read_texts(client, *ids) == ["short", None, None, "real"]
 
 
-def test_text_files_with_one_name_are_both_kept(client, cluster, tmp_path):
+@pytest.mark.parametrize("options", [(), ("--replace-cases",)])
+def test_text_files_with_one_name_are_both_kept(client, cluster, tmp_path, options):
     def load_directories(*names):
         environment = {"TENBRIDGE_DIRECTORY": str(cluster.directory)}
-        run_json_command(
-            "load", *(tmp_path / name for name in names), "--replace-cases", environment=environment
-        )
+        run_json_command("load", *(tmp_path / name for name in names), *options, environment=environment)
 
     for month in ("jan", "feb"):
         (tmp_path / month).mkdir()
         (tmp_path / month / "notes.txt").write_text(month)
-    client.put_document("notes", "feb", {"case_id": "notes"}, private=True)
+    client.delete_documents(["feb/notes.txt"])
+    if options:
+        client.put_document("notes", "feb", {"case_id": "notes"}, private=True)
+    else:
+        client.put_document("notes", "jan", private=True)
     load_directories("jan", "feb")
     assert read_texts(client, "notes", "feb/notes.txt") == ["jan", "feb"]
     (tmp_path / "feb" / "notes.txt").write_text("changed")

@@ -109,3 +109,12 @@ def test_row_of_a_concurrent_load_is_not_overwritten(chunk_count, other_chunk_co
         site.load_rows(row)
     assert len(site.load_rows(row, resume=True)) == 1
     assert {text for text, _ in site.list_contents()} >= set(create_chunks("letter", other_chunk_count))
+
+
+@pytest.mark.parametrize("dry_run", [False, True])
+def test_rejected_private_row_hides_the_row_at_its_position(dry_run):
+    site = MemorySite()
+    site.load_rows({"case_id": "N", "text": "old"})
+    rows = [{"case_id": "N", "text": "old and more", "private": True}, {"text": "(1 row)"}]
+    assert len(site.load_rows(*rows, replace_cases=True, dry_run=dry_run)) == 2
+    assert site.list_contents() == [("old", not dry_run)]

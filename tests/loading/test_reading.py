@@ -16,6 +16,7 @@ from tenbridge.loading.options import normalize_name
 from tenbridge.loading.report import RejectionReport
 from tenbridge.loading.rows import Rejection
 from tenbridge.loading.values import parse_number
+from tests.loading.memory_site import MemorySite
 from tests.loading.support import map_input, write_file
 
 EXPECTED_DOCUMENTS = [
@@ -165,3 +166,27 @@ def test_report_holds_no_formula_and_no_number(row_id, delimiter):
     RejectionReport(file).add_rejection(Rejection("a.csv", 2, row_id, "invalid_request", row_id))
     _, row = csv.reader(io.StringIO(file.getvalue(), newline=""), delimiter=delimiter)
     assert not any(cell.lstrip(' "').startswith(("=", "+", "-", "@", "0")) for cell in row)
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        ("20240314183000", "20240315"),
+        ("20240229", "202403"),
+        ("2024-03-14T1830", "2024-03-14T19"),
+        ("2024-3-9", "2024-3-10"),
+        ("part-999", "part-1000"),
+    ],
+)
+def test_newer_export_is_read_last(tmp_path, names):
+    for name in names:
+        write_file(tmp_path / name / "a.csv", f"id,text\n1,{name}\n")
+    assert tuple(each["text"] for each in map_input(tmp_path)[0]) == names
+
+
+def test_deeply_nested_row_of_a_pipe_is_rejected_alone():
+    site, value = MemorySite(), []
+    for _ in range(20_000):
+        value = [value]
+    rows = [{"id": "ok", "text": "a"}, {"id": "deep", "text": "a", "field": value}]
+    assert len(site.load_rows(*rows)) == 1 and list(site.documents) == ["ok"]

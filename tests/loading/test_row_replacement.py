@@ -51,6 +51,25 @@ def test_interrupted_reload_of_unmarked_chunks_shares_nothing_and_is_completed(
     assert site.list_contents() == [(chunk, True) for chunk in create_chunks(name, chunk_count)]
 
 
+@pytest.mark.parametrize("write_count", range(9))
+@pytest.mark.parametrize("chunk_count", [1, 2, 5])
+@pytest.mark.parametrize("row_id", ["r1", Decimal("81.0000")], ids=["string", "decimal"])
+def test_interrupted_reload_of_unmarked_chunks_into_another_case_shares_nothing(
+    row_id, chunk_count, write_count
+):
+    site = MemorySite()
+    site.store_unmarked_row(str(row_id), create_chunks("old", 3), {"case_id": "A"}, private=True)
+    row = {"id": row_id, "case_id": "B", "text": create_text("new", chunk_count)}
+    site.interrupt_load(write_count, row)
+    (rejection,) = site.load_rows(row)
+    assert f"id='{row_id}#2'" in rejection.detail
+    assert site.list_contents() == [(chunk, True) for chunk in create_chunks("old", 3)]
+    site.delete_documents([f"{row_id}#2", f"{row_id}#3"])
+    site.interrupt_load(write_count, row)
+    assert site.load_rows(row) == [] and not site.shared_texts
+    assert site.list_contents() == [(chunk, True) for chunk in create_chunks("new", chunk_count)]
+
+
 @pytest.mark.parametrize("other_case", ["A", "B", "INV"])
 @pytest.mark.parametrize("dry_run", [False, True])
 def test_unmarked_document_that_may_be_a_chunk_rejects_the_row(other_case, dry_run):
@@ -91,18 +110,23 @@ def test_row_does_not_overwrite_an_unmarked_chunk():
 
 
 @pytest.mark.parametrize(
-    ("first_text", "first_metadata", "other_metadata"),
-    [("x" * 70, {}, {}), ("x" * 70, {"case_id": "INV"}, {"case_id": "INV#2"})],
+    ("first_text", "first_metadata", "other_metadata", "is_ambiguous"),
+    [
+        ("x" * 70, {}, {}, False),
+        ("x" * 70, {"case_id": "A", "day": "1"}, {"case_id": "A", "day": "2"}, True),
+        ("x" * 70, {"case_id": "INV"}, {"case_id": "INV#2"}, False),
+        ("short", {"case_id": "A"}, {"case_id": "A"}, True),
+    ],
 )
-def test_unmarked_document_that_is_no_chunk_is_kept(first_text, first_metadata, other_metadata):
+def test_unmarked_document_that_is_no_chunk_is_kept(first_text, first_metadata, other_metadata, is_ambiguous):
     site = MemorySite()
     site.store_unmarked_row("INV", [first_text], first_metadata)
     site.store_unmarked_row("INV#2", ["real"], other_metadata)
     for chunk_count in (3, 1):
-        site.load_rows({"id": "INV", "case_id": "A", "text": create_text("new", chunk_count)})
-        assert site.list_contents() == [
-            (text, False) for text in (*create_chunks("new", chunk_count), "real")
-        ]
+        rejections = site.load_rows({"id": "INV", "case_id": "A", "text": create_text("new", chunk_count)})
+        assert ["id='INV#2'" in each.detail for each in rejections] == [True] * is_ambiguous
+        expected_texts = [first_text] if is_ambiguous else create_chunks("new", chunk_count)
+        assert site.list_contents() == sorted((text, False) for text in (*expected_texts, "real"))
 
 
 def test_numbered_row_overwrites_only_itself():

@@ -1,20 +1,48 @@
 """Every format and command means the same row by an id, and the same case by a case id."""
 
 import json
+from unittest.mock import Mock
 
 import pytest
+from typer.testing import CliRunner
 
-from tenbridge.errors import InvalidRequestError
+from tenbridge.cli.documents import app
+from tenbridge.client import Client
+from tenbridge.errors import InvalidRequestError, UnavailableError
 from tests.loading.memory_site import MemorySite
 from tests.loading.support import map_input, write_file
 from tests.support.commands import run_command
 from tests.support.documents import read_texts
 
 
-def test_padding_is_no_part_of_an_id_or_a_case():
+def test_padding_is_part_of_a_typed_id_or_case():
     site = MemorySite()
-    site.load_rows({"id": "N1  ", "case_id": "81.0 ", "text": "a"})
-    assert site.documents["N1"].metadata == {"case_id": "81"}
+    site.load_rows({"id": "N1  ", "case_id": "P ", "text": "a"})
+    assert site.documents["N1  "].metadata == {"case_id": "P "}
+
+
+def test_padded_id_does_not_overwrite_the_stripped_one():
+    site = MemorySite()
+    (rejection,) = site.load_rows({"id": "w", "text": "a"}, {"id": "w ", "text": "b"})
+    assert "may be one row" in rejection.detail and site.list_contents() == [("a", False)]
+
+
+@pytest.mark.xfail(strict=True, reason="no lookup finds an id by its stripped spelling")
+def test_trimmed_export_does_not_share_a_padded_private_row():
+    site = MemorySite()
+    site.store_document("q  ", "secret", private=True)
+    site.load_rows({"id": "q", "text": "secret"})
+    assert not site.shared_texts
+
+
+@pytest.mark.parametrize(("stored_case", "case_id"), [("12", "12.000"), ("M  ", "M  "), ("7.0", "7.0")])
+@pytest.mark.parametrize("template", ["case_id;text\n{};changed\n", "id;case_id;text\nn1;{};secret\n"])
+def test_private_numbered_row_is_not_shared_in_a_respelled_case(tmp_path, stored_case, case_id, template):
+    site = MemorySite()
+    site.store_document(f"{stored_case}/1", "secret", {"case_id": stored_case}, private=True)
+    path = write_file(tmp_path / "a.csv", template.format(case_id))
+    site.load_paths(path, decimal_separator="comma", replace_cases=True)
+    assert [private for _, private in site.list_contents()] == [True]
 
 
 def test_stored_padded_id_is_replaced(tmp_path):
@@ -81,22 +109,32 @@ def test_excerpt_is_not_repeatable():
     assert "expected one" in run_command(*arguments, expected_exit_code=2).stderr
 
 
-def test_delete_reads_ids_and_cases_as_load_does(cluster, client, load_csv, tmp_path):
-    load_csv("id,case_id,text\nN1  ,,a\nN2,77.0,b\nN3,,c\nN4,,d\n")
-    client.put_document("N4 ", "another document")
-    files = [write_file(tmp_path / "a.txt", "N1  \n"), write_file(tmp_path / "b.txt", '"N3"\nN4 \n')]
-    arguments = ["--ids-file", files[0], "--ids-file", files[1], "--case", "77.0"]
-    run_command("delete", *arguments, "--directory", cluster.directory)
-    assert read_texts(client, "N1", "N2", "N3", "N4 ", "N4") == [None, None, None, None, "d"]
+def test_delete_reads_every_ids_file(cluster, client, load_csv, tmp_path):
+    load_csv("id,text\nN1,a\nN2,b\n")
+    files = [write_file(tmp_path / "a.txt", "N1\n"), write_file(tmp_path / "b.txt", "N2\n")]
+    run_command("delete", "--ids-file", files[0], "--ids-file", files[1], "--directory", cluster.directory)
+    assert read_texts(client, "N1", "N2") == [None, None]
 
 
 @pytest.mark.parametrize(
-    ("arguments", "expected_message"), [(["901.0"], "id='901' is"), (["--case", "901"], "'row:901'")]
+    "arguments",
+    [["901.0"], ["901  "], ['"901"'], ["--case", "901.0"], ["--case", "901 "], ["--case", "row:901"]],
 )
-def test_delete_that_may_mean_another_document_fails(cluster, client, load_csv, arguments, expected_message):
+def test_delete_that_may_mean_another_document_fails(cluster, client, load_csv, arguments):
     load_csv("id,text\n901,a\n", "--chunk-size", 100)
+    spelling = arguments[-1]
+    client.put_document(spelling, "b", {"case_id": spelling})
+    run_command("delete", *arguments, "--directory", cluster.directory)
     result = run_command("delete", *arguments, "--directory", cluster.directory, expected_exit_code=1)
-    assert expected_message in result.stderr and read_texts(client, "901") == ["a"]
+    assert "id='901' is" in result.stderr and read_texts(client, "901", spelling) == ["a", None]
+
+
+def test_delete_does_not_need_the_lookup_of_other_spellings(cluster, client, monkeypatch):
+    client.put_document("81", "a")
+    with monkeypatch.context() as patch:
+        patch.setattr(Client, "read_documents", Mock(side_effect=UnavailableError("shard=1 is down")))
+        result = CliRunner().invoke(app, ["delete", "81", "--directory", str(cluster.directory)])
+    assert result.exit_code == 0 and read_texts(client, "81") == [None]
 
 
 @pytest.mark.parametrize("option", ["--id", "--case-id", "--private"])

@@ -1,7 +1,9 @@
 """Commands that read and delete documents."""
 
 import re
+from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -25,7 +27,8 @@ if TYPE_CHECKING:
 
 app = typer.Typer()
 
-_LOOKUP_TIMEOUT_S = 3
+# A lookup needs all shards, and must not fail a deletion that needs only some.
+_LOOKUP_OPTIONS = {"timeout_s": 3, "read_retry_timeout_s": 0, "write_retry_timeout_s": 0}
 _QUOTED_CELL = re.compile(r'=?"(.+)"')
 
 
@@ -69,11 +72,16 @@ def delete_documents(
     if not document_ids and not case_ids and not ids_file:
         raise InvalidRequestError("no document is selected: pass ids, --ids-file or --case")
     all_ids = [*(document_ids or ()), *(line for path in ids_file or () for line in read_lines(path))]
+    problems, lookup_error = [], None
+    try:
+        problems = _check_spellings(connection, all_ids, case_ids or [])
+    except TenbridgeError as error:
+        lookup_error = error
     with connection.open_gateway("loader") as client:
-        all_ids, problems = _resolve_ids(client, all_ids)
-        problems += _check_cases(client, case_ids or [])
         document_count, case_count = client.delete_documents(all_ids).acknowledged, len(case_ids or ())
-        client.delete_cases([each for case_id in case_ids or () for each in _list_spellings(case_id)])
+        client.delete_cases(case_ids or [])
+    if lookup_error:
+        print_diagnostic(f"warning: other spellings of the ids were not looked up: {lookup_error}")
     _warn_about_chunks(connection, all_ids)
     if problems:
         raise InvalidRequestError(f"{problems[0]}. Not deleted: {len(problems):,}; all others are deleted")
@@ -87,9 +95,7 @@ def delete_documents(
 
 
 def _warn_about_chunks(connection: Connection, ids: list[str]) -> None:
-    """The lookup needs all shards, and must not fail a deletion that needed only some."""
-    options = {"timeout_s": _LOOKUP_TIMEOUT_S, "read_retry_timeout_s": 0, "write_retry_timeout_s": 0}
-    with suppress(TenbridgeError), connection.open_gateway("loader", **options) as client:
+    with suppress(TenbridgeError), connection.open_gateway("loader", **_LOOKUP_OPTIONS) as client:
         chunks = client.read_documents(client.find_chunk_ids(ids))
         if chunk_ids := sorted(chunk.id for chunk in chunks if chunk.is_chunk):
             print_diagnostic(
@@ -97,19 +103,44 @@ def _warn_about_chunks(connection: Connection, ids: list[str]) -> None:
             )
 
 
-def _resolve_ids(client: "Client", ids: list[str]) -> tuple[list[str], list[str]]:
-    """Return the ids as `load` stores them, and a message for each that may mean another stored id."""
-    padded_ids = [each for each in ids if _read_cell(each) not in (each, "")]
-    absent_ids = set(padded_ids) - _find_stored_ids(client, padded_ids)
-    ids = [_read_cell(each) if each in absent_ids else each for each in ids]
-    other_ids = {other_id: each for each in ids if (other_id := respell_number(each))}
-    stored_other_ids = sorted(_find_stored_ids(client, list(other_ids.keys() - set(ids))))
-    stored_ids = _find_stored_ids(client, [other_ids[each] for each in stored_other_ids])
-    return ids, [
-        f"id={other_ids[each]!r} is not stored, but id={each!r} is; pass that id if it is the same row"
-        for each in stored_other_ids
-        if other_ids[each] not in stored_ids
+def _check_spellings(connection: Connection, ids: list[str], case_ids: list[str]) -> list[str]:
+    """Return a message for each absent id or case that is stored in another spelling."""
+    with connection.open_gateway("loader", **_LOOKUP_OPTIONS) as client:
+        find_ids, find_cases = partial(_find_stored_ids, client), partial(_find_stored_cases, client)
+        return [
+            *_compare_spellings("id", ids, _list_id_spellings, find_ids),
+            *_compare_spellings("case_id", case_ids, _list_case_spellings, find_cases),
+        ]
+
+
+def _compare_spellings(
+    name: str,
+    values: list[str],
+    list_spellings: Callable[[str], set[str]],
+    find_stored: Callable[[list[str]], set[str]],
+) -> list[str]:
+    originals = {other: each for each in values for other in list_spellings(each) if other}
+    stored_spellings = sorted(find_stored(list(originals.keys() - set(values))))
+    stored_values = find_stored([originals[each] for each in stored_spellings])
+    return [
+        f"{name}={originals[each]!r} is not stored, but {name}={each!r} is; pass that if you mean it"
+        for each in stored_spellings
+        if originals[each] not in stored_values
     ]
+
+
+def _list_id_spellings(document_id: str) -> set[str]:
+    cell = _read_cell(document_id)
+    return {cell, respell_number(cell) or cell}
+
+
+def _list_case_spellings(case_id: str) -> set[str]:
+    cell = _read_cell(case_id)
+    return {
+        match[1] if (match := WHOLE_THOUSANDS.fullmatch(cell)) else normalize_case_id(cell),
+        OWN_CASE_PREFIX + case_id,
+        case_id.removeprefix(OWN_CASE_PREFIX),
+    }
 
 
 def _read_cell(text: str) -> str:
@@ -122,18 +153,5 @@ def _find_stored_ids(client: "Client", ids: list[str]) -> set[str]:
     return {document.id for document in client.read_documents(filter(is_within_id_limit, ids))}
 
 
-def _list_spellings(case_id: str) -> list[str]:
-    """The API stores a case as it is written, and `load` without padding or a zero fraction."""
-    return list(dict.fromkeys([case_id, normalize_case_id(case_id) or case_id]))
-
-
-def _check_cases(client: "Client", case_ids: list[str]) -> list[str]:
-    """Return a message for each empty case that may mean another one, such as that of a split row."""
-    other_ids = {OWN_CASE_PREFIX + each: each for each in case_ids}
-    other_ids |= {match[1]: each for each in case_ids if (match := WHOLE_THOUSANDS.fullmatch(each))}
-    documents = client.list_case_documents(filter(is_within_id_limit, other_ids.keys() - set(case_ids)))
-    return [
-        f"case_id={other_ids[each]!r} has no documents, but case_id={each!r} has; pass that if you mean it"
-        for each in sorted({document.case_id for document in documents})
-        if not client.delete_cases(_list_spellings(other_ids[each]), dry_run=True).document_count
-    ]
+def _find_stored_cases(client: "Client", case_ids: list[str]) -> set[str]:
+    return {each.case_id for each in client.list_case_documents(filter(is_within_id_limit, case_ids))}

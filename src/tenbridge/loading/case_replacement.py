@@ -47,7 +47,7 @@ def plan_replacements(client: Client, inventory: Inventory) -> Iterator[CaseRepl
 
 
 def _may_be_own_case(document: CaseDocument) -> bool:
-    """A text file without a case has its id as its case, and so had a split row in earlier releases."""
+    """A text file or a split row without a case has its id as its case."""
     has_explicit_case = (document.source or "").startswith(EXPLICIT_CASE_SOURCE)
     return document.case_id in list_row_ids(document) and not has_explicit_case
 

@@ -4,7 +4,7 @@ import csv
 import re
 from collections.abc import Iterator
 from contextlib import suppress
-from itertools import chain, islice, pairwise, zip_longest
+from itertools import chain, compress, islice, pairwise, zip_longest
 
 from tenbridge.errors import InvalidRequestError
 from tenbridge.limits import MAX_BODY_BYTES
@@ -34,6 +34,8 @@ def read_csv(file: InputFile, lines: Iterator[str], options: LoadOptions) -> Ite
     records = read_records(chain(first_lines[header.last_line :], lines), header, options.quoting)
     records = reject_fragments(_skip_repeated_headers(records, header), header)
     may_be_dump = options.quoting is None and header.delimiter in DUMP_DELIMITERS
+    is_text_column = [name in options.text_names for name in header.columns]
+    case_index = header.columns.index(options.case_name) if options.case_name in header.columns else None
     previous = boundary = Record(0, [])
     for record, following in pairwise(chain(records, [boundary])):
         defect = record.defect
@@ -44,7 +46,7 @@ def read_csv(file: InputFile, lines: Iterator[str], options: LoadOptions) -> Ite
         if (
             defect is None
             and may_be_dump
-            and any(map(_LINE_BREAK_ESCAPE.search, record.cells[header.text_index :]))
+            and any(map(_LINE_BREAK_ESCAPE.search, compress(record.cells, is_text_column)))
         ):
             defect = "the row has an escape such as \\n; export it as CSV, or pass --quoting none to keep it"
         if defect:
@@ -53,14 +55,22 @@ def read_csv(file: InputFile, lines: Iterator[str], options: LoadOptions) -> Ite
             if len(record.cells) < header.min_width:
                 defect = _describe_short_row(record.cells, (previous.cells, following.cells), header)
             values = {name: cell or None for name, cell in zip_longest(header.columns, record.cells) if name}
-            if (index := header.id_index) is not None and values[options.id_name]:
-                # A stored document may have the id with its padding.
-                written_id = record.raw_cells[index]
-                values[options.id_name] = (
-                    written_id if written_id.strip() == record.cells[index] else record.cells[index]
-                )
-            yield Row(file.name, record.line, values, defect=defect)
+            yield Row(
+                file.name,
+                record.line,
+                values,
+                defect=defect,
+                padded_id=_get_padded_cell(record, header.id_index),
+                padded_case_id=_get_padded_cell(record, case_index),
+            )
         previous = record
+
+
+def _get_padded_cell(record: Record, index: int | None) -> str | None:
+    if index is None or index >= len(record.cells):
+        return None
+    cell = record.raw_cells[index]
+    return cell if cell != record.cells[index] == cell.strip() else None
 
 
 def _find_header(file: InputFile, lines: list[str], options: LoadOptions) -> Header:

@@ -11,6 +11,7 @@ from tenbridge.client import Client
 from tenbridge.errors import ConflictError
 from tenbridge.limits import MAX_LOOKUP_IDS
 from tenbridge.loading.documents import (
+    OWN_CASE_SOURCE,
     IdSource,
     Item,
     decode_items,
@@ -21,7 +22,9 @@ from tenbridge.loading.documents import (
 from tenbridge.loading.identifiers import is_within_id_limit, normalize_case_id
 from tenbridge.loading.inventory import Deferral, Inventory
 from tenbridge.loading.options import CASE_FIELD
+from tenbridge.loading.own_cases import find_colliding_ids, prefix_own_case
 from tenbridge.loading.private_texts import PrivateTexts
+from tenbridge.loading.row_writer import update_documents
 from tenbridge.loading.rows import Rejection
 from tenbridge.loading.spellings import IdSpellings
 from tenbridge.loading.stored_rows import StoredRows, get_stored_case_id, list_row_ids
@@ -35,7 +38,8 @@ MappedRow = list[Item] | Rejection
 class DerivedIdResolver:
     """Must see the rows of one load in their order. Records each row in `inventory`."""
 
-    def __init__(self, client: Client, inventory: Inventory, *, replace_cases: bool) -> None:
+    def __init__(self, client: Client, inventory: Inventory, *, replace_cases: bool, dry_run: bool) -> None:
+        self._dry_run = dry_run
         self._client = client
         self._inventory = inventory
         self._replace_cases = replace_cases
@@ -55,11 +59,14 @@ class DerivedIdResolver:
             and item.private is None
             and self._private_texts.find_row(item)
         ]
+        ids += filter(is_within_id_limit, (item.respelled_id for item in first_items if item.respelled_id))
         stored, spellings = StoredRows(self._client), IdSpellings(self._client, first_items)
         stored.fetch_rows(ids, ids)
         sources = self._inventory.select_id_sources(
             {*ids, *spellings.other_spellings, *(item.id for item in first_items)}
         )
+        caseless_ids = {item.id for item in first_items if item.source == OWN_CASE_SOURCE}
+        colliding_ids = find_colliding_ids(self._client, self._inventory, caseless_ids)
         resolved_rows: list[MappedRow] = []
         new_rows = []
         for row in rows:
@@ -71,6 +78,8 @@ class DerivedIdResolver:
             except ConflictError as error:
                 resolved_rows.append(reject_row(self._inventory, row[0], error.detail))
                 continue
+            if items[0].source == OWN_CASE_SOURCE and row[0].id in colliding_ids:
+                items = prefix_own_case(items)
             if reasons == Deferral.MAY_BE_PRIVATE:
                 new_rows.append(items)
             elif reasons:
@@ -113,9 +122,22 @@ class DerivedIdResolver:
                     f"id={items[0].id!r}, derived from the row's position, may hold the only copy of a "
                     "rejected row; fix the other rejected rows"
                 )
+                if items[0].private and not self._dry_run:
+                    self._hide_stored_row(items[0])
                 yield reject_row(inventory, items[0], detail)
             else:
                 yield self._accept_row(items)
+
+    def _hide_stored_row(self, item: Item) -> None:
+        """The content at the position of a rejected private row may be its earlier version."""
+        stored, row_ids = StoredRows(self._client), _list_ids_to_check(item)
+        stored.fetch_rows(row_ids, row_ids)
+        for row_id in row_ids:
+            stored.identify_chunks(row_id, item)
+            documents = [each for each in stored.list_documents(row_id) if not each.private]
+            update_documents(
+                self._client, [replace(each, private=True, is_chunk=each.id != row_id) for each in documents]
+            )
 
     def _accept_row(self, items: list[Item]) -> list[Item]:
         self._inventory.add_row(items[0].id, items[0].case_id, items[0].id_source.value)
@@ -130,6 +152,8 @@ class DerivedIdResolver:
             items = self._name_text_file(items, stored)
         elif first.id_source is IdSource.POSITION:
             reasons = self._check_position(first, stored)
+            if first.respelled_id not in sources:
+                _check_respelled_copy(first, stored)
         else:
             if first.former_id and not _has_former_copy(first, stored):
                 first.former_id = None
@@ -255,6 +279,17 @@ def _rename_row(items: list[Item], row_id: str, private: bool | None, **fields: 
         item.change_document(get_chunk_id(row_id, index), private, **fields)
         for index, item in enumerate(items)
     ]
+
+
+def _check_respelled_copy(item: Item, stored: StoredRows) -> None:
+    other = stored.documents.get(item.respelled_id or "")
+    if other is None or item.id in stored.documents:
+        return
+    if other.text.strip() in item.row_text or (other.private and item.private is None):
+        raise ConflictError(
+            f"id={item.id!r} and the {'private' if other.private else 'shared'} id={other.id!r} may be one "
+            "row in two spellings of its case; give it a private value, and delete the other if it is a copy"
+        )
 
 
 def _list_ids_to_check(item: Item) -> list[str]:

@@ -22,7 +22,8 @@ FORMATS_BY_SUFFIX = {
     ".md": InputFormat.TEXT,
 }
 
-_NUMBER = re.compile(r"0*([0-9]+)")
+_NUMBER = re.compile(r"[0-9]+")
+_TIMESTAMP_START = re.compile(r"[0-9]{4}")
 _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 _UNCOMMITTED_DIRECTORY = re.compile(r"_(temporary|temp|tmp|\w*staging)")
 _TRANSACTION_LOGS = {"_delta_log/": "Delta Lake", ".hoodie/": "Hudi", "metadata/snap-*.avro": "Iceberg"}
@@ -73,8 +74,14 @@ def _list_entries(path: Path, is_auxiliary: bool) -> Iterator[Path]:
 
 
 def _get_sort_key(path: Path) -> tuple[str, str]:
-    """Numbers compare by value, so that `day=10` follows `day=9`."""
-    return _NUMBER.sub(lambda match: f"{len(match[1]):03}{match[1]}", path.name), path.name
+    """`day=10` follows `day=9`. A timestamp compares as text, because its precision may vary."""
+    name = path.name
+    start = match.start() if (match := _TIMESTAMP_START.search(name)) else len(name)
+    return _pad_numbers(name[:start], 4) + _pad_numbers(name[start:], 2), name
+
+
+def _pad_numbers(text: str, width: int) -> str:
+    return _NUMBER.sub(lambda match: match[0].zfill(width), text)
 
 
 def find_format(path: PurePath) -> InputFormat | None:

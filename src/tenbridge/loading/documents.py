@@ -10,9 +10,9 @@ from msgspec.structs import replace
 
 from tenbridge.errors import ConflictError, InvalidRequestError
 from tenbridge.loading.chunking import split_text
-from tenbridge.loading.identifiers import get_case_value
+from tenbridge.loading.identifiers import get_case_value, respell_case_id
 from tenbridge.loading.inventory import Deferral, Inventory
-from tenbridge.loading.options import CASE_FIELD, DEFAULT_CHUNK_SIZE, OWN_CASE_PREFIX, LoadOptions
+from tenbridge.loading.options import CASE_FIELD, DEFAULT_CHUNK_SIZE, LoadOptions
 from tenbridge.loading.rows import Rejection, Row
 from tenbridge.protocol.api import DocumentLine
 from tenbridge.protocol.chunk_ids import get_chunk_id
@@ -20,8 +20,10 @@ from tenbridge.protocol.document_limits import create_document
 
 # Starts the `source` of a row whose case equals its id because the input says so.
 EXPLICIT_CASE_SOURCE = "case:"
-# No case id starts with a space, so the former numbers leave those of rows without an id unchanged.
-_FORMER_NUMBERING_PREFIX = " "
+# The `source` of a split row without a case.
+OWN_CASE_SOURCE = "row"
+# Keeps the former numbers apart from those of rows without an id.
+_FORMER_NUMBERING_PREFIX = "\x1f"
 
 encode_line = msgspec.json.Encoder(decimal_format="number").encode
 decode_line = msgspec.json.Decoder(DocumentLine).decode
@@ -41,6 +43,7 @@ class Item(msgspec.Struct, gc=False):
     `written_id` is the id as the input spells it, if that differs. `case_id` is None for a row that is its
     own case. `replaces_case` says that no unmarked `ID#N` in the row's case can be a row that must stay.
     `is_new` says that the id is derived, and was unused when it was checked.
+    `respelled_id` is a numbered row's id in another spelling of its case, which may be another case.
     """
 
     file: str
@@ -56,6 +59,7 @@ class Item(msgspec.Struct, gc=False):
     source: str | None = None
     replaces_case: bool = False
     is_new: bool = False
+    respelled_id: str | None = None
 
     def change_document(self, document_id: str, private: bool | None, **fields: object) -> "Item":
         """Return the item with these fields of its `DocumentLine` replaced."""
@@ -111,10 +115,10 @@ class DocumentFactory:
         id_source = IdSource.COLUMN if options.id_name in row.values else IdSource.POSITION
         id_source = IdSource.FILE_NAME if row.is_text_file else id_source
         former_id = None if case_id is None else self._derive_former_id(row, row_id, case_id, id_source)
-        written_id = str(row.values.get(options.id_name, row_id))
+        written_id = row.padded_id or str(row.values.get(options.id_name, row_id))
         chunk_size = options.chunk_size or (DEFAULT_CHUNK_SIZE if row.is_text_file else None)
         if case_id is not None or chunk_size:
-            metadata[CASE_FIELD] = case_id or (row_id if row.is_text_file else OWN_CASE_PREFIX + row_id)
+            metadata[CASE_FIELD] = case_id or row_id
         elif metadata.get(CASE_FIELD) is not None:
             del metadata[CASE_FIELD]
         chunks = split_text(text, chunk_size) if chunk_size else [text]
@@ -123,6 +127,8 @@ class DocumentFactory:
             source = (source or "") + _hash_content(os.fsencode(os.path.abspath(row.file)))
         elif id_source is IdSource.POSITION:
             source = _hash_content(encode_line([text, metadata]))
+        elif case_id is None and chunk_size:
+            source = OWN_CASE_SOURCE
         # A numbered row in one document is recognised by its text.
         stored_source = None if id_source is IdSource.POSITION and len(chunks) == 1 else source
         items = []
@@ -137,6 +143,8 @@ class DocumentFactory:
         first = items[0]
         first.former_id, first.source = former_id, source
         first.written_id = None if written_id == row_id else written_id
+        if id_source is IdSource.POSITION and (spelling := respell_case_id(row, str(case_id))) != case_id:
+            first.respelled_id = get_positional_id(spelling, row_id.rpartition("/")[2])
         # A derived id replaces other content only together with its case.
         first.replaces_case = id_source is not IdSource.COLUMN
         return items

@@ -14,7 +14,9 @@ _MAX_NAME_LENGTH = 100
 _WORD = re.compile(r"[^\W\d_]+")
 _FLAG_AFFIXES = re.compile(r"^(is|has)|(flag|flg|ind|indicator|yn)$|^(y|n|yes|no|true|false)$")
 # These describe a customer or a product.
-_BUSINESS_TERM = re.compile(r"private?[\W_]?(bank|client|customer|equity|sector|wealth|person|kund)")
+_BUSINESS_TERM = re.compile(
+    r"private?(ly)?[\W_]?(bank|client|customer|equity|sector|wealth|person|kund|held|owned)"
+)
 # One wrong, missing or transposed letter of "private" scores at least 0.85, and "pirate" 0.77.
 _MIN_NAME_SIMILARITY = 0.8
 

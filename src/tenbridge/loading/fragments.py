@@ -10,6 +10,7 @@ from tenbridge.loading.values import BOOLEANS
 # The longest broken row that is recognised. That much input is held back.
 MAX_ROW_CHARACTERS = 64 * 1024
 _DIGITS = re.compile(r"\d+")
+_ROW_COUNT_TRAILER = re.compile(r"\(\d+ [\w ()]+\)|\d+ (rows?|records?|record\(s\))( \w+)?\.?", re.IGNORECASE)
 
 
 def reject_fragments(records: Iterable[Record], header: Header) -> Iterator[Record]:
@@ -55,11 +56,26 @@ class _TrailingFlagFinder:
                 if not candidate.has_spaced_delimiter and len(candidate.cells) > 1:
                     break
         elif is_shifted and BOOLEANS.get(cells[-self._flag_offset].lower()):
-            _reject_records([*self.candidates, record] if self.candidates else [], record)
+            fragments = [record]
+            for candidate in reversed(self.candidates):
+                if self._is_previous_row(candidate, fragments[-1]):
+                    break
+                fragments.append(candidate)
+            _reject_records(fragments if self.candidates else [], record)
         else:
             self.candidates.append(record)
             return
         self.candidates.clear()
+
+    def _is_previous_row(self, record: Record, following: Record) -> bool:
+        """Return whether `record` is complete and shared, and `following` starts like the row after it."""
+        return (
+            len(record.cells) >= self._header.min_width
+            and BOOLEANS.get(get_flag_cell(record.cells, self._header)) is False
+            and not record.has_spaced_delimiter
+            and len(following.cells) > 1
+            and _is_next_id(record.cells[0], following.cells[0])
+        )
 
 
 class _LeadingFlagFinder:
@@ -79,10 +95,15 @@ class _LeadingFlagFinder:
         elif start is not None:
             self.candidates.append(record)
             if is_prose or 0 < len(record.cells) <= self._header.text_index:
-                # The line may also be a trailer, after rows whose first cells are numbered like `start`'s.
+                # Lines whose first cells are numbered like `start`'s are rows, but prose has integers too.
                 pattern = _DIGITS.sub("0", start.cells[0])
+                has_rows = pattern != "0" or _ROW_COUNT_TRAILER.fullmatch(record.cells[0])
                 _reject_records(
-                    (each for each in self.candidates if each is record or not _starts_with(each, pattern)),
+                    (
+                        each
+                        for each in self.candidates
+                        if each is record or not (has_rows and _starts_with(each, pattern))
+                    ),
                     start,
                 )
                 self.candidates.clear()
@@ -95,6 +116,17 @@ def _continues_prose(record: Record, start: Record) -> bool:
         and not start.has_spaced_delimiter
         and len(start.cells) > 1
         and _classify_cell(record.cells[0]) != _classify_cell(start.cells[0])
+    )
+
+
+def _is_next_id(cell: str, next_cell: str) -> bool:
+    """Prose has integers too, so these must have the same length, except at a power of ten."""
+    if cell.isdecimal() != next_cell.isdecimal():
+        return False
+    if cell.isdecimal():
+        return len(cell) == len(next_cell) or (not cell.strip("9") and next_cell == "1" + "0" * len(cell))
+    return _DIGITS.sub("0", cell) == _DIGITS.sub("0", next_cell) or (
+        len(cell) == len(next_cell) and _classify_cell(cell) == _classify_cell(next_cell) == (False, True)
     )
 
 

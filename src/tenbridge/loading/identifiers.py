@@ -22,8 +22,8 @@ _MAX_EXACT_FLOAT = 2**53
 def read_row_id(row: Row, name: str) -> str | None:
     if row.is_text_file:
         return _check_size(name, row.values[name])
-    row_id = normalize_row_id(_format_identifier(name, row.values.get(name)))
-    return None if row_id.lower() in _NULL_IDS else row_id
+    row_id = _format_identifier(name, row.values.get(name))
+    return None if row_id.strip().lower() in _NULL_IDS else row_id
 
 
 def normalize_row_id(text: str) -> str:
@@ -40,8 +40,14 @@ def respell_number(row_id: str) -> str | None:
 
 def normalize_case_id(text: str) -> str:
     """A data frame writes the case 81 as `81.0` if another row has no case."""
-    case_id = normalize_row_id(text)
-    return match[1] if (match := _ZERO_FRACTION.fullmatch(case_id)) else case_id
+    return match[1] if (match := _ZERO_FRACTION.fullmatch(text)) else text
+
+
+def respell_case_id(row: Row, case_id: str) -> str:
+    """Return the case as another format stores it, or as earlier releases did, which read `12.000` as 12."""
+    if match := WHOLE_THOUSANDS.fullmatch(case_id):
+        return match[1]
+    return row.padded_case_id or normalize_row_id(case_id)
 
 
 def read_case_id(row: Row, name: str, separator: DecimalSeparator | None) -> str | None:
@@ -50,7 +56,7 @@ def read_case_id(row: Row, name: str, separator: DecimalSeparator | None) -> str
         if separator is None:
             raise ValueError(f"{name}={case_id!r} is ambiguous; pass --decimal-separator point or comma")
         return match[1] if separator == DecimalSeparator.POINT else case_id
-    return None if case_id.lower() in _NULL_CASE_IDS else case_id
+    return None if case_id.strip().lower() in _NULL_CASE_IDS else case_id
 
 
 def get_case_value(row: Row, name: str) -> object:

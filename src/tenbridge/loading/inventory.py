@@ -16,6 +16,7 @@ CREATE TABLE rejected_rows (id TEXT PRIMARY KEY, may_be_private INTEGER NOT NULL
 CREATE TABLE deferred_rows (id TEXT NOT NULL, case_id TEXT, id_source INTEGER, reason INTEGER, content BLOB);
 CREATE INDEX deferred_rows_by_id ON deferred_rows (id);
 CREATE TABLE private_rows (id TEXT PRIMARY KEY, last_index INTEGER NOT NULL) WITHOUT ROWID;
+CREATE TABLE input_cases (case_id TEXT PRIMARY KEY) WITHOUT ROWID;
 CREATE TABLE derived_cases (case_id TEXT PRIMARY KEY) WITHOUT ROWID;
 CREATE TABLE private_texts (prefix TEXT, id TEXT PRIMARY KEY, case_id TEXT, is_numbered INTEGER);
 CREATE INDEX private_texts_by_prefix ON private_texts (prefix, is_numbered, id);
@@ -91,6 +92,27 @@ class Inventory:
     def has_later_private_row(self, row_id: str, index: int) -> bool:
         statement = "SELECT 1 FROM private_rows WHERE id = ? AND last_index > ?"
         return self._database.execute(statement, [row_id, index]).fetchone() is not None
+
+    def add_input_case(self, case_id: str) -> None:
+        self._database.execute("INSERT OR IGNORE INTO input_cases VALUES (?)", [case_id])
+
+    def select_input_cases(self, case_ids: Iterable[str]) -> set[str]:
+        return {
+            row[0] for row in self._select_rows("SELECT case_id FROM input_cases WHERE case_id", case_ids)
+        }
+
+    def list_saved_cases(self) -> Iterator[str]:
+        """Yield the cases of the saved rows, except those that are also the id of a row in them."""
+        self._flush_rows()
+        statement = "SELECT case_id FROM rows GROUP BY case_id HAVING NOT max(id = case_id)"
+        return map(itemgetter(0), self._database.execute(statement))
+
+    def list_caseless_ids(self) -> Iterator[str]:
+        self._flush_rows()
+        statement = (
+            "SELECT id FROM rows GROUP BY id HAVING count(case_id) = 0 EXCEPT SELECT id FROM rejected_rows"
+        )
+        return map(itemgetter(0), self._database.execute(statement))
 
     def add_derived_case(self, case_id: str) -> None:
         """Record a case that has rows with derived ids, or whose stored rows with such ids are replaced."""

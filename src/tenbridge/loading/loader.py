@@ -16,6 +16,7 @@ from tenbridge.loading.inventory import Deferral, Inventory
 from tenbridge.loading.lookahead import hide_superseded_rows
 from tenbridge.loading.mapping import RowMapper
 from tenbridge.loading.options import LoadOptions
+from tenbridge.loading.own_cases import delete_detached_chunks, separate_stored_rows
 from tenbridge.loading.row_writer import WriteOutcome, write_rows
 from tenbridge.loading.rows import Rejection, Row, UnreadableRow
 from tenbridge.loading.spellings import encode_pairs
@@ -85,7 +86,9 @@ class Loader:
     def load_rows(self, rows: Iterable[Row | UnreadableRow]) -> LoadSummary:
         """Cases are replaced after all input is saved, so an interruption never leaves a case empty."""
         options = self._options
-        resolver = DerivedIdResolver(self._client, self._inventory, replace_cases=options.replace_cases)
+        resolver = DerivedIdResolver(
+            self._client, self._inventory, replace_cases=options.replace_cases, dry_run=options.dry_run
+        )
         if not options.training_pairs:
             rows = hide_superseded_rows(rows, options, self._inventory)
         groups = _group_rows(map(RowMapper(options, self._inventory).map_row, rows), options.batch_size)
@@ -99,6 +102,8 @@ class Loader:
                 _group_rows(resolver.resolve_deferred_rows(), options.batch_size), pool, is_final=True
             )
             self.summary.duplicate_count = self._inventory.count_duplicate_rows()
+            if not (options.training_pairs or options.dry_run):
+                separate_stored_rows(self._client, self._inventory)
             if options.replace_cases:
                 self._replace_cases(pool)
         return self.summary
@@ -179,6 +184,9 @@ class Loader:
 
     def _replace_cases(self, pool: ThreadPool) -> None:
         self.summary.incomplete_case_count = self._inventory.count_incomplete_cases()
+        self.summary.deleted_count += delete_detached_chunks(
+            self._client, self._inventory, dry_run=self._options.dry_run
+        )
         in_flight: deque[AsyncResult[DeletionResponse]] = deque()
         for replacement in plan_replacements(self._client, self._inventory):
             if len(in_flight) == self._options.concurrency:

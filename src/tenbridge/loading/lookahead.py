@@ -9,7 +9,13 @@ from tempfile import TemporaryFile
 from msgspec.structs import replace
 
 from tenbridge.errors import InvalidRequestError
-from tenbridge.loading.identifiers import read_case_id, read_row_id
+from tenbridge.loading.identifiers import (
+    get_case_value,
+    normalize_row_id,
+    read_case_id,
+    read_row_id,
+    respell_case_id,
+)
 from tenbridge.loading.inventory import Inventory
 from tenbridge.loading.options import LoadOptions
 from tenbridge.loading.rows import FlagOverride, Row, UnreadableRow
@@ -21,7 +27,7 @@ def hide_superseded_rows(
 ) -> Iterator[Row | UnreadableRow]:
     """Yield `rows`, with a `flag_override` for each that a later row with its id may make private.
 
-    The first reading also records the cases whose stored rows may have other ids in the input.
+    The first reading also records the cases, and those whose stored rows may have other ids in the input.
     An iterator cannot be read twice, so it is copied to a temporary file.
     """
     with TemporaryFile() as file:
@@ -30,12 +36,12 @@ def hide_superseded_rows(
             try:
                 for row in rows:
                     if is_copied:
-                        pickle.dump(row, copy)
+                        copy.write(_serialize_row(row))
                     has_flag = isinstance(row, Row) and may_be_true(row.values.get(options.private_name))
                     if has_flag and (row_id := _find_row_id(row, options)):
                         inventory.add_private_row(row_id, row_count)
                     if isinstance(row, Row):
-                        _record_derived_case(row, options, inventory)
+                        _record_case(row, options, inventory)
                     row_count += 1
             except InvalidRequestError as error:
                 read_error = error
@@ -53,17 +59,30 @@ def hide_superseded_rows(
         raise read_error
 
 
-def _record_derived_case(row: Row, options: LoadOptions, inventory: Inventory) -> None:
-    if not (options.replace_cases or row.is_text_file) and options.id_name in row.values:
+def _serialize_row(row: Row | UnreadableRow) -> bytes:
+    try:
+        return pickle.dumps(row)
+    except RecursionError:
+        return pickle.dumps(UnreadableRow(row.file, row.line, "the row is nested too deeply"))
+
+
+def _record_case(row: Row, options: LoadOptions, inventory: Inventory) -> None:
+    is_derived = options.replace_cases or row.is_text_file or options.id_name not in row.values
+    if not (is_derived or options.chunk_size):
         return
     with suppress(ValueError):
-        if case_id := read_case_id(row, options.case_name, options.decimal_separator):
-            inventory.add_derived_case(case_id)
+        if not (case_id := read_case_id(row, options.case_name, options.decimal_separator)):
+            return
+        if options.chunk_size:
+            inventory.add_input_case(case_id)
+        if is_derived:
+            for each in {case_id, str(get_case_value(row, options.case_name)), respell_case_id(row, case_id)}:
+                inventory.add_derived_case(each)
 
 
 def _find_row_id(row: Row | UnreadableRow, options: LoadOptions) -> str | None:
-    """Text files with one id are no versions of each other."""
+    """Text files with one id are no versions of each other. Ids that differ in padding may be."""
     if isinstance(row, Row) and not row.is_text_file:
         with suppress(ValueError):
-            return read_row_id(row, options.id_name)
+            return normalize_row_id(read_row_id(row, options.id_name) or "")
     return None

@@ -61,7 +61,7 @@ class RowMapper:
                 raise ValueError(row.defect)
             if options.training_pairs:
                 pair = TrainingPairLine(self._read_text(row.values), row_id)
-                spelling = str(row.values[options.id_name])
+                spelling = row.padded_id or str(row.values[options.id_name])
                 written_id = None if spelling == row_id else spelling
                 return [Item(row.file, row.line, row_id, None, encode_line(pair), written_id=written_id)]
             text, metadata = self._read_text(row.values), self._read_metadata(row)

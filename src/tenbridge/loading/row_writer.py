@@ -47,7 +47,9 @@ def write_rows(client: Client, rows: list[list[Item]], *, dry_run: bool, resume:
         outcome.unchanged_ids = {row_id for row_id, items in rows_by_id.items() if _is_stored(items, stored)}
         rows_by_id = {key: items for key, items in rows_by_id.items() if key not in outcome.unchanged_ids}
     plan = _plan_writes(stored, rows_by_id)
-    _put_lines(client, [_encode_chunk(stored.documents[each]) for each in stored.unmarked_chunk_ids])
+    update_documents(
+        client, [replace(stored.documents[each], is_chunk=True) for each in stored.unmarked_chunk_ids]
+    )
     _copy_chunks(client, plan.moved_chunks)
     _put_lines(client, plan.further_chunks)
     client.delete_documents(plan.deleted_ids)
@@ -58,6 +60,23 @@ def write_rows(client: Client, rows: list[list[Item]], *, dry_run: bool, resume:
             f"another command changed id={row_id!r} meanwhile, so its chunks may be mixed; load it again"
         )
     return outcome
+
+
+def update_documents(client: Client, documents: list[StoredDocument]) -> None:
+    """Neither revives nor shares a document that was changed meanwhile."""
+    lines = (
+        DocumentLine(
+            each.id,
+            each.text,
+            each.metadata,
+            each.private or None,
+            bool(each.is_chunk),
+            each.source,
+            if_exists=True,
+        )
+        for each in documents
+    )
+    _put_lines(client, list(map(encode_line, lines)))
 
 
 def _put_lines(client: Client, lines: list[bytes]) -> None:
@@ -76,9 +95,11 @@ def _copy_chunks(client: Client, chunks: dict[str, StoredDocument]) -> None:
     originals = {each.id: each for each in client.read_documents([each.id for each in chunks.values()])}
     client.delete_documents([new_id for new_id, chunk in chunks.items() if chunk.id not in originals])
     copies = (
-        replace(originals[each.id], id=new_id) for new_id, each in chunks.items() if each.id in originals
+        replace(originals[each.id], id=new_id, is_chunk=True)
+        for new_id, each in chunks.items()
+        if each.id in originals
     )
-    _put_lines(client, list(map(_encode_chunk, copies)))
+    update_documents(client, list(copies))
 
 
 def _merge_duplicates(rows: list[list[Item]]) -> dict[str, list[Item]]:
@@ -225,11 +246,3 @@ def _move_chunks(plan: _WritePlan, stored: StoredRows, chunk_ids: list[str], use
         )
         used_ids.add(new_id := next(copy_ids, None) or find_unused_chunk_id(chunk_id, used_ids))
         plan.moved_chunks[new_id] = chunk
-
-
-def _encode_chunk(chunk: StoredDocument) -> bytes:
-    """The line neither revives nor shares a document that was changed meanwhile."""
-    private = chunk.private or None
-    return encode_line(
-        DocumentLine(chunk.id, chunk.text, chunk.metadata, private, True, chunk.source, if_exists=True)
-    )

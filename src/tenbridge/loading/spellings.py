@@ -5,7 +5,7 @@ import msgspec
 from tenbridge.client import Client
 from tenbridge.errors import ConflictError
 from tenbridge.loading.documents import IdSource, Item, encode_line
-from tenbridge.loading.identifiers import is_within_id_limit, respell_number
+from tenbridge.loading.identifiers import is_within_id_limit, normalize_row_id, respell_number
 
 
 def encode_pairs(client: Client, items: list[Item]) -> list[bytes]:
@@ -20,6 +20,11 @@ def encode_pairs(client: Client, items: list[Item]) -> list[bytes]:
     ]
 
 
+def _respell_id(row_id: str) -> str | None:
+    stripped_id = normalize_row_id(row_id)
+    return respell_number(row_id) if stripped_id == row_id else stripped_id
+
+
 class IdSpellings:
     """The stored spellings of the ids of one batch."""
 
@@ -28,7 +33,7 @@ class IdSpellings:
             (item.id, spelling)
             for item in items
             if item.id_source is IdSource.COLUMN
-            for spelling in (item.written_id, respell_number(item.id))
+            for spelling in (item.written_id, _respell_id(item.id))
             if spelling and is_within_id_limit(spelling)
         ]
         self.other_spellings = {spelling for _, spelling in pairs}
@@ -39,11 +44,11 @@ class IdSpellings:
     def select_id(self, item: Item, input_ids: dict[str, int]) -> str:
         """A document with the id exactly as it is written keeps it. `input_ids` are of earlier rows."""
         other_id = item.written_id
-        if other_id is not None and other_id in self._stored_ids:
-            if item.id not in self._stored_ids:
+        if other_id is not None and (other_id in self._stored_ids or other_id in input_ids):
+            if item.id not in self._stored_ids and item.id not in input_ids:
                 return other_id
         else:
-            other_id = respell_number(item.id)
+            other_id = _respell_id(item.id)
             if item.id in self._stored_ids or not (other_id in self._stored_ids or other_id in input_ids):
                 return item.id
         raise ConflictError(
