@@ -34,6 +34,7 @@ from tenbridge.config import (
 from tenbridge.errors import ConfigurationError, TenbridgeError
 from tenbridge.protocol.method import Identity
 from tenbridge.security.tls import TrustStore
+from tenbridge.storage.placement import check_placement
 from tenbridge.transport.frames import WIRE_PROTOCOL
 
 Config = NodeConfig | GatewayConfig | CoordinatorConfig
@@ -78,6 +79,8 @@ class Preflight:
         yield "validity", self._check_validity
         yield "private key", self._check_private_key
         yield "data directory", partial(_check_data_directory, config.data_directory)
+        if isinstance(config, NodeConfig):
+            yield "stored shards", partial(self._check_stored_shards, config)
         if not isinstance(config, CoordinatorConfig) and config.audit.directory is not None:
             yield "audit directory", partial(self._check_audit_directory, config.audit.directory)
         if not isinstance(config, GatewayConfig):
@@ -92,6 +95,10 @@ class Preflight:
         if contact_peers and isinstance(config, CoordinatorConfig) and config.etcd is not None:
             for url in config.etcd.urls:
                 yield f"etcd {url}", partial(_check_etcd_member, config.etcd, url)
+
+    def _check_stored_shards(self, config: NodeConfig) -> Outcome:
+        check_placement(config.data_directory, self._consortium.get_site(config.site), config.name)
+        return "ok", "none is of another site, shard count or node"
 
     def _check_audit_directory(self, directory: Path) -> Outcome:
         if not is_writable_in_unit(self._kit, self._config.name, directory):

@@ -50,6 +50,7 @@ from tenbridge.storage.database import open_database, translate_errors
 from tenbridge.storage.document_store import start_restored_generation
 from tenbridge.storage.generation import read_generation, write_generation
 from tenbridge.storage.models import ModelStore
+from tenbridge.storage.placement import record_placement
 from tenbridge.storage.record_file import RECORD_FILE
 from tenbridge.storage.shard_state import ControlState
 from tenbridge.storage.staging import STAGING_DIRECTORY, remove_staging_directory
@@ -151,6 +152,7 @@ def install_backup(backup_path: Path, config_path: Path, plan: RestorePlan, *, d
         try:
             terms = _unpack_backup(backup_path, plan, shards, staging, ModelStore(directory / "models"))
             discard_shard_data(directory)
+            record_placement(directory, site)
             write_generation(directory, plan.generation)
             staging.rename(directory / "documents")
             sync_path(directory)

@@ -44,6 +44,7 @@ from tenbridge.operations.reloading import Reloader
 from tenbridge.protocol.audit import READ_AUDIT
 from tenbridge.rollout.signing import Verifier
 from tenbridge.service import TaskSet, run_service
+from tenbridge.storage.placement import check_placement, record_placement
 from tenbridge.storage.staging import remove_staging_directory
 from tenbridge.transport.network import Network
 
@@ -52,13 +53,16 @@ logger = logging.getLogger(__name__)
 
 def run(config_path: Path) -> None:
     config, consortium = prepare_process(config_path, NodeConfig)
-    if config.name not in [node.name for node in consortium.get_site(config.site).nodes]:
+    site = consortium.get_site(config.site)
+    if config.name not in [node.name for node in site.nodes]:
         raise ConfigurationError(f"name={config.name!r} is not a node of site={config.site!r}")
     with (config.data_directory / "lock").open("w") as lock_file:
         try:
             fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError as error:
             raise ConfigurationError(f"data_directory={config.data_directory} is in use") from error
+        check_placement(config.data_directory, site, config.name)
+        record_placement(config.data_directory, site)
         remove_staging_directory(config.data_directory)
         run_service(config.name, partial(_serve, config_path, config, consortium))
 

@@ -1,0 +1,20 @@
+# A node served data of another shard count
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** A bank provisioned again with another `shard_count`, kept its data directories and restored a backup. Lists held
+ids twice. After all 100 documents were deleted, another bank still found 28 (4 to 2 shards) or 78 (2 to 4), and erasure left their text.
+
+**Cause.** A data directory recorded neither its site nor its shard count, and a node ignored the shards that it did not host.
+
+**Fix.** `storage/placement.py` writes both to `placement.json`, at a node's start and in `backup install`. The node and `preflight`
+refuse a directory that differs, or that holds an unhosted shard, before a database is opened. Without the file, as after an
+upgrade, the stored shards must be exactly the hosted ones.
+
+**Rejected.** Hashing the stored ids: a database has no write-ahead log, so it can be empty at the start while the shard's log holds documents.
+
+**Cost.** One new file. At its first start after the upgrade, a node that has lost both the log and the database of only some shards
+is refused too, and must be replaced or given a peer's file. That first start cannot detect another site's directory, or another
+shard count under which the node hosts the same shard numbers.
+
+**Test.** `tests/process/test_placement.py`.

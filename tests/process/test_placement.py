@@ -1,0 +1,79 @@
+"""A node and `preflight` refuse a data directory that was written for other shards."""
+
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tenbridge.cluster.organisation import CONFIG_FILE
+from tenbridge.cluster.preflight import run_checks
+from tenbridge.config import NodeEntry, SiteEntry, encode_config, load_config
+from tenbridge.errors import ConfigurationError
+from tenbridge.storage.placement import check_placement, record_placement
+from tests.process.support import create_cluster
+from tests.support.commands import COMMAND
+from tests.support.documents import read_texts
+
+NODE = "site-00-node-0"
+
+
+def test_changed_shard_count_is_refused_and_loses_nothing(tmp_path):
+    with create_cluster(tmp_path / "cluster", sites=1, shards=2, replicas=1, nodes_per_site=1) as cluster:
+        cluster.create_client(role="loader").put_document("a", "saved")
+        cluster.terminate(NODE)
+        config_file = Path(cluster.get_process(NODE).kit_directory) / CONFIG_FILE
+        entry_file = config_file.with_name("entry.toml")
+        site = load_config(entry_file, SiteEntry)
+        for shard_count in (1, 4):
+            nodes = (replace(site.nodes[0], shards=tuple(range(shard_count))),)
+            entry_file.write_bytes(encode_config(replace(site, shard_count=shard_count, nodes=nodes)))
+            checks = run_checks(config_file, contact_peers=False)
+            assert [each.check for each in checks if each.result == "failed"] == ["stored shards"]
+            result = subprocess.run(
+                [*COMMAND, "node", "--config", config_file], capture_output=True, text=True, timeout=60
+            )
+            assert result.returncode != 0
+            assert "holds shards=[0, 1] of site='site-00' with shard_count=2" in result.stderr
+
+        entry_file.write_bytes(encode_config(site))
+        cluster.restart(NODE)
+        cluster.wait_until_healthy()
+        assert read_texts(cluster.create_client(), "a") == ["saved"]
+
+
+def create_site(name="north", shard_count=4, shards=(0, 1)):
+    nodes = [NodeEntry(name="node", address="127.0.0.1:1", shards=shards)]
+    if other_shards := tuple(shard for shard in range(shard_count) if shard not in shards):
+        nodes.append(NodeEntry(name="other", address="127.0.0.1:2", shards=other_shards))
+    return SiteEntry(name=name, ca_certificate="", shard_count=shard_count, nodes=tuple(nodes))
+
+
+@pytest.fixture
+def data_directory(tmp_path):
+    for shard in (0, 1):
+        (tmp_path / f"documents/shard-{shard}").mkdir(parents=True)
+    return tmp_path
+
+
+@pytest.mark.parametrize("change", [{"name": "south"}, {"shard_count": 2}, {"shards": (1, 2)}])
+def test_directory_of_another_placement_is_refused_until_it_is_empty(data_directory, change):
+    record_placement(data_directory, create_site())
+    with pytest.raises(ConfigurationError, match="holds shards"):
+        check_placement(data_directory, create_site(**change), "node")
+    shutil.rmtree(data_directory / "documents")
+    check_placement(data_directory, create_site(**change), "node")
+
+
+def test_directory_that_has_lost_a_shard_is_accepted(data_directory):
+    record_placement(data_directory, create_site())
+    (data_directory / "documents/shard-1").rmdir()
+    check_placement(data_directory, create_site(), "node")
+
+
+@pytest.mark.parametrize("shards", [(0,), (0, 1, 2, 3)])
+def test_directory_of_an_earlier_release_must_hold_exactly_the_hosted_shards(data_directory, shards):
+    check_placement(data_directory, create_site(), "node")
+    with pytest.raises(ConfigurationError, match="unrecorded shard_count"):
+        check_placement(data_directory, create_site(shards=shards), "node")
