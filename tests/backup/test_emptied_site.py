@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from tenbridge.errors import PermissionDeniedError
+from tenbridge.errors import ConflictError, PermissionDeniedError
 from tests.backup.support import wait_for_policy_copy
 from tests.process.support import SEARCH_TIMEOUT_MS, create_cluster
 from tests.support import wait_until
@@ -113,3 +113,16 @@ def test_writes_before_a_restore_apply_to_the_lost_documents(cluster, admin, tmp
     documents = map(loader.get_document, ("edited", "shared"))
     assert [(each.text, each.private) for each in documents] == [("third", True), ("fourth", False)]
     assert read_texts(loader, "deleted", "excepted", "other", "added") == [None, "note", "note", "note"]
+
+
+def test_backup_is_refused_from_a_loss_until_the_site_is_reopened(cluster, admin, tmp_path):
+    cluster.create_client(role="loader").put_document("a", "case file")
+    admin.create_backup(tmp_path / "first")
+    empty_site(cluster, admin, NODE)
+
+    with pytest.raises(ConflictError, match="policy reopen"):
+        admin.create_backup(tmp_path / "second")
+    assert not list(tmp_path.glob("second*"))
+    admin.restore_backup(tmp_path / "first")
+    admin.change_policy(reopen=True)
+    assert admin.create_backup(tmp_path / "second").document_count == 1

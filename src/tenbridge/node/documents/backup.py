@@ -7,7 +7,7 @@ import time
 from msgspec.structs import replace
 
 from tenbridge.clock import read_clock
-from tenbridge.errors import ConflictError, OverloadedError
+from tenbridge.errors import ConflictError, OverloadedError, UnavailableError
 from tenbridge.node.documents.service import DocumentService
 from tenbridge.node.state.data_loss import DataLossGuard
 from tenbridge.node.state.shards import LocalShards, ShardReplica
@@ -62,6 +62,14 @@ class BackupService:
     async def _open_export(self, caller: Identity, shard: int) -> ExportHandle:
         replica, start_time = self._shards.get_replica(shard), time.time()
         await replica.log.confirm_read()
+        # A shard adopts a record only after any loss of its data has closed the site.
+        if replica.record is None:
+            raise UnavailableError(f"shard={shard} is not initialized, and may have lost acknowledged writes")
+        if reason := await self._loss_guard.read_closed_reason(replica):
+            raise ConflictError(
+                f"a backup could lack acknowledged writes, because {reason}; keep the existing backups, "
+                "restore the lost data, and run `tenbridge policy reopen` first"
+            )
         if len(self._exports) >= MAX_OPEN_EXPORTS:
             raise OverloadedError(f"{self._name} already serves the limit of {MAX_OPEN_EXPORTS} backups")
         export_id = secrets.token_bytes(16)

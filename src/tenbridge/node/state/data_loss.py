@@ -69,10 +69,13 @@ class DataLossGuard:
             loss = DataLoss(reason, resets_policy=resets_policy)
             await self._site.call_leader(0, CLOSE_SITE, loss, CALL_TIMEOUT_S)
 
-    async def require_open_site(self, replica: ShardReplica) -> None:
+    async def read_closed_reason(self, replica: ShardReplica) -> str | None:
         """A shard that never lost data holds no deleted document, so its reads need not ask shard 0."""
         may_be_closed = replica.state.store.loss_generation or self._shards.policy.closed_reason
-        if may_be_closed and (reason := (await self._read_policy()).closed_reason):
+        return (await self._read_policy()).closed_reason if may_be_closed else None
+
+    async def require_open_site(self, replica: ShardReplica) -> None:
+        if reason := await self.read_closed_reason(replica):
             raise PermissionDeniedError(
                 f"the site may hold deleted documents, because {reason}; "
                 "only the role loader can read until `tenbridge policy reopen`"
