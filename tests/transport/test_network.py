@@ -242,3 +242,27 @@ def test_corrupt_weights_are_replaced_from_an_intact_source(run_scenario, tmp_pa
         assert (await stores["a-2"].fetch(sha256, sources)).read_bytes() == content
 
     run_scenario(scenario)
+
+
+@pytest.mark.parametrize("is_connected", [True, False])
+def test_changed_address_ends_the_connection_to_the_previous_one(run_scenario, is_connected):
+    async def scenario(testbed):
+        new_address = testbed.addresses["a-2"]
+        await testbed.start_server("a-1", lambda *_: asyncio.sleep(0, b"previous"))
+        await testbed.start_server("a-1", lambda *_: asyncio.sleep(0, b"new"), address=new_address)
+        peer = testbed.create_network("a-0").get_peer("a-1")
+        if is_connected:
+            assert await peer.call(ECHO, b"", 30) == b"previous"
+        else:
+            peer.connect()
+            await asyncio.sleep(0)
+        peer.update_endpoint(new_address, peer._channels[0].context)
+        async with asyncio.timeout(30):
+            while True:
+                try:
+                    assert await peer.call(ECHO, b"", 30) == b"new"
+                    break
+                except UnreachableError:
+                    await asyncio.sleep(0.01)
+
+    run_scenario(scenario)

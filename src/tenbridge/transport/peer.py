@@ -51,6 +51,10 @@ class ClientConnection(Connection):
             raise AuthenticationError(f"expected {self._peer.identity}, found {identity}")
         self.handshake_ended.set()
 
+    def close_after_address_change(self) -> None:
+        self.close_reason = "its address has changed"
+        self.close()
+
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
         self.handshake_ended.set()
@@ -113,16 +117,19 @@ class Channel:
             asyncio.get_running_loop().call_soon(self.fail_call, call_id, failure)
 
     async def _open_connection(self) -> ClientConnection:
+        address = self.peer.address
         async with asyncio.timeout(SYN_TIMEOUT_S):
             _, connection = await asyncio.get_running_loop().create_connection(
                 lambda: ClientConnection(self._trust_store, self.context, self),
-                *split_address(self.peer.address),
+                *split_address(address),
             )
         try:
             await connection.handshake_ended.wait()
         except asyncio.CancelledError:
             connection.close()
             raise
+        if address != self.peer.address:
+            connection.close_after_address_change()
         if not connection.is_open:
             raise ConnectionRefusedError(connection.close_reason)
         return connection
@@ -206,7 +213,10 @@ class Peer:
             channel.close()
 
     def update_endpoint(self, address: str, context: ssl.SSLContext) -> None:
-        """Use `address` and `context` from the next connection on."""
+        """Use `context` from the next connection on, and `address` at once: a replaced host may still run."""
+        if address != self.address:
+            for connection in self.list_connections():
+                connection.close_after_address_change()
         self.address = address
         for channel in self._channels:
             channel.context = context
