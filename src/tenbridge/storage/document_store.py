@@ -33,7 +33,8 @@ from tenbridge.storage.row_table import RowTable
 
 T = TypeVar("T")
 
-FORMAT_VERSION = 1
+# Version 2 adds keys and fields to version 1, whose readers would ignore them and then drop them.
+FORMAT_VERSION = 2
 # One for each index slot. The features of a further backbone replace those that were written longest ago.
 MAX_BACKBONE_COUNT = 2
 
@@ -118,13 +119,18 @@ class DocumentReader:
 class DocumentStore:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
+        is_new = not (directory / "CURRENT").exists()
         self._database = open_database(directory)
         self.exports: WeakSet[DatabaseExport] = WeakSet()
         self.snapshots = ReadSnapshots(self._database)
         self._batch = WriteBatch(raw_mode=True)
-        format_version = self.read_value("format", int, FORMAT_VERSION)
-        if format_version != FORMAT_VERSION:
+        format_version = self.read_value("format", int, 1)
+        if format_version > FORMAT_VERSION:
             raise ConfigurationError(f"{directory} has format={format_version}, expected {FORMAT_VERSION}")
+        if format_version < FORMAT_VERSION and not is_new:
+            # The marker must be on disk before the log holds an entry that an earlier release would misread.
+            self._database.put(_VALUE + b"format", _encode(FORMAT_VERSION))
+            self._database.flush()
         self.write_value("format", FORMAT_VERSION)
         self.applied_index, self.applied_term = _read_position(self._database)
         # The generation that followed the shard's last loss of data, or 0.
