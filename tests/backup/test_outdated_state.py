@@ -1,0 +1,91 @@
+"""State from before a restore must not be served after it."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tenbridge.cluster.organisation import CONFIG_FILE
+from tenbridge.cluster.ports import PortReservation
+from tenbridge.cluster.processes import ProcessGroup, spawn_process, stop_groups
+from tenbridge.config import Consortium, NodeConfig, encode_config, load_config
+from tests.operations.support import reload_processes
+from tests.process.support import SEARCH_TIMEOUT_MS, create_cluster
+from tests.support import wait_until
+from tests.support.commands import COMMAND, run_command
+from tests.support.documents import read_texts
+
+NODE, GATEWAY = "site-00-node-0", "site-00-gateway-0"
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    topology = {"sites": 2, "shards": 1, "replicas": 1, "nodes_per_site": 1}
+    with create_cluster(tmp_path / "cluster", {"min_coverage": 0.5}, **topology) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def admin(cluster):
+    return cluster.create_client(role="admin", read_retry_timeout_s=60)
+
+
+@pytest.mark.xfail(strict=True, reason="a restore assumes that stored documents are newer than the backup")
+def test_newer_backup_replaces_what_an_older_one_restored(cluster, admin, tmp_path):
+    loader = cluster.create_client(role="loader")
+    loader.put_documents({"id": each, "text": "first"} for each in ("edited", "deleted"))
+    admin.create_backup(tmp_path / "older")
+    loader.put_document("edited", "second")
+    loader.delete_document("deleted")
+    admin.create_backup(tmp_path / "newer")
+    cluster.wipe(NODE)
+    run_command("cluster", "replace", NODE, "--accept-data-loss", "--directory", cluster.directory)
+    cluster.wait_until_healthy()
+
+    admin.restore_backup(tmp_path / "older")
+    admin.restore_backup(tmp_path / "newer")
+    assert read_texts(loader, "edited", "deleted") == ["second", None]
+
+
+@pytest.mark.xfail(reason="other sites do not learn of a restore, and call the previous addresses")
+def test_previous_host_serves_no_other_site_after_a_restore_at_a_new_address(cluster, admin, tmp_path):
+    loader, backup, plan = cluster.create_client(role="loader"), tmp_path / "backup", tmp_path / "plan.json"
+    loader.put_document("deleted", "case file")
+    admin.create_backup(backup)
+    cluster.kill(NODE, GATEWAY)
+
+    def search_previous_host():
+        response = cluster.create_client("site-01").search("case file", timeout_ms=SEARCH_TIMEOUT_MS)
+        return response if all(each.reason == "refused" for each in response.missing_sites) else None
+
+    with PortReservation() as reservation:
+        address = f"127.0.0.1:{reservation.allocate_ports(1)[0]}"
+        consortium_file = Path(cluster.state.consortium_file)
+        consortium = load_config(consortium_file, Consortium)
+        site, other_site = consortium.sites
+        moved_site = replace(site, nodes=(replace(site.nodes[0], address=address),))
+        kit = shutil.copytree(cluster.get_process(NODE).kit_directory, tmp_path / "kit")
+        for directory in (kit, Path(cluster.get_process(GATEWAY).kit_directory)):
+            (directory / "entry.toml").write_bytes(encode_config(moved_site))
+        config = load_config(Path(cluster.get_process(NODE).kit_directory) / CONFIG_FILE, NodeConfig)
+        config = replace(
+            config, listen_address=address, data_directory=tmp_path / "data", entry_file=kit / "entry.toml"
+        )
+        (config_file := kit / CONFIG_FILE).write_bytes(encode_config(config))
+        run_command("backup", "plan", backup, "--config", config_file, "--output", plan)
+        run_command("backup", "install", backup, "--config", config_file, "--plan", plan)
+        consortium_file.write_bytes(encode_config(replace(consortium, sites=(moved_site, other_site))))
+        reload_processes(cluster, cluster.list_names("coordinator"))
+        consortium_file.write_bytes(encode_config(consortium))
+        child = spawn_process([*COMMAND, "node", "--config", str(config_file)], str(kit), kit / "node.log")
+        try:
+            cluster.restart(GATEWAY)
+            cluster.wait_until_healthy("site-00")
+            admin.change_policy(reopen=True)
+            loader.delete_document("deleted")
+            cluster.restart(NODE)
+            assert wait_until(search_previous_host).hits == []
+        finally:
+            stop_groups([ProcessGroup(child.pid, str(kit))], 0)
+            child.wait()
