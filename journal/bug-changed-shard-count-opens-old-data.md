@@ -9,12 +9,15 @@ ids twice. After all 100 documents were deleted, another bank still found 28 (4 
 
 **Fix.** `storage/placement.py` writes both to `placement.json`, at a node's start and in `backup install`. The node and `preflight`
 refuse a directory that differs, or that holds an unhosted shard, before a database is opened. Without the file, as after an
-upgrade, the stored shards must be exactly the hosted ones.
+upgrade, only an unhosted shard is refused.
 
 **Rejected.** Hashing the stored ids: a database has no write-ahead log, so it can be empty at the start while the shard's log holds documents.
 
-**Cost.** One new file. At its first start after the upgrade, a node that has lost both the log and the database of only some shards
-is refused too, and must be replaced or given a peer's file. That first start cannot detect another site's directory, or another
-shard count under which the node hosts the same shard numbers.
+**Tried.** Without the file, requiring exactly the hosted shards. That also refuses a node that has lost a shard during the upgrade,
+which must start and close the site (`test_shard_that_is_lost_during_the_upgrade_closes_the_site` failed).
 
-**Test.** `tests/process/test_placement.py`.
+**Cost.** One new file.
+
+**Still open.** The first start after the upgrade accepts another site's directory, or another shard count, if the node hosts every stored shard number.
+
+**Test.** `tests/process/test_placement.py`, with an expected failure for the open case.

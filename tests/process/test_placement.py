@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import tarfile
 from pathlib import Path
 
 import pytest
@@ -12,6 +13,7 @@ from tenbridge.cluster.preflight import run_checks
 from tenbridge.config import NodeEntry, SiteEntry, encode_config, load_config
 from tenbridge.errors import ConfigurationError
 from tenbridge.storage.placement import check_placement, record_placement
+from tests.formats import content
 from tests.process.support import create_cluster
 from tests.support.commands import COMMAND
 from tests.support.documents import read_texts
@@ -72,8 +74,15 @@ def test_directory_that_has_lost_a_shard_is_accepted(data_directory):
     check_placement(data_directory, create_site(), "node")
 
 
-@pytest.mark.parametrize("shards", [(0,), (0, 1, 2, 3)])
-def test_directory_of_an_earlier_release_must_hold_exactly_the_hosted_shards(data_directory, shards):
+def test_directory_of_an_earlier_release_must_hold_only_hosted_shards(data_directory):
     check_placement(data_directory, create_site(), "node")
     with pytest.raises(ConfigurationError, match="unrecorded shard_count"):
-        check_placement(data_directory, create_site(shards=shards), "node")
+        check_placement(data_directory, create_site(shards=(0,)), "node")
+
+
+@pytest.mark.xfail(strict=True, reason="earlier releases did not record the shard count")
+def test_directory_of_an_earlier_release_is_refused_under_a_higher_shard_count(tmp_path):
+    with tarfile.open(Path(content.__file__).with_name("cluster-2.tar.xz")) as archive:
+        archive.extractall(tmp_path, filter="data")
+    with pytest.raises(ConfigurationError):
+        check_placement(tmp_path / "data" / NODE, create_site("site-00", 4, (0, 1, 2, 3)), "node")

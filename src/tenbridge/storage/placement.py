@@ -38,7 +38,7 @@ def _read_placement(data_directory: Path) -> _Placement | None:
 
 
 def check_placement(data_directory: Path, site: SiteEntry, node_name: str) -> None:
-    """Without a placement file, as after an upgrade, the stored shards must be exactly the hosted ones."""
+    """Without a placement file, as after an upgrade, only the shard numbers are checked."""
     stored_shards = {
         int(suffix)
         for parent in ("documents", "log")
@@ -47,10 +47,7 @@ def check_placement(data_directory: Path, site: SiteEntry, node_name: str) -> No
     }
     hosted_shards = {shard for node in site.nodes if node.name == node_name for shard in node.shards}
     stored, expected = _read_placement(data_directory), _Placement(site.name, site.shard_count)
-    if stored is None:
-        is_compatible = stored_shards == hosted_shards
-    else:
-        is_compatible = stored == expected and stored_shards <= hosted_shards
+    is_compatible = stored in (None, expected) and stored_shards <= hosted_shards
     if stored_shards and not is_compatible:
         raise ConfigurationError(
             f"data_directory={data_directory} holds shards={sorted(stored_shards)} of "
