@@ -17,3 +17,5 @@ all become phone numbers.
 
 **Tests:** `test_ambiguous_identifier_gets_a_notice` in `tests/terms/test_notices.py`, and
 `test_spellings_of_an_identifier_find_each_other` in `tests/terms/test_spellings.py`.
+
+**Expected failure.** `test_phone_number_with_the_prefix_00_finds_its_national_spelling` in `tests/known_issues/test_searches.py`.

@@ -16,3 +16,6 @@ one transaction with its own reading. A start is never later than the present.
 the leader's own clock still shortens both intervals.
 
 **Test.** `test_failover_to_another_clock_keeps_the_rollout_timeout_and_the_schedule` in `tests/coordinator/test_recovery.py`.
+
+**Expected failure.** `test_clock_step_at_the_leading_coordinator_keeps_the_rollout_timeout` in
+`tests/known_issues/test_rollouts.py`. No fix was tried for that case.

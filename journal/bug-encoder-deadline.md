@@ -17,3 +17,6 @@ answer after 2 s (maxima of 0.6 to 1.8 s) and answered the whole capacity. In th
 connection cost the client 5 ms and the gateway 4 ms, so neither can follow 450 per second. A large batch gets 429 for the searches that do not fit.
 
 **Test.** `tests/search/test_overload.py`.
+
+**Expected failure.** The case `new_connections` of `test_burst_is_answered_or_refused_within_its_timeout` in
+`tests/known_issues/test_http.py`. It uses the default encoder, and its latency includes the client's side of each handshake.

@@ -17,3 +17,5 @@ and 5,055 and 12,070 still got 503.
 The probable cause is that the event loop decodes, audits and refuses each one. Several users together can exceed the limit.
 
 **Test.** `tests/search/test_overload.py`, `test_waiting_connections_are_accepted_in_one_turn`.
+
+**Expected failure.** `test_burst_is_answered_or_refused_within_its_timeout` in `tests/known_issues/test_http.py`.

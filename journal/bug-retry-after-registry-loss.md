@@ -15,3 +15,5 @@ published nothing is therefore still lost with the registry, and its retry start
 **Cost.** One optional field in the manifest.
 
 **Test.** `test_idempotency_keys_survive_a_registry_loss` in `tests/coordinator/test_coordinator.py`.
+
+**Expected failure.** `test_key_of_a_failed_round_survives_a_registry_loss` in `tests/known_issues/test_rollouts.py`.

@@ -20,3 +20,5 @@ A document's `9 500` still matches `$500`, because statement lines such as `Mar 
 matches a range without a currency beside that number, as in `500-600 EUR`. Terms have new markers, so the wire protocol is `tenbridge/3`.
 
 **Test:** `test_term_matches_only_the_same_value` in `tests/terms/test_spellings.py`.
+
+**Expected failure.** `test_amount_does_not_match_the_last_group_of_a_larger_one` in `tests/known_issues/test_searches.py`.

@@ -13,3 +13,6 @@ Found by the independent tests of the core, of the console and of topologies.
 **Cost and limits.** More pings. A short search still stops waiting for a dispensable site that has answered none for 600 ms, whatever its timeout.
 
 **Test.** `tests/search/test_slow_sites.py`.
+
+**Expected failure.** `test_slow_site_is_searched_within_a_long_timeout` in `tests/known_issues/test_searches.py`. No fix was
+tried for short searches.

@@ -1,9 +1,10 @@
-"""Rows that the loader shares or keeps although they were private or deleted."""
+"""Rows that the loader shares, loses or misreads."""
 
 import pytest
 
 from tests.known_issues.support import KnownIssueError, detect_known_issue
 from tests.loading.memory_site import MemorySite, create_text
+from tests.loading.support import map_input, write_file
 
 
 @pytest.mark.xfail(reason="only the input's cases are compared", raises=KnownIssueError, strict=True)
@@ -25,3 +26,27 @@ def test_case_deletion_that_spans_the_move_of_a_chunk_deletes_the_copy():
     assert "INV" not in site.documents
     with detect_known_issue():
         assert site.list_case_documents(["K"]) == []
+
+
+@pytest.mark.xfail(reason="the same bytes are a row with an empty flag", raises=KnownIssueError, strict=True)
+def test_csv_that_is_truncated_before_its_last_flag_shares_nothing(tmp_path):
+    site = MemorySite()
+    site.load_paths(write_file(tmp_path / "a.csv", "id,text,private\na,first,true\nb,second,"))
+    with detect_known_issue():
+        assert not site.shared_texts
+
+
+@pytest.mark.xfail(reason="the directory supplies one id to all rows", raises=KnownIssueError, strict=True)
+def test_rows_below_an_id_directory_are_saved_or_rejected(tmp_path):
+    site = MemorySite()
+    rejections = site.load_paths(write_file(tmp_path / "id=7" / "a.csv", "case_id,text\nA,first\nA,second\n"))
+    with detect_known_issue():
+        assert rejections or len(site.documents) == 2
+
+
+@pytest.mark.xfail(reason="a hyphen may precede a time", raises=KnownIssueError, strict=True)
+def test_utc_offset_of_a_date_is_not_read_as_a_time(tmp_path):
+    path = write_file(tmp_path / "a.csv", "id,text,day\na,text,2024-03-15-05:00\n")
+    documents, _ = map_input(path, date_columns=("day",))
+    with detect_known_issue():
+        assert [each["metadata"]["day"] for each in documents] != ["2024-03-15T05:00:00"]

@@ -1,11 +1,14 @@
-"""Faults of one link, file or child process that stop a rollout or a site."""
+"""Faults of links, files, clocks and the registry that disturb a round or a rollout."""
 
+import asyncio
 import time
 from contextlib import suppress
+from unittest.mock import patch
 
 import pytest
 
 from tenbridge.errors import DeadlineExceededError
+from tests.coordinator.test_coordinator import in_consortium
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.process.support import (
     apply_patches,
@@ -16,6 +19,7 @@ from tests.process.support import (
     put_texts,
 )
 from tests.registry.etcd import require_etcd
+from tests.simulation.rollout_consortium import read_time
 from tests.support import wait_until
 
 RECOVERY_TIMEOUT_S = 15
@@ -100,3 +104,35 @@ def test_cutover_ignores_an_unrelated_file_among_the_indexes(start_cluster):
     active_version = wait_for_activation(coordinator, version)
     with detect_known_issue():
         assert active_version == version, coordinator.get_status().blockers
+
+
+@pytest.mark.xfail(reason="the timeout follows the wall clock", raises=KnownIssueError, strict=True)
+@in_consortium(min_coverage=0.6, rollout_timeout_s=200)
+async def test_clock_step_at_the_leading_coordinator_keeps_the_rollout_timeout(world):
+    offset_s = 0
+    with patch("tests.simulation.rollout_consortium.read_time", lambda: read_time() + offset_s):
+        await world.restart_coordinator()
+    await world.wait_for_active_version(1)
+    world.sites["site-2"].build_duration_s = 1_000
+    await world.run_round()
+    await asyncio.sleep(20)
+    assert world.sites["site-0"].active_version == 1
+    offset_s = 3_600
+    await asyncio.sleep(20)
+    with detect_known_issue():
+        assert world.sites["site-0"].active_version == 1
+
+
+@pytest.mark.xfail(
+    reason="only manifests hold keys outside the registry", raises=KnownIssueError, strict=True
+)
+@in_consortium(round_timeout_s=30)
+async def test_key_of_a_failed_round_survives_a_registry_loss(world):
+    world.round_duration_s = 1_000
+    round_number = await (await world.get_leader()).start_round("key")
+    await asyncio.sleep(31)
+    world.registry.clear()
+    await world.restart_coordinator()
+    retried_number = await (await world.get_leader()).start_round("key")
+    with detect_known_issue():
+        assert retried_number == round_number

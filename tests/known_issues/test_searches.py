@@ -17,6 +17,14 @@ from tests.index.support import IndexedShards, create_vectors
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.process.support import SEARCH_TIMEOUT_MS, Gateway, put_texts, repeat_in_background
 from tests.search.test_engine import Gateway as ScriptedGateway
+from tests.terms.support import matches_query, matches_term
+
+
+@pytest.fixture
+def indexed_shards(tmp_path):
+    shards = IndexedShards(tmp_path / "index", 16, shards=(0, 1))
+    shards.add_vectors(create_vectors(40, 16, seed=1))
+    return shards
 
 
 @pytest.mark.xfail(
@@ -25,9 +33,8 @@ from tests.search.test_engine import Gateway as ScriptedGateway
     strict=False,
 )
 @pytest.mark.parametrize("cause", ["slow_scan", "truncated_prefetch"])
-def test_search_that_waits_for_a_slow_site_survives_an_overwritten_hit(tmp_path, cause):
-    shards, timeout_s = IndexedShards(tmp_path / "index", 16, shards=(0, 1)), 6
-    shards.add_vectors(create_vectors(40, 16, seed=1))
+def test_search_that_waits_for_a_slow_site_survives_an_overwritten_hit(indexed_shards, cause):
+    shards, timeout_s = indexed_shards, 6
     documents = dict.fromkeys(chain(*shards.ids.values()), msgspec.msgpack.encode(Document("", "new text")))
 
     async def run_search():
@@ -92,3 +99,29 @@ def test_default_searches_succeed_during_a_bulk_load_of_prose(start_cluster):
         list(executor.map(load_documents, range(4)))
     with detect_known_issue():
         assert not any(codes), codes
+
+
+@pytest.mark.xfail(reason="600 ms without an answer count as an outage", raises=KnownIssueError, strict=False)
+def test_slow_site_is_searched_within_a_long_timeout(indexed_shards):
+    async def run_searches():
+        gateway, tasks = ScriptedGateway(indexed_shards), []
+        for peer in gateway.network.sites["site-03"]:
+            peer.latency_s = 3
+        for _ in range(10):
+            tasks.append(asyncio.create_task(gateway.search(timeout_ms=10_000)))
+            await asyncio.sleep(0.2)
+        return await asyncio.gather(*tasks)
+
+    responses = asyncio.run(run_searches())
+    with detect_known_issue():
+        assert [missing for response in responses for missing in response.missing_sites] == []
+
+
+@pytest.mark.xfail(reason="a leading 00 may be an account's padding", raises=AssertionError, strict=True)
+def test_phone_number_with_the_prefix_00_finds_its_national_spelling():
+    assert matches_query("0044 7700 900123", "07700 900123")
+
+
+@pytest.mark.xfail(reason="`9 500` may be two numbers", raises=AssertionError, strict=True)
+def test_amount_does_not_match_the_last_group_of_a_larger_one():
+    assert not matches_term("$500", "a transfer of 9 500")
