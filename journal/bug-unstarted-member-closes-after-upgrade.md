@@ -1,0 +1,14 @@
+# A bank that first starts after the upgrade is closed (open)
+
+**Found by** an independent test of the recovery from lost data.
+
+**Symptom.** A founding bank first started after the others had been upgraded. It closed with "shard 0 lost every copy", and had
+the strictest policy.
+
+**Cause.** A record of an earlier release does not say which sites have run, so all its members count. This is a regression from
+the fix for [emptied sites](bug-emptied-site-counts-as-covered.md).
+
+**Fix.** None was tried. Counting no member instead would leave an emptied site open.
+
+**Expected failure.** `test_record_of_an_earlier_release_does_not_count_an_unstarted_member_as_initialized` in
+`tests/known_issues/test_recovery.py`. It shows the cause, without an upgrade.

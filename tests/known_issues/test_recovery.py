@@ -1,0 +1,172 @@
+"""Losses of data that are missed or assumed wrongly, and restores that undo a restriction."""
+
+import json
+import time
+
+import pytest
+from msgspec.structs import replace
+
+from tests.backup.support import wait_for_policy_copy, wait_for_saved_position
+from tests.backup.test_generations import GATEWAY, NODES, copy_disk, install_disk
+from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
+from tests.loading.memory_site import create_text
+from tests.process.support import get_data_directory
+from tests.search.support import create_record
+from tests.support import wait_until
+from tests.support.commands import run_command
+from tests.support.documents import read_texts
+
+COORDINATOR = "coordinator-0"
+DETECTION_TIMEOUT_S = 8
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(settings=SETTINGS, sites=1, **SINGLE_NODE)
+
+
+@pytest.fixture
+def replicated_cluster(start_cluster):
+    return start_cluster(settings=SETTINGS, sites=1, shards=1)
+
+
+def create_admin(cluster):
+    return cluster.create_client(role="admin", read_retry_timeout_s=120)
+
+
+def empty_nodes(cluster, *names):
+    cluster.wipe(*names)
+    cluster.restart(*names)
+    admin = create_admin(cluster)
+    wait_until(lambda: admin.get_policy().closed_reason)
+    cluster.wait_until_healthy()
+
+
+@pytest.mark.xfail(reason="a restore decides per id, not per row", raises=KnownIssueError, strict=True)
+@pytest.mark.parametrize(
+    ("old_row", "new_row"),
+    [
+        ({"text": "short", "private": True}, {"text": create_text("secret", 12)}),
+        ({"text": create_text("secret", 12)}, {"text": "redacted", "private": True}),
+    ],
+    ids=["longer_row", "shorter_row"],
+)
+def test_private_row_that_is_loaded_before_a_restore_has_no_shared_chunk(cluster, tmp_path, old_row, new_row):
+    def load_row(row):
+        options = ("--format", "jsonl", "--chunk-size", 400, "--directory", cluster.directory)
+        run_command("load", "-", *options, stdin=json.dumps({"id": "row", **row}))
+
+    load_row(old_row)
+    create_admin(cluster).create_backup(tmp_path / "backup")
+    empty_nodes(cluster, NODES[0])
+    load_row(new_row)
+    create_admin(cluster).restore_backup(tmp_path / "backup")
+    documents = cluster.create_client(role="loader").read_documents(["row", "row#2"])
+    with detect_known_issue():
+        assert [document.id for document in documents if not document.private] == []
+
+
+@pytest.mark.xfail(reason="case marks apply to one generation", raises=KnownIssueError, strict=False)
+def test_case_deletion_survives_a_second_loss_before_the_restore(replicated_cluster, tmp_path):
+    cluster = replicated_cluster
+    loader = cluster.create_client(role="loader", read_retry_timeout_s=120)
+    loader.put_document("report", "text", {"case_id": "K"})
+    create_admin(cluster).create_backup(tmp_path / "backup")
+    empty_nodes(cluster, *NODES)
+    loader.delete_cases(["K"])
+    empty_nodes(cluster, *NODES[:2])
+    create_admin(cluster).restore_backup(tmp_path / "backup")
+    texts = read_texts(loader, "report")
+    with detect_known_issue():
+        assert texts == [None]
+
+
+@pytest.mark.xfail(reason="a term and index can repeat", raises=KnownIssueError, strict=False)
+def test_rollback_of_every_disk_closes_the_site_if_the_gateway_starts_last(replicated_cluster):
+    cluster = replicated_cluster
+    loader, admin = cluster.create_client(role="loader"), create_admin(cluster)
+    loader.put_document("deleted", "text")
+    wait_for_saved_position(cluster)
+    cluster.kill(*NODES)
+    old_disks = {name: copy_disk(cluster, name) for name in NODES}
+    cluster.start()
+    loader.delete_document("deleted")
+    wait_for_saved_position(cluster)
+    cluster.kill(GATEWAY, COORDINATOR, *NODES)
+    for name, disk in old_disks.items():
+        install_disk(cluster, name, disk)
+    cluster.restart(*NODES, COORDINATOR)
+    # The entries of this version extend the log beyond the gateway's position.
+    cluster.create_coordinator_client().roll_back_model(1)
+    cluster.restart(GATEWAY)
+    with detect_known_issue():
+        assert wait_until(lambda: admin.get_policy().closed_reason, DETECTION_TIMEOUT_S, "the closure")
+
+
+@pytest.mark.xfail(reason="the gateway reuses the first loss's id", raises=KnownIssueError, strict=False)
+def test_policy_returns_after_a_second_loss_of_every_copy(cluster):
+    admin = create_admin(cluster)
+
+    def wait_for_policy_after_loss(timeout_s):
+        wait_for_policy_copy(cluster, admin.get_policy().revision)
+        # Without a coordinator, the gateway reports the loss.
+        cluster.kill(COORDINATOR)
+        cluster.wipe(NODES[0])
+        cluster.restart(NODES[0])
+        wait_until(lambda: admin.get_policy().closed_reason)
+        cluster.start()
+        deadline = time.monotonic() + timeout_s
+        while not (policy := admin.get_policy()).excluded_terms and time.monotonic() < deadline:
+            time.sleep(0.1)
+        return policy
+
+    wait_until((get_data_directory(cluster, GATEWAY) / "site-id").exists)
+    expected_terms = admin.change_policy(excluded_terms=["informant"]).excluded_terms
+    assert wait_for_policy_after_loss(120).excluded_terms == expected_terms
+    admin.change_policy(reopen=True)
+    policy = wait_for_policy_after_loss(DETECTION_TIMEOUT_S)
+    with detect_known_issue():
+        assert policy.excluded_terms == expected_terms
+
+
+@pytest.mark.xfail(reason="two empty replicas start a generation", raises=KnownIssueError, strict=False)
+def test_shard_recovers_after_two_disks_were_mounted_late(replicated_cluster):
+    cluster = replicated_cluster
+    cluster.kill(*NODES)
+    disks = {name: copy_disk(cluster, name) for name in NODES[:2]}
+    cluster.wipe(*disks)
+    cluster.start()
+    for name, disk in disks.items():
+        install_disk(cluster, name, disk)
+    cluster.restart(*disks)
+    admin = create_admin(cluster)
+    with detect_known_issue():
+        assert wait_until(lambda: admin.get_status().replicas_healthy, 15, "the recovery")
+
+
+@pytest.mark.xfail(reason="`site-id` has no checksum", raises=KnownIssueError, strict=False)
+def test_damaged_site_id_at_a_gateway_does_not_close_the_site(cluster):
+    wait_until((path := get_data_directory(cluster, GATEWAY) / "site-id").exists)
+    cluster.kill(GATEWAY)
+    path.write_bytes(b"\xff" + path.read_bytes()[1:])
+    cluster.restart(GATEWAY)
+    time.sleep(3)
+    policy = create_admin(cluster).get_policy()
+    with detect_known_issue():
+        assert policy.closed_reason is None
+
+
+@pytest.mark.xfail(reason="the restore verifies no signature", raises=KnownIssueError, strict=False)
+def test_restore_refuses_a_backup_with_another_signing_key(cluster, start_cluster, tmp_path):
+    create_admin(cluster).create_backup(tmp_path / "backup")
+    other_cluster = start_cluster(settings=SETTINGS, sites=1, **SINGLE_NODE)
+    other_cluster.kill(NODES[0])
+    options = ("--discard-data", "--directory", other_cluster.directory)
+    with detect_known_issue():
+        run_command("cluster", "restore", tmp_path / "backup", *options, expected_exit_code=1)
+
+
+@pytest.mark.xfail(reason="earlier records list no started sites", raises=AssertionError, strict=True)
+def test_record_of_an_earlier_release_does_not_count_an_unstarted_member_as_initialized():
+    """An empty site that counts as initialized closes, as after a loss of every copy."""
+    assert "site-03" not in replace(create_record(1), initialized_sites=None).list_initialized_sites()
