@@ -2,6 +2,8 @@
 
 import asyncio
 import random
+import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from itertools import accumulate, chain, count
@@ -125,3 +127,40 @@ def test_phone_number_with_the_prefix_00_finds_its_national_spelling():
 @pytest.mark.xfail(reason="`9 500` may be two numbers", raises=AssertionError, strict=True)
 def test_amount_does_not_match_the_last_group_of_a_larger_one():
     assert not matches_term("$500", "a transfer of 9 500")
+
+
+@pytest.mark.xfail(
+    reason="a stub replaces a document that exceeds the reply", raises=KnownIssueError, strict=False
+)
+def test_grouped_identifier_hits_have_their_text(start_cluster):
+    cluster = start_cluster(settings=SETTINGS, sites=1, shards=4, nodes_per_site=6)
+    texts = {
+        "summary": "structured cash deposits below the reporting threshold",
+        "statement": "statement of account 5500221177883344 " + "opening balance carried forward " * 7_656,
+    }
+    cluster.create_client(role="loader").put_documents(
+        {"id": f"{name}-5500221177883344-{index}", "text": text, "metadata": {"case_id": index}}
+        for index in range(18)
+        for name, text in texts.items()
+    )
+    response = cluster.create_client(read_retry_timeout_s=120).search(
+        f"{texts['summary']} 5500221177883344", 18, group_by="case_id", timeout_ms=SEARCH_TIMEOUT_MS
+    )
+    with detect_known_issue():
+        assert [hit.id for hit in (*response.hits, *response.identifier_hits) if not hit.text] == []
+
+
+@pytest.mark.xfail(reason="a batch's own searches count as a queue", raises=KnownIssueError, strict=False)
+def test_consecutive_batches_of_one_client_are_not_refused_as_overload(start_cluster):
+    cluster = start_cluster(settings=SETTINGS, sites=1, shards=2)
+    generator, words = random.Random(1), [f"word{letter}" for letter in "abcdefghijklmnopqrstuvwxyz"]
+    put_texts(cluster, {str(index): " ".join(generator.choices(words, k=20)) for index in range(60_000)})
+    phrases = [" ".join(generator.sample(words, 2)) for _ in range(64)]
+    body = {"searches": [{"query": "cash", "terms": [phrase]} for phrase in phrases]}
+    gateway, codes = Gateway(cluster), Counter()
+    for _ in range(8):
+        time.sleep(0.5)
+        reply = gateway.send("POST", "/v1/search/batch", "analyst", body).json()
+        codes.update((each.get("error") or each).get("code") for each in reply.get("results", [reply]))
+    with detect_known_issue():
+        assert codes["overloaded"] == 0, codes
