@@ -129,27 +129,6 @@ def test_amount_does_not_match_the_last_group_of_a_larger_one():
     assert not matches_term("$500", "a transfer of 9 500")
 
 
-@pytest.mark.xfail(
-    reason="a stub replaces a document that exceeds the reply", raises=KnownIssueError, strict=False
-)
-def test_grouped_identifier_hits_have_their_text(start_cluster):
-    cluster = start_cluster(settings=SETTINGS, sites=1, shards=4, nodes_per_site=6)
-    texts = {
-        "summary": "structured cash deposits below the reporting threshold",
-        "statement": "statement of account 5500221177883344 " + "opening balance carried forward " * 7_656,
-    }
-    cluster.create_client(role="loader").put_documents(
-        {"id": f"{name}-5500221177883344-{index}", "text": text, "metadata": {"case_id": index}}
-        for index in range(18)
-        for name, text in texts.items()
-    )
-    response = cluster.create_client(read_retry_timeout_s=120).search(
-        f"{texts['summary']} 5500221177883344", 18, group_by="case_id", timeout_ms=SEARCH_TIMEOUT_MS
-    )
-    with detect_known_issue():
-        assert [hit.id for hit in (*response.hits, *response.identifier_hits) if not hit.text] == []
-
-
 @pytest.mark.xfail(reason="a batch's own searches count as a queue", raises=KnownIssueError, strict=False)
 def test_consecutive_batches_of_one_client_are_not_refused_as_overload(start_cluster):
     cluster = start_cluster(settings=SETTINGS, sites=1, shards=2)

@@ -70,3 +70,26 @@ def test_repetition_does_not_get_the_outcome_of_its_first_batch(indexed_shards):
         return await asyncio.gather(*(gateway.search(query, k=1, trace=True) for query in ("a", "bb")))
 
     assert [response.trace.rerun_count for response in asyncio.run(run_searches())] == [1, 0]
+
+
+def test_grouped_identifier_hits_beyond_the_reply_limit_keep_their_documents(cluster):
+    account, case_count, documents = "5500221177883344", 18, {}
+    texts = ["structured deposits", f"statement {account} ".ljust(245_000, ".")]
+    for case in range(case_count):
+        ids = {compute_shard(each, 2): each for each in (f"file-{case:02}-{index}" for index in range(32))}
+        # The statements of each node fit in a reply, but those of both nodes do not.
+        for shard, document_id in ids.items():
+            documents[document_id] = (texts[(shard + case) % 2], {"case_id": f"file-{case}", "kind": "aml"})
+    rows = [{"id": key, "text": text, "metadata": metadata} for key, (text, metadata) in documents.items()]
+    assert not cluster.create_client(role="loader").put_documents(rows).errors
+    response = cluster.create_client().search(
+        f"{texts[0]} {texts[0]} {account}",
+        k=case_count,
+        filter={"kind": "aml"},
+        group_by="case_id",
+        ranking="dense",
+        timeout_ms=TIMEOUT_MS,
+    )
+    assert len(response.hits) == len(response.identifier_hits) == case_count
+    hits = response.hits + response.identifier_hits
+    assert [hit.id for hit in hits if (hit.text, hit.metadata) != documents[hit.id]] == []

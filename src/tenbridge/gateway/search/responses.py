@@ -126,6 +126,9 @@ class ResponseBuilder:
             if request.group_by is not None and (case_id := get_case_id(document.metadata)) is not None:
                 if (site, case_id) in listed_cases:
                     continue
+                if not document.id:
+                    # The reply has only the `case_id`, for another list in which the hit repeats a case.
+                    raise DocumentOmittedError
                 listed_cases.add((site, case_id))
             remaining_bytes -= len(document.text.encode()) + len(document.metadata)
             if remaining_bytes < 0:

@@ -60,7 +60,10 @@ def merge_shards(batch: QueryBatch, parts: Sequence[BatchHits], shard_count: int
 
 
 def _strip_repeated_cases(records: Iterable[tuple[str, bytes]]) -> Iterator[tuple[str, bytes]]:
-    """Reduce each further hit of a case to its `case_id`, by which the gateway drops it."""
+    """Reduce each further hit of a case to its `case_id`, by which the gateway drops it.
+
+    The empty `id` marks such a record, so that the gateway never returns it as a document.
+    """
     case_ids: set[str | None] = set()
     for document_id, record in records:
         case_id = get_case_id(decode_document(record).metadata)
