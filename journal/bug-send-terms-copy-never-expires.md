@@ -25,5 +25,5 @@ has not had 15 s to recover, and verifies the scores for the stated ranking.
 **Test.** `tests/gateway/test_term_policy.py`; `tests/faults/test_ranking_checker.py` for the limits of the check.
 
 An independent review found the fault check's first exemption too wide: it accepted dense ranking after one node's fault, or
-another gateway's. It now needs a fault of the answering gateway, or 7 s of faults that involve two of its site's nodes or separate
-it from one. The review also proposed to require the wait for a renewal; a search inherits that from its batch, so it is not checked.
+another gateway's. It now needs a fault of the answering gateway, or 7 s throughout which two of its site's nodes had a fault,
+were separated from it, or were recovering. A second review notes that the 15 s for recovery are too generous after a pause. The review also proposed to require the wait for a renewal; a search inherits that from its batch, so it is not checked.

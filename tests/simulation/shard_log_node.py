@@ -277,7 +277,7 @@ class SimulatedNode:
             self._is_reading = True
             self.schedule_event(0.001, self._load_entries)
         if self.has_lost_data and core.recovery.is_complete and core.recovery.borrowed is None:
-            self.has_lost_data = self.disk.term < core.term or self.disk.synced_position == LOST_POSITION
+            self.has_lost_data = self.disk.term < core.term
 
     def _send_snapshots(self, now):
         for peer in self.core.peers:

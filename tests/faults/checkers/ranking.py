@@ -44,23 +44,25 @@ def may_policy_be_expired(history, faults, record):
             for other in history.select("search")
         )
     gateway = history.parameters.gateway_names.get(record.url)
-    outage_start, nodes, is_separated = record.start, set(), False
-    for fault in sorted(faults, key=lambda fault: -fault.end):
-        if fault.start > record.end or fault.end + RECOVERY_TIMEOUT_S < outage_start:
-            continue
-        if gateway in fault.response["names"] and record.start < fault.end + RECOVERY_TIMEOUT_S:
-            return True
-        sides = fault.response.get("sides", [[], []])
-        node_sides = [select_nodes(side, record.site) for side in sides]
-        separates_gateway = any(
-            gateway in side and other for side, other in zip(sides, node_sides[::-1], strict=True)
-        )
-        failed_nodes = select_nodes(fault.response["names"], record.site) | min(node_sides, key=len)
-        if failed_nodes or separates_gateway:
-            outage_start = min(outage_start, fault.start)
-            nodes |= failed_nodes
-            is_separated |= separates_gateway
-    return outage_start + MIN_POLICY_OUTAGE_S <= record.end and (len(nodes) > 1 or is_separated)
+
+    def list_faults(age_s):
+        start, end = record.start - age_s, record.end - age_s
+        return [fault for fault in faults if fault.start < end and start < fault.end + RECOVERY_TIMEOUT_S]
+
+    return any(gateway in fault.response["names"] for fault in list_faults(0)) or all(
+        len(set().union(*(list_lost_nodes(fault, record.site, gateway) for fault in list_faults(age_s)))) > 1
+        for age_s in range(MIN_POLICY_OUTAGE_S + 1)
+    )
+
+
+def list_lost_nodes(fault, site, gateway):
+    """Return the nodes that `fault` holds, or separates from `gateway` or from most of their peers."""
+    sides = fault.response.get("sides", [[], []])
+    node_sides = [select_nodes(side, site) for side in sides]
+    nodes = select_nodes(fault.response["names"], site) | min(node_sides, key=len)
+    return nodes.union(
+        *(other for side, other in zip(sides, node_sides[::-1], strict=True) if gateway in side)
+    )
 
 
 def select_nodes(names, site):
