@@ -1,0 +1,32 @@
+"""Provisioning steps that restore removed trust."""
+
+import pytest
+
+from tenbridge.cluster import provisioning, rotation
+from tenbridge.cluster.descriptions import SiteDescription
+from tenbridge.cluster.organisation import OrganisationDirectory
+from tenbridge.config import load_config
+from tests.known_issues.support import KnownIssueError, detect_known_issue
+
+SITE = """
+name = "north"
+shard_count = 1
+replica_count = 1
+nodes = [{ name = "node", address = "127.0.0.1:7001" }]
+gateways = [{ name = "gateway", address = "127.0.0.1:7002" }]
+"""
+
+
+@pytest.mark.xfail(reason="the entry copies `ca.pem`", raises=KnownIssueError, strict=False)
+def test_outdated_ca_file_restores_no_removed_authority(tmp_path):
+    (tmp_path / "north.toml").write_text(SITE)
+    north = OrganisationDirectory(tmp_path / "north")
+    provisioning.provision_site(load_config(tmp_path / "north.toml", SiteDescription), north)
+    rotation.add_next_authority(north)
+    outdated_bundle = north.ca_file.read_bytes()
+    rotation.switch_authority(north)
+    rotation.remove_previous_authority(north)
+    north.ca_file.write_bytes(outdated_bundle)
+    rotation.revoke_certificates(north, "node")
+    with detect_known_issue():
+        assert north.entry_file.read_text().count("BEGIN CERTIFICATE") == 1
