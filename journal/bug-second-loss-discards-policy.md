@@ -1,4 +1,4 @@
-# A second loss of every copy discards the policy (open)
+# A second loss of every copy discards the policy
 
 **Found by** an independent test of the recovery from lost data.
 
@@ -8,6 +8,7 @@ the blocked bank got hits.
 **Cause.** The gateway reports both losses under its first site id. Every copy of the policy lists that id already, so none is
 accepted.
 
-**Fix.** None was tried, for lack of time.
+**Fix.** The id of the loss also names the generation of the empty log, which differs after each loss. No format changes.
+A random id was rejected: two gateways that report one loss at once would close the site twice.
 
-**Expected failure.** `test_policy_returns_after_a_second_loss_of_every_copy` in `tests/known_issues/test_recovery.py`.
+**Test.** `tests/backup/test_second_loss_policy.py`.

@@ -6,7 +6,7 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from tests.backup.support import wait_for_policy_copy, wait_for_saved_position
+from tests.backup.support import wait_for_saved_position
 from tests.backup.test_generations import GATEWAY, NODES, copy_disk, install_disk
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.loading.memory_site import create_text
@@ -101,32 +101,6 @@ def test_rollback_of_every_disk_closes_the_site_if_the_gateway_starts_last(repli
     cluster.restart(GATEWAY)
     with detect_known_issue():
         assert wait_until(lambda: admin.get_policy().closed_reason, DETECTION_TIMEOUT_S, "the closure")
-
-
-@pytest.mark.xfail(reason="the gateway reuses the first loss's id", raises=KnownIssueError, strict=False)
-def test_policy_returns_after_a_second_loss_of_every_copy(cluster):
-    admin = create_admin(cluster)
-
-    def wait_for_policy_after_loss(timeout_s):
-        wait_for_policy_copy(cluster, admin.get_policy().revision)
-        # Without a coordinator, the gateway reports the loss.
-        cluster.kill(COORDINATOR)
-        cluster.wipe(NODES[0])
-        cluster.restart(NODES[0])
-        wait_until(lambda: admin.get_policy().closed_reason)
-        cluster.start()
-        deadline = time.monotonic() + timeout_s
-        while not (policy := admin.get_policy()).excluded_terms and time.monotonic() < deadline:
-            time.sleep(0.1)
-        return policy
-
-    wait_until((get_data_directory(cluster, GATEWAY) / "site-id").exists)
-    expected_terms = admin.change_policy(excluded_terms=["informant"]).excluded_terms
-    assert wait_for_policy_after_loss(120).excluded_terms == expected_terms
-    admin.change_policy(reopen=True)
-    policy = wait_for_policy_after_loss(DETECTION_TIMEOUT_S)
-    with detect_known_issue():
-        assert policy.excluded_terms == expected_terms
 
 
 @pytest.mark.xfail(reason="two empty replicas start a generation", raises=KnownIssueError, strict=False)

@@ -138,7 +138,9 @@ class DataLossGuard:
             # Release 0.1.0 stored no site id, and its logs have generation 0.
             await replica.commit_command(SetSiteIdCommand(create_random_id()))
         if stored_id and not self._is_expected_id(stored_id):
-            await self._commit_closure(DataLoss(TOTAL_LOSS_REASON.format(0), stored_id, resets_policy=True))
+            # A gateway reports every loss with the same `stored_id`, but each empty log has a new generation.
+            loss_id = f"{stored_id}-{replica.log.generation}"
+            await self._commit_closure(DataLoss(TOTAL_LOSS_REASON.format(0), loss_id, resets_policy=True))
         return self._get_site_id()
 
     def _is_expected_id(self, stored_id: str) -> bool:
