@@ -14,7 +14,6 @@ from tests.process.support import get_data_directory
 from tests.search.support import create_record
 from tests.support import wait_until
 from tests.support.commands import run_command
-from tests.support.documents import read_texts
 
 COORDINATOR = "coordinator-0"
 DETECTION_TIMEOUT_S = 8
@@ -64,21 +63,6 @@ def test_private_row_that_is_loaded_before_a_restore_has_no_shared_chunk(cluster
     documents = cluster.create_client(role="loader").read_documents(["row", "row#2"])
     with detect_known_issue():
         assert [document.id for document in documents if not document.private] == []
-
-
-@pytest.mark.xfail(reason="case marks apply to one generation", raises=KnownIssueError, strict=False)
-def test_case_deletion_survives_a_second_loss_before_the_restore(replicated_cluster, tmp_path):
-    cluster = replicated_cluster
-    loader = cluster.create_client(role="loader", read_retry_timeout_s=120)
-    loader.put_document("report", "text", {"case_id": "K"})
-    create_admin(cluster).create_backup(tmp_path / "backup")
-    empty_nodes(cluster, *NODES)
-    loader.delete_cases(["K"])
-    empty_nodes(cluster, *NODES[:2])
-    create_admin(cluster).restore_backup(tmp_path / "backup")
-    texts = read_texts(loader, "report")
-    with detect_known_issue():
-        assert texts == [None]
 
 
 @pytest.mark.xfail(reason="a term and index can repeat", raises=KnownIssueError, strict=False)

@@ -191,6 +191,8 @@ class RestoreRequest(Struct, frozen=True):
     documents: list[Document] = []
     pairs: list[TrainingPair] = []
     deleted_ids: list[str] = []
+    # The `ShardEntries.time` of `documents`.
+    backup_time: float = float("inf")
 
 
 class VersionHistory(Struct, frozen=True):

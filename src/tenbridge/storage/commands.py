@@ -168,11 +168,12 @@ class DecideAccessRequestCommand(BaseCommand, tag=31):
 class RestoreDocumentsCommand(BaseCommand, tag=32):
     """Yields None, and saves nothing, if the shard holds or has deleted any of the ids.
 
-    `case_ids` has the case of each document.
+    `case_ids` has the case of each document. `backup_time` is in seconds since the epoch.
     """
 
     put: PutCommand | PutKeepingFlagsCommand
     case_ids: list[str | None] = []
+    backup_time: float = float("inf")
 
 
 class RestoreReferencesCommand(BaseCommand, tag=33):

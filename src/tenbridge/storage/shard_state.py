@@ -111,7 +111,7 @@ class ShardState:
                 result = self.access_requests.apply_command(command)
             elif isinstance(command, RestoreDocumentsCommand):
                 documents = zip_longest(command.put.ids, command.case_ids)
-                if all(is_restorable(self.store, *each) for each in documents):
+                if all(is_restorable(self.store, *each, command.backup_time) for each in documents):
                     result = self._apply_once(command.put)
             elif isinstance(command, RestorePrivateFlagCommand):
                 if self.store.rows.is_live(command.row):

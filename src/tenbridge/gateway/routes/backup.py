@@ -177,7 +177,11 @@ class BackupRoutes:
                 raise InvalidRequestError(f"the backup is of site={site!r}, not of {self._site.entry.name!r}")
             case ShardEntries(section="documents"):
                 count = await self._send_entries(
-                    content, _parse_document, lambda chunk: RestoreRequest(chunk.shard, documents=chunk.items)
+                    content,
+                    _parse_document,
+                    lambda chunk: RestoreRequest(
+                        chunk.shard, documents=chunk.items, backup_time=content.time
+                    ),
                 )
                 return RestoreResponse(count, len(content.entries) - count)
             case ShardEntries(section="pairs"):

@@ -112,12 +112,14 @@ class BackupService:
         while documents := [
             each
             for each in documents
-            if is_restorable(replica.state.store, each.id.encode(), case_ids[each.id])
+            if is_restorable(replica.state.store, each.id.encode(), case_ids[each.id], request.backup_time)
         ]:
             # The shard has also lost what happened to these documents after the backup.
             await self._loss_guard.close_site("lost documents were restored from a backup")
             put = await self._documents.create_put_command(replica, secrets.token_bytes(16), documents)
-            command = RestoreDocumentsCommand(put, [case_ids[each.id] for each in documents])
+            command = RestoreDocumentsCommand(
+                put, [case_ids[each.id] for each in documents], request.backup_time
+            )
             if await replica.commit_command(command) is not None:
                 break
         return len(documents)
