@@ -1,4 +1,4 @@
-# A damaged `site-id` file closes an intact site (open)
+# A damaged `site-id` file closes an intact site
 
 **Found by** an independent test of the libraries.
 
@@ -6,6 +6,10 @@
 
 **Cause.** The file has no checksum, and any other id counts as proof of a loss.
 
-**Fix.** None was tried, for lack of time.
+**Fix.** The gateway ignores an id that is malformed or differs from `site-id.crc32`, and learns it again. A checksum inside the file was
+rejected: after a downgrade it would close the site. A format check alone misses a flip to another hexadecimal digit.
 
-**Expected failure.** `test_damaged_site_id_at_a_gateway_does_not_close_the_site` in `tests/known_issues/test_recovery.py`.
+**Cost.** One more file. A file of an earlier release gets its checksum at the first start, so damage before then is found only if
+the id is malformed.
+
+**Test.** `tests/backup/test_site_id_file.py`.

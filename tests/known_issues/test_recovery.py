@@ -1,7 +1,6 @@
 """Losses of data that are missed or assumed wrongly, and restores that undo a restriction."""
 
 import json
-import time
 
 import pytest
 from msgspec.structs import replace
@@ -10,7 +9,6 @@ from tests.backup.support import wait_for_saved_position
 from tests.backup.test_generations import GATEWAY, NODES, copy_disk, install_disk
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.loading.memory_site import create_text
-from tests.process.support import get_data_directory
 from tests.search.support import create_record
 from tests.support import wait_until
 from tests.support.commands import run_command
@@ -100,18 +98,6 @@ def test_shard_recovers_after_two_disks_were_mounted_late(replicated_cluster):
     admin = create_admin(cluster)
     with detect_known_issue():
         assert wait_until(lambda: admin.get_status().replicas_healthy, 15, "the recovery")
-
-
-@pytest.mark.xfail(reason="`site-id` has no checksum", raises=KnownIssueError, strict=False)
-def test_damaged_site_id_at_a_gateway_does_not_close_the_site(cluster):
-    wait_until((path := get_data_directory(cluster, GATEWAY) / "site-id").exists)
-    cluster.kill(GATEWAY)
-    path.write_bytes(b"\xff" + path.read_bytes()[1:])
-    cluster.restart(GATEWAY)
-    time.sleep(3)
-    policy = create_admin(cluster).get_policy()
-    with detect_known_issue():
-        assert policy.closed_reason is None
 
 
 @pytest.mark.xfail(reason="the restore verifies no signature", raises=KnownIssueError, strict=False)
