@@ -8,7 +8,8 @@ the strictest policy.
 **Cause.** A record of an earlier release does not say which sites have run, so all its members count. This is a regression from
 the fix for [emptied sites](bug-emptied-site-counts-as-covered.md).
 
-**Fix.** None was tried. Counting no member instead would leave an emptied site open.
+**Fix.** None is safe. A member that never started and one that lost every disk both have empty disks, and the record of the earlier
+release is the same for both. Opening the first would also count the second as covered, which gives wrong answers.
 
 **Expected failure.** `test_record_of_an_earlier_release_does_not_count_an_unstarted_member_as_initialized` in
 `tests/known_issues/test_recovery.py`. It shows the cause, without an upgrade.

@@ -53,6 +53,7 @@ def test_unit_permits_the_audit_directory_and_outlives_a_killed_child(
     provisioning.provision_site(SITE, north)
     lines = (north.kits_directory / name / f"tenbridge-{name}.service").read_text().splitlines()
     assert {f'ReadWritePaths="/var/lib/tenbridge"{expected_addition}', "OOMPolicy=continue"} <= set(lines)
+    assert f'RequiresMountsFor="/var/lib/tenbridge"{expected_addition}' in lines[: lines.index("[Service]")]
 
 
 def test_preflight_fails_until_the_unit_can_write_the_audit_directory(north, tmp_path):

@@ -36,6 +36,7 @@ _UNIT_TEMPLATE = """\
 Description=Tenbridge {role} {name}
 Wants=network-online.target
 After=network-online.target time-sync.target
+RequiresMountsFor={writable_paths}
 
 [Service]
 User={user}
