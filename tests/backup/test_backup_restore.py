@@ -173,7 +173,8 @@ def test_replacement_is_refused_unless_the_other_copies_exist(cluster):
     assert loader.get_status().document_count == 100
 
 
-def test_policy_survives_the_loss_of_shard_0_on_the_other_nodes(start_cluster):
+@pytest.mark.parametrize("has_gateway_copy", [True, False])
+def test_policy_survives_the_loss_of_shard_0_on_the_other_nodes(start_cluster, has_gateway_copy):
     settings = SETTINGS | {"min_coverage": 0.5}
     cluster = start_cluster(settings=settings, sites=2, shards=2, replicas=1, nodes_per_site=2)
     admin, analyst = cluster.create_client("site-00", "admin"), cluster.create_client("site-01")
@@ -186,10 +187,14 @@ def test_policy_survives_the_loss_of_shard_0_on_the_other_nodes(start_cluster):
 
     wait_for_policy_copy(cluster)
     cluster.wipe(host)
+    if not has_gateway_copy:
+        cluster.wipe("site-00-gateway-0")
+        cluster.restart("site-00-gateway-0")
     cluster.restart(host)
     cluster.wait_until_healthy()
     # Only a gateway's copy has the training settings.
-    cluster.wait_until(lambda: admin.get_policy().train)
+    policy = replace(policy, train=has_gateway_copy)
+    cluster.wait_until(lambda: admin.get_policy().default_quota and admin.get_policy().train == policy.train)
     assert replace(admin.change_policy(reopen=True), revision=policy.revision) == policy
     assert cluster.wait_until(lambda: analyst.search("a file").hits)
     admin.change_policy(block_sites=["site-01"])
