@@ -129,13 +129,6 @@ def test_amount_does_not_match_the_last_group_of_a_larger_one():
     assert not matches_term("$500", "a transfer of 9 500")
 
 
-@pytest.mark.xfail(reason="a currency makes the number an amount", raises=KnownIssueError, strict=False)
-def test_identifier_beside_a_currency_matches_its_other_spellings():
-    assert matches_term("account 12345678 closed", "account 1234 5678 closed")
-    with detect_known_issue():
-        assert matches_term("account 12345678 EUR", "account 1234 5678 EUR")
-
-
 @pytest.mark.xfail(reason="`750 120` may be two numbers", raises=KnownIssueError, strict=False)
 def test_amount_does_not_match_the_first_group_of_a_larger_one():
     with detect_known_issue():

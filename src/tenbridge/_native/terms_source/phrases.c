@@ -2,7 +2,7 @@
 #include "patterns.h"
 #include "queries.h"
 
-enum { FILTER_SIZE = 4096, FULL_DATE_DIGITS = 8 };
+enum { FILTER_SIZE = 4096, FULL_DATE_DIGITS = 8, MIN_GROUPED_ACCOUNT_DIGITS = 8 };
 
 static void append_value(Buffer *output, uint64_t value) { append_bytes(output, &value, sizeof value); }
 
@@ -46,7 +46,9 @@ static ValueKind append_joined_value(Buffer *output, const Word *first, const Wo
     /* "1/11/2024" and "11/1/2024" have the same digits, so a date is joined only if it has all eight. */
     bool is_joined = is_identifier(words) && words.length <= MAX_LENGTH && *stop - first <= MAX_GROUPS &&
                      (!date_stop || (first[1].joint && words.length == FULL_DATE_DIGITS));
-    bool has_currency = has_adjacent_currency(first, *stop);
+    /* A currency also stands beside account numbers. */
+    bool is_account = is_joined && (*stop == first + 1 || words.digit_count >= MIN_GROUPED_ACCOUNT_DIGITS);
+    bool has_currency = !is_account && has_adjacent_currency(first, *stop);
     Amount amount;
     if (read_amount(first, &amount) && amount.stop >= *stop + (is_joined && !has_currency)) {
         append_amount(output, &amount);
