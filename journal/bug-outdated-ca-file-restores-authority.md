@@ -1,4 +1,4 @@
-# An outdated `ca.pem` restores a removed authority (open)
+# An outdated `ca.pem` restores a removed authority
 
 **Found by** an independent test of the [fix for restored trust](bug-provisioning-restores-removed-trust.md), which caused
 it.
@@ -6,8 +6,8 @@ it.
 **Symptom.** After `rotate-ca finish`, `ca.pem` was overwritten with its copy from after `start`. `provision revoke` then
 wrote both authorities into every `entry.toml`, including the private one and those of the kits.
 
-**Cause.** `load_entry` takes the authorities from `ca.pem`, which is a public file like `entry.toml`.
+**Cause.** `load_entry` took the authorities from `ca.pem`, which is a public file like `entry.toml`.
 
-**Fix.** None was tried, for lack of time. It could take them from the private entry, or refuse a difference.
+**Fix.** It takes them from the private entry. A directory of an earlier release has none until its entry is next written.
 
-**Expected failure.** `test_outdated_ca_file_restores_no_removed_authority` in `tests/known_issues/test_authorities.py`.
+**Cost:** none. **Test:** `tests/cluster/test_outdated_authorities.py`.

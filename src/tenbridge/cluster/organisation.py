@@ -198,9 +198,11 @@ class OrganisationDirectory:
         self.write_entry(replace(self.load_entry(), ca_certificate=bundle.decode()))
 
     def load_entry(self) -> SiteEntry | Consortium:
-        """The operator's entry is a consortium without sites. An outdated `entry_file` restores no trust."""
+        """The operator's entry is a consortium without sites. An outdated public file restores no trust."""
         is_operator = self.authority.organisation == OPERATOR
         trust = {"ca_certificate": self.ca_file.read_text(), "revoked_serials": self.list_revoked_serials()}
+        if self._private_entry_file.exists():
+            trust["ca_certificate"] = _read_table(self._private_entry_file)["ca_certificate"]
         if is_operator:
             return replace(load_config(self.entry_file, Consortium), **trust)
         return replace(load_config(self.entry_file, SiteEntry), **trust)

@@ -1,12 +1,9 @@
-"""Provisioning steps that restore removed trust."""
-
-import pytest
+"""Provisioning steps restore no removed trust."""
 
 from tenbridge.cluster import provisioning, rotation
 from tenbridge.cluster.descriptions import SiteDescription
 from tenbridge.cluster.organisation import OrganisationDirectory
 from tenbridge.config import load_config
-from tests.known_issues.support import KnownIssueError, detect_known_issue
 
 SITE = """
 name = "north"
@@ -17,7 +14,6 @@ gateways = [{ name = "gateway", address = "127.0.0.1:7002" }]
 """
 
 
-@pytest.mark.xfail(reason="the entry copies `ca.pem`", raises=KnownIssueError, strict=False)
 def test_outdated_ca_file_restores_no_removed_authority(tmp_path):
     (tmp_path / "north.toml").write_text(SITE)
     north = OrganisationDirectory(tmp_path / "north")
@@ -28,5 +24,4 @@ def test_outdated_ca_file_restores_no_removed_authority(tmp_path):
     rotation.remove_previous_authority(north)
     north.ca_file.write_bytes(outdated_bundle)
     rotation.revoke_certificates(north, "node")
-    with detect_known_issue():
-        assert north.entry_file.read_text().count("BEGIN CERTIFICATE") == 1
+    assert north.entry_file.read_text().count("BEGIN CERTIFICATE") == 1
