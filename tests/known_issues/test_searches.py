@@ -125,8 +125,9 @@ def test_phone_number_with_the_prefix_00_finds_its_national_spelling():
 
 
 @pytest.mark.xfail(reason="`9 500` may be two numbers", raises=AssertionError, strict=True)
-def test_amount_does_not_match_the_last_group_of_a_larger_one():
-    assert not matches_term("$500", "a transfer of 9 500")
+@pytest.mark.parametrize(("term", "text"), [("$500", "a transfer of 9 500"), ("250000 EUR", "1 250 000 EUR")])
+def test_amount_does_not_match_the_last_group_of_a_larger_one(term, text):
+    assert not matches_term(term, text)
 
 
 @pytest.mark.xfail(reason="`750 120` may be two numbers", raises=KnownIssueError, strict=False)

@@ -46,8 +46,9 @@ static ValueKind append_joined_value(Buffer *output, const Word *first, const Wo
     /* "1/11/2024" and "11/1/2024" have the same digits, so a date is joined only if it has all eight. */
     bool is_joined = is_identifier(words) && words.length <= MAX_LENGTH && *stop - first <= MAX_GROUPS &&
                      (!date_stop || (first[1].joint && words.length == FULL_DATE_DIGITS));
-    /* A currency also stands beside account numbers. */
-    bool is_account = is_joined && (*stop == first + 1 || words.digit_count >= MIN_GROUPED_ACCOUNT_DIGITS);
+    /* A currency's code also stands beside account numbers. Its symbol, or thousands separators, mark an amount. */
+    bool is_account = is_joined && first->characters[-1] != '$' && !first[1].continues_amount &&
+                      (*stop == first + 1 || words.digit_count >= MIN_GROUPED_ACCOUNT_DIGITS);
     bool has_currency = !is_account && has_adjacent_currency(first, *stop);
     Amount amount;
     if (read_amount(first, &amount) && amount.stop >= *stop + (is_joined && !has_currency)) {
