@@ -17,9 +17,14 @@ def test_guarantees_hold_under_random_faults(first_seed):
         assert sum(counter[event] for counter in counters) > 20
 
 
-@pytest.mark.xfail(raises=GuaranteeViolationError, reason="the loss mark outlasts the catch-up by one write")
+@pytest.mark.xfail(raises=GuaranteeViolationError, reason="the loss mark outlasts the catch-up", strict=True)
 def test_replica_that_crashes_right_after_catching_up_counts_as_intact():
-    run_seed(LOSS_MARK_SEED)
+    try:
+        run_seed(LOSS_MARK_SEED)
+    except GuaranteeViolationError as error:
+        if not str(error).startswith("progress:"):
+            pytest.fail(f"only progress may fail, but got {error}")
+        raise
 
 
 def test_seed_determines_the_run():

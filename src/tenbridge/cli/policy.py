@@ -7,10 +7,9 @@ import typer
 from tenbridge.cli.connection import Connection, JsonFlag, add_connection_options
 from tenbridge.cli.output import print_json, print_table, print_text
 from tenbridge.cli.search_options import warn_about_field_names
-from tenbridge.errors import ConflictError, InvalidRequestError
+from tenbridge.errors import InvalidRequestError
 
 if TYPE_CHECKING:
-    from tenbridge.client import Client
     from tenbridge.protocol.admin_api import PolicyResponse
 
 app = typer.Typer(help="Decide what other members and training get from your site.", no_args_is_help=True)
@@ -148,20 +147,8 @@ def reopen_site(connection: Connection, as_json: JsonFlag = False) -> None:
     First repeat the deletes, private flags, policy changes and revocations that were lost.
     """
     with connection.open_gateway("admin") as client:
-        _print_policy(_end_closure(client), as_json)
-
-
-def _end_closure(client: "Client") -> "PolicyResponse":
-    """With the revision, a delayed attempt cannot end the closure of a later loss."""
-    policy = client.get_policy()
-    while True:
-        try:
-            return client.change_policy(reopen=True, if_revision=policy.revision)
-        except ConflictError:
-            # A surviving copy of the policy also takes a new revision when it is reinstated.
-            previous, policy = policy, client.get_policy()
-            if policy.revision == previous.revision or policy.closed_reason != previous.closed_reason:
-                raise
+        # With the revision, a delayed attempt cannot end the closure of a later loss.
+        _print_policy(client.change_policy(reopen=True, if_revision=client.get_policy().revision), as_json)
 
 
 def _check_selection(members: list[str] | None, all_members: bool) -> None:
