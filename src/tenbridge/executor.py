@@ -23,8 +23,8 @@ MAX_WAIT_FRACTION = 0.25
 TIME_SLICE_S = 0.002
 # A site's jobs run in order of arrival, except that one yields to those that have run for much less time.
 SERVICE_LEVEL_FACTOR = 4
-# A job that reaches this level is refused if it would delay earlier jobs that have already waited too long.
-# Otherwise all of them share the threads until all miss their deadlines.
+# A job that reaches this level is refused if it would delay earlier jobs that were overdue when it
+# was submitted. Otherwise all of them share the threads until all miss their deadlines.
 SHEDDING_LEVEL = 2
 
 
@@ -156,9 +156,10 @@ class ScanExecutor:
 
     def _delays_overdue_job(self, job: Job[Any]) -> bool:
         """Neither a site with more jobs nor a job with a short timeout causes the refusal of `job`."""
-        now, own_count = read_clock(), len(self._queues.get(job.site, ())) + 1
+        own_count = len(self._queues.get(job.site, ())) + 1
         return any(
-            other.callback is not None and other.measure_wait(now) > max(other.max_wait_s, job.max_wait_s)
+            other.callback is not None
+            and other.measure_wait(job.submit_time) > max(other.max_wait_s, job.max_wait_s)
             for queue in self._queues.values()
             if len(queue) <= own_count
             for level, _, other in queue

@@ -2,8 +2,6 @@
 
 import asyncio
 import random
-import time
-from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from itertools import accumulate, chain, count
@@ -134,19 +132,3 @@ def test_amount_does_not_match_the_last_group_of_a_larger_one(term, text):
 def test_amount_does_not_match_the_first_group_of_a_larger_one():
     with detect_known_issue():
         assert not matches_term("€750", "paid 750 120 EUR")
-
-
-@pytest.mark.xfail(reason="a batch's own searches count as a queue", raises=KnownIssueError, strict=False)
-def test_consecutive_batches_of_one_client_are_not_refused_as_overload(start_cluster):
-    cluster = start_cluster(settings=SETTINGS, sites=1, shards=2)
-    generator, words = random.Random(1), [f"word{letter}" for letter in "abcdefghijklmnopqrstuvwxyz"]
-    put_texts(cluster, {str(index): " ".join(generator.choices(words, k=20)) for index in range(60_000)})
-    phrases = [" ".join(generator.sample(words, 2)) for _ in range(64)]
-    body = {"searches": [{"query": "cash", "terms": [phrase]} for phrase in phrases]}
-    gateway, codes = Gateway(cluster), Counter()
-    for _ in range(8):
-        time.sleep(0.5)
-        reply = gateway.send("POST", "/v1/search/batch", "analyst", body).json()
-        codes.update((each.get("error") or each).get("code") for each in reply.get("results", [reply]))
-    with detect_known_issue():
-        assert codes["overloaded"] == 0, codes

@@ -23,7 +23,7 @@ def simulate_queue(phases, round_trip_s):
                     _, delay_s, admission_time = replies.popleft()
                     delays.append(delay_s)
                     controller.record_batch(1, delays[-1], delays[-1] + round_trip_s, now)
-                    controller.release_query(admission_time)
+                    controller.release_query(admission_time, now)
                 for _ in range(arrival_count):
                     try:
                         controller.admit_query(now)

@@ -36,11 +36,39 @@ def test_user_who_fills_the_limit_leaves_others_an_equal_share():
     assert count_admissions(controller, 0) == 0
 
 
-def test_limit_is_not_lifted_while_it_refuses_queries():
+def create_limited_controller():
+    """Return a controller that has had `MIN_LIMIT` since time 0.25, with two queries in flight."""
     controller = AdmissionController(0.05, 4_096)
+    for now in (-1, 0):
+        count_admissions(controller, now, query_count=1)
     for now in (0, 0.25):
         controller.record_batch(1, 1.0, 1.0, now)
-    assert count_admissions(controller, 1) == MIN_LIMIT
+    return controller
+
+
+@pytest.mark.parametrize(("idle_s", "expected_count"), [(0.1, MIN_LIMIT), (0.3, MIN_BURST_LIMIT)])
+def test_limit_is_lifted_after_an_idle_interval(idle_s, expected_count):
+    controller = create_limited_controller()
+    for admission_time in (-1, 0):
+        controller.release_query(admission_time, 0.25, b"flooding")
+    assert count_admissions(controller, 0.25 + idle_s) == expected_count
+
+
+@pytest.mark.parametrize("pause_s", [0.001, 0.1, 0.5])
+def test_consecutive_batches_of_one_client_are_admitted(pause_s):
+    controller, now = AdmissionController(0.05, 4_096), 0.0
+    for _ in range(5):
+        arrival_time = now = now + pause_s
+        assert count_admissions(controller, now, b"user", 64) == 64
+        for _ in range(64):
+            now += 0.01
+            controller.record_batch(1, now - arrival_time, now - arrival_time, now)
+            controller.release_query(arrival_time, now, b"user")
+
+
+def test_limit_is_not_lifted_while_it_refuses_queries():
+    controller = create_limited_controller()
+    assert count_admissions(controller, 1) == MIN_LIMIT - 2
     assert count_admissions(controller, 1.5) == MIN_LIMIT
     assert count_admissions(controller, 10) == MIN_BURST_LIMIT
 
@@ -83,23 +111,27 @@ def test_queue_at_a_filtered_site_refuses_only_the_searches_of_that_site(indexed
             results = await asyncio.gather(*searches, return_exceptions=True)
             return sum(isinstance(result, OverloadedError) for result in results)
 
+        bursts = []
         async with asyncio.timeout(30):
-            while not await count_refusals("site-01"):
-                pass
+            # The bursts overlap, so that the queue is standing.
+            while not any(burst.done() and burst.result() for burst in bursts):
+                bursts.append(asyncio.create_task(count_refusals("site-01")))
+                await asyncio.sleep(0.15)
         assert not await count_refusals("site-02")
+        await asyncio.gather(*bursts)
 
     asyncio.run(run_scenario())
 
 
-def simulate_scans(monkeypatch, arrival_times):
-    """Return the result and queueing delay of scans of 0.1 s with a timeout of 1 s, in simulated time."""
+def simulate_scans(monkeypatch, arrival_times, step_count=25, step_s=0.004):
+    """Return the result and queueing delay of scans with a timeout of 1 s, in simulated time."""
     now, results = 0.0, []
     monkeypatch.setattr(executor, "read_clock", lambda: now)
 
     def run_steps():
         nonlocal now
-        for _ in range(25):
-            now += 0.004
+        for _ in range(step_count):
+            now += step_s
             yield
 
     async def run_scans():
@@ -123,6 +155,11 @@ def simulate_scans(monkeypatch, arrival_times):
 def test_queue_delay_includes_the_waits_between_time_slices(monkeypatch):
     _, (_, delay_s) = simulate_scans(monkeypatch, [0, 0])
     assert delay_s == pytest.approx(0.1, abs=0.01)
+
+
+def test_node_finishes_a_burst_that_fits_in_its_timeout(monkeypatch):
+    results = simulate_scans(monkeypatch, [0] * 64, step_count=4, step_s=0.003)
+    assert [result for result, _ in results] == [None] * 64
 
 
 def test_node_finishes_most_of_its_capacity_at_three_times_that_load(monkeypatch):

@@ -33,7 +33,7 @@ class AdmissionController:
         self._min_limit = min_limit
         self._max_limit = max_limit
         self._user_counts: Counter[bytes] = Counter()
-        self._refusal_time = -math.inf
+        self._busy_start_time = self._arrival_time = self._refusal_time = self._release_time = -math.inf
         self._limit = float(max_limit)
         self._in_flight_count = self._burst_count = self._proven_count = 0
         self._burst_limit = MIN_BURST_LIMIT
@@ -42,6 +42,11 @@ class AdmissionController:
 
     def admit_query(self, now: float, user: bytes = b"") -> None:
         """Raise OverloadedError, or count a query that `release_query` must end."""
+        self._arrival_time = now
+        if not self._in_flight_count:
+            self._busy_start_time = now
+            if now - self._release_time >= self._interval_s:
+                self._limit, self._reduction_time, self._reset_time = self._max_limit, math.inf, math.inf
         if now >= self._reset_time:
             self._relax_limit(now)
         if now - self._burst_start_time >= self._interval_s:
@@ -58,17 +63,21 @@ class AdmissionController:
         self._burst_count += 1
         self._user_counts[user] += 1
 
-    def release_query(self, admission_time: float, user: bytes = b"") -> None:
+    def release_query(self, admission_time: float, now: float, user: bytes = b"") -> None:
         self._user_counts[user] -= 1
         if not self._user_counts[user]:
             del self._user_counts[user]
         self._in_flight_count -= 1
+        self._release_time = now
         self._burst_count -= admission_time >= self._burst_start_time
 
     def record_batch(self, query_count: int, queue_delay_s: float, latency_s: float, now: float) -> None:
         if (excess_s := min(queue_delay_s, latency_s) - self._target_delay_s) <= 0:
             self._reduction_time, self._proven_count = math.inf, self._in_flight_count
             self._limit = min(self._limit + GROWTH_PER_QUERY * query_count, self._max_limit)
+            return
+        if self._arrival_time - self._busy_start_time < self._target_delay_s:
+            # All queries in flight arrived in one burst, so their queue drains by itself.
             return
         self._reset_time = now + RESET_INTERVAL_COUNT * self._interval_s
         if now >= self._reduction_time:

@@ -105,8 +105,8 @@ class SearchEngine:
         with ExitStack() as releases:
 
             def admit_query(admission: AdmissionController) -> AdmissionController:
-                admission.admit_query(now := read_clock(), user)
-                releases.callback(admission.release_query, now, user)
+                admission.admit_query(admission_time := read_clock(), user)
+                releases.callback(lambda: admission.release_query(admission_time, read_clock(), user))
                 return admission
 
             admission = admit_query(self._admissions[cost_class])
