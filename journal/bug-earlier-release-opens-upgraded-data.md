@@ -7,13 +7,12 @@ the bank, and four policy settings were back at their defaults after the next up
 
 **Cause.** The database's format stayed 1 although it had gained fields that a reader must not ignore.
 
-**Fix.** The format is 2, and this release reads 1 and 2. An existing database is marked and flushed when it is opened. A backup holds
+**Fix.** The format is 2, and this release reads 1 and 2. Every database is marked and flushed when it is opened. A backup holds
 the marker too, so the nodes of an earlier release refuse a newer backup that was installed on them.
 
 **Rejected.** Marking only with the next commit: that stays in memory until a flush, while the log already holds new entries.
 
 **Cost.** One flush per shard at the first start. From then on a downgrade needs an earlier backup, even if nothing was written.
-A database that this release creates gets its marker on disk at its first flush or second start. Until then its log is complete,
-and only the log's unknown commands stop an earlier release.
+The first fix left a new database unmarked until its first flush, so only unknown commands in its log stopped an earlier release.
 
 **Test.** `tests/storage/test_format_version.py`. `tests/formats` opens version 1.

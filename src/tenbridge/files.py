@@ -1,6 +1,7 @@
 """Durable file operations."""
 
 import os
+import re
 import secrets
 from pathlib import Path
 from typing import BinaryIO
@@ -16,6 +17,18 @@ def sync_path(path: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def list_matching_paths(directory: Path, name_regex: str) -> list[Path]:
+    """Return the entries whose whole name matches. Others, such as `lost+found`, belong to other programs."""
+    return [path for path in directory.iterdir() if re.fullmatch(name_regex, path.name, re.ASCII)]
+
+
+def remove_temporary_files(directory: Path) -> None:
+    """Remove the output of interrupted writes. No write to `directory` may be running."""
+    for path in directory.glob("*.tmp"):
+        if path.is_file():
+            path.unlink()
 
 
 def write_incrementally(file: BinaryIO, content: bytes | bytearray | memoryview) -> None:

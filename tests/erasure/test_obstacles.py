@@ -59,7 +59,7 @@ def test_receipt_covers_the_files_of_killed_operations(cluster):
         "training/round-1/sample",
         "terms/shard-0/segment.tmp",
         index_directory / "build-1.tmp",
-        "indexes/retired/build-1.tmp",
+        f"indexes/{'0' * 64}/build-1.tmp",
     ):
         path = directory / name
         path.parent.mkdir(parents=True, exist_ok=True)

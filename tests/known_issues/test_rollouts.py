@@ -94,18 +94,6 @@ def test_site_that_missed_a_cutover_searches_without_a_coordinator(start_cluster
         assert wait_until(lambda: client.search("cash").model_version, RECOVERY_TIMEOUT_S)
 
 
-@pytest.mark.xfail(reason="every entry of indexes/ counts as an index", raises=KnownIssueError, strict=True)
-def test_cutover_ignores_an_unrelated_file_among_the_indexes(start_cluster):
-    cluster = start_cluster(settings=SETTINGS, sites=1, **SINGLE_NODE)
-    put_texts(cluster, create_texts("case", 30))
-    (get_data_directory(cluster, "site-00-node-0") / "indexes" / ".nfs0001").touch()
-    coordinator = cluster.create_coordinator_client()
-    version = publish_permutation(coordinator)
-    active_version = wait_for_activation(coordinator, version)
-    with detect_known_issue():
-        assert active_version == version, coordinator.get_status().blockers
-
-
 @pytest.mark.xfail(reason="the timeout follows the wall clock", raises=KnownIssueError, strict=True)
 @in_consortium(min_coverage=0.6, rollout_timeout_s=200)
 async def test_clock_step_at_the_leading_coordinator_keeps_the_rollout_timeout(world):

@@ -71,7 +71,7 @@ def test_operation_on_a_damaged_block_marks_the_database(database_directory, tmp
                 state, AddPairsCommand(b"3", [TrainingPair(text, each) for each, text in DOCUMENTS])
             )
         state.flush()
-    (path,) = database_directory.glob("0/*.sst")
+    path = max(database_directory.glob("0/*.sst"))
     operations = {
         "snapshot": lambda state, offset: state.create_snapshot(tmp_path / f"snapshot-{offset}"),
         "put": lambda state, offset: put_each_document(state),
@@ -98,7 +98,7 @@ def test_operation_on_a_damaged_block_marks_the_database(database_directory, tmp
 
 @pytest.mark.parametrize("operation", ["overwrite", "delete"])
 def test_write_to_a_damaged_database_replaces_every_old_row(database_directory, operation):
-    (path,) = database_directory.glob("0/*.sst")
+    path = max(database_directory.glob("0/*.sst"))
     expected_documents = [(document_id, "new") for document_id, _ in DOCUMENTS if operation == "overwrite"]
     checked_count = 0
     for offset in range(0, path.stat().st_size, path.stat().st_size // 8):

@@ -18,9 +18,10 @@ def create_database(directory, format_version):
     database.close()
 
 
-@pytest.mark.parametrize("format_version", [None, 1])
-def test_existing_database_is_marked_on_disk_before_its_first_commit(tmp_path, format_version):
-    create_database(tmp_path / "database", format_version)
+@pytest.mark.parametrize(("exists", "format_version"), [(False, None), (True, None), (True, 1)])
+def test_database_is_marked_on_disk_before_its_first_commit(tmp_path, exists, format_version):
+    if exists:
+        create_database(tmp_path / "database", format_version)
     store = DocumentStore(tmp_path / "database")
     copy = open_database(shutil.copytree(tmp_path / "database", tmp_path / "copy"), read_only=True)
     assert (store.applied_index, copy.get(b"mformat")) == (0, msgspec.msgpack.encode(2))

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from tenbridge._native import scan
 from tenbridge.clock import read_clock
 from tenbridge.errors import CorruptionError, InvalidRequestError
+from tenbridge.files import list_matching_paths, remove_temporary_files
 from tenbridge.index.bitmaps import count_set_bits
 from tenbridge.index.calibration import CALIBRATED_RANK, SECONDS_PER_EXACT_COMPONENT
 from tenbridge.index.column import VectorColumn
@@ -95,8 +96,7 @@ class VersionIndex:
 
     def __init__(self, directory: Path, dimension: int, shards: Sequence[int], recall_target: float) -> None:
         directory.mkdir(parents=True, exist_ok=True)
-        for path in directory.glob("*.tmp"):
-            path.unlink()
+        remove_temporary_files(directory)
         # Called when segments change or vectors are erased, which outdates every `PreparedScan`.
         self.on_change: Callable[[], None] = lambda: None
         self._directory = directory
@@ -314,7 +314,7 @@ class VersionIndex:
 
     def _remove_unused_segments(self) -> None:
         used = {get_segment_path(self._directory, level) for level in range(len(self._chain.segments))}
-        for path in set(self._directory.glob("*.segment")) - used:
+        for path in set(list_matching_paths(self._directory, r"level-\d+\.segment")) - used:
             path.unlink()
 
 

@@ -32,7 +32,7 @@ class SnapshotTransfers:
         self._uploads: dict[str, SnapshotUpload | None] = {}
         self._download: SnapshotDownload | None = None
         shutil.rmtree(directory, ignore_errors=True)
-        directory.mkdir()
+        directory.mkdir(exist_ok=True)
 
     def start_uploads(self, now: float) -> None:
         for peer in self._core.peers:

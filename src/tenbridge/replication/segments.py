@@ -19,7 +19,7 @@ from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
 from tenbridge.errors import CorruptionError
-from tenbridge.files import sync_path
+from tenbridge.files import list_matching_paths, remove_temporary_files, sync_path
 from tenbridge.replication.log import LOST_POSITION, LogWrite, StoredLog
 from tenbridge.replication.messages import Entry, Position
 from tenbridge.replication.settings import ENTRY_OVERHEAD_BYTES
@@ -81,9 +81,9 @@ class SegmentedLog:
     def load(self) -> StoredLog:
         """Replay the segments, ignoring the rest of each after its first invalid record."""
         self._directory.mkdir(parents=True, exist_ok=True)
-        for path in self._directory.glob("*.tmp"):
-            path.unlink()
-        self._segment_numbers = sorted(int(path.stem) for path in self._directory.glob("*.log"))
+        remove_temporary_files(self._directory)
+        paths = list_matching_paths(self._directory, r"\d{10}\.log")
+        self._segment_numbers = sorted(int(path.stem) for path in paths)
         stored = StoredLog()
         for segment_number in self._segment_numbers:
             for location, record in self._scan_segment(segment_number):

@@ -22,7 +22,7 @@ from rocksdict import (
 )
 
 from tenbridge.errors import DatabaseCorruptionError
-from tenbridge.files import sync_path
+from tenbridge.files import list_matching_paths, sync_path
 
 logger = logging.getLogger(__name__)
 
@@ -32,6 +32,7 @@ VERIFICATION_SLICE_S = 0.0003
 _verification_lock = threading.Lock()
 
 _CORRUPTION_MARKER = "CORRUPT"
+_QUARANTINE_REGEX = r"corrupt-\d+"
 
 
 @cache
@@ -150,12 +151,15 @@ class DatabaseDirectory:
     def __init__(self, directory: Path) -> None:
         directory.mkdir(parents=True, exist_ok=True)
         self._directory = directory
-        self._generation = max((int(path.name) for path in directory.glob("[0-9]*")), default=0)
-        self.has_quarantined_database = any(directory.glob("corrupt-*"))
+        self._generation = max((int(path.name) for path in self.list_generations()), default=0)
+        self.has_quarantined_database = any(list_matching_paths(directory, _QUARANTINE_REGEX))
 
     @property
     def current_path(self) -> Path:
         return self._directory / str(self._generation)
+
+    def list_generations(self) -> list[Path]:
+        return [path for path in list_matching_paths(self._directory, r"0|[1-9]\d*") if path.is_dir()]
 
     def replace_current(self, source: Path) -> None:
         self._generation += 1
@@ -177,11 +181,11 @@ class DatabaseDirectory:
         return destination
 
     def remove_quarantined_databases(self) -> None:
-        for path in self._directory.glob("corrupt-*"):
+        for path in list_matching_paths(self._directory, _QUARANTINE_REGEX):
             shutil.rmtree(path)
         self.has_quarantined_database = False
 
     def remove_old_generations(self) -> None:
-        for path in self._directory.glob("[0-9]*"):
+        for path in self.list_generations():
             if int(path.name) < self._generation:
                 shutil.rmtree(path, ignore_errors=True)

@@ -119,7 +119,6 @@ class DocumentReader:
 class DocumentStore:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
-        is_new = not (directory / "CURRENT").exists()
         self._database = open_database(directory)
         self.exports: WeakSet[DatabaseExport] = WeakSet()
         self.snapshots = ReadSnapshots(self._database)
@@ -127,11 +126,10 @@ class DocumentStore:
         format_version = self.read_value("format", int, 1)
         if format_version > FORMAT_VERSION:
             raise ConfigurationError(f"{directory} has format={format_version}, expected {FORMAT_VERSION}")
-        if format_version < FORMAT_VERSION and not is_new:
+        if format_version < FORMAT_VERSION:
             # The marker must be on disk before the log holds an entry that an earlier release would misread.
             self._database.put(_VALUE + b"format", _encode(FORMAT_VERSION))
             self._database.flush()
-        self.write_value("format", FORMAT_VERSION)
         self.applied_index, self.applied_term = _read_position(self._database)
         # The generation that followed the shard's last loss of data, or 0.
         self.loss_generation = self.read_value("loss_generation", int, 0)

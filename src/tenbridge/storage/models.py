@@ -19,7 +19,13 @@ from tenbridge.errors import (
     TenbridgeError,
     UnavailableError,
 )
-from tenbridge.files import sync_path, write_atomically, write_incrementally
+from tenbridge.files import (
+    list_matching_paths,
+    remove_temporary_files,
+    sync_path,
+    write_atomically,
+    write_incrementally,
+)
 from tenbridge.limits import TRANSFER_CHUNK_BYTES
 from tenbridge.protocol.method import Identity, Method
 from tenbridge.protocol.versions import ModelChunk, ReadModelRequest
@@ -48,8 +54,7 @@ class ModelStore:
         self._repair_times: dict[str, float] = {}
         self._downloads: dict[str, asyncio.Task[None]] = {}
         directory.mkdir(parents=True, exist_ok=True)
-        for path in directory.glob("*.tmp"):
-            path.unlink()
+        remove_temporary_files(directory)
 
     def get_path(self, sha256: str) -> Path:
         if not re.fullmatch("[0-9a-f]{64}", sha256):
@@ -114,7 +119,7 @@ class ModelStore:
             raise NotFoundError(f"no weights with sha256={request.sha256}") from error
 
     def remove_except(self, digests: Collection[str], min_age_s: float) -> None:
-        for path in self._directory.glob("*.safetensors"):
+        for path in list_matching_paths(self._directory, r"[0-9a-f]{64}\.safetensors"):
             if path.stem not in digests and time.time() - path.stat().st_mtime >= min_age_s:
                 path.unlink()
 

@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tenbridge.errors import CorruptionError, UnavailableError
+from tenbridge.files import list_matching_paths, remove_temporary_files
 from tenbridge.index.bitmaps import count_set_bits
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.rows import RowSnapshot
@@ -273,8 +274,9 @@ def _is_stale(segment: Segment, rows: RowSnapshot, purged_rows: RowSnapshot | No
 
 
 def _load_segments(directory: Path, on_damage: Callable[[], object]) -> list[Segment]:
+    remove_temporary_files(directory)
     segments = []
-    for path in directory.iterdir():
+    for path in filter(Path.is_file, list_matching_paths(directory, r"\d+-\d+\..+")):
         try:
             segments.append(load_segment(path, on_damage))
         except CorruptionError as error:

@@ -111,7 +111,7 @@ class Eraser:
         ]
         new_marks = {target.replica.shard: target.mark for target in targets}
         self.refuse_older_segments(new_marks)
-        round_directories = list(self._directory.glob("training/*"))
+        round_directories = list(self._directory.glob("training/round-*/"))
         # The logs go first, so that no replay writes a text or a vector again. They go even without dead
         # rows, because the entry of a refused or repeated put holds text too.
         self.step = "truncating the shard logs, which waits for lagging replicas"
@@ -139,7 +139,8 @@ class Eraser:
         ]
 
     def _list_snapshots(self) -> list[Path]:
-        return list(self._directory.glob("log/shard-*/snapshots/*"))
+        patterns = ("log/shard-*/snapshots/upload-*/", "log/shard-*/snapshots/download-*/")
+        return [path for pattern in patterns for path in self._directory.glob(pattern)]
 
     async def _revoke_readers(self, targets: list[_Target]) -> None:
         """Call it after the term indexes are purged: until then their pending rows need their readers."""
@@ -217,8 +218,8 @@ class Eraser:
 
 
 def _list_other_databases(replica: ShardReplica) -> set[Path]:
-    current_path = replica.state.directory.current_path
-    return set(current_path.parent.glob("[0-9]*")) - {current_path}
+    directory = replica.state.directory
+    return set(directory.list_generations()) - {directory.current_path}
 
 
 def _create_target(replica: ShardReplica, previous: ErasureMark | None) -> _Target:

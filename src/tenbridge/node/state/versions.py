@@ -10,7 +10,7 @@ from tenbridge.config import Settings
 from tenbridge.encoder.base import Encoder
 from tenbridge.encoder.loading import load_encoder
 from tenbridge.errors import VersionNotReadyError
-from tenbridge.files import sync_path
+from tenbridge.files import list_matching_paths, sync_path
 from tenbridge.index.column import truncate_column
 from tenbridge.index.version_index import VersionIndex
 from tenbridge.node.state.models import NodeModels
@@ -82,14 +82,17 @@ class VersionSlots:
     async def sync_index(self, sha256: str) -> None:
         """Make the index's files durable, which only an erasure requires."""
         directory = self.directory / sha256
-        for path in [*directory.glob("*"), directory]:
+        for path in [*directory.glob("shard-*"), *directory.glob("level-*"), directory]:
             with contextlib.suppress(FileNotFoundError):
                 await asyncio.to_thread(sync_path, path)
+
+    def _list_index_directories(self) -> list[Path]:
+        return list_matching_paths(self.directory, "[0-9a-f]{64}")
 
     def _discard_newer_vectors(self, snapshots: Mapping[int, RowSnapshot]) -> None:
         """Remove the vectors of rows beyond `snapshots`, and any retired index. Blocks; no index is open."""
         dimensions = self._get_dimensions()
-        for path in self.directory.iterdir():
+        for path in self._list_index_directories():
             if path.name in dimensions:
                 for shard, snapshot in snapshots.items():
                     truncate_column(path, shard, dimensions[path.name], snapshot.row_count)
@@ -119,7 +122,7 @@ class VersionSlots:
             retired[0].close()
             # Dropping the last reference unmaps the files, which takes up to seconds for a large index.
             await asyncio.to_thread(retired.clear)
-        retired_paths = [path for path in self.directory.iterdir() if path.name not in dimensions]
+        retired_paths = [path for path in self._list_index_directories() if path.name not in dimensions]
         retired_paths.sort(key=lambda path: path.stat().st_mtime, reverse=True)
         for path in retired_paths[max(kept_count - len(dimensions), 0) :]:
             await asyncio.to_thread(shutil.rmtree, path)
