@@ -10,12 +10,11 @@ the holders of `040/12345678`, of `INV-00481516` and of every card with the same
 `ambiguous_identifier`, with the part to search, when the other reading could explain an empty list or the hits. A notice for every
 identifier of several groups was rejected, because then no search for a card number could ever prove its absence.
 
-**Left as it is.** `0044 7700 900123` and `07700 900123` do not find each other: account numbers are padded with zeros, and would
-all become phone numbers.
+`0044 7700 900123` and `07700 900123` still missed each other, because account numbers are padded with zeros too. A number with `00` is
+now read as both: it keeps an account's readings, and gains a phone number's keys. With no further rule, `0030-0123456789` would find the same
+account number at another branch, so a further zero before or after the calling code rules out the phone number.
 
-**Cost.** One more key for a phone number. Documents' keys are unchanged.
+**Cost.** One more key for a phone number, in queries and in documents. Term segments have version 3.
 
 **Tests:** `test_ambiguous_identifier_gets_a_notice` in `tests/terms/test_notices.py`, and
 `test_spellings_of_an_identifier_find_each_other` in `tests/terms/test_spellings.py`.
-
-**Expected failure.** `test_phone_number_with_the_prefix_00_finds_its_national_spelling` in `tests/known_issues/test_searches.py`.

@@ -14,9 +14,11 @@ The first version applied that rule to both ends of every term, and took any thr
 independent test of the fix showed false misses: `March 15` in `March 15,250.00`, and `$9,500` in a list of amounts. An ambiguous
 document now matches.
 
-A document's `9 500` still matches `$500`, because statement lines such as `Mar 15 500.00` have the same form.
+A document's `9 500` still matches `$500`, because statement lines such as `Mar 15 500.00` have the same form. No rule can be right for both:
+`invoice 9 500 EUR` is written for invoice 9 of 500 EUR and for an invoice of 9,500 EUR. The attempt above refused such texts and gave false misses, which a
+reader cannot notice as they can a false hit.
 
-**Cost.** A term that is an amount now reads its candidates as a phrase does, so `$50` can exceed the read limit among many fractions `.50`. `$500` no longer
+**Cost.** A term that is an amount now reads its candidates as a phrase does. `$500` no longer
 matches a range without a currency beside that number, as in `500-600 EUR`. Terms have new markers, so the wire protocol is `tenbridge/3`.
 
 **Test:** `test_term_matches_only_the_same_value` in `tests/terms/test_spellings.py`.

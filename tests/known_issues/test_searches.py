@@ -10,14 +10,14 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from tenbridge.errors import DeadlineExceededError, InsufficientCoverageError, LimitExceededError
+from tenbridge.errors import DeadlineExceededError, InsufficientCoverageError
 from tenbridge.gateway.search.queries import DEFAULT_TIMEOUT_MS
 from tenbridge.protocol.documents import Document
 from tests.index.support import IndexedShards, create_vectors
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
-from tests.process.support import SEARCH_TIMEOUT_MS, Gateway, put_texts, repeat_in_background
+from tests.process.support import Gateway, put_texts, repeat_in_background
 from tests.search.test_engine import Gateway as ScriptedGateway
-from tests.terms.support import matches_query, matches_term
+from tests.terms.support import matches_term
 
 
 @pytest.fixture
@@ -67,16 +67,6 @@ def test_search_that_waits_for_a_slow_site_survives_an_overwritten_hit(indexed_s
     assert asyncio.run(run_search()).hits
 
 
-@pytest.mark.xfail(reason="`$50` and `.50` share an index key", raises=LimitExceededError, strict=True)
-def test_short_amount_is_found_among_many_equal_fractions(start_cluster):
-    cluster = start_cluster(settings=SETTINGS, sites=1, **SINGLE_NODE)
-    texts = {str(index): f"card payment of ${100 + index % 800}.50" for index in range(25_000)}
-    put_texts(cluster, texts | {"gift": "gift card of $50"})
-    client = cluster.create_client(read_retry_timeout_s=120)
-    hits = client.search("gift card", terms=["$50"], timeout_ms=SEARCH_TIMEOUT_MS).hits
-    assert [hit.id for hit in hits] == ["gift"]
-
-
 @pytest.mark.xfail(reason="a search first indexes all pending rows", raises=KnownIssueError, strict=False)
 def test_default_searches_succeed_during_a_bulk_load_of_prose(start_cluster):
     generator = random.Random(1)
@@ -117,18 +107,6 @@ def test_slow_site_is_searched_within_a_long_timeout(indexed_shards):
         assert [missing for response in responses for missing in response.missing_sites] == []
 
 
-@pytest.mark.xfail(reason="a leading 00 may be an account's padding", raises=AssertionError, strict=True)
-def test_phone_number_with_the_prefix_00_finds_its_national_spelling():
-    assert matches_query("0044 7700 900123", "07700 900123")
-
-
 @pytest.mark.xfail(reason="`9 500` may be two numbers", raises=AssertionError, strict=True)
-@pytest.mark.parametrize(("term", "text"), [("$500", "a transfer of 9 500"), ("250000 EUR", "1 250 000 EUR")])
-def test_amount_does_not_match_the_last_group_of_a_larger_one(term, text):
-    assert not matches_term(term, text)
-
-
-@pytest.mark.xfail(reason="`750 120` may be two numbers", raises=KnownIssueError, strict=False)
-def test_amount_does_not_match_the_first_group_of_a_larger_one():
-    with detect_known_issue():
-        assert not matches_term("€750", "paid 750 120 EUR")
+def test_amount_does_not_match_the_last_group_of_a_larger_one():
+    assert not matches_term("$500", "a transfer of 9 500")

@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from tenbridge.terms.shard_terms import MAX_PENDING_ROWS
-from tests.process.support import SEARCH_TIMEOUT_MS, get_data_directory
+from tests.process.support import SEARCH_TIMEOUT_MS, get_data_directory, put_texts
 from tests.support import LocalCluster
 
 TEXTS = {
@@ -41,6 +41,14 @@ def test_any_reading_of_each_term_matches(cluster, terms, expected):
 def test_query_of_many_account_numbers_is_answered(cluster):
     query = " ".join(str(12_345_678 + index) for index in range(1_630))
     assert {hit.id for hit in run_search(cluster, query).identifier_hits} == {"invoice", "other"}
+
+
+def test_short_amount_is_found_among_many_equal_fractions(cluster):
+    texts = {f"card-{index}": f"card payment of ${100 + index % 800}.50" for index in range(25_000)}
+    put_texts(cluster, texts | {"gift": "gift card of $50"})
+    client = cluster.create_client(read_retry_timeout_s=120)
+    hits = client.search("gift card", terms=["$50"], timeout_ms=SEARCH_TIMEOUT_MS).hits
+    assert [hit.id for hit in hits] == ["gift"]
 
 
 def test_first_answer_after_the_loss_of_all_segments_is_complete(cluster):

@@ -4,8 +4,8 @@
 
 import pytest
 
-from tenbridge.terms.text import find_identifiers
-from tests.terms.support import matches_query, matches_term
+from tenbridge.terms.text import find_identifiers, hash_term, list_required_keys
+from tests.terms.support import has_keys, matches_query, matches_term
 
 IBAN = "GB29 NWBK 6016 1331 9268 19"
 COMPACT_IBAN = "GB29NWBK60161331926819"
@@ -22,6 +22,10 @@ EQUIVALENT_IDENTIFIERS = [
     ["+12025550178", "(202) 555-0178", "2025550178"],
     ["+79165550178", "+7 916 555-01-78", "8 (916) 555-01-78"],
     ["+44 7700 900124", "0044 7700 900124", "00447700900124", "00 44 7700 900124"],
+    ["0044 7700 900125", "07700 900125", "00447700900125", "0044 (0)7700 900125"],
+    ["0049 30 55501781", "030 55501781"],
+    ["00353 87 555 0178", "087 555 0178"],
+    ["001 202 555 0179", "(202) 555-0179"],
     ["+49 30 55501780", "030 55501780", "+493055501780"],
     ["+44 7700 900123", "07700 900123", "+447700900123", "+44 (0)7700 900123", "(07700) 900123"],
     [MALTESE_IBAN, MALTESE_IBAN.lower(), "MT03TEST013000045678CURRENT002A"],
@@ -93,6 +97,7 @@ def test_spellings_of_an_identifier_find_each_other(spellings):
         ("4417 1234 5678 9113 4111 1111 1111 1111", "4111111111111111"),
         ("5500 2211 7788 3344\r\n202 555 0143", "2025550143"),
         ("4417-1234-5678-closed", "441712345678"),
+        ("0361 0044-USD ACC-473", "0361 0044-USD ACC-473"),
         ("12345678", "12345678,50"),
         ("12345678,50", "12345678"),
         ("3524 " * 11, "3524 " * 11),
@@ -155,6 +160,10 @@ def test_card_number_counts_alone_at_any_position():
         ("(11) 91234-5678", "(21) 91234-5678"),
         ("+44 7700 900123", "+33 7700 900123"),
         ("07700900123", "7700900123"),
+        ("0044 7700 900123", "0033 7700 900123"),
+        ("0030-0123456789", "0020-0123456789"),
+        ("001234567890", "234567890"),
+        ("000123456789012", "03456789012"),
         ("+49 30 55501780", "+49 40 55501780"),
         ("030/12345678", "040/12345678"),
         ("0755 12345678", "0571 12345678"),
@@ -237,6 +246,17 @@ def test_terms_match_in_both_directions(first, second):
         ("$500", "Mar 15 500.00", True),
         ("$500", "$500-600", True),
         ("$50", "$12.50", False),
+        ("50", "$12.50", True),
+        ("0361 0044-USD ACC-473", "0361 0044-USD ACC-473", True),
+        ("$50", "$50.25", True),
+        ("250000 EUR", "1 250 000 EUR", False),
+        ("EUR 250000000", "EUR 250 000 000 000", False),
+        ("250000 EUR", "paid 250 000 EUR", True),
+        ("654321 EUR", "65-43-21 EUR", True),
+        ("€750", "paid 750 120 EUR or 750 120,50 €", False),
+        ("€750", "€750 120 EUR", True),
+        ("$500", "EUR 9 500 or $9 500.00", False),
+        ("$500", "fee $9 500 EUR", True),
         ("250 000 EUR", "1 250 000 EUR", False),
         ("EUR 9 500", "EUR 9 500 000", False),
         ("account 12345678 EUR", "account 1234 5678 EUR", True),
@@ -276,6 +296,11 @@ def test_terms_match_in_both_directions(first, second):
 )
 def test_term_matches_only_the_same_value(term, text, expected):
     assert matches_term(term, text) == expected
+
+
+@pytest.mark.parametrize(("term", "text"), [("$50", "$12.50"), ("500 EUR", "9.500 EUR"), ("$9", "$9,500")])
+def test_index_selects_no_group_of_a_longer_amount(term, text):
+    assert not has_keys(text, list_required_keys([hash_term(term)]))
 
 
 @pytest.mark.parametrize(

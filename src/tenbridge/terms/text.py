@@ -18,7 +18,7 @@ from tenbridge.encoder.folding import get_folding_table, list_variants
 SourceKey = tuple[int, int, int]
 
 # Equal to the values in queries.h.
-_NEXT_READING, _ALTERNATIVE, _MARKER_COUNT = 0, 3, 4
+_NEXT_READING, _ALTERNATIVE, _MARKER_COUNT = 0, 4, 5
 _DIGIT = re.compile(r"\d")
 
 

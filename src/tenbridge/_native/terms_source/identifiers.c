@@ -47,9 +47,11 @@ static bool starts_other_value(const Word *word) {
            read_separate_amount(word, &amount);
 }
 
+/* As in a document, a space between two groups of letters ends the run. */
 static const Word *find_parts_stop(const Word *first) {
     const Word *stop = find_part_stop(first), *next;
-    while (stop && stop->joint == SPACE_JOINED && !starts_other_value(stop) && (next = find_part_stop(stop)))
+    while (stop && stop->joint == SPACE_JOINED && (stop->digit_count || stop[-1].digit_count) &&
+           !starts_other_value(stop) && (next = find_part_stop(stop)))
         stop = next;
     return stop;
 }
@@ -94,11 +96,16 @@ size_t hash_identifier(const Word *first, const Word *stop, uint64_t hashes[MAX_
     return 3;
 }
 
+/* A number that starts with "00" may also be an account's. */
+static bool is_unambiguous_phone_number(const Word *first, const Word *stop) {
+    PhoneNumber number;
+    return has_plus_sign(first) && read_phone_number(first, stop, &number);
+}
+
 static void emit_key(const Output *output, uint64_t hash, const Word *first, const Word *stop) {
     const uint32_t *start = first->characters, *end = stop[-1].characters + stop[-1].length;
     bool has_bracket = stop > first + 1 && is_any_of(start[first->length], ")]");
-    PhoneNumber number;
-    start -= has_bracket || read_phone_number(first, stop, &number);
+    start -= has_bracket || is_unambiguous_phone_number(first, stop);
     end += is_check_character(stop - 1);
     SourceKey key = {hash, get_source_index(output->query, start), get_source_index(output->query, end - 1) + 1};
     append_bytes(output->keys, &key, sizeof key);
@@ -188,8 +195,7 @@ static void emit_run(const Output *output, const Word *first, const Word *stop) 
     size_t initial_size = output->keys->size;
     emit_identifier(output, first, stop);
     /* A subscriber number without its area code is another number. A long first part is no calling code. */
-    PhoneNumber number;
-    if (!read_phone_number(first, stop, &number) ||
+    if (!is_unambiguous_phone_number(first, stop) ||
         join_words(first, find_part_stop(first)).digit_count > MAX_CALLING_CODE_DIGITS)
         emit_standalone_parts(output, first, stop, SPACE_JOINED);
     emit_listed_identifiers(output, first, stop);
@@ -224,9 +230,8 @@ static bool starts_subrun(const Word *word) {
 
 /* Emits the run, and each of its subruns as a run of its own. A phone number has no subruns. */
 static void emit_run_readings(const Output *output, const Word *first, const Word *stop) {
-    PhoneNumber number;
     emit_run(output, first, stop);
-    if (read_phone_number(first, stop, &number)) return;
+    if (is_unambiguous_phone_number(first, stop)) return;
     for (const Word *start = first, *word = first + 1; start < stop; word++) {
         if (word < stop && !starts_subrun(word)) continue;
         if (word - start < stop - first) emit_run(output, start, word);

@@ -18,7 +18,7 @@ typedef struct {
     bool is_spaced; /* As in "73 710,00", which may also be two numbers */
 } Amount;
 
-/* The hashes of a number that starts with "+", in its other spellings. */
+/* The hashes of a number that starts with "+" or "00", in its other spellings. */
 typedef struct {
     uint64_t international_hash; /* Without the "(0)" of "+44 (0)20" */
     uint64_t prefixed_hash;      /* With "00" for the "+" */
@@ -44,6 +44,9 @@ size_t count_trailing_digits(const Word *word);
 
 /* Reads a number with thousands separators, or a fraction of one or two digits. "2.0" is too short for an amount. */
 bool read_amount(const Word *first, Amount *amount);
+/* A short number has this key where it is a group of an amount, so that "$50" does not select every "$12.50". */
+uint64_t hash_amount_group(const Word *word);
+static inline bool may_be_amount_group(const Word *word) { return is_number(word, 1, 3); }
 /* Returns whether `word` is digits with a currency before or after them, as "EUR950" is. */
 bool has_attached_currency(const Word *word);
 /* Returns whether a currency follows `word` and belongs to no later number. */
@@ -66,6 +69,7 @@ const Word *find_ip_address_stop(const Word *first);
 const Word *find_email_address_stop(const Word *first);
 uint64_t hash_address(const Word *first, const Word *stop);
 
+static inline bool has_plus_sign(const Word *word) { return word->characters[-1] == '+'; }
 bool read_phone_number(const Word *first, const Word *stop, PhoneNumber *number);
 /* Returns the key that a domestic number, which starts with 0, shares with its international spelling. */
 uint64_t hash_subscriber_number(const Word *first, const Word *stop);

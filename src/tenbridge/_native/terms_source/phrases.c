@@ -14,7 +14,12 @@ static void append_amount(Buffer *output, const Amount *amount) {
 }
 
 static void append_words(Buffer *output, const Word *first, const Word *stop) {
-    for (const Word *word = first; word < stop; word++) append_value(output, word->hash);
+    for (const Word *word = first; word < stop; word++) {
+        append_value(output, word->hash);
+        if (!may_be_amount_group(word)) continue;
+        append_value(output, ALTERNATIVE);
+        append_value(output, hash_amount_group(word));
+    }
 }
 
 static void append_identifier(Buffer *output, const Word *first, const Word *stop) {
@@ -32,7 +37,7 @@ static bool has_adjacent_currency(const Word *first, const Word *stop) {
 }
 
 /* A term that is one value of another kind than WORDS is not also read as a phrase of its words. */
-typedef enum { WORDS, ADDRESS, AMOUNT, IDENTIFIER } ValueKind;
+typedef enum { WORDS, ADDRESS, AMOUNT, IDENTIFIER, IDENTIFIER_OR_AMOUNT } ValueKind;
 
 /* Appends the keys of the value that starts at `first`, and sets `stop` to its end. */
 static ValueKind append_joined_value(Buffer *output, const Word *first, const Word **stop) {
@@ -64,24 +69,30 @@ static ValueKind append_joined_value(Buffer *output, const Word *first, const Wo
         append_value(output, first->hash);
         return AMOUNT;
     }
+    if (is_account && *stop == first + 1 && has_adjacent_currency(first, *stop)) {
+        append_value(output, ACCOUNT_OR_AMOUNT);
+        append_identifier(output, first, *stop);
+        return IDENTIFIER_OR_AMOUNT;
+    }
     if (is_joined) append_identifier(output, first, *stop);
     else append_words(output, first, *stop);
     return is_joined && words.digit_count >= MIN_LENGTH ? IDENTIFIER : WORDS;
 }
 
-/* An amount stays one value, because the words of "250,000" would match "1 250 000". Returns whether it has one. */
-static bool append_words_and_amounts(Buffer *output, const Text *term) {
-    bool has_amount = false;
+/* An amount stays one value, because the words of "250,000" would match "1 250 000". Returns its kind, or WORDS. */
+static ValueKind append_words_and_amounts(Buffer *output, const Text *term) {
+    ValueKind amount_kind = WORDS;
     for (const Word *first = term->words, *stop; first < term->end; first = stop) {
         size_t initial_size = output->size;
-        if (append_joined_value(output, first, &stop) == AMOUNT) {
-            has_amount = true;
+        ValueKind kind = append_joined_value(output, first, &stop);
+        if (kind == AMOUNT || kind == IDENTIFIER_OR_AMOUNT) {
+            amount_kind = kind;
             continue;
         }
         output->size = initial_size;
         append_words(output, first, stop);
     }
-    return has_amount;
+    return amount_kind;
 }
 
 /* As "acc 00481516" is in "ACC00481516". */
@@ -97,10 +108,10 @@ void hash_term(const Text *term, Buffer *output) {
     if (append_joined_value(output, first, &stop) != WORDS && stop == term->end) return;
     while (stop < term->end) append_joined_value(output, stop, &stop);
     append_value(output, NEXT_READING);
-    bool has_amount = append_words_and_amounts(output, term);
+    ValueKind amount_kind = append_words_and_amounts(output, term);
     if (may_be_one_word(term)) {
         append_value(output, NEXT_READING);
-        if (has_amount) append_value(output, SEPARATE_AMOUNT);
+        if (amount_kind != WORDS) append_value(output, amount_kind == AMOUNT ? SEPARATE_AMOUNT : ACCOUNT_OR_AMOUNT);
         append_value(output, join_words(term->words, term->end).hash);
     }
 }
@@ -133,16 +144,24 @@ static bool is_identifier_group(const Word *word) {
     return stop - first == CARD_GROUPS || has_attached_number(word, word + 1);
 }
 
-/* "15 500.00" may be two numbers, but "1 250 000" and "500 000" are taken for one. */
+/* "15 500.00" may be two numbers, but "1 250 000" and "500 000" are taken for one. A group is no amount by itself if
+ * only the other group has a currency, as "750" in "750 120 EUR". */
 static bool is_separate_amount(const Word *first, const Word *stop) {
     Amount amount;
+    bool is_later_group = first->separator == ' ' && first[-1].joint < DOT_JOINED && read_amount(first - 1, &amount);
+    if (is_later_group && follows_currency(first - 1) && !precedes_currency(amount.stop - 1)) return false;
     if (!read_amount(first, &amount)) return stop == first + 1 && !is_identifier_group(first);
-    if (amount.integer_stop > stop) return amount.is_spaced && stop == first + 1 && stop->characters[0] != '0';
-    return !amount.is_spaced || first->separator != ' ' || first[-1].joint >= DOT_JOINED ||
-           !read_amount(first - 1, &amount);
+    if (amount.integer_stop <= stop) return !amount.is_spaced || !is_later_group;
+    return amount.is_spaced && stop == first + 1 && stop->characters[0] != '0' &&
+           (follows_currency(first) || !precedes_currency(amount.stop - 1));
 }
 
 static bool satisfies_marker(uint64_t marker, const Word *first, const Word *stop) {
+    if (marker == ACCOUNT_OR_AMOUNT) {
+        Amount amount;
+        while (first + 1 < stop && !first->digit_count) first++;
+        return !read_amount(first, &amount) || is_separate_amount(first, stop);
+    }
     if (marker != WHOLE_AMOUNT && marker != SEPARATE_AMOUNT) return true;
     return !first->continues_amount && !(marker == WHOLE_AMOUNT && stop->continues_amount) &&
            is_separate_amount(first, stop);

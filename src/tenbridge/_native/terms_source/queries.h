@@ -7,9 +7,10 @@
  * The other markers precede a hash. terms/text.py repeats the values. */
 enum {
     NEXT_READING,
-    WHOLE_AMOUNT,    /* As SEPARATE_AMOUNT, and no fraction follows the key */
-    SEPARATE_AMOUNT, /* The key is no group of a longer number */
-    ALTERNATIVE,     /* The hash may take the place of the previous one */
+    WHOLE_AMOUNT,      /* As SEPARATE_AMOUNT, and no fraction follows the key */
+    SEPARATE_AMOUNT,   /* The key is no group of a longer number */
+    ACCOUNT_OR_AMOUNT, /* As SEPARATE_AMOUNT where the text reads as an amount */
+    ALTERNATIVE,       /* The hash may take the place of the previous one */
     MARKER_COUNT,
 };
 enum { MAX_IDENTIFIER_HASHES = 3 };

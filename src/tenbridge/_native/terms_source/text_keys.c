@@ -29,12 +29,18 @@ static void emit_embedded_numbers(const Output *output, const Word *word) {
 static void emit_phone_number(const Output *output, const Word *first, const Word *stop) {
     PhoneNumber number;
     if (!read_phone_number(first, stop, &number)) return;
-    emit_key(output, number.international_hash, first, stop);
+    emit_key(output, has_plus_sign(first) ? number.international_hash : number.prefixed_hash, first, stop);
     emit_key(output, number.subscriber_hash, first, stop);
 }
 
 /* "1.250.000" contains neither 1250 nor 250000. */
 static bool is_inside_amount(const Word *word) { return word->continues_amount && word->joint; }
+
+/* The "50" of "50.25" is an amount by itself. */
+static bool is_amount_group(const Word *word) {
+    return may_be_amount_group(word) &&
+           (word->continues_amount || (word[1].continues_amount && word[1].digit_count == 3));
+}
 
 /* Prose ends a run, but "AB-CD-1234" and an IBAN can have consecutive groups of letters. */
 static bool continues_run(const Word *first, const Word *word) {
@@ -85,7 +91,7 @@ static void emit_number_keys(const Output *output, const Word *word) {
 void emit_text_keys(const Text *text, WordKeyConsumer consume, void *context) {
     Output output = {text->words, consume, context};
     for (const Word *word = text->words; word < text->end; word++) {
-        emit_key(&output, word->hash, word, word + 1);
+        emit_key(&output, is_amount_group(word) ? hash_amount_group(word) : word->hash, word, word + 1);
         /* Two words of letters with one space between them are the common case, and start no other key. */
         if (!word->digit_count && !word[1].digit_count && word[1].separator == ' ') continue;
         if (word->digit_count) emit_number_keys(&output, word);
