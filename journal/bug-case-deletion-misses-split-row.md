@@ -16,3 +16,5 @@ so another command's write to that row between its read and its put is overwritt
 
 **Cost:** a case listing per batch with such rows, and a read by id per 2,000 cases at the end of a load; not timed.
 **Test:** `tests/loading/test_case_replacement.py`.
+
+The move of stored rows was later [removed](bug-row-move-overwrites-put.md).

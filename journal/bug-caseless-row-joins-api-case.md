@@ -1,4 +1,4 @@
-# A row without a case joins a case from the API (open)
+# A row without a case joins a case from the API
 
 **Found by** an independent test of the [fix for split rows without a case](bug-case-deletion-misses-split-row.md).
 
@@ -6,6 +6,17 @@
 
 **Cause.** The row's own case is `7` again, and only a load of the real case moves it.
 
-**Fix.** None was tried, for lack of time. Prefixing every own case avoided this, but made deletions miss.
+**Fix.** Before a case deletion, the gateway reads the document that has the case's id. If that is a row in its own case,
+is not in `except_ids`, and the case holds other documents, the request gets 409 and names both.
 
-**Expected failure.** `test_row_without_a_case_stays_out_of_a_case_that_is_put` in `tests/known_issues/test_loading.py`.
+**Options and limits.** Prefixing every own case made `delete_cases([ID])` of released programs miss. Sparing the row
+silently fails too: the repetition of that request finds the row alone, cannot be told from its intended deletion, and
+deletes it. Refusing the put would cost every put a read of another shard. Rows of earlier releases have no marker, and are
+deleted with the case as they were then.
+
+**Still open.** Until the row is loaded again, filters and `group_by` take it for a part of the later case, as in 4c9f90c.
+Moving it was the attempt to fix that, and [lost writes](bug-row-move-overwrites-put.md). Grouping by the marker would list
+an edited chunk, which loses it, as a second hit of its case. Rejecting the case's rows would refuse ordinary exports.
+
+**Cost:** one read per case deletion, and the refusal. **Test:** `tests/loading/test_case_deletion.py`, and the expected failure
+`test_row_without_a_case_is_not_grouped_with_a_later_case`.

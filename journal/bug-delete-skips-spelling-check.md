@@ -1,4 +1,4 @@
-# A delete of another spelling succeeds during a stall (open)
+# A delete of another spelling succeeds during a stall
 
 **Found by** an independent test of the [fix for deletes with a shard down](bug-delete-needs-unrelated-shard.md).
 
@@ -7,7 +7,10 @@ and deleted nothing. Without the pause it fails and names `81`.
 
 **Cause.** The lookup of other spellings ends after 3 s, while the deletion waits for the nodes.
 
-**Fix.** None was tried, for lack of time. A failed lookup could be repeated after the deletion.
+**Fix.** A case deletion needs all shards anyway, so its lookup now has the deletion's retries, and its failure fails the command.
+The short lookup of ids is repeated after the deletion. If it fails again, a padded, quoted or `81.0` id gives exit code 1.
 
-**Expected failure.** `test_delete_of_another_spelling_fails_although_its_lookup_does` in
-`tests/known_issues/test_loading.py`.
+**Options.** Failing for plain ids too would bring back the delete that needs an unrelated shard.
+
+**Cost:** while a shard is down, `delete --case` deletes nothing instead of a part, and a delete by id waits twice 3 s.
+**Test:** `tests/loading/test_spellings.py`.

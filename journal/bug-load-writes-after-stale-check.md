@@ -10,10 +10,7 @@ stored documents require presence. A moved chunk is first saved empty, its origi
 
 **Options and limits.** A lock file would cover one machine, and let a paused load block others. Reading back misses a load that ends before
 the other writes. The losing load can leave further chunks behind the winner's row; it then exits with 1. A case deletion that reaches the
-copy's shard before the empty copy, and the original's only after the second read, still misses the copy.
+copy's shard before the empty copy, and the original's only after the second read, [needed a second pass](bug-case-deletion-misses-moved-chunk.md).
 
 **Cost:** a new field in the API, the wire protocol and the log entry. **Test:** `tests/loading/test_numbered_rows.py`,
 `test_row_replacement.py` and `test_site_requests.py`.
-
-**Expected failure.** `test_case_deletion_that_spans_the_move_of_a_chunk_deletes_the_copy` in
-`tests/known_issues/test_loading.py`.

@@ -1,4 +1,4 @@
-# A moved row keeps a shared chunk (open)
+# A moved row keeps a shared chunk
 
 **Found by** an independent test of the [fix for split rows without a case](bug-case-deletion-misses-split-row.md), which
 caused it.
@@ -9,6 +9,10 @@ loaded as private with `--replace-cases`, and its case was deleted. Another bank
 **Cause.** `separate_stored_rows` moves only marked chunks, and `delete_detached_chunks` looks only in the case that holds
 the row's first chunk.
 
-**Fix.** None was tried, for lack of time. The edited chunks could move with the row.
+**Fix.** The [move is removed](bug-row-move-overwrites-put.md). A reload of the row had the same effect, so a row now stays in
+the case `ID` while that holds an `ID#N` without the chunk marker. `--replace-cases` and case deletions then reach both.
 
-**Expected failure.** `test_edited_chunk_of_a_moved_row_is_replaced` in `tests/known_issues/test_loading.py`.
+**Options.** Moving the edited chunk too would rewrite a document that the input lacks, and that may be a row of the real case.
+
+**Cost:** such a row shares its case with the real one until `--replace-cases` has deleted the chunk and the row is loaded again.
+**Test:** `test_edited_chunk_beside_a_real_case_is_replaced_with_its_row`.

@@ -1,4 +1,4 @@
-# A padded case misses its CSV rows (open)
+# A padded case misses its CSV rows
 
 **Found by** an independent test of the [fix for padded ids](bug-padded-ids-merge-or-miss.md).
 
@@ -8,6 +8,11 @@ stayed, also after `delete --case` with the padded spelling. All commands exited
 **Cause.** CSV drops the padding and JSON Lines keeps it, so there are two cases. `delete` names the other one only if the
 given one is empty.
 
-**Fix.** None was tried, for lack of time. `load` could reject a padded case whose trimmed spelling is stored.
+**Fix.** Both commands [list a case in any padding](bug-padded-ids-merge-or-miss.md). If documents remain in another one,
+they name it and exit with 1.
 
-**Expected failure.** `test_padded_case_replaces_its_csv_rows` in `tests/known_issues/test_loading.py`.
+**Options.** Deleting those documents would be a guess, since the API keeps the two cases apart. Rejecting the input's rows
+would leave a row shared that has become private, and need a listing of every case in every load.
+
+**Cost:** no further request. **Test:** `test_replacement_names_the_case_with_other_padding` and the deletions in
+`tests/loading/test_spellings.py`.

@@ -8,12 +8,13 @@ other, the SDK's delete missed a padded id, and a trimmed export shared a second
 **Fix.** Typed formats keep their padding again, as in earlier releases. `load` rejects a padded id, and `delete` fails,
 if only the stripped one is stored.
 
-**Open.** A trimmed id or case does not find its padded copy. Stripping in every format was the attempt to fix that. It
-caused the merge and the missed delete, and did not reach stored data. Without it, the gap applies to new data again.
+A trimmed spelling finds its padded copy through two lookups. `/v1/padded-ids` uses an index like that of chunks, which
+holds only padded ids, also `CASE  /1`. Case listings take `ignore_padding`: the term index already keeps a string's spellings
+in one key range, so no stored format changes. `load` rejects the row, and `delete` fails, with the stored spelling.
 
-**Options and limits.** Rejecting all padded ids would refuse valid exports. Probing every width costs up to 512 reads
-per row. Not tried: a lookup by stripped id on all shards, for which `ChunkIndex` could hash each id up to its
-trailing spaces. It needs a new request, and cases need the same in the term index.
+**Options and limits.** Stripping in every format caused the merge and the missed delete, and did not reach stored data.
+Rejecting all padded ids would refuse valid exports. Probing every width costs up to 512 reads per row. For cases, only spaces
+count as padding. The API and the SDK stay exact.
 
-**Cost:** a padded typed row is rejected if a CSV load has stored it stripped. **Test:**
-`tests/loading/test_spellings.py`, with an expected failure for the open part.
+**Cost:** one more lookup on all shards per batch, and 16 bytes per padded id at a leader. **Test:**
+`tests/loading/test_spellings.py` and `test_site_requests.py`.

@@ -1,4 +1,4 @@
-# The move of a row overwrites a put (open)
+# The move of a row overwrites a put
 
 **Found by** an independent test of the [fix for split rows without a case](bug-case-deletion-misses-split-row.md), which
 caused it.
@@ -8,6 +8,9 @@ row had its old text afterwards, although the input did not hold it.
 
 **Cause.** `separate_stored_rows` reads the row and writes it back, on the sole condition that it exists.
 
-**Fix.** None was tried, for lack of time. A put that is conditional on the revision would close the gap.
+**Fix.** The move is removed. A row's case is decided when that row is loaded, and the gateway
+[refuses the deletion](bug-caseless-row-joins-api-case.md) that the move guarded against.
 
-**Expected failure.** `test_move_of_a_row_keeps_a_concurrent_put` in `tests/known_issues/test_loading.py`.
+**Options.** A put that is conditional on the revision would have closed this gap, but not the three other faults of the move.
+
+**Cost:** see that entry. **Test:** `test_load_of_a_case_does_not_write_the_row_with_its_id`.

@@ -18,11 +18,11 @@ from tenbridge.gateway.routes.id_lists import parse_deletion
 from tenbridge.gateway.writes.bodies import ByteBudget, WriteRequest
 from tenbridge.limits import MAX_CASE_IDS
 from tenbridge.protocol.backup import Page, ShardEntries, encode_frame, read_frame
-from tenbridge.protocol.documents import Document
+from tenbridge.protocol.documents import READ_DOCUMENTS, Document, ReadReply
 
 
-async def acknowledge_call(*_):
-    return 0
+async def acknowledge_call(shard, method, *_):
+    return ReadReply([], []) if method is READ_DOCUMENTS else 0
 
 
 def measure_request(monkeypatch, handler_name, body):

@@ -13,6 +13,7 @@ from tenbridge.loading.rows import Row
 from tenbridge.protocol.api import BulkResponse, DeletionResponse, StoredDocument
 from tenbridge.protocol.chunk_ids import get_chunk_id, get_parent_id
 from tenbridge.protocol.documents import CaseDocument
+from tenbridge.protocol.padding import remove_id_padding
 
 
 class MemorySite:
@@ -58,12 +59,20 @@ class MemorySite:
         with self._lock:
             return [each for each in self.documents if get_parent_id(each) in ids]
 
-    def list_case_documents(self, case_ids, private_only=False):
+    def find_padded_ids(self, ids):
+        ids = set(ids)
+        with self._lock:
+            return [each for each in self.documents if each != remove_id_padding(each) in ids]
+
+    def list_case_documents(self, case_ids, private_only=False, ignore_padding=False):
+        normalize = str.strip if ignore_padding else str
+        case_ids = set(map(normalize, case_ids))
         with self._lock:
             return [
                 CaseDocument(each.id, each.metadata["case_id"], each.is_chunk, each.source)
                 for each in self.documents.values()
-                if each.metadata.get("case_id") in case_ids and (each.private or not private_only)
+                if normalize(each.metadata.get("case_id") or "") in case_ids
+                and (each.private or not private_only)
             ]
 
     def store_document(self, document_id, text, metadata=None, private=False):

@@ -3,7 +3,7 @@
 import pytest
 
 from tenbridge.errors import InvalidRequestError
-from tests.loading.memory_site import MemorySite
+from tests.loading.memory_site import MemorySite, create_text
 from tests.loading.support import write_file
 
 HEADER = "id,case_id,text\n"
@@ -18,6 +18,9 @@ def test_row_without_a_case_is_not_in_the_case_with_its_id(step):
     site = MemorySite()
     for row in [create_row("81", None), create_row("9001", "81")][::step]:
         assert site.load_rows(row, replace_cases=True) == []
+    assert sorted(site.documents) == ["81", "9001"]
+    assert site.documents["81"].metadata["case_id"] == ("81" if step == 1 else "row:81")
+    assert site.load_rows(create_row("81", None), replace_cases=True) == []
     assert [site.documents[each].metadata["case_id"] for each in ("81", "9001")] == ["row:81", "81"]
 
 
@@ -149,3 +152,22 @@ def test_edited_chunk_is_deleted_with_the_own_case_of_its_row(dry_run):
     site.store_document("c#3", "another row")
     assert site.load_rows(create_row("c", None), replace_cases=True, dry_run=dry_run) == []
     assert (site.summary.deleted_count, "c#2" in site.documents) == (1, dry_run)
+
+
+@pytest.mark.parametrize("replace_cases", [False, True])
+def test_load_of_a_case_does_not_write_the_row_with_its_id(replace_cases):
+    site = MemorySite()
+    site.load_rows({"id": "7", "text": create_text("old", 2)})
+    old_documents = dict(site.documents)
+    assert site.load_rows(create_row("note", "7"), replace_cases=replace_cases) == []
+    assert all(site.documents[each.id] is each for each in old_documents.values())
+
+
+@pytest.mark.parametrize("reload_count", [0, 1])
+def test_edited_chunk_beside_a_real_case_is_replaced_with_its_row(reload_count):
+    site, row = MemorySite(), {"id": "9", "text": create_text("old", 3)}
+    site.load_rows(row)
+    site.store_document("9#2", "edited", {"case_id": "9"})
+    site.load_rows(create_row("note", "9"), *[row] * reload_count)
+    assert site.load_rows({"id": "9", "text": "withdrawn", "private": True}, replace_cases=True) == []
+    assert site.list_contents() == [("note", False), ("withdrawn", True)]

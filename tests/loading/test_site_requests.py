@@ -119,3 +119,26 @@ def test_dry_run_counts_documents_that_are_overwritten_meanwhile(client):
         while not counts.done():
             client.put_documents(documents[-20:])
     assert counts.result() == {1_999}
+
+
+def test_padded_ids_are_found_by_their_stripped_spelling(client):
+    padded_ids = ["pad  ", " pad", "pad\t", "\u3000pad", "pad\u00a0", "pad  /12", "p\u00e0 "]
+    client.put_documents(
+        {"id": each, "text": "a"} for each in [*padded_ids, "pad", "p ad", "p\u00e0", "pad "]
+    )
+    assert len(client.find_padded_ids(["pad"])) == 6
+    client.delete_document("pad ")
+    assert sorted(client.find_padded_ids(["pad", "pad/12", "p\u00e0", "absent"])) == sorted(padded_ids)
+
+
+def test_cases_are_listed_in_any_padding(client):
+    case_ids = ["Pad-1", "4711", "2.50", "2024-03-15", "\u6848\u4ef6"]
+    spellings = [template.format(each) for each in case_ids for template in ("{}", "{}   ", " {}", " {} ")]
+    client.put_documents(
+        {"id": f"<{each}>", "text": "a", "metadata": {"case_id": each}}
+        for each in [*spellings, "pad 1", "2.5"]
+    )
+    for template in ("{}", "{} "):
+        documents = client.list_case_documents(map(template.format, case_ids), ignore_padding=True)
+        assert sorted(each.case_id for each in documents) == sorted(spellings)
+    assert len(client.list_case_documents(case_ids)) == len(case_ids)

@@ -27,12 +27,46 @@ def test_padded_id_does_not_overwrite_the_stripped_one():
     assert "may be one row" in rejection.detail and site.list_contents() == [("a", False)]
 
 
-@pytest.mark.xfail(strict=True, reason="no lookup finds an id by its stripped spelling")
-def test_trimmed_export_does_not_share_a_padded_private_row():
+@pytest.mark.parametrize("stored_id", ["q  ", " q", "q\t", "q\u00a0"])
+@pytest.mark.parametrize("row_id", ["q", "q "])
+def test_trimmed_export_does_not_share_a_padded_private_row(stored_id, row_id):
     site = MemorySite()
-    site.store_document("q  ", "secret", private=True)
-    site.load_rows({"id": "q", "text": "secret"})
-    assert not site.shared_texts
+    site.store_document(stored_id, "secret", private=True)
+    (rejection,) = site.load_rows({"id": row_id, "text": "secret"})
+    assert repr(stored_id) in rejection.detail and not site.shared_texts
+    assert site.load_rows({"id": stored_id, "text": "new"}) == []
+
+
+@pytest.mark.parametrize("batch_size", [1, 10])
+def test_one_input_does_not_store_an_id_with_two_paddings(batch_size):
+    site, rows = MemorySite(), [{"id": each, "text": "secret"} for each in ("q  ", "q", "q ", "q  ")]
+    rejections = site.load_rows(rows[0] | {"private": True}, *rows[1:], batch_size=batch_size)
+    assert [each.id for each in rejections] == ["q", "q "] and not site.shared_texts
+
+
+@pytest.mark.parametrize("flags", [(True, None), (False, True)])
+def test_numbered_row_gets_no_second_copy_in_its_trimmed_case(flags):
+    site = MemorySite()
+    site.load_rows({"case_id": "P  ", "text": "secret", "private": flags[0]})
+    assert len(site.load_rows({"case_id": "P", "text": "secret", "private": flags[1]})) == 1
+    assert list(site.documents) == ["P  /1"]
+
+
+def test_private_row_of_a_padded_case_is_not_shared_at_another_position():
+    site = MemorySite()
+    site.store_document("P  /2", "secret", {"case_id": "P  "}, private=True)
+    assert len(site.load_rows({"case_id": "P", "text": "secret, edited"})) == 1 and not site.shared_texts
+
+
+@pytest.mark.parametrize(("stored_case", "case_id"), [("P", "P  "), ("P  ", "P"), ("P  ", "P ")])
+def test_replacement_names_the_case_with_other_padding(stored_case, case_id):
+    site = MemorySite()
+    rows = [{"id": each, "case_id": stored_case, "text": each} for each in "ab"]
+    site.load_rows(*rows)
+    rows[0]["case_id"] = case_id
+    (rejection,) = site.load_rows(rows[0], replace_cases=True)
+    assert rejection.id == stored_case and sorted(site.documents) == ["a", "b"]
+    assert site.load_rows(*rows, replace_cases=True) == []
 
 
 @pytest.mark.parametrize(("stored_case", "case_id"), [("12", "12.000"), ("M  ", "M  "), ("7.0", "7.0")])
@@ -124,7 +158,9 @@ def test_delete_that_may_mean_another_document_fails(cluster, client, load_csv, 
     load_csv("id,text\n901,a\n", "--chunk-size", 100)
     spelling = arguments[-1]
     client.put_document(spelling, "b", {"case_id": spelling})
-    run_command("delete", *arguments, "--directory", cluster.directory)
+    # The case may be stored in both paddings.
+    exit_code = int(arguments == ["--case", "901 "])
+    run_command("delete", *arguments, "--directory", cluster.directory, expected_exit_code=exit_code)
     result = run_command("delete", *arguments, "--directory", cluster.directory, expected_exit_code=1)
     assert "id='901' is" in result.stderr and read_texts(client, "901", spelling) == ["a", None]
 
@@ -140,3 +176,30 @@ def test_delete_does_not_need_the_lookup_of_other_spellings(cluster, client, mon
 @pytest.mark.parametrize("option", ["--id", "--case-id", "--private"])
 def test_option_for_one_column_is_not_repeatable(option):
     assert "expected one" in run_command("load", "-", option, "a", option, "b", expected_exit_code=2).stderr
+
+
+def invoke_delete(cluster, *arguments):
+    return CliRunner().invoke(app, ["delete", *arguments, "--directory", str(cluster.directory)])
+
+
+@pytest.mark.parametrize("options", [[], ["--case"]])
+def test_delete_names_the_padded_spelling(cluster, client, options):
+    client.put_document("T5  ", "a", {"case_id": "T5  "})
+    assert "id='T5  ' is stored" in str(invoke_delete(cluster, *options, "T5").exception)
+    assert invoke_delete(cluster, *options, "T5", *options, "T5  ").exit_code == 0
+    assert read_texts(client, "T5  ") == [None]
+
+
+@pytest.mark.parametrize(("lookup", "options"), [("list_case_documents", ["--case"]), ("read_documents", [])])
+def test_delete_of_another_spelling_fails_although_its_lookup_does(
+    cluster, client, monkeypatch, lookup, options
+):
+    client.put_document("83", "text", {"case_id": "83"})
+    monkeypatch.setattr(Client, lookup, Mock(side_effect=UnavailableError("shard=0 is down")))
+    assert isinstance(invoke_delete(cluster, *options, "83.0").exception, UnavailableError)
+
+
+def test_lookup_that_failed_during_a_stall_is_repeated(cluster, client, monkeypatch):
+    client.put_document("84.0", "text")
+    monkeypatch.setattr(Client, "find_padded_ids", Mock(side_effect=[UnavailableError("timeout"), []]))
+    assert "id='84.0' is stored" in str(invoke_delete(cluster, "84").exception)

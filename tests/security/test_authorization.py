@@ -28,6 +28,7 @@ GATEWAY_ROUTES = PUBLIC_ROUTES | {
     "POST /v1/documents": "loader",
     "POST /v1/deletions": "loader",
     "POST /v1/chunk-ids": "loader",
+    "POST /v1/padded-ids": "loader",
     "POST /v1/case-documents": "loader",
     "POST /v1/cancellations": "loader",
     "POST /v1/document-reads": "loader",
@@ -91,7 +92,7 @@ NODE_METHODS = {
         get_search_counters get_site_status gateway_heartbeat adopt_record read_model
         read_policy describe_policy commit_admin_action read_tokens verify_site_id read_audit
         review_access_request decide_access_request list_access_requests ping_node forward_call
-        open_export read_export close_export restore_entries erase_dead_rows
+        open_export read_export close_export restore_entries erase_dead_rows find_padded_ids
         await_positions exchange_policy_copy
     """,
     "foreign_node": "",

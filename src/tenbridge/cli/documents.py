@@ -1,26 +1,25 @@
 """Commands that read and delete documents."""
 
 import re
-from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, NamedTuple
 
 import typer
 
 from tenbridge.cli.connection import Connection, JsonFlag, add_connection_options
 from tenbridge.cli.input import read_lines
 from tenbridge.cli.output import print_diagnostic, print_json, print_table, print_text
-from tenbridge.errors import InvalidRequestError, NotFoundError, TenbridgeError
+from tenbridge.errors import InvalidRequestError, NotFoundError, TenbridgeError, UnavailableError
 from tenbridge.loading.identifiers import (
-    WHOLE_THOUSANDS,
     is_within_id_limit,
     normalize_case_id,
     normalize_row_id,
+    respell_case_id,
     respell_number,
 )
 from tenbridge.loading.options import OWN_CASE_PREFIX
+from tenbridge.protocol.padding import remove_id_padding
 
 if TYPE_CHECKING:
     from tenbridge.client import Client
@@ -30,6 +29,14 @@ app = typer.Typer()
 # A lookup needs all shards, and must not fail a deletion that needs only some.
 _LOOKUP_OPTIONS = {"timeout_s": 3, "read_retry_timeout_s": 0, "write_retry_timeout_s": 0}
 _QUOTED_CELL = re.compile(r'=?"(.+)"')
+_MAX_WARNINGS = 20
+
+
+class _StoredSpelling(NamedTuple):
+    """Another spelling of a deleted id or case. `is_error` says that it may be the intended one."""
+
+    detail: str
+    is_error: bool
 
 
 @app.command("get")
@@ -72,17 +79,27 @@ def delete_documents(
     if not document_ids and not case_ids and not ids_file:
         raise InvalidRequestError("no document is selected: pass ids, --ids-file or --case")
     all_ids = [*(document_ids or ()), *(line for path in ids_file or () for line in read_lines(path))]
-    problems, lookup_error = [], None
+    lookup_error = None
     try:
-        problems = _check_spellings(connection, all_ids, case_ids or [])
+        spellings = _find_id_spellings(connection, all_ids)
     except TenbridgeError as error:
-        lookup_error = error
+        spellings, lookup_error = [], error
     with connection.open_gateway("loader") as client:
+        # A case deletion needs all shards too, so this lookup waits as long.
+        spellings += _find_case_spellings(client, case_ids or [])
         document_count, case_count = client.delete_documents(all_ids).acknowledged, len(case_ids or ())
         client.delete_cases(case_ids or [])
     if lookup_error:
-        print_diagnostic(f"warning: other spellings of the ids were not looked up: {lookup_error}")
-    _warn_about_chunks(connection, all_ids)
+        with suppress(TenbridgeError):
+            spellings += _find_id_spellings(connection, all_ids)
+            lookup_error = None
+    problems = [each.detail for each in spellings if each.is_error]
+    for detail in [each.detail for each in spellings if not each.is_error][:_MAX_WARNINGS]:
+        print_diagnostic(f"warning: {detail}")
+    if lookup_error:
+        _report_failed_lookup(all_ids, lookup_error)
+    else:
+        _warn_about_chunks(connection, all_ids)
     if problems:
         raise InvalidRequestError(f"{problems[0]}. Not deleted: {len(problems):,}; all others are deleted")
     if as_json:
@@ -103,44 +120,53 @@ def _warn_about_chunks(connection: Connection, ids: list[str]) -> None:
             )
 
 
-def _check_spellings(connection: Connection, ids: list[str], case_ids: list[str]) -> list[str]:
-    """Return a message for each absent id or case that is stored in another spelling."""
+def _report_failed_lookup(ids: list[str], error: TenbridgeError) -> None:
+    if respelled_id := next((each for each in ids if normalize_case_id(_read_cell(each)) != each), None):
+        raise UnavailableError(
+            f"the ids are deleted as given, but id={respelled_id!r} may be stored in another spelling, "
+            f"whose lookup failed: {error}"
+        ) from error
+    print_diagnostic(f"warning: other spellings of the ids were not looked up: {error}")
+
+
+def _find_id_spellings(connection: Connection, ids: list[str]) -> list[_StoredSpelling]:
+    originals = {other: each for each in ids for other in _list_id_spellings(each) if _is_valid_id(other)}
     with connection.open_gateway("loader", **_LOOKUP_OPTIONS) as client:
-        find_ids, find_cases = partial(_find_stored_ids, client), partial(_find_stored_cases, client)
-        return [
-            *_compare_spellings("id", ids, _list_id_spellings, find_ids),
-            *_compare_spellings("case_id", case_ids, _list_case_spellings, find_cases),
-        ]
+        other_ids = {each.id for each in client.read_documents(originals.keys() - ids)}
+        other_ids |= set(client.find_padded_ids(list(originals))).difference(ids)
+        pairs = [(originals[remove_id_padding(each)], each) for each in sorted(other_ids)]
+        given_ids = [given for given, _ in pairs if _is_valid_id(given)]
+        stored_ids = {each.id for each in client.read_documents(given_ids)}
+    return [_describe_spelling("id", given, other, given not in stored_ids) for given, other in pairs]
 
 
-def _compare_spellings(
-    name: str,
-    values: list[str],
-    list_spellings: Callable[[str], set[str]],
-    find_stored: Callable[[list[str]], set[str]],
-) -> list[str]:
-    originals = {other: each for each in values for other in list_spellings(each) if other}
-    stored_spellings = sorted(find_stored(list(originals.keys() - set(values))))
-    stored_values = find_stored([originals[each] for each in stored_spellings])
+def _find_case_spellings(client: "Client", case_ids: list[str]) -> list[_StoredSpelling]:
+    """Formats differ in a case's padding, so one case can be stored in two spellings."""
+    originals = {
+        other: each for each in case_ids for other in _list_case_spellings(each) if _is_valid_id(other)
+    }
+    stored_ids = {each.case_id for each in client.list_case_documents(list(originals), ignore_padding=True)}
+    pairs = [(originals[each.strip()], each) for each in sorted(stored_ids.difference(case_ids))]
     return [
-        f"{name}={originals[each]!r} is not stored, but {name}={each!r} is; pass that if you mean it"
-        for each in stored_spellings
-        if originals[each] not in stored_values
+        _describe_spelling("case_id", given, other, given not in stored_ids or given.strip() == other.strip())
+        for given, other in pairs
     ]
 
 
+def _describe_spelling(name: str, given: str, other: str, is_error: bool) -> _StoredSpelling:
+    detail = f"{name}={other!r} is stored, and is not deleted with {name}={given!r}; pass it if you mean it"
+    return _StoredSpelling(detail, is_error)
+
+
 def _list_id_spellings(document_id: str) -> set[str]:
-    cell = _read_cell(document_id)
-    return {cell, respell_number(cell) or cell}
+    cell = remove_id_padding(_read_cell(document_id))
+    return {remove_id_padding(document_id), cell, respell_number(cell) or cell}
 
 
 def _list_case_spellings(case_id: str) -> set[str]:
-    cell = _read_cell(case_id)
-    return {
-        match[1] if (match := WHOLE_THOUSANDS.fullmatch(cell)) else normalize_case_id(cell),
-        OWN_CASE_PREFIX + case_id,
-        case_id.removeprefix(OWN_CASE_PREFIX),
-    }
+    loaded_id = respell_case_id(normalize_case_id(_read_cell(case_id)))
+    spellings = (case_id, loaded_id, OWN_CASE_PREFIX + case_id, case_id.removeprefix(OWN_CASE_PREFIX))
+    return set(map(str.strip, spellings))
 
 
 def _read_cell(text: str) -> str:
@@ -149,9 +175,5 @@ def _read_cell(text: str) -> str:
     return normalize_row_id(match[1].replace('""', '"') if match else text)
 
 
-def _find_stored_ids(client: "Client", ids: list[str]) -> set[str]:
-    return {document.id for document in client.read_documents(filter(is_within_id_limit, ids))}
-
-
-def _find_stored_cases(client: "Client", case_ids: list[str]) -> set[str]:
-    return {each.case_id for each in client.list_case_documents(filter(is_within_id_limit, case_ids))}
+def _is_valid_id(text: str) -> bool:
+    return bool(text) and is_within_id_limit(text)

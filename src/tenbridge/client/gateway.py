@@ -43,6 +43,7 @@ from tenbridge.protocol.api import (
     DocumentResponse,
     IdListRequest,
     LineError,
+    PaddedIdsResponse,
     PutDocumentRequest,
     PutDocumentResponse,
     Ranking,
@@ -213,17 +214,32 @@ def read_documents(session: Session, /, document_ids: Iterable[str]) -> Operatio
 
 def find_chunk_ids(session: Session, /, document_ids: Iterable[str]) -> Operation[list[str]]:
     """Return the stored ids that consist of one of `document_ids`, `#` and digits. Retries as a write."""
+    return _find_ids(session, "/v1/chunk-ids", document_ids, ChunkIdsResponse)
+
+
+def find_padded_ids(session: Session, /, document_ids: Iterable[str]) -> Operation[list[str]]:
+    """Return the stored ids that are one of `document_ids` with padding. Retries as a write."""
+    return _find_ids(session, "/v1/padded-ids", document_ids, PaddedIdsResponse)
+
+
+def _find_ids(
+    session: Session,
+    path: str,
+    document_ids: Iterable[str],
+    response_type: type[ChunkIdsResponse | PaddedIdsResponse],
+) -> Operation[list[str]]:
     check_bulk_arguments(document_ids, MAX_LOOKUP_IDS)
     remaining_ids = iter(document_ids)
-    chunk_ids: list[str] = []
+    stored_ids: list[str] = []
     while batch := list(islice(remaining_ids, MAX_LOOKUP_IDS)):
-        call = create_write("POST", "/v1/chunk-ids", encode_json(IdListRequest(batch)))
-        chunk_ids += (yield from session.fetch_json(call, ChunkIdsResponse)).ids
-    return chunk_ids
+        call = create_write("POST", path, encode_json(IdListRequest(batch)))
+        response: ChunkIdsResponse | PaddedIdsResponse = yield from session.fetch_json(call, response_type)
+        stored_ids += response.ids
+    return stored_ids
 
 
 def list_case_documents(
-    session: Session, /, case_ids: Iterable[str], *, private_only: bool = False
+    session: Session, /, case_ids: Iterable[str], *, private_only: bool = False, ignore_padding: bool = False
 ) -> Operation[list[CaseDocument]]:
     """Return the ids and markers of the documents of `case_ids`, in any order. Retries as a write."""
     check_bulk_arguments(case_ids, MAX_LOOKUP_IDS)
@@ -232,7 +248,7 @@ def list_case_documents(
     while batch := list(islice(remaining_ids, MAX_LOOKUP_IDS)):
         cursor = None
         while True:
-            body = encode_json(CaseDocumentsRequest(batch, private_only, cursor))
+            body = encode_json(CaseDocumentsRequest(batch, private_only, cursor, ignore_padding))
             call = create_write("POST", "/v1/case-documents", body)
             response = yield from session.fetch_json(call, CaseDocumentsResponse)
             documents |= {document.id: document for document in response.documents}
@@ -437,6 +453,7 @@ class Client(SyncDriver):
     get_document = create_sync_method(get_document)
     read_documents = create_sync_method(read_documents)
     find_chunk_ids = create_sync_method(find_chunk_ids)
+    find_padded_ids = create_sync_method(find_padded_ids)
     list_case_documents = create_sync_method(list_case_documents)
     cancel_write = create_sync_method(cancel_write)
     delete_document = create_sync_method(delete_document)
@@ -474,6 +491,7 @@ class AsyncClient(AsyncDriver):
     get_document = create_async_method(get_document)
     read_documents = create_async_method(read_documents)
     find_chunk_ids = create_async_method(find_chunk_ids)
+    find_padded_ids = create_async_method(find_padded_ids)
     list_case_documents = create_async_method(list_case_documents)
     cancel_write = create_async_method(cancel_write)
     delete_document = create_async_method(delete_document)

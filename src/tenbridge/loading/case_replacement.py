@@ -28,14 +28,23 @@ class CaseReplacement:
 def plan_replacements(client: Client, inventory: Inventory) -> Iterator[CaseReplacement]:
     """A row of the input keeps its documents in any case, also if the row was rejected."""
     for case_ids, row_ids in _group_cases(inventory.list_complete_cases()):
-        spellings = list(inventory.select_case_spellings(case_ids))
+        spellings = inventory.select_case_spellings(case_ids)
         kept_ids = set(row_ids)
-        documents = [each for each in client.list_case_documents(spellings) if each.id not in kept_ids]
+        documents = [
+            each
+            for each in client.list_case_documents(list(spellings), ignore_padding=True)
+            if each.id not in kept_ids
+        ]
         ids = {row_id for document in documents for row_id in list_row_ids(document)}
         input_ids = inventory.select_saved_ids(ids) | inventory.select_rejected_ids(ids)
         deleted_count, uncertain_case_ids = 0, set()
+        other_case_ids = set()
         for document in documents:
             if input_ids.isdisjoint(list_row_ids(document)):
+                if document.case_id not in spellings:
+                    if document.source is None or not _may_be_own_case(document):
+                        other_case_ids.add(document.case_id)
+                    continue
                 if not _may_be_own_case(document):
                     deleted_count += 1
                     continue
@@ -43,7 +52,10 @@ def plan_replacements(client: Client, inventory: Inventory) -> Iterator[CaseRepl
                     uncertain_case_ids.add(document.case_id)
             kept_ids.add(document.id)
         rejections = list(map(_reject_deletion, sorted(uncertain_case_ids)))
-        yield CaseReplacement(len(case_ids), spellings, kept_ids, deleted_count, rejections)
+        rejections += map(
+            _reject_padding, sorted(other_case_ids - inventory.select_input_cases(other_case_ids))
+        )
+        yield CaseReplacement(len(case_ids), list(spellings), kept_ids, deleted_count, rejections)
 
 
 def _may_be_own_case(document: CaseDocument) -> bool:
@@ -56,6 +68,14 @@ def _reject_deletion(case_id: str) -> Rejection:
     detail = (
         f"id={case_id!r} is not deleted: it is either in case_id={case_id!r} or a row without a case that an "
         "earlier release stored; delete it with its chunks, or load it again"
+    )
+    return Rejection("--replace-cases", 0, case_id, ConflictError.code, detail)
+
+
+def _reject_padding(case_id: str) -> Rejection:
+    detail = (
+        f"case_id={case_id!r} is not replaced: it differs from a case of the input only in padding; "
+        "delete it with `tenbridge delete --case` if it is the same case"
     )
     return Rejection("--replace-cases", 0, case_id, ConflictError.code, detail)
 

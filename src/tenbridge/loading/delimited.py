@@ -35,7 +35,6 @@ def read_csv(file: InputFile, lines: Iterator[str], options: LoadOptions) -> Ite
     records = reject_fragments(_skip_repeated_headers(records, header), header)
     may_be_dump = options.quoting is None and header.delimiter in DUMP_DELIMITERS
     is_text_column = [name in options.text_names for name in header.columns]
-    case_index = header.columns.index(options.case_name) if options.case_name in header.columns else None
     previous = boundary = Record(0, [])
     for record, following in pairwise(chain(records, [boundary])):
         defect = record.defect
@@ -61,7 +60,6 @@ def read_csv(file: InputFile, lines: Iterator[str], options: LoadOptions) -> Ite
                 values,
                 defect=defect,
                 padded_id=_get_padded_cell(record, header.id_index),
-                padded_case_id=_get_padded_cell(record, case_index),
             )
         previous = record
 

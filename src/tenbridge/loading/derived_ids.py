@@ -11,7 +11,6 @@ from tenbridge.client import Client
 from tenbridge.errors import ConflictError
 from tenbridge.limits import MAX_LOOKUP_IDS
 from tenbridge.loading.documents import (
-    OWN_CASE_SOURCE,
     IdSource,
     Item,
     decode_items,
@@ -30,7 +29,7 @@ from tenbridge.loading.spellings import IdSpellings
 from tenbridge.loading.stored_rows import StoredRows, get_stored_case_id, list_row_ids
 from tenbridge.loading.values import OPPOSITE_FLAGS
 from tenbridge.protocol.api import StoredDocument
-from tenbridge.protocol.chunk_ids import get_chunk_id
+from tenbridge.protocol.chunk_ids import OWN_CASE_SOURCE, get_chunk_id
 
 MappedRow = list[Item] | Rejection
 
@@ -59,8 +58,9 @@ class DerivedIdResolver:
             and item.private is None
             and self._private_texts.find_row(item)
         ]
-        ids += filter(is_within_id_limit, (item.respelled_id for item in first_items if item.respelled_id))
-        stored, spellings = StoredRows(self._client), IdSpellings(self._client, first_items)
+        stored, spellings = StoredRows(self._client), IdSpellings(self._client, self._inventory, first_items)
+        for item in first_items:
+            ids += spellings.list_spellings(item) if item.id_source is IdSource.POSITION else ()
         stored.fetch_rows(ids, ids)
         sources = self._inventory.select_id_sources(
             {*ids, *spellings.other_spellings, *(item.id for item in first_items)}
@@ -152,8 +152,9 @@ class DerivedIdResolver:
             items = self._name_text_file(items, stored)
         elif first.id_source is IdSource.POSITION:
             reasons = self._check_position(first, stored)
-            if first.respelled_id not in sources:
-                _check_respelled_copy(first, stored)
+            for other_id in spellings.list_spellings(first):
+                if other_id not in sources:
+                    _check_respelled_copy(first, other_id, stored)
         else:
             if first.former_id and not _has_former_copy(first, stored):
                 first.former_id = None
@@ -218,13 +219,18 @@ class DerivedIdResolver:
         spellings = self._inventory.select_case_spellings(case_ids)
         documents = [
             document
-            for document in self._client.list_case_documents(list(spellings), private_only=True)
+            for document in self._client.list_case_documents(
+                list(spellings), private_only=True, ignore_padding=True
+            )
             if self._replace_cases or document.id.startswith(f"{document.case_id}/")
         ]
         saved_ids = self._inventory.select_saved_ids(
             {row_id for each in documents for row_id in list_row_ids(each)}
         )
-        return {spellings[each.case_id] for each in documents if saved_ids.isdisjoint(list_row_ids(each))}
+        stripped_ids = {
+            each.case_id.strip() for each in documents if saved_ids.isdisjoint(list_row_ids(each))
+        }
+        return {case_id for spelling, case_id in spellings.items() if spelling.strip() in stripped_ids}
 
     def _name_text_file(self, items: list[Item], stored: StoredRows) -> list[Item]:
         """A file whose id an earlier file has takes its qualified id, and keeps that in later loads."""
@@ -281,8 +287,8 @@ def _rename_row(items: list[Item], row_id: str, private: bool | None, **fields: 
     ]
 
 
-def _check_respelled_copy(item: Item, stored: StoredRows) -> None:
-    other = stored.documents.get(item.respelled_id or "")
+def _check_respelled_copy(item: Item, other_id: str, stored: StoredRows) -> None:
+    other = stored.documents.get(other_id)
     if other is None or item.id in stored.documents:
         return
     if other.text.strip() in item.row_text or (other.private and item.private is None):

@@ -15,13 +15,11 @@ from tenbridge.loading.inventory import Deferral, Inventory
 from tenbridge.loading.options import CASE_FIELD, DEFAULT_CHUNK_SIZE, LoadOptions
 from tenbridge.loading.rows import Rejection, Row
 from tenbridge.protocol.api import DocumentLine
-from tenbridge.protocol.chunk_ids import get_chunk_id
+from tenbridge.protocol.chunk_ids import OWN_CASE_SOURCE, get_chunk_id
 from tenbridge.protocol.document_limits import create_document
 
 # Starts the `source` of a row whose case equals its id because the input says so.
 EXPLICIT_CASE_SOURCE = "case:"
-# The `source` of a split row without a case.
-OWN_CASE_SOURCE = "row"
 # Keeps the former numbers apart from those of rows without an id.
 _FORMER_NUMBERING_PREFIX = "\x1f"
 
@@ -143,7 +141,7 @@ class DocumentFactory:
         first = items[0]
         first.former_id, first.source = former_id, source
         first.written_id = None if written_id == row_id else written_id
-        if id_source is IdSource.POSITION and (spelling := respell_case_id(row, str(case_id))) != case_id:
+        if id_source is IdSource.POSITION and (spelling := respell_case_id(str(case_id))) != case_id:
             first.respelled_id = get_positional_id(spelling, row_id.rpartition("/")[2])
         # A derived id replaces other content only together with its case.
         first.replaces_case = id_source is not IdSource.COLUMN

@@ -43,11 +43,9 @@ def normalize_case_id(text: str) -> str:
     return match[1] if (match := _ZERO_FRACTION.fullmatch(text)) else text
 
 
-def respell_case_id(row: Row, case_id: str) -> str:
-    """Return the case as another format stores it, or as earlier releases did, which read `12.000` as 12."""
-    if match := WHOLE_THOUSANDS.fullmatch(case_id):
-        return match[1]
-    return row.padded_case_id or normalize_row_id(case_id)
+def respell_case_id(case_id: str) -> str:
+    """Return the case as earlier releases stored it, which read `12.000` as 12."""
+    return match[1] if (match := WHOLE_THOUSANDS.fullmatch(case_id)) else case_id
 
 
 def read_case_id(row: Row, name: str, separator: DecimalSeparator | None) -> str | None:

@@ -23,6 +23,7 @@ CREATE INDEX private_texts_by_prefix ON private_texts (prefix, is_numbered, id);
 CREATE TABLE row_numbers (case_id TEXT PRIMARY KEY, number INTEGER NOT NULL) WITHOUT ROWID;
 CREATE TABLE case_spellings (case_id TEXT, spelling TEXT, PRIMARY KEY (case_id, spelling)) WITHOUT ROWID;
 CREATE TABLE excluded_cases (case_id TEXT PRIMARY KEY, needs_flags INTEGER NOT NULL) WITHOUT ROWID;
+CREATE TABLE padded_ids (stripped_id TEXT, id TEXT, PRIMARY KEY (stripped_id, id)) WITHOUT ROWID;
 CREATE TABLE file_ids (id TEXT PRIMARY KEY, path TEXT NOT NULL) WITHOUT ROWID;
 """
 _INSERT_BATCH_ROWS = 1_000
@@ -81,6 +82,14 @@ class Inventory:
         statements = (f"SELECT id, id_source FROM {table} WHERE id" for table in ("rows", "deferred_rows"))
         return dict(row for statement in statements for row in self._select_rows(statement, row_ids))
 
+    def add_padded_id(self, stripped_id: str, row_id: str) -> None:
+        self._database.execute("INSERT OR IGNORE INTO padded_ids VALUES (?, ?)", [stripped_id, row_id])
+
+    def select_padded_ids(self, stripped_ids: Iterable[str]) -> set[str]:
+        return {
+            row[0] for row in self._select_rows("SELECT id FROM padded_ids WHERE stripped_id", stripped_ids)
+        }
+
     def count_rows(self, row_id: str) -> int:
         return len(self._select_rows("SELECT id FROM rows WHERE id", [row_id]))
 
@@ -100,12 +109,6 @@ class Inventory:
         return {
             row[0] for row in self._select_rows("SELECT case_id FROM input_cases WHERE case_id", case_ids)
         }
-
-    def list_saved_cases(self) -> Iterator[str]:
-        """Yield the cases of the saved rows, except those that are also the id of a row in them."""
-        self._flush_rows()
-        statement = "SELECT case_id FROM rows GROUP BY case_id HAVING NOT max(id = case_id)"
-        return map(itemgetter(0), self._database.execute(statement))
 
     def list_caseless_ids(self) -> Iterator[str]:
         self._flush_rows()

@@ -16,7 +16,7 @@ from tenbridge.loading.inventory import Deferral, Inventory
 from tenbridge.loading.lookahead import hide_superseded_rows
 from tenbridge.loading.mapping import RowMapper
 from tenbridge.loading.options import LoadOptions
-from tenbridge.loading.own_cases import delete_detached_chunks, separate_stored_rows
+from tenbridge.loading.own_cases import delete_detached_chunks
 from tenbridge.loading.row_writer import WriteOutcome, write_rows
 from tenbridge.loading.rows import Rejection, Row, UnreadableRow
 from tenbridge.loading.spellings import encode_pairs
@@ -102,8 +102,6 @@ class Loader:
                 _group_rows(resolver.resolve_deferred_rows(), options.batch_size), pool, is_final=True
             )
             self.summary.duplicate_count = self._inventory.count_duplicate_rows()
-            if not (options.training_pairs or options.dry_run):
-                separate_stored_rows(self._client, self._inventory)
             if options.replace_cases:
                 self._replace_cases(pool)
         return self.summary

@@ -73,10 +73,10 @@ def _record_case(row: Row, options: LoadOptions, inventory: Inventory) -> None:
     with suppress(ValueError):
         if not (case_id := read_case_id(row, options.case_name, options.decimal_separator)):
             return
-        if options.chunk_size:
+        if options.chunk_size or options.replace_cases:
             inventory.add_input_case(case_id)
         if is_derived:
-            for each in {case_id, str(get_case_value(row, options.case_name)), respell_case_id(row, case_id)}:
+            for each in {case_id, str(get_case_value(row, options.case_name)), respell_case_id(case_id)}:
                 inventory.add_derived_case(each)
 
 

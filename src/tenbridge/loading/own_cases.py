@@ -1,48 +1,37 @@
-"""A split row without a case is its own case: `ID`, or `row:ID` if a real case has that id."""
+"""A split row without a case is its own case: `ID`, or `row:ID` if a real case has that id at its load."""
 
 from itertools import islice
 
-from msgspec.structs import replace
-
 from tenbridge.client import Client
 from tenbridge.limits import MAX_LOOKUP_IDS
-from tenbridge.loading.documents import OWN_CASE_SOURCE, Item, decode_line
+from tenbridge.loading.documents import Item, decode_line
 from tenbridge.loading.identifiers import is_within_id_limit
 from tenbridge.loading.inventory import Inventory
 from tenbridge.loading.options import CASE_FIELD, OWN_CASE_PREFIX
-from tenbridge.loading.row_writer import update_documents
-from tenbridge.loading.stored_rows import StoredRows
 from tenbridge.protocol.chunk_ids import get_parent_id
 
 
 def find_colliding_ids(client: Client, inventory: Inventory, row_ids: set[str]) -> set[str]:
-    """Return the `row_ids` that are cases of the input, or of other stored rows."""
-    return inventory.select_input_cases(row_ids) | {
-        each.case_id
-        for each in client.list_case_documents(row_ids)
-        if each.case_id not in (each.id, get_parent_id(each.id))
+    """Return the `row_ids` that are cases of the input, or of other stored rows.
+
+    A row stays in the case `ID` while that holds an `ID#N` that may be its edited chunk.
+    """
+    documents = client.list_case_documents(row_ids)
+    real_case_ids = {
+        each.case_id for each in documents if each.case_id not in (each.id, get_parent_id(each.id))
     }
+    stored_ids = {each.id for each in documents if each.id == each.case_id}
+    edited_ids = {
+        each.case_id
+        for each in documents
+        if each.is_chunk is False and each.case_id == get_parent_id(each.id)
+    }
+    return (inventory.select_input_cases(row_ids) | real_case_ids) - (stored_ids & edited_ids)
 
 
 def prefix_own_case(items: list[Item]) -> list[Item]:
     metadata = {**(decode_line(items[0].content).metadata or {}), CASE_FIELD: OWN_CASE_PREFIX + items[0].id}
     return [item.change_document(item.id, item.private, metadata=metadata) for item in items]
-
-
-def separate_stored_rows(client: Client, inventory: Inventory) -> None:
-    """Move the stored rows without a case out of the cases that the input has added under their ids."""
-    case_ids = inventory.list_saved_cases()
-    while batch := list(islice(case_ids, MAX_LOOKUP_IDS)):
-        row_ids = [each.id for each in client.read_documents(batch) if each.source == OWN_CASE_SOURCE]
-        stored = StoredRows(client)
-        stored.fetch_rows(row_ids, row_ids)
-        documents = [
-            replace(each, metadata={**each.metadata, CASE_FIELD: OWN_CASE_PREFIX + row_id})
-            for row_id in row_ids
-            for each in stored.list_documents(row_id)
-            if each.metadata.get(CASE_FIELD) == row_id
-        ]
-        update_documents(client, documents)
 
 
 def delete_detached_chunks(client: Client, inventory: Inventory, *, dry_run: bool) -> int:

@@ -31,7 +31,7 @@ class PrivateTexts:
     def _row_count(self) -> int:
         row_count, case_ids = 0, self._inventory.list_derived_cases()
         while batch := list(islice(case_ids, MAX_LOOKUP_IDS)):
-            documents = self._client.list_case_documents(batch, private_only=True)
+            documents = self._client.list_case_documents(batch, private_only=True, ignore_padding=True)
             cases_by_id = {each.id: each.case_id for each in documents if not each.is_chunk}
             remaining_ids = iter(cases_by_id)
             while ids := list(islice(remaining_ids, MAX_LOOKUP_IDS)):

@@ -30,7 +30,7 @@ class Row(Struct, gc=False):
 
     None is an empty cell of a table, or, with `has_explicit_nulls`, a null that is stored as metadata.
     A row with a `defect` may have values in the wrong columns, and is rejected with that reason.
-    `padded_id` and `padded_case_id` are CSV cells before their padding was dropped. Other formats keep it.
+    `padded_id` is the CSV cell before its padding was dropped. Other formats keep it.
     """
 
     file: str
@@ -41,7 +41,6 @@ class Row(Struct, gc=False):
     defect: str | None = None
     flag_override: FlagOverride | None = None
     padded_id: str | None = None
-    padded_case_id: str | None = None
 
 
 class Rejection(Struct, frozen=True):

@@ -243,6 +243,12 @@ class ChunkIdsResponse(Struct, frozen=True):
     ids: list[str]
 
 
+class PaddedIdsResponse(Struct, frozen=True):
+    """The live documents whose id is a requested one with padding, in no particular order."""
+
+    ids: list[str]
+
+
 class StoredDocument(Struct, frozen=True, gc=False):
     """`is_chunk` is null for a document that was stored before that field existed."""
 
@@ -262,11 +268,15 @@ class DocumentReadResponse(Struct, frozen=True):
 
 
 class CaseDocumentsRequest(RequestBody, frozen=True):
-    """Lists the documents whose `metadata.case_id` is in `case_ids`. `cursor` is from the previous page."""
+    """Lists the documents whose `metadata.case_id` is in `case_ids`. `cursor` is from the previous page.
+
+    With `ignore_padding`, it may differ from one of them in the spaces at its ends.
+    """
 
     case_ids: Annotated[list[str], Meta(max_length=MAX_LOOKUP_IDS)]
     private_only: bool = False
     cursor: list[Annotated[int, Meta(ge=0, le=2**53)] | None] | None = None
+    ignore_padding: bool = False
 
 
 class CaseDocumentsResponse(Struct, frozen=True):

@@ -3,6 +3,8 @@
 from collections.abc import Container
 
 CHUNK_SEPARATOR = "#"
+# The `source` of a split row without a case.
+OWN_CASE_SOURCE = "row"
 
 
 def get_chunk_id(row_id: str, index: int) -> str:

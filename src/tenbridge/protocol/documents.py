@@ -63,6 +63,9 @@ class DeleteCasesRequest(Struct, frozen=True):
     """Deletes the shard's documents whose `metadata.case_id` is in `case_ids`, and replies with their count.
 
     `except_id_slices` are MessagePack arrays of ids to keep, so that no process decodes all of them at once.
+
+    `tenbridge load` may move a chunk from `ID#2` to `ID#02`, on a shard that the deletion has passed. So once
+    all shards have replied, each gets a second request with `moved_chunks_only`, which ends with the barrier.
     """
 
     shard: int
@@ -70,6 +73,7 @@ class DeleteCasesRequest(Struct, frozen=True):
     case_ids: list[str]
     except_id_slices: list[bytes]
     dry_run: bool = False
+    moved_chunks_only: bool = False
 
 
 class CaseListRequest(Struct, frozen=True):
@@ -77,6 +81,7 @@ class CaseListRequest(Struct, frozen=True):
     case_ids: list[str]
     private_only: bool
     start_row: int
+    ignore_padding: bool = False
 
 
 class CaseDocument(Struct, frozen=True, gc=False):
@@ -138,5 +143,6 @@ LIST_CASE_DOCUMENTS = Method(
 )
 ADD_TRAINING_PAIRS = Method("add_pairs", AddPairsRequest, AddPairsReply, Caller.OWN_GATEWAY, bulk=True)
 FIND_CHUNK_IDS = Method("find_chunk_ids", LookupRequest, list[str], Caller.OWN_GATEWAY, bulk=True)
+FIND_PADDED_IDS = Method("find_padded_ids", LookupRequest, list[str], Caller.OWN_GATEWAY, bulk=True)
 READ_DOCUMENTS = Method("read_documents", LookupRequest, ReadReply, Caller.OWN_GATEWAY, bulk=True)
 GET_DOCUMENT = Method("get_document", GetRequest, GetReply, Caller.OWN_GATEWAY)

@@ -125,6 +125,15 @@ def encode_case_ranges(case_ids: Iterable[str]) -> bytes:
     return encode_value_ranges(CASE_FIELD, values)
 
 
+def encode_padded_case_ranges(case_ids: Sequence[str]) -> bytes:
+    """Match at least the rows of `case_ids`, and of the cases that differ in the spaces at their ends."""
+    stripped_ids = {case_id.strip() for case_id in case_ids}
+    # A trailing space changes the range of a string that ends with a fraction, such as "1.50".
+    keys = (_list_keys(CASE_FIELD, padded)[0] for each in stripped_ids for padded in (f" {each}", f"{each} "))
+    ranges = {(field, value & ~_SPELLING_MASK, value | _SPELLING_MASK) for field, value, _ in keys}
+    return encode_case_ranges({*case_ids, *stripped_ids}) + _pack_ranges(ranges)
+
+
 def get_case_id(metadata: bytes) -> str | None:
     """The numbers 81 and 81.0 and the string "81" name the same case."""
     case_id = _decode_metadata(metadata).get(CASE_FIELD)

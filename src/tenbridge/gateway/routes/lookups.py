@@ -16,10 +16,12 @@ from tenbridge.protocol.api import (
     ChunkIdsResponse,
     DocumentReadResponse,
     IdListRequest,
+    PaddedIdsResponse,
 )
 from tenbridge.protocol.document_limits import check_id
 from tenbridge.protocol.documents import (
     FIND_CHUNK_IDS,
+    FIND_PADDED_IDS,
     LIST_CASE_DOCUMENTS,
     READ_DOCUMENTS,
     CaseListReply,
@@ -58,6 +60,16 @@ class LookupRoutes:
             ),
             Route(
                 "POST",
+                "/v1/padded-ids",
+                self._find_padded_ids,
+                "List the stored ids that are these with padding",
+                ("loader",),
+                IdListRequest,
+                PaddedIdsResponse,
+                is_read_only=True,
+            ),
+            Route(
+                "POST",
                 "/v1/document-reads",
                 self._read_documents,
                 "Read documents of this site",
@@ -79,13 +91,17 @@ class LookupRoutes:
         ]
 
     async def _find_chunk_ids(self, request: web.Request) -> web.Response:
-        """The chunks of a row are spread over all shards."""
+        return create_json_response(ChunkIdsResponse(await self._find_ids(request, FIND_CHUNK_IDS)))
+
+    async def _find_padded_ids(self, request: web.Request) -> web.Response:
+        return create_json_response(PaddedIdsResponse(await self._find_ids(request, FIND_PADDED_IDS)))
+
+    async def _find_ids(self, request: web.Request, method: Method[LookupRequest, list[str]]) -> list[str]:
+        """The chunks and the spellings of an id are spread over all shards."""
         ids = await self._read_ids(request)
         annotate_request(request, id_count=len(ids))
-        replies = await self._call_shards(
-            FIND_CHUNK_IDS, dict.fromkeys(range(self._site.entry.shard_count), ids)
-        )
-        return create_json_response(ChunkIdsResponse([each for reply in replies for each in reply]))
+        replies = await self._call_shards(method, dict.fromkeys(range(self._site.entry.shard_count), ids))
+        return [each for reply in replies for each in reply]
 
     async def _read_documents(self, request: web.Request) -> web.Response:
         ids_by_shard = defaultdict(list)
@@ -115,7 +131,9 @@ class LookupRoutes:
         async def list_page(shard: int) -> CaseListReply:
             if (start_row := query.cursor[shard] if query.cursor else 0) is None or not query.case_ids:
                 return CaseListReply([], None)
-            page_request = CaseListRequest(shard, query.case_ids, query.private_only, start_row)
+            page_request = CaseListRequest(
+                shard, query.case_ids, query.private_only, start_row, query.ignore_padding
+            )
             return await self._site.call_leader(shard, LIST_CASE_DOCUMENTS, page_request, LOOKUP_TIMEOUT_S)
 
         async with self._lookup_slots:

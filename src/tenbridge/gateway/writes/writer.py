@@ -6,6 +6,7 @@ import io
 from collections.abc import Awaitable, Callable, Iterable
 
 import msgspec
+from msgspec.structs import replace
 
 from tenbridge.clock import read_clock
 from tenbridge.errors import (
@@ -23,6 +24,7 @@ from tenbridge.gateway.parsing import (
     parse_pair_line,
 )
 from tenbridge.gateway.writes.bodies import WriteRequest, hash_request
+from tenbridge.gateway.writes.own_cases import check_own_cases
 from tenbridge.gateway.writes.pipeline import Chunk, ItemT, WritePipeline
 from tenbridge.limits import MAX_ENTRY_BYTES, MAX_ENTRY_DOCUMENTS, MAX_ENTRY_ITEMS, MAX_ID_BYTES
 from tenbridge.protocol.api import BulkResponse, CancellationRequest, LineError
@@ -50,8 +52,8 @@ MAX_CHUNKS_IN_FLIGHT = 4
 # A delete waits for a whole lease while a replica is down, so many must wait together.
 MAX_DELETE_CHUNKS_IN_FLIGHT = 64
 MAX_LINE_ERRORS = 100_000
-# No chunk of ids in the same request has this number, so their idempotency keys differ.
-CASE_CHUNK_NUMBER = -1
+# No chunk of ids in the same request has these numbers, so their idempotency keys differ.
+CASE_CHUNK_NUMBER, MOVED_CHUNK_NUMBER = -1, -2
 
 
 class DocumentWriter:
@@ -109,11 +111,24 @@ class DocumentWriter:
             DeleteCasesRequest(shard, write.derive_key(shard, CASE_CHUNK_NUMBER), case_ids, [], dry_run)
             for shard in range(self._shard_count)
         ]
+        possible_row_ids = set(case_ids)
 
         async def add_slice(chunk: Chunk[str]) -> None:
+            possible_row_ids.difference_update(chunk.items)
             requests[chunk.shard].except_id_slices.append(msgspec.msgpack.encode(chunk.items))
 
         await self._send_ids(except_ids, add_slice)
+        if dry_run:
+            return await self._send_case_deletions(requests)
+        await check_own_cases(self._call_leader, self._shard_count, possible_row_ids)
+        document_count = await self._send_case_deletions(requests)
+        second_requests = [
+            replace(each, key=write.derive_key(each.shard, MOVED_CHUNK_NUMBER), moved_chunks_only=True)
+            for each in requests
+        ]
+        return document_count + await self._send_case_deletions(second_requests)
+
+    async def _send_case_deletions(self, requests: list[DeleteCasesRequest]) -> int:
         timeout_s = BULK_WRITE_TIMEOUT_S + self._delete_timeout_s
         calls = (self._call_leader(request.shard, DELETE_CASES, request, timeout_s) for request in requests)
         document_count = 0
@@ -142,7 +157,7 @@ class DocumentWriter:
             async with slots:
                 await self._call_leader(shard, DELETE_DOCUMENTS, request, self._delete_timeout_s)
 
-        numbers = [CASE_CHUNK_NUMBER, *range(chunk_count)]
+        numbers = [CASE_CHUNK_NUMBER, MOVED_CHUNK_NUMBER, *range(chunk_count)]
         await asyncio.gather(
             *(cancel_chunk(shard, number) for number in numbers for shard in range(self._shard_count))
         )
@@ -201,7 +216,11 @@ class DocumentWriter:
         return await self._call_leader(request.shard, PUT_DOCUMENTS, request, timeout_s)
 
     async def _call_leader(
-        self, shard: int, method: Method[RequestT, ReplyT], request: RequestT, timeout_s: float
+        self,
+        shard: int,
+        method: Method[RequestT, ReplyT],
+        request: RequestT,
+        timeout_s: float = BULK_WRITE_TIMEOUT_S,
     ) -> ReplyT:
         """Wait out a shard's overload. It never becomes a 429, which would claim that nothing was written."""
         deadline = read_clock() + timeout_s

@@ -11,6 +11,7 @@ from tenbridge.errors import OverloadedError, VersionNotReadyError
 from tenbridge.limits import MAX_ENTRY_ITEMS
 from tenbridge.node.state.rollout import SiteControl
 from tenbridge.node.state.shards import LocalShards, ShardReplica
+from tenbridge.protocol.chunk_ids import remove_leading_zeros
 from tenbridge.protocol.documents import (
     DELETE_CASES,
     LIST_CASE_DOCUMENTS,
@@ -23,7 +24,7 @@ from tenbridge.protocol.method import Identity
 from tenbridge.storage.commands import DeleteRowsCommand, MarkDeletedCasesCommand
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.rows import RowSnapshot
-from tenbridge.terms.conditions import encode_case_ranges, get_case_id, select_rows
+from tenbridge.terms.conditions import encode_case_ranges, encode_padded_case_ranges, get_case_id, select_rows
 from tenbridge.terms.shard_terms import TermView
 from tenbridge.transport.network import Network
 
@@ -50,12 +51,13 @@ class CaseDeletionService:
         shared_rows, reader = replica.shared_rows, replica.open_reader()
         if request.private_only and shared_rows.live_count == replica.rows.live_count:
             return CaseListReply([], None)
-        rows = await _find_candidates(replica, request, [])
+        rows = await _find_candidates(replica, request)
         rows = rows[rows >= request.start_row]
         if request.private_only:
             rows = rows[~shared_rows.get_live_mask(rows)]
         page = rows[:MAX_PAGE_ROWS].tolist()
-        documents = await asyncio.to_thread(_verify_rows, reader, page, set(request.case_ids))
+        case_ids = set(map(str.strip, request.case_ids) if request.ignore_padding else request.case_ids)
+        documents = await asyncio.to_thread(_verify_rows, reader, page, case_ids, request.ignore_padding)
         next_row = int(rows[MAX_PAGE_ROWS]) if len(rows) > MAX_PAGE_ROWS else None
         return CaseListReply(list(documents.values()), next_row)
 
@@ -70,13 +72,16 @@ class CaseDeletionService:
             await self._control.update_shard_record(replica)
             if replica.record is None:
                 raise VersionNotReadyError("the site has not yet received its first model")
-            if replica.state.store.loss_generation and not request.dry_run:
+            if replica.state.store.loss_generation and not (request.dry_run or request.moved_chunks_only):
                 await _mark_deleted_cases(replica, request)
-            reader = replica.open_reader()
-            candidates = await _find_candidates(replica, request, request.except_id_slices)
-            document_count = await _delete_candidates(replica, reader, request, candidates)
+            document_count = await _delete_candidates(replica, request)
+            if document_count and request.moved_chunks_only:
+                # A moved chunk is saved empty and then overwritten, possibly after its row was selected.
+                await _delete_candidates(replica, request)
         if not request.dry_run:
-            await replica.commit_command(DeleteRowsCommand(request.key, []), barrier=True)
+            await replica.commit_command(
+                DeleteRowsCommand(request.key, []), barrier=request.moved_chunks_only
+            )
         return document_count
 
 
@@ -95,15 +100,16 @@ async def _mark_deleted_cases(replica: ShardReplica, request: DeleteCasesRequest
         await replica.commit_command(MarkDeletedCasesCommand(deletion_key, case_ids, []))
 
 
-async def _delete_candidates(
-    replica: ShardReplica, reader: DocumentReader, request: DeleteCasesRequest, candidates: NDArray[np.int64]
-) -> int:
+async def _delete_candidates(replica: ShardReplica, request: DeleteCasesRequest) -> int:
     """Slices are committed as they are verified, so a retry continues where a timeout ended."""
+    reader = replica.open_reader()
+    candidates = await _find_candidates(replica, request)
     case_ids, document_count = set(request.case_ids), 0
     commands: list[DeleteRowsCommand] = []
     for start in range(0, len(candidates), MAX_ENTRY_ITEMS):
         rows = candidates[start : start + MAX_ENTRY_ITEMS].tolist()
-        rows = list(await asyncio.to_thread(_verify_rows, reader, rows, case_ids))
+        documents = await asyncio.to_thread(_verify_rows, reader, rows, case_ids)
+        rows = [row for row, each in documents.items() if each.is_chunk or not request.moved_chunks_only]
         document_count += len(rows)
         if rows and not request.dry_run:
             commands.append(DeleteRowsCommand(secrets.token_bytes(16), rows, ends_all_requests=True))
@@ -114,34 +120,41 @@ async def _delete_candidates(
 
 
 async def _find_candidates(
-    replica: ShardReplica, request: DeleteCasesRequest | CaseListRequest, except_id_slices: list[bytes]
+    replica: ShardReplica, request: DeleteCasesRequest | CaseListRequest
 ) -> NDArray[np.int64]:
     view, snapshot = replica.terms.get_view(), replica.rows
     if not view.is_searchable:
         raise OverloadedError(f"shard={request.shard} is indexing {view.pending_row_count} rows")
-    return await asyncio.to_thread(_select_rows, view, snapshot, request.case_ids, except_id_slices)
+    return await asyncio.to_thread(_select_rows, view, snapshot, request)
 
 
 def _select_rows(
-    view: TermView, snapshot: RowSnapshot, case_ids: list[str], except_id_slices: list[bytes]
+    view: TermView, snapshot: RowSnapshot, request: DeleteCasesRequest | CaseListRequest
 ) -> NDArray[np.int64]:
-    selection = select_rows(view, snapshot, encode_case_ranges(case_ids))
+    ignore_padding = isinstance(request, CaseListRequest) and request.ignore_padding
+    encode_ranges = encode_padded_case_ranges if ignore_padding else encode_case_ranges
+    selection = select_rows(view, snapshot, encode_ranges(request.case_ids))
     rows = np.empty(0, np.int64) if selection is None else selection.find_live_rows()
-    if not except_id_slices:
+    if isinstance(request, CaseListRequest) or not (request.except_id_slices or request.moved_chunks_only):
         return rows
-    rows_by_id = {snapshot.get_id(row): row for row in rows.tolist()}
-    for encoded_ids in except_id_slices:
+    rows_by_id = {snapshot.get_id(row).decode(): row for row in rows.tolist()}
+    if request.moved_chunks_only:
+        rows_by_id = {each: row for each, row in rows_by_id.items() if each != remove_leading_zeros(each)}
+    for encoded_ids in request.except_id_slices:
         for document_id in _decode_ids(encoded_ids):
-            rows_by_id.pop(document_id.encode(), None)
+            rows_by_id.pop(document_id, None)
     return np.fromiter(rows_by_id.values(), np.int64)
 
 
-def _verify_rows(reader: DocumentReader, rows: list[int], case_ids: set[str]) -> dict[int, CaseDocument]:
+def _verify_rows(
+    reader: DocumentReader, rows: list[int], case_ids: set[str], ignore_padding: bool = False
+) -> dict[int, CaseDocument]:
     """The term index also matches hash collisions and list elements."""
     documents = {}
     for start in range(0, len(rows), MAX_ENTRY_ITEMS):
         part = rows[start : start + MAX_ENTRY_ITEMS]
         for row, document in zip(part, reader.read_documents(part), strict=True):
-            if (case_id := get_case_id(document.metadata)) in case_ids:
+            case_id = get_case_id(document.metadata)
+            if case_id is not None and (case_id.strip() if ignore_padding else case_id) in case_ids:
                 documents[row] = CaseDocument(document.id, case_id, document.is_chunk, document.source)
     return documents

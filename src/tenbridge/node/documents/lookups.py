@@ -8,6 +8,7 @@ from tenbridge.limits import MAX_ENTRY_BYTES
 from tenbridge.node.state.shards import LocalShards
 from tenbridge.protocol.documents import (
     FIND_CHUNK_IDS,
+    FIND_PADDED_IDS,
     READ_DOCUMENTS,
     Document,
     LookupRequest,
@@ -15,7 +16,7 @@ from tenbridge.protocol.documents import (
     decode_document,
 )
 from tenbridge.protocol.method import Identity
-from tenbridge.storage.chunk_index import ChunkIndex
+from tenbridge.storage.chunk_index import ChunkIndex, PaddingIndex
 from tenbridge.storage.document_store import DocumentReader, DocumentStore
 from tenbridge.transport.network import Network
 
@@ -28,12 +29,19 @@ class DocumentLookupService:
         # With one thread, an index sees the snapshots of its store in order.
         self._executor = ThreadPoolExecutor(1, "lookup")
         self._indexes: WeakKeyDictionary[DocumentStore, ChunkIndex] = WeakKeyDictionary()
+        self._padding_indexes: WeakKeyDictionary[DocumentStore, PaddingIndex] = WeakKeyDictionary()
+        network.register(FIND_PADDED_IDS, self._find_padded_ids)
         network.register(FIND_CHUNK_IDS, self._find_chunk_ids)
         network.register(READ_DOCUMENTS, self._read_documents)
 
     async def _find_chunk_ids(self, caller: Identity, request: LookupRequest) -> list[str]:
         store = await self._get_current_store(request.shard)
         index = self._indexes.setdefault(store, ChunkIndex())
+        return await asyncio.wrap_future(self._executor.submit(index.find_ids, store.rows, request.ids))
+
+    async def _find_padded_ids(self, caller: Identity, request: LookupRequest) -> list[str]:
+        store = await self._get_current_store(request.shard)
+        index = self._padding_indexes.setdefault(store, PaddingIndex())
         return await asyncio.wrap_future(self._executor.submit(index.find_ids, store.rows, request.ids))
 
     async def _read_documents(self, caller: Identity, request: LookupRequest) -> ReadReply:
