@@ -1,14 +1,21 @@
-# A rolled-back shard reuses the position that its gateway saw (open)
+# A rolled-back shard reused the position that its gateway saw
 
 **Found by** an independent test of the recovery from lost data.
 
 **Symptom.** All disks of a shard returned to snapshots, and the gateway started last. The site stayed open, and another bank
 found a deleted document. With one replica, writing clients and a running gateway, 2 of 4 rollbacks were missed too.
 
-**Cause.** The replicas elect the same term again, and new entries reach the gateway's index, so its term and index match other
-content.
+**Causes.** The replicas elect the same term again, and new entries reach the gateway's index. Reading the code showed three more ways
+to miss a rollback. A position below the compacted log counted as present. A node kept only the highest position of all gateways, so
+one that had followed the new history hid the others. A gateway accepted a reply to a position that it had since replaced.
 
-**Fix.** None was tried, for lack of time. The position needs a hash of the log, or terms that cannot repeat.
+**Fix.** The first entry of a term holds a random id of the leader's process, and a position includes it. The database keeps each term's
+id and last index (`storage/term_history.py`), so compaction and snapshots lose nothing. Nodes keep one position per gateway. A gateway
+moves to another leader's position only if the node has checked its present one.
 
-**Expected failure.** `test_rollback_of_every_disk_closes_the_site_if_the_gateway_starts_last` in
-`tests/known_issues/test_recovery.py`.
+**Rejected.** Random steps between terms: the 27 bits of a generation allow either many elections or few collisions, and compaction
+would still hide the entry. A hash chain: checking a compacted index needs a stored hash per entry.
+
+**Cost.** One database key per election, a new log command, and a third number in each position.
+
+**Tests.** `tests/backup/test_rolled_back_disks.py` and `tests/storage/test_term_history.py`.

@@ -78,9 +78,13 @@ class PositionWitness:
         )
 
     async def _await_positions(self, peer: Peer) -> None:
-        positions = await peer.call(AWAIT_POSITIONS, self._positions, POSITION_WAIT_S + CALL_TIMEOUT_S)
+        sent_positions = dict(self._positions)
+        positions = await peer.call(AWAIT_POSITIONS, sent_positions, POSITION_WAIT_S + CALL_TIMEOUT_S)
         for shard, position in positions.items():
-            self._positions[shard] = max(position, self._positions.get(shard, position))
+            known = self._positions.get(shard, position)
+            # The node has compared its history only with the position that it was sent.
+            if known == sent_positions.get(shard) or known.leader_id == position.leader_id:
+                self._positions[shard] = max(position, known)
 
 
 class PolicyWitness:

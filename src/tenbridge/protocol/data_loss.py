@@ -1,14 +1,26 @@
 """The messages by which a site detects that it has lost data, and closes. See `node/state/data_loss.py`."""
 
 import secrets
+from typing import NamedTuple
 
 from msgspec import Struct, field
 
 from tenbridge.protocol.method import Caller, Empty, Method
 from tenbridge.protocol.policy import SitePolicy, TrainingSettings
 
-# The term and index of an entry, by shard.
-ShardPositions = dict[int, tuple[int, int]]
+
+class EntryId(NamedTuple):
+    """Rolled-back disks use a term and an index again, but not the random id of the leader's process.
+
+    `leader_id` is 0 in the terms of earlier releases.
+    """
+
+    term: int
+    log_index: int
+    leader_id: int = 0
+
+
+ShardPositions = dict[int, EntryId]
 
 
 def create_random_id() -> str:

@@ -86,6 +86,8 @@ class ReplicaCore:
         self.disk_lag = DiskLagMonitor(timing)
         # Set by the node. It only guides the choice of a leader.
         self.is_writable = True
+        # Set by the node: the payload of the first entry of each term that this replica leads.
+        self.first_payload = b""
         self._heartbeat_deadline = timing.get_next_heartbeat(now)
         self._is_heartbeat_due = False
         self._outbox: Outbox = []
@@ -361,7 +363,7 @@ class ReplicaCore:
             self._start_campaign(False, now)
             return
         self.leadership = Leadership(
-            self.group, self.term, self.peers, self.log, self._timing, self._limits, now
+            self.group, self.term, self.peers, self.log, self._timing, self._limits, now, self.first_payload
         )
         self.leader = self.name
         self._election.deadline = NEVER

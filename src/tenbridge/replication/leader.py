@@ -35,7 +35,7 @@ class FollowerProgress:
 
 
 class Leadership:
-    """The state of one term as leader. It begins by appending a no-op, which commits earlier terms."""
+    """The state of one term as leader. It begins by appending `first_payload`, to commit earlier terms."""
 
     def __init__(
         self,
@@ -46,6 +46,7 @@ class Leadership:
         timing: Timing,
         limits: LogLimits,
         now: float,
+        first_payload: bytes = b"",
     ) -> None:
         self._group = group
         self._term = term
@@ -54,7 +55,7 @@ class Leadership:
         self._limits = limits
         self._required_follower_count = (len(peers) + 1) // 2
         self.followers = {peer: FollowerProgress(log.last_index, log.last_index, now, now) for peer in peers}
-        log.append(Entry(term, b""))
+        log.append(Entry(term, first_payload))
         self.visible_index = log.applied_index
         self.apply_deadline = NEVER
 

@@ -154,6 +154,12 @@ class RestorePrivateFlagCommand(BaseCommand, tag=43):
     put: PutCommand | PutKeepingFlagsCommand
 
 
+class StartTermCommand(BaseCommand, tag=60):
+    """The first entry of a term. That of an earlier release is empty."""
+
+    leader_id: int
+
+
 class AddAccessRequestCommand(BaseCommand, tag=30):
     """`keeps_approvals` is false only in logs of release 0.1."""
 
@@ -208,6 +214,7 @@ Command = (
     | ImportTrainingCommand
     | ReinstatePolicyCommand
     | RecordLossCommand
+    | StartTermCommand
     | MarkDeletedCasesCommand
     | RestorePrivateFlagCommand
 )

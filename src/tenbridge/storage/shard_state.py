@@ -43,6 +43,7 @@ from tenbridge.storage.commands import (
     RevokeTokenCommand,
     SetPolicyCommand,
     SetSiteIdCommand,
+    StartTermCommand,
     StoreFeaturesCommand,
     StoreManifestCommand,
     decode_command,
@@ -51,6 +52,7 @@ from tenbridge.storage.database import DatabaseDirectory, translate_errors
 from tenbridge.storage.document_store import DocumentStore
 from tenbridge.storage.private_flags import resolve_private_flags
 from tenbridge.storage.restore_marks import is_restorable, mark_assumed_flags, mark_deleted_cases
+from tenbridge.storage.term_history import TermHistory
 
 logger = logging.getLogger(__name__)
 
@@ -118,6 +120,8 @@ class ShardState:
                     result = self._apply_once(command.put)
             elif isinstance(command, MarkDeletedCasesCommand):
                 mark_deleted_cases(command, self.store)
+            elif isinstance(command, StartTermCommand):
+                self.term_history.start_term(command.leader_id)
             elif isinstance(command, RecordLossCommand):
                 self.store.record_loss(term)
             elif isinstance(command, RestoreReferencesCommand):
@@ -172,6 +176,7 @@ class ShardState:
             self.control = self.store.read_value("control", ControlState, ControlState())
             self._load_manifests()
             self.access_requests = AccessRequestStore(self.store)
+            self.term_history = TermHistory(self.store)
         self.applied_index, self.applied_term = self.store.applied_index, self.store.applied_term
         self.record = decode_signed(self.control.record, RolloutRecord) if self.control.record else None
         threading.Thread(target=self.directory.remove_old_generations).start()

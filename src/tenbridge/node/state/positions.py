@@ -9,10 +9,9 @@ import contextlib
 import logging
 
 from tenbridge.node.state.shards import LocalShards, ShardReplica
-from tenbridge.protocol.data_loss import AWAIT_POSITIONS, POSITION_WAIT_S, ShardPositions
+from tenbridge.protocol.data_loss import AWAIT_POSITIONS, POSITION_WAIT_S, EntryId, ShardPositions
 from tenbridge.protocol.generations import get_generation
 from tenbridge.protocol.method import Identity
-from tenbridge.replication.messages import Position
 from tenbridge.service import TaskSet
 from tenbridge.transport.network import Network
 
@@ -33,9 +32,7 @@ class PositionService:
     async def _await_positions(self, caller: Identity, known_positions: ShardPositions) -> ShardPositions:
         for shard, replica in self._shards.replicas.items():
             if shard in known_positions:
-                replica.witnessed_position = max(
-                    replica.witnessed_position, Position(*known_positions[shard])
-                )
+                replica.witnessed_entries[caller.name] = known_positions[shard]
         if self._list_lacking_replicas():
             self._check_event.set()
         if not self._find_newer_positions(known_positions):
@@ -50,8 +47,7 @@ class PositionService:
         return {
             shard: position
             for shard, replica in self._shards.replicas.items()
-            if (position := (replica.state.applied_term, replica.state.applied_index))
-            > known_positions.get(shard, (0, 0))
+            if (position := replica.state.term_history.last_entry) > known_positions.get(shard, EntryId(0, 0))
             and not replica.lacks_witnessed_entry
         }
 
@@ -68,9 +64,9 @@ class PositionService:
 
 
 async def _detect_lost_entry(replica: ShardReplica) -> None:
-    position = replica.witnessed_position
+    entries = list(replica.witnessed_entries.values())
     # A deposed leader lacks its successor's entries.
     await replica.log.confirm_read()
-    if replica.log.lacks_entry(position):
+    if (position := max(filter(replica.lacks_entry, entries), default=None)) is not None:
         logger.error("shard=%d has lost the committed entry at index=%d", replica.shard, position.log_index)
         replica.log.start_generation(get_generation(position.term) + 1)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import secrets
 from collections.abc import Mapping
 from functools import partial
 from pathlib import Path
@@ -14,14 +15,15 @@ from tenbridge.errors import InvalidRequestError, NotLeaderError, TenbridgeError
 from tenbridge.index.version_index import VersionIndex
 from tenbridge.node.state.generation import SiteGeneration
 from tenbridge.node.state.snapshot import NodeSnapshot, ReplicaSnapshot
-from tenbridge.protocol.generations import GENERATION_DURATION_MS
+from tenbridge.protocol.data_loss import EntryId
+from tenbridge.protocol.generations import GENERATION_DURATION_MS, get_generation
 from tenbridge.protocol.policy import SitePolicy
 from tenbridge.protocol.site import REPLICATE
 from tenbridge.protocol.versions import RolloutRecord, Signed
 from tenbridge.replication.host import Replica, ReplicationHost, get_group_directory
 from tenbridge.replication.messages import Position
 from tenbridge.replication.replica import verify_only_replica
-from tenbridge.storage.commands import Command, encode_command
+from tenbridge.storage.commands import Command, StartTermCommand, encode_command
 from tenbridge.storage.database import DatabaseDirectory
 from tenbridge.storage.document_store import DocumentReader, read_applied_index
 from tenbridge.storage.rows import RowSnapshot
@@ -33,7 +35,7 @@ logger = logging.getLogger(__name__)
 
 
 class ShardReplica:
-    __slots__ = ("log", "may_reassign_rows", "members", "shard", "state", "terms", "witnessed_position")
+    __slots__ = ("log", "may_reassign_rows", "members", "shard", "state", "terms", "witnessed_entries")
 
     terms: ShardTerms  # Set by `LocalShards.attach_terms`.
 
@@ -44,12 +46,20 @@ class ShardReplica:
         self.log = log
         # If so, the node discards at its start what it has derived from rows beyond those of the database.
         self.may_reassign_rows = len(members) == 1 or not log.has_current_entry
-        # The highest position that a gateway has seen committed.
-        self.witnessed_position = Position(0, 0)
+        # The newest committed entry that each gateway has seen. Gateways may have seen different histories.
+        self.witnessed_entries: dict[str, EntryId] = {}
+        log.core.first_payload = encode_command(StartTermCommand(1 + secrets.randbits(62)))
 
     @property
     def lacks_witnessed_entry(self) -> bool:
-        return self.log.lacks_entry(self.witnessed_position)
+        return any(map(self.lacks_entry, self.witnessed_entries.values()))
+
+    def lacks_entry(self, entry: EntryId) -> bool:
+        """Return whether the committed `entry` is absent, and no later generation says so."""
+        return self.log.lacks_entry(Position(entry.term, entry.log_index)) or (
+            get_generation(entry.term) == self.log.generation
+            and self.state.term_history.excludes_entry(entry)
+        )
 
     @property
     def rows(self) -> RowSnapshot:
