@@ -1,4 +1,4 @@
-# Three ambiguous exports load without a rejection (open)
+# Three ambiguous exports load without a rejection
 
 **Found by** an independent test of the clients.
 
@@ -8,6 +8,11 @@ all got that id, and only the last was kept. `--date` read `2024-03-15-05:00` as
 **Cause.** Each is also a valid input: a row with an empty flag, a partition with several versions of one row, and a date with a
 time.
 
-**Fix.** None was tried, for lack of time.
+**Fix.** Each is rejected with its cause: a file that ends, without a line break, where a flag would start; a second row that
+takes its id from one directory; and `-HH:MM` directly after a date, if that is the offset of a zone.
 
-**Expected failure.** The last three tests of `tests/known_issues/test_loading.py`.
+**Options.** Rejecting every last line without a line break would refuse most files that editors save. Refusing `id=VALUE`
+would refuse datasets that are partitioned by id. Reading the offset as a zone would be the opposite guess.
+
+**Cost:** a complete file whose last cell is an empty flag needs a final line break. **Test:** `test_delimited.py`, which truncates a
+row at every character, `test_directories.py` and `test_reading.py` in `tests/loading`.

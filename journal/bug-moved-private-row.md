@@ -17,4 +17,6 @@ and its start, is a new row to the loader.
 `tests/loading/test_numbered_rows.py`, which compares 500 generated interruptions with clean runs.
 
 **Expected failure.** `test_private_row_that_moves_from_a_case_outside_the_input_is_not_shared` in
-`tests/known_issues/test_loading.py`. Comparing each row with all private documents of the site was not tried.
+`tests/known_issues/test_loading.py`. No rule is right for it: the same stored data and the same input also arise when a new row
+of the second case starts with the same standard sentence, and an absent flag is documented to share that row. A moved row that was
+also edited has nothing in common with its stored copy. Comparing each row with all private documents was therefore not built.

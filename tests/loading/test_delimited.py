@@ -3,6 +3,7 @@
 import csv
 import gzip
 import io
+from itertools import permutations
 
 import pytest
 from hypothesis import given
@@ -275,3 +276,42 @@ def test_unquoted_delimiter_in_a_private_row_rejects_no_complete_row(tmp_path):
 )
 def test_metadata_that_resembles_a_defect_is_loaded(tmp_path, content):
     assert read_table(tmp_path, content) == ([("n", "a", None)], [])
+
+
+@pytest.mark.parametrize("delimiter", [",", ";", "\t", ", "])
+@pytest.mark.parametrize("columns", list(permutations(["id", "text", "private", "branch"])), ids="-".join)
+def test_truncation_at_any_character_shares_nothing(tmp_path, columns, delimiter):
+    values = {"id": "n1", "text": "secret", "private": "true", "branch": "Leeds"}
+    header, row = delimiter.join(columns), delimiter.join(map(values.get, columns))
+    for length in range(len(row) + 1):
+        rows, _ = read_table(tmp_path, f"{header}\n{row[:length]}")
+        assert all(private for _, _, private in rows)
+    assert rows == [("n1", "secret", True)]
+
+
+@pytest.mark.parametrize(
+    "content", ["private\n1,a,\n", "private\r1,a,\r", 'private\n1,a,""', "private,note\n1,a,,"]
+)
+def test_complete_empty_flag_of_the_last_row_is_loaded(tmp_path, content):
+    assert read_table(tmp_path, f"id,text,{content}") == ([("1", "a", None)], [])
+
+
+@pytest.mark.parametrize("start", ["250,000 moved", "102,50 EUR", "250, he said", "102,000,000 moved"])
+@pytest.mark.parametrize(("column", "cell"), [("", ""), ("case_id,", "81,")])
+def test_fragment_before_a_line_that_starts_with_a_number_is_not_shared(tmp_path, start, column, cell):
+    content = f"id,{column}text,private\n100,{cell}a,no\n101,{cell}secret,no\n{start},late,again,true\n"
+    assert read_table(tmp_path, content) == ([("100", "a", False)], [3, 4])
+
+
+@pytest.mark.parametrize("values", ["Text,Private", "Text,ID"])
+@pytest.mark.parametrize("start", ["n,a,no", "7,a,", "n,The customer asked for a call,"])
+def test_line_with_the_values_of_a_row_is_no_header(tmp_path, start, values):
+    rows, lines = read_table(
+        tmp_path, f"id,text,private,channel,kind\n{start},{values}\nm,b,,Mail,Business\n"
+    )
+    assert (len(rows), lines) == (2, [])
+
+
+def test_second_header_with_a_long_column_name_is_recognised_by_its_flags(tmp_path):
+    with pytest.raises(InvalidRequestError, match="line=3 is a second header"):
+        read_table(tmp_path, "id,text,kind\n1,a,aml\nid,What did the customer say,private\n2,b,true\n")

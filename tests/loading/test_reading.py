@@ -190,3 +190,16 @@ def test_deeply_nested_row_of_a_pipe_is_rejected_alone():
         value = [value]
     rows = [{"id": "ok", "text": "a"}, {"id": "deep", "text": "a", "field": value}]
     assert len(site.load_rows(*rows)) == 1 and list(site.documents) == ["ok"]
+
+
+@pytest.mark.parametrize(
+    "text", ["2024-03-15-05:00", "2024-03-15 -03:30", "15-Mar-24-10:00", "2024-03-15+05:00"]
+)
+def test_utc_offset_of_a_date_is_not_read_as_a_time(text):
+    with pytest.raises(ValueError, match="UTC offset"):
+        parse_date(text, None)
+
+
+@pytest.mark.parametrize("time", ["-05.00.00", "-05:00:00", " - 05:00", "-05:17"])
+def test_time_after_a_hyphen_is_read(time):
+    assert parse_date(f"2024-03-15{time}", None).hour == 5

@@ -10,13 +10,21 @@ from tenbridge.errors import InvalidRequestError
 from tenbridge.limits import MAX_BODY_BYTES
 from tenbridge.loading.fragments import reject_fragments
 from tenbridge.loading.options import LoadOptions, normalize_name
-from tenbridge.loading.records import DUMP_DELIMITERS, Header, Record, create_reader, read_records
+from tenbridge.loading.records import (
+    DUMP_DELIMITERS,
+    Header,
+    Record,
+    create_reader,
+    get_flag_cell,
+    read_records,
+)
 from tenbridge.loading.rows import InputFile, Row, UnreadableRow, check_columns
 from tenbridge.loading.values import BOOLEANS
 
 DELIMITERS = ",;\t|"
 MAX_HEADER_LINE = 50
 _MAX_NAME_LENGTH = 1_000
+_MAX_NAME_WORDS = 4
 # It would join the next name or number. In a Windows path, a small letter follows.
 _LINE_BREAK_ESCAPE = re.compile(r"(?<!\\)\\n[A-Z\d]")
 
@@ -32,7 +40,7 @@ def read_csv(file: InputFile, lines: Iterator[str], options: LoadOptions) -> Ite
     header = _find_header(file, first_lines, options)
     check_columns(file, header.columns, options)
     records = read_records(chain(first_lines[header.last_line :], lines), header, options.quoting)
-    records = reject_fragments(_skip_repeated_headers(records, header), header)
+    records = reject_fragments(_skip_repeated_headers(records, header, options.private_name), header)
     may_be_dump = options.quoting is None and header.delimiter in DUMP_DELIMITERS
     is_text_column = [name in options.text_names for name in header.columns]
     previous = boundary = Record(0, [])
@@ -88,23 +96,44 @@ def _find_header(file: InputFile, lines: list[str], options: LoadOptions) -> Hea
     return min(candidates, key=lambda candidate: candidate[0])[1]
 
 
-def _skip_repeated_headers(records: Iterator[Record], header: Header) -> Iterator[Record]:
+def _skip_repeated_headers(records: Iterator[Record], header: Header, private_name: str) -> Iterator[Record]:
     """Concatenated exports repeat their header, which must name the same columns."""
     spellings = {
         spell(name)
         for name in (header.cells[header.text_index], *header.known_columns)
         for spell in (str, str.lower, str.upper, str.title)
     }
+    # By column index, the line of a row that has the name of the flag column as its value.
+    lines_by_flag_index: dict[int, int] = {}
     for record in records:
+        for index, line in lines_by_flag_index.items():
+            if index < len(record.cells) and record.cells[index].lower() in BOOLEANS:
+                raise _create_header_error(line)
         if not spellings.isdisjoint(record.cells):
             columns = [normalize_name(cell[:_MAX_NAME_LENGTH]) for cell in record.cells]
             if all(left == right for left, right in zip_longest(columns, header.columns, fillvalue="")):
                 continue
             if header.key_columns.issubset(columns) or _resembles_header(columns, header):
-                raise InvalidRequestError(
-                    f"line={record.line} is a second header with other columns; save each table in one file"
-                )
+                if not _has_row_values(record.cells, header):
+                    raise _create_header_error(record.line)
+                if private_name in columns:
+                    lines_by_flag_index[columns.index(private_name)] = record.line
         yield record
+
+
+def _create_header_error(line: int) -> InvalidRequestError:
+    return InvalidRequestError(
+        f"line={line} is a second header with other columns; save each table in one file"
+    )
+
+
+def _has_row_values(cells: list[str], header: Header) -> bool:
+    """No column is named like a flag, an integer or a sentence."""
+    return header.min_width <= len(cells) <= len(header.columns) and (
+        get_flag_cell(cells, header) in BOOLEANS
+        or (header.id_index is not None and cells[header.id_index].isdecimal())
+        or len(cells[header.text_index].split(maxsplit=_MAX_NAME_WORDS)) > _MAX_NAME_WORDS
+    )
 
 
 def _resembles_header(columns: list[str], header: Header) -> bool:

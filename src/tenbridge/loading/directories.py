@@ -8,6 +8,7 @@ from pathlib import Path, PurePath
 from urllib.parse import unquote
 
 from tenbridge.errors import InvalidRequestError
+from tenbridge.loading.file_order import get_sort_key
 from tenbridge.loading.options import InputFormat, normalize_name
 
 STDIN_PATH = Path("-")
@@ -22,8 +23,6 @@ FORMATS_BY_SUFFIX = {
     ".md": InputFormat.TEXT,
 }
 
-_NUMBER = re.compile(r"[0-9]+")
-_TIMESTAMP_START = re.compile(r"[0-9]{4}")
 _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 _UNCOMMITTED_DIRECTORY = re.compile(r"_(temporary|temp|tmp|\w*staging)")
 _TRANSACTION_LOGS = {"_delta_log/": "Delta Lake", ".hoodie/": "Hudi", "metadata/snap-*.avro": "Iceberg"}
@@ -63,7 +62,7 @@ def _list_entries(path: Path, is_auxiliary: bool) -> Iterator[Path]:
         yield path
         return
     _check_table(path)
-    for child in sorted(path.iterdir(), key=_get_sort_key):
+    for child in sorted(path.iterdir(), key=get_sort_key):
         if child.name.startswith(".") or _UNCOMMITTED_DIRECTORY.fullmatch(child.name):
             continue
         is_child_auxiliary = is_auxiliary or (child.name.startswith("_") and "=" not in child.name)
@@ -71,17 +70,6 @@ def _list_entries(path: Path, is_auxiliary: bool) -> Iterator[Path]:
             yield from _list_entries(child, is_child_auxiliary)
         elif not is_child_auxiliary or find_format(child) not in (None, InputFormat.PARQUET):
             yield child
-
-
-def _get_sort_key(path: Path) -> tuple[str, str]:
-    """`day=10` follows `day=9`. A timestamp compares as text, because its precision may vary."""
-    name = path.name
-    start = match.start() if (match := _TIMESTAMP_START.search(name)) else len(name)
-    return _pad_numbers(name[:start], 4) + _pad_numbers(name[start:], 2), name
-
-
-def _pad_numbers(text: str, width: int) -> str:
-    return _NUMBER.sub(lambda match: match[0].zfill(width), text)
 
 
 def find_format(path: PurePath) -> InputFormat | None:
@@ -100,11 +88,20 @@ def read_partitions(path: Path) -> dict[str, str | None]:
     partitions: dict[str, str | None] = {}
     if path == STDIN_PATH:
         return partitions
-    for directory in (*Path(os.path.abspath(path)).parent.parts, *path.resolve().parent.parts):
-        key, separator, text = directory.partition("=")
-        if key and separator:
-            name = normalize_name(unquote(key))
-            value = None if text in ("", _NULL_PARTITION) else unquote(text)
-            if partitions.setdefault(name, value) != value:
-                raise InvalidRequestError(f"the path has {name}={partitions[name]!r} and {name}={value!r}")
+    for name, value, _ in _list_partitions(path):
+        if partitions.setdefault(name, value) != value:
+            raise InvalidRequestError(f"the path has {name}={partitions[name]!r} and {name}={value!r}")
     return partitions
+
+
+def find_partition_directory(path: Path, column: str) -> Path:
+    """`column` must be one of `read_partitions(path)`."""
+    return next(directory for name, _, directory in _list_partitions(path) if name == column)
+
+
+def _list_partitions(path: Path) -> Iterator[tuple[str, str | None, Path]]:
+    for directory in (*reversed(Path(os.path.abspath(path)).parents), *reversed(path.resolve().parents)):
+        key, separator, text = directory.name.partition("=")
+        if key and separator:
+            value = None if text in ("", _NULL_PARTITION) else unquote(text)
+            yield normalize_name(unquote(key)), value, directory

@@ -75,7 +75,15 @@ class _TrailingFlagFinder:
             and not record.has_spaced_delimiter
             and len(following.cells) > 1
             and _is_next_id(record.cells[0], following.cells[0])
+            and not self._may_start_with_prose(following, record)
         )
+
+    def _may_start_with_prose(self, record: Record, previous: Record) -> bool:
+        """Return whether the first delimiter may be that of `250, he said` or `250,000 moved`."""
+        first, second = record.cells[:2]
+        is_within_number = self._header.delimiter == "," and first[-1:].isdigit() and second[:1].isdigit()
+        is_numeric_column = self._header.text_index > 1 and _is_next_id(previous.cells[1], second)
+        return record.has_spaced_delimiter or (is_within_number and not is_numeric_column)
 
 
 class _LeadingFlagFinder:

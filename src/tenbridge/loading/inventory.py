@@ -24,6 +24,9 @@ CREATE TABLE row_numbers (case_id TEXT PRIMARY KEY, number INTEGER NOT NULL) WIT
 CREATE TABLE case_spellings (case_id TEXT, spelling TEXT, PRIMARY KEY (case_id, spelling)) WITHOUT ROWID;
 CREATE TABLE excluded_cases (case_id TEXT PRIMARY KEY, needs_flags INTEGER NOT NULL) WITHOUT ROWID;
 CREATE TABLE padded_ids (stripped_id TEXT, id TEXT, PRIMARY KEY (stripped_id, id)) WITHOUT ROWID;
+CREATE TABLE row_versions (id TEXT, directory INTEGER, file TEXT, digest BLOB);
+CREATE INDEX row_versions_by_id ON row_versions (id, directory);
+CREATE TABLE unordered_rows (id TEXT, directory INTEGER, detail TEXT, PRIMARY KEY (id, directory));
 CREATE TABLE file_ids (id TEXT PRIMARY KEY, path TEXT NOT NULL) WITHOUT ROWID;
 """
 _INSERT_BATCH_ROWS = 1_000
@@ -101,6 +104,24 @@ class Inventory:
     def has_later_private_row(self, row_id: str, index: int) -> bool:
         statement = "SELECT 1 FROM private_rows WHERE id = ? AND last_index > ?"
         return self._database.execute(statement, [row_id, index]).fetchone() is not None
+
+    def add_row_version(self, row_id: str, directory: int, file: str, digest: bytes) -> None:
+        self._database.execute(
+            "INSERT INTO row_versions VALUES (?, ?, ?, ?)", [row_id, directory, file, digest]
+        )
+
+    def list_row_versions(self) -> Iterator[tuple[str, int, dict[str, bytes]]]:
+        """Yield each id and directory, with the digest of the id's last row in each file, in input order."""
+        rows = self._database.execute("SELECT * FROM row_versions ORDER BY id, directory, rowid")
+        for (row_id, directory), versions in groupby(rows, itemgetter(0, 1)):
+            yield row_id, directory, dict(map(itemgetter(2, 3), versions))
+
+    def add_unordered_row(self, row_id: str, directory: int, detail: str) -> None:
+        self._database.execute("INSERT INTO unordered_rows VALUES (?, ?, ?)", [row_id, directory, detail])
+
+    def find_order_conflict(self, row_id: str, directory: int) -> str | None:
+        statement = "SELECT detail FROM unordered_rows WHERE id = ? AND directory = ?"
+        return next(map(itemgetter(0), self._database.execute(statement, [row_id, directory])), None)
 
     def add_input_case(self, case_id: str) -> None:
         self._database.execute("INSERT OR IGNORE INTO input_cases VALUES (?)", [case_id])

@@ -1,6 +1,7 @@
 """Reads the input once before it is saved, so that no earlier version of a private row is shared."""
 
 import gzip
+import hashlib
 import pickle
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
@@ -9,6 +10,7 @@ from tempfile import TemporaryFile
 from msgspec.structs import replace
 
 from tenbridge.errors import InvalidRequestError
+from tenbridge.loading.file_order import is_order_certain
 from tenbridge.loading.identifiers import (
     get_case_value,
     normalize_row_id,
@@ -28,6 +30,7 @@ def hide_superseded_rows(
     """Yield `rows`, with a `flag_override` for each that a later row with its id may make private.
 
     The first reading also records the cases, and those whose stored rows may have other ids in the input.
+    Rows with one id get a `defect` if an uncertain order of their files would decide between them.
     An iterator cannot be read twice, so it is copied to a temporary file.
     """
     with TemporaryFile() as file:
@@ -42,14 +45,18 @@ def hide_superseded_rows(
                         inventory.add_private_row(row_id, row_count)
                     if isinstance(row, Row):
                         _record_case(row, options, inventory)
+                        _record_version(row, options, inventory)
                     row_count += 1
             except InvalidRequestError as error:
                 read_error = error
+        _record_order_conflicts(inventory)
         file.seek(0)
         with gzip.open(file) as copy:
             for index, row in enumerate((pickle.load(copy) for _ in range(row_count)) if is_copied else rows):
                 row_id = _find_row_id(row, options) if inventory.has_private_rows else None
-                if isinstance(row, Row) and row_id and inventory.has_later_private_row(row_id, index):
+                if isinstance(row, Row) and (defect := _find_order_conflict(row, options, inventory)):
+                    yield replace(row, defect=defect)
+                elif isinstance(row, Row) and row_id and inventory.has_later_private_row(row_id, index):
                     yield replace(row, flag_override=FlagOverride.PRIVATE)
                 elif isinstance(row, Row) and read_error:
                     yield replace(row, flag_override=FlagOverride.KEEP_PRIVATE)
@@ -64,6 +71,33 @@ def _serialize_row(row: Row | UnreadableRow) -> bytes:
         return pickle.dumps(row)
     except RecursionError:
         return pickle.dumps(UnreadableRow(row.file, row.line, "the row is nested too deeply"))
+
+
+def _record_version(row: Row, options: LoadOptions, inventory: Inventory) -> None:
+    if row.unordered_directory is not None and (row_id := _find_row_id(row, options)):
+        digest = b""
+        with suppress(RecursionError):
+            digest = hashlib.sha256(ascii(sorted(row.values.items())).encode()).digest()
+        inventory.add_row_version(row_id, row.unordered_directory, row.file, digest)
+
+
+def _record_order_conflicts(inventory: Inventory) -> None:
+    for row_id, directory, digests in inventory.list_row_versions():
+        last_file, last_digest = digests.popitem()
+        for file, digest in digests.items():
+            if digest != last_digest and not is_order_certain(file, last_file):
+                detail = (
+                    f"id={row_id!r} differs between {file} and {last_file}, whose names do not tell which is "
+                    "newer; list the files from the oldest to the newest"
+                )
+                inventory.add_unordered_row(row_id, directory, detail)
+                break
+
+
+def _find_order_conflict(row: Row, options: LoadOptions, inventory: Inventory) -> str | None:
+    if row.unordered_directory is not None and (row_id := _find_row_id(row, options)):
+        return inventory.find_order_conflict(row_id, row.unordered_directory)
+    return None
 
 
 def _record_case(row: Row, options: LoadOptions, inventory: Inventory) -> None:

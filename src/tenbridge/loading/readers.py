@@ -8,7 +8,7 @@ import zlib
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from difflib import get_close_matches
-from itertools import chain
+from itertools import chain, pairwise, starmap
 from pathlib import Path, PurePath
 from tempfile import SpooledTemporaryFile
 from typing import IO, Any
@@ -22,11 +22,13 @@ from tenbridge.loading.directories import (
     FORMATS_BY_SUFFIX,
     STDIN_PATH,
     find_format,
+    find_partition_directory,
     is_uncommitted,
     list_files,
     read_partitions,
     remove_gzip_suffix,
 )
+from tenbridge.loading.file_order import is_order_certain
 from tenbridge.loading.identifiers import get_case_value
 from tenbridge.loading.options import InputFormat, LoadOptions, normalize_name
 from tenbridge.loading.rows import InputFile, Row, UnreadableRow, read_nested_fields
@@ -60,6 +62,8 @@ class InputReader:
         self._options = options
         self._finished_bytes = 0
         self._current_file: IO[bytes] | None = None
+        # The `id=VALUE` directories that have given their id to a row.
+        self._used_id_directories: set[Path] = set()
 
     def __iter__(self) -> Iterator[Row | UnreadableRow]:
         return self.read_rows()
@@ -77,12 +81,14 @@ class InputReader:
     def read_rows(self) -> Iterator[Row | UnreadableRow]:
         """Raise InvalidRequestError, naming the file, when the rest of a table cannot be read."""
         self._finished_bytes = 0
-        for root in self._paths:
+        self._used_id_directories.clear()
+        for root_index, root in enumerate(self._paths):
             if is_uncommitted(root, len(self._paths)):
                 detail = "the path is named like the uncommitted output of a batch job; omit or rename it"
                 yield UnreadableRow(_format_path(root), 1, detail)
                 continue
             is_directory = root != STDIN_PATH and root.is_dir()
+            is_ordered = all(starmap(is_order_certain, pairwise(map(_format_path, list_files(root)))))
             for path in list_files(root):
                 name = remove_gzip_suffix(path.relative_to(root) if is_directory else PurePath(path.name))
                 input_format = self._options.input_format or find_format(path)
@@ -92,7 +98,10 @@ class InputReader:
                     yield UnreadableRow(file, 1, detail)
                     continue
                 try:
-                    yield from self._read_file(path, file, name, input_format or InputFormat.JSONL)
+                    for row in self._read_file(path, file, name, input_format or InputFormat.JSONL):
+                        if not is_ordered and isinstance(row, Row):
+                            row.unordered_directory = root_index
+                        yield row
                 except InvalidRequestError as error:
                     if input_format != InputFormat.TEXT:
                         raise type(error)(f"{file}: {error}") from error
@@ -107,9 +116,23 @@ class InputReader:
             self._current_file = stream
             for row in self._read_content(file, name, stream, input_format, path.suffix.lower() == ".gz"):
                 if file.partitions and isinstance(row, Row):
+                    if file.partitions.get(self._options.id_name):
+                        self._check_partition_id(row, path)
                     _add_partitions(row, file, self._options)
                 yield row
         self._finished_bytes += path.stat().st_size if path.is_file() else 0
+
+    def _check_partition_id(self, row: Row, path: Path) -> None:
+        """A directory such as `id=7` may name a batch or a customer, whose rows would replace each other."""
+        name = self._options.id_name
+        if self._options.training_pairs or row.values.get(name) not in (None, ""):
+            return
+        if (directory := find_partition_directory(path, name)) in self._used_id_directories:
+            row.defect = (
+                f"the directory {directory.name!r} has given its {name} to an earlier row; "
+                f"rename the directory, or give each row its own {name}"
+            )
+        self._used_id_directories.add(directory)
 
     def _read_content(
         self, file: InputFile, name: PurePath, stream: Any, input_format: InputFormat, is_gzip: bool

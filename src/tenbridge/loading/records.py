@@ -97,7 +97,20 @@ def read_records(lines: Iterator[str], header: Header, quoting: Quoting | None) 
         is_spaced = quoting != Quoting.STANDARD and record_lines[0].partition(header.delimiter)[2][:1] == " "
         for line_number, raw_cells in enumerate(rows, first_line):
             if any(cells := [_clean_cell(cell) for cell in raw_cells]):
-                yield Record(line_number, cells, None, raw_cells, is_spaced)
+                defect = (
+                    _describe_truncation(record_lines[-1], cells, header) if raw_cells is rows[-1] else None
+                )
+                yield Record(line_number, cells, defect, raw_cells, is_spaced)
+
+
+def _describe_truncation(line: str, cells: list[str], header: Header) -> str | None:
+    """Only the last line of a file can end with a delimiter instead of a line break."""
+    if len(cells) - 1 != header.private_index or not line.rstrip(" ").endswith(header.delimiter):
+        return None
+    return (
+        f"the file ends where the value of column={header.columns[len(cells) - 1]!r} would start, so it may "
+        "be truncated; end it with a line break if it is complete"
+    )
 
 
 def _absorbs_rows(quoted_cells: list[str], lines: list[str], header: Header) -> bool:

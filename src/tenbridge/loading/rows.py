@@ -31,6 +31,7 @@ class Row(Struct, gc=False):
     None is an empty cell of a table, or, with `has_explicit_nulls`, a null that is stored as metadata.
     A row with a `defect` may have values in the wrong columns, and is rejected with that reason.
     `padded_id` is the CSV cell before its padding was dropped. Other formats keep it.
+    `unordered_directory` is the index of the row's directory, if the order of its files is uncertain.
     """
 
     file: str
@@ -41,6 +42,7 @@ class Row(Struct, gc=False):
     defect: str | None = None
     flag_override: FlagOverride | None = None
     padded_id: str | None = None
+    unordered_directory: int | None = None
 
 
 class Rejection(Struct, frozen=True):

@@ -1,0 +1,77 @@
+"""The names in a directory decide between rows only where they are unambiguous."""
+
+import pytest
+
+from tests.loading.memory_site import MemorySite
+from tests.loading.support import map_input, write_file
+
+HEADER = "id,text,private\n"
+
+
+def write_versions(directory, names):
+    """Return the older and the newer export. Only the row `a` differs."""
+    return [
+        write_file(directory / f"{name}.csv", f"{HEADER}a,{values}\nb,same,false\n")
+        for name, values in zip(names, ("old,false", "new,true"), strict=True)
+    ]
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        ("export_2024_99", "export_2024_100"),
+        ("part-9999", "part-10000"),
+        ("2024/run=9/a", "2024/run=100/a"),
+        ("20240314_930", "20240314_1030"),
+        ("20240314183000", "20240315"),
+        ("2024-03-14T1830", "2024-03-14T19"),
+        ("183000.25", "183000.50"),
+    ],
+)
+def test_newer_export_wins(tmp_path, names):
+    write_versions(tmp_path, names)
+    site = MemorySite()
+    assert site.load_paths(tmp_path) == []
+    assert site.list_contents() == [("new", True), ("same", False)]
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        ("18-30-00.25", "18-30-00.5"),
+        ("18-30-00", "18-30-00.5"),
+        ("v1.5", "v1.25"),
+        ("day_1830/a", "day_19/a"),
+        ("run_19", "run_1830"),
+        ("999999", "1000000"),
+    ],
+)
+def test_uncertain_order_rejects_only_the_conflicting_rows(tmp_path, names):
+    paths, site = write_versions(tmp_path, names), MemorySite()
+    assert [each.id for each in site.load_paths(tmp_path)] == ["a", "a"]
+    assert site.list_contents() == [("same", False)]
+    assert site.load_paths(*paths) == []
+    assert site.list_contents() == [("new", True), ("same", False)]
+
+
+@pytest.mark.parametrize("contents", [["A,first\nA,second\n"], ["A,first\n", "B,second\n"]])
+def test_id_directory_gives_its_id_to_one_row(tmp_path, contents):
+    for index, content in enumerate(contents):
+        write_file(tmp_path / f"id=7/part={index}/a.csv", "case_id,text\n" + content)
+    site = MemorySite()
+    (rejection,) = site.load_paths(tmp_path)
+    assert "'id=7'" in rejection.detail and site.list_contents() == [("first", False)]
+
+
+def test_dataset_that_is_partitioned_by_id_is_loaded(tmp_path):
+    for name in ("day=1/id=7", "day=1/id=8", "day=2/id=7"):
+        write_file(tmp_path / name / "a.csv", f"text\n{name}\n")
+    write_file(tmp_path / "day=2/id=7/b.csv", "id,text\n1,own\n2,own\n")
+    site = MemorySite()
+    assert site.load_paths(tmp_path) == []
+    assert sorted(site.documents) == ["1", "2", "7", "8"] and site.documents["7"].text == "day=2/id=7"
+
+
+def test_training_pairs_share_the_id_of_their_directory(tmp_path):
+    write_file(tmp_path / "document_id=7/a.csv", "query\nfirst\nsecond\n")
+    assert len(map_input(tmp_path, training_pairs=True)[0]) == 2
