@@ -1,5 +1,7 @@
 """Durable file operations."""
 
+import ctypes
+import errno
 import os
 import re
 import secrets
@@ -9,6 +11,9 @@ from typing import BinaryIO
 # The log's fsync waits for the writes that are queued before it, so a large file is flushed in steps.
 SYNC_INTERVAL_BYTES = 4 * 1024**2
 
+_FALLOC_FL_KEEP_SIZE, _FALLOC_FL_PUNCH_HOLE = 1, 2
+_libc = ctypes.CDLL(None, use_errno=True)
+
 
 def sync_path(path: Path) -> None:
     """Flush a file's content, or a directory's entries, to disk."""
@@ -17,6 +22,14 @@ def sync_path(path: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def punch_hole(descriptor: int, offset: int, size: int) -> None:
+    """Free the blocks of a range, which then reads as zeros. Does nothing on a file system without holes."""
+    mode = _FALLOC_FL_KEEP_SIZE | _FALLOC_FL_PUNCH_HOLE
+    status = _libc.fallocate(descriptor, mode, ctypes.c_int64(offset), ctypes.c_int64(size))
+    if status and (code := ctypes.get_errno()) != errno.EOPNOTSUPP:
+        raise OSError(code, os.strerror(code))
 
 
 def list_matching_paths(directory: Path, name_regex: str) -> list[Path]:

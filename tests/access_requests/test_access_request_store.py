@@ -107,14 +107,14 @@ def test_only_a_put_of_release_0_1_ends_its_approval_for_an_unreleased_field(sta
     assert list_states(state) == {"1": expected_state}
 
 
-@pytest.mark.parametrize(("ends_all_requests", "expected_state"), [(True, "ended"), (False, "approved")])
-def test_case_deletion_ends_the_request_of_an_overwritten_row(state, ends_all_requests, expected_state):
+@pytest.mark.parametrize(("ids", "expected_state"), [([b"a"], "ended"), ([], "approved")])
+def test_case_deletion_ends_the_request_of_an_overwritten_row(state, ids, expected_state):
     add_request(state, 1)
     decide_request(state, 1, approval=Approval(1, full_text=True))
     state.record = SimpleNamespace(active=SimpleNamespace(sha256="digest"))
     record = msgspec.msgpack.encode(Document("a", "text"))
     apply_command(state, PutKeepingFlagsCommand(b"put", [b"a"], [record], {"digest": b""}))
-    apply_command(state, DeleteRowsCommand(b"delete", [0], ends_all_requests))
+    apply_command(state, DeleteRowsCommand(b"delete", [0], ids))
     assert list_states(state) == {"1": expected_state}
 
 

@@ -68,7 +68,8 @@ def test_restore_into_a_live_site_revives_and_overwrites_nothing(cluster, tmp_pa
     assert (secret.private, secret.metadata) == (True, {"amount": 10**25})
     reopen_site(cluster, site)
     assert cluster.create_client("site-01").search("a file w5").hits[0].id == "a-5"
-    assert admin.create_backup(tmp_path / "last.backup").pair_count == 7
+    # The documents a-0 to a-4 are deleted or have another text.
+    assert admin.create_backup(tmp_path / "last.backup").pair_count == 5
 
 
 def test_damaged_foreign_and_unauthorised_backups_are_refused(cluster, tmp_path):

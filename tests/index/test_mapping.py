@@ -50,7 +50,7 @@ def test_writes_prefetch_each_following_huge_page_once(tmp_path, monkeypatch):
     vectors.reserve_rows(32_768)
     for first_row in range(0, 32_768, 512):
         vectors.append_vectors(first_row, np.ones((512, 128), np.float16))
-    offsets = [each.ctypes.data - vectors.get_mapped_rows(0, 1).ctypes.data for each in prefetched]
+    offsets = [each.ctypes.data - vectors._vectors.ctypes.data for each in prefetched]
     assert offsets == [page * mapping.HUGE_PAGE_BYTES for page in (1, 2, 3)]
     vectors.close()
 

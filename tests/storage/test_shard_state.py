@@ -145,7 +145,7 @@ def test_delete_removes_training_pairs(tmp_path):
     pairs = [TrainingPair("q", "a"), TrainingPair("q", "unknown"), TrainingPair("q", "b")]
     assert apply_command(state, AddPairsCommand(b"2", pairs)) == [1]
     apply_command(state, DeleteCommand(b"3", [b"a"]))
-    assert [pair for _, pair in state.store.scan_pairs(b"")] == [TrainingPair("q", "b")]
+    assert [(pair.query, pair.document_id) for _, pair in state.store.scan_pairs(b"")] == [("q", "b")]
 
 
 def test_corrupt_database_is_quarantined_only_when_peers_hold_a_copy(tmp_path):

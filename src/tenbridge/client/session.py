@@ -36,7 +36,7 @@ logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-# Servers remember an idempotency key for at least an hour. A later retry could apply a write twice.
+# An idempotency key expires after an hour at the earliest. A later retry could get 409.
 MAX_RETRY_TIMEOUT_S = 1_800
 
 _CONNECT_TIMEOUT_S = 5.0

@@ -9,6 +9,7 @@ import mmap
 import os
 import threading
 from collections.abc import Iterator
+from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
 
@@ -17,7 +18,7 @@ from numpy.typing import NDArray
 
 from tenbridge._native import scan
 from tenbridge.errors import InvalidRequestError
-from tenbridge.files import sync_path
+from tenbridge.files import punch_hole, sync_path
 from tenbridge.index.bitmaps import (
     MAX_INTEGER_BITS,
     Bitmap,
@@ -26,7 +27,7 @@ from tenbridge.index.bitmaps import (
     get_bits,
     read_bits,
 )
-from tenbridge.index.mapping import HUGE_PAGE_BYTES, map_file, prefetch_pages
+from tenbridge.index.mapping import HUGE_PAGE_BYTES, map_file, prefetch_pages, touch_pages
 from tenbridge.storage.rows import RowSnapshot, set_bit_range
 
 MAX_ROW_COUNT = 1 << 31
@@ -148,6 +149,21 @@ class VectorColumn:
         self._complete_snapshot = None
         self._zero_rows(rows)
 
+    def free_dead_rows(self, snapshot: RowSnapshot) -> None:
+        """Free the disk blocks that hold only dead and erased rows. Blocks, and is thread-safe."""
+        presence = self._presence[: snapshot.row_count >> 3]
+        is_unused = (presence | snapshot.liveness[: len(presence)]) == 0
+        runs = 8 * np.flatnonzero(np.diff(is_unused, prepend=False, append=False)).reshape(-1, 2)
+        for path, row_bytes in (
+            (self._path, self._row_bytes),
+            (_get_checksum_path(self._path.parent, self._shard), _CHECKSUM_BYTES),
+        ):
+            pages = (runs * row_bytes + [mmap.PAGESIZE - 1, 0]) // mmap.PAGESIZE
+            # A cutover can remove the index at any time.
+            with suppress(FileNotFoundError), path.open("r+b") as file:
+                for start, stop in (pages[pages[:, 0] < pages[:, 1]] * mmap.PAGESIZE).tolist():
+                    punch_hole(file.fileno(), start, stop - start)
+
     def find_corrupt_rows(self, start: int, stop: int) -> NDArray[np.int64]:
         """Return the present rows in [start, stop) that do not match their checksums; none once closed."""
         if not self._presence[start >> 3 : (stop + 7) >> 3].any():
@@ -202,8 +218,12 @@ class VectorColumn:
             cached = self._cached_view = (snapshot, vectors, view)
         return cached[2]
 
-    def get_mapped_rows(self, start: int, stop: int) -> NDArray[np.float16]:
-        return self._vectors[start:stop]
+    def touch_rows(self, start: int, stop: int) -> None:
+        """Take the page faults of present rows. Reading a hole would allocate memory. Thread-safe."""
+        step = HUGE_PAGE_BYTES // self._row_bytes
+        for first, last in pairwise([*range(start, stop, step), stop]):
+            if self._presence[first >> 3 : (last + 7) >> 3].any():
+                touch_pages(self._vectors[first:last])
 
     def close(self) -> None:
         """Close the files. Running searches keep their mappings."""

@@ -20,7 +20,6 @@ from tenbridge.index.calibration import CALIBRATED_RANK, SECONDS_PER_EXACT_COMPO
 from tenbridge.index.column import VectorColumn
 from tenbridge.index.hybrid import LexicalSearch
 from tenbridge.index.jobs import IndexJob, ShardRange
-from tenbridge.index.mapping import touch_pages
 from tenbridge.index.planning import SegmentUsage, choose_rebuild_level, compute_tail_limit
 from tenbridge.index.segment import Segment, get_segment_path, open_segment
 from tenbridge.storage.rows import RowSnapshot
@@ -151,6 +150,10 @@ class VersionIndex:
         self._columns[shard].erase_vectors(rows)
         self.on_change()
 
+    def free_dead_rows(self, shard: int, snapshot: RowSnapshot) -> None:
+        """Free the disk blocks of erased rows. Blocks, and is thread-safe."""
+        self._columns[shard].free_dead_rows(snapshot)
+
     def discard_vectors(self, shard: int, rows: NDArray[np.int64]) -> None:
         """Make corrupt `rows` missing, so that they can be written again."""
         self._columns[shard].remap_vectors()
@@ -223,7 +226,7 @@ class VersionIndex:
         """
         segment = open_segment(job.output_path)
         for item in job.ranges:
-            touch_pages(self._columns[item.shard].get_mapped_rows(item.start, item.stop))
+            self._columns[item.shard].touch_rows(item.start, item.stop)
         return segment
 
     def install_job(self, job: IndexJob, segment: Segment | None = None) -> None:

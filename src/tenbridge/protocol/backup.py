@@ -13,7 +13,7 @@ from msgspec import Meta, Struct
 
 from tenbridge.errors import CorruptionError
 from tenbridge.protocol.api import RequestBody
-from tenbridge.protocol.documents import Document, TrainingPair
+from tenbridge.protocol.documents import Document, StoredPair
 from tenbridge.protocol.method import Caller, Empty, Method
 from tenbridge.protocol.versions import Reservation, Signed
 
@@ -189,7 +189,7 @@ class ExportReply(Struct, frozen=True):
 class RestoreRequest(Struct, frozen=True):
     shard: int
     documents: list[Document] = []
-    pairs: list[TrainingPair] = []
+    pairs: list[StoredPair] = []
     deleted_ids: list[str] = []
     # The `ShardEntries.time` of `documents`.
     backup_time: float = float("inf")

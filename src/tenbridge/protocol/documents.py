@@ -5,6 +5,7 @@ the first result to every repetition. A request holds at most `MAX_ENTRY_DOCUMEN
 `MAX_ENTRY_ITEMS` other items and, unless it holds only one, `MAX_ENTRY_BYTES` bytes.
 """
 
+import hashlib
 import zlib
 
 from msgspec import Struct, msgpack
@@ -13,8 +14,21 @@ from tenbridge.protocol.method import Caller, Empty, Method
 
 
 def compute_shard(document_id: str, shard_count: int) -> int:
+    return _compute_checksum_shard(zlib.crc32(document_id.encode()), shard_count)
+
+
+def hash_document_id(document_id: bytes) -> bytes:
+    """Return the digest that is stored instead of a deleted document's id. It determines the id's shard."""
+    return zlib.crc32(document_id).to_bytes(4) + hashlib.blake2b(document_id, digest_size=16).digest()
+
+
+def compute_digest_shard(digest: bytes, shard_count: int) -> int:
+    return _compute_checksum_shard(int.from_bytes(digest[:4]), shard_count)
+
+
+def _compute_checksum_shard(checksum: int, shard_count: int) -> int:
     # CRC-32 is linear, so its low bits alone would be uneven on ids with a regular pattern.
-    return ((zlib.crc32(document_id.encode()) * 0x9E3779B1 & 0xFFFFFFFF) * shard_count) >> 32
+    return ((checksum * 0x9E3779B1 & 0xFFFFFFFF) * shard_count) >> 32
 
 
 class Document(Struct, frozen=True, array_like=True, gc=False):
@@ -38,6 +52,13 @@ decode_document = msgpack.Decoder(Document).decode
 class TrainingPair(Struct, frozen=True, array_like=True, gc=False):
     query: str
     document_id: str
+
+
+class StoredPair(TrainingPair, frozen=True):
+    """Identifies the text and row that the pair was saved for. Those of earlier releases have neither."""
+
+    text_hash: bytes = b""
+    row: int = 0
 
 
 class PutRequest(Struct, frozen=True):

@@ -92,6 +92,8 @@ class PaddingIndex(_ParentIndex):
         self, content: NDArray[np.uint8], offsets: NDArray[np.int64]
     ) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
         starts, stops = offsets[:-1], offsets[1:]
+        # An erased id is empty, so it can start at the end of `content`.
+        content = np.pad(content, (0, 1))
         case_ends = np.maximum(_find_last_separators(content, offsets, "/") - 1, starts)
         may_be_padded = (
             _MAY_START_WHITESPACE[content[starts]]

@@ -6,7 +6,7 @@ from tenbridge.protocol.access_api import AccessRequest
 from tenbridge.protocol.access_requests import Decision
 from tenbridge.protocol.administration import AdminAction
 from tenbridge.protocol.data_loss import DataLoss, PolicyCopy
-from tenbridge.protocol.documents import TrainingPair
+from tenbridge.protocol.documents import StoredPair, TrainingPair
 from tenbridge.protocol.policy import SitePolicy, StoredToken, TrainingSettings
 from tenbridge.protocol.versions import Reservation, Signed, StoreModelRequest
 
@@ -29,12 +29,13 @@ class PutKeepingFlagsCommand(PutCommand, tag=16):
     """The records at `absent_flag_indexes` become private if the documents that they replace are.
 
     `features` maps a backbone id to the records' int8 features. Nothing is saved unless each id of
-    `if_exists` is live or absent as it says.
+    `if_exists` is live or absent as it says. `removes_pairs` is false only in logs of earlier releases.
     """
 
     absent_flag_indexes: list[int] = []
     features: dict[str, bytes] = {}
     if_exists: dict[str, bool] = {}
+    removes_pairs: bool = False
 
 
 class StoreFeaturesCommand(BaseCommand, tag=17):
@@ -56,9 +57,13 @@ class AddPairsCommand(BaseCommand, tag=3):
 
 
 class AdvanceKeyEpochCommand(BaseCommand, tag=4):
-    """Forgets the idempotency keys of all epochs before `epoch - 1`."""
+    """Expires the idempotency keys of all epochs before `epoch - 1`.
+
+    `keeps_keys` is false only in logs of earlier releases, which deleted those keys.
+    """
 
     epoch: int
+    keeps_keys: bool = False
 
 
 class FenceCommand(BaseCommand, tag=5):
@@ -82,12 +87,13 @@ class StoreManifestCommand(BaseCommand, tag=8):
 class DeleteRowsCommand(BaseCommand, tag=15):
     """Deletes the documents of those `rows` that are still live.
 
-    With `ends_all_requests`, an overwritten one counts as deleted before its put, so its access requests end.
+    An overwritten one counts as deleted before its put, so it loses its access requests and earlier pairs.
+    `ids` has the id of each row, and is empty in logs of earlier releases.
     """
 
     key: bytes
     rows: list[int]
-    ends_all_requests: bool = False
+    ids: list[bytes] = []
 
 
 class SetPolicyCommand(BaseCommand, tag=20):
@@ -185,7 +191,7 @@ class RestoreDocumentsCommand(BaseCommand, tag=32):
 class RestoreReferencesCommand(BaseCommand, tag=33):
     """`deleted_ids` only become tombstones, which keep an older backup from reviving them."""
 
-    pairs: list[TrainingPair]
+    pairs: list[StoredPair]
     deleted_ids: list[str]
 
 

@@ -142,6 +142,14 @@ def scan_prefix(database: Rdict, prefix: bytes, start: bytes = b"") -> Iterator[
         iterator.status()
 
 
+def read_floor_entry(database: Rdict, key: bytes) -> tuple[bytes, bytes]:
+    """Return the entry with the greatest key up to `key`, which must exist."""
+    iterator = database.iter()
+    iterator.seek_for_prev(key)
+    iterator.status()
+    return iterator.key(), iterator.value()
+
+
 class DatabaseDirectory:
     """Numbered generations of a database; the highest is current.
 

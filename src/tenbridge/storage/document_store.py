@@ -6,9 +6,9 @@ Changes collect in one batch, which `commit` writes atomically together with the
 import hashlib
 import struct
 from collections.abc import Container, Iterator, Mapping, Sequence
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 from weakref import WeakSet
 
 import msgspec
@@ -16,12 +16,13 @@ from rocksdict import Rdict, WriteBatch
 
 from tenbridge.errors import ConfigurationError
 from tenbridge.protocol.backup import POSITION_KEY
-from tenbridge.protocol.documents import Document, TrainingPair, decode_document
+from tenbridge.protocol.documents import Document, StoredPair, TrainingPair, decode_document
 from tenbridge.protocol.generations import get_first_term, get_generation
 from tenbridge.storage.compaction import Compaction
 from tenbridge.storage.database import (
     copy_database,
     open_database,
+    read_floor_entry,
     scan_prefix,
     translate_errors,
     verify_database,
@@ -38,11 +39,12 @@ FORMAT_VERSION = 2
 # One for each index slot. The features of a further backbone replace those that were written longest ago.
 MAX_BACKBONE_COUNT = 2
 
-_IDS = b"c"  # first row of a put -> ids of its rows
+_IDS = b"c"  # first row of a put -> ids of its rows, empty once erased
 _FEATURES = b"f"  # backbone id, live row -> int8 features of its text
-_RESULT = b"k"  # key epoch, idempotency key -> result
+_RESULT = b"k"  # key epoch, idempotency key -> result, or {epoch of the write: result}
 _VALUE = b"m"  # name -> small value
-_PAIR = b"p"  # hash of id, hash of query -> TrainingPair
+_PAIR = b"p"  # hash of id, hash of query -> StoredPair
+_REMOVED_PAIRS = b"q"  # hash of an id whose pairs without a text hash a put has removed -> nothing
 _RECORD = b"r"  # live row -> Document
 _TOMBSTONE = b"t"  # id that a delete has named, known or not -> nothing
 _PRIVATE_ROWS = b"v"  # first row of a put -> its private rows
@@ -53,11 +55,19 @@ _REVISIONS_PER_GENERATION = 100_000
 
 _pack_number = struct.Struct(">Q").pack
 _encode = msgspec.msgpack.Encoder().encode
-_decode_pair = msgspec.msgpack.Decoder(TrainingPair).decode
+_decode_pair = msgspec.msgpack.Decoder(StoredPair).decode
 
 
 def _hash_key(key: bytes) -> bytes:
     return hashlib.blake2b(key, digest_size=16).digest()
+
+
+def _hash_text(record: bytes) -> bytes:
+    return hashlib.sha256(decode_document(record).text.encode()).digest()[:16]
+
+
+def _get_pair_key(pair: TrainingPair) -> bytes:
+    return _PAIR + _hash_key(pair.document_id.encode()) + _hash_key(pair.query.encode())
 
 
 def _get_feature_prefix(backbone_id: str) -> bytes:
@@ -133,7 +143,9 @@ class DocumentStore:
         self.applied_index, self.applied_term = _read_position(self._database)
         # The generation that followed the shard's last loss of data, or 0.
         self.loss_generation = self.read_value("loss_generation", int, 0)
-        # A seek reads a block of every level, so a delete seeks only if its document may have pairs.
+        # The epoch in the stored keys of all new results, or 0 while that is the current epoch.
+        self._result_epoch = self.read_value("result_epoch", int, 0)
+        # A seek reads a block of every level, so a write seeks only if its document may have pairs.
         self._pair_filter = HashFilter(partial(scan_prefix, self._database, _PAIR))
         self._feature_prefixes: list[bytes] = self.read_value("feature_prefixes", list[bytes], [])
         self._table = RowTable()
@@ -207,21 +219,43 @@ class DocumentStore:
             self._batch.put(_TOMBSTONE + document_id, b"")
             if row is not None:
                 self._remove_row(row)
-                if self._pair_filter.may_contain(id_hash := _hash_key(document_id)):
-                    for key, _ in scan_prefix(self._database, _PAIR + id_hash):
-                        self._batch.delete(_PAIR + id_hash + key)
+                for pair in self._read_pairs(document_id):
+                    self._batch.delete(_get_pair_key(pair))
+
+    def remove_outdated_pairs(self, ids: list[bytes], records: Sequence[bytes]) -> None:
+        """Remove the training pairs of the live documents whose text differs from that in `records`."""
+        self._pair_filter.read_stored_keys(len(ids))
+        for document_id, record, row in zip(ids, records, self._table.find_live_rows(ids), strict=True):
+            if row is not None and (pairs := self._read_pairs(document_id)):
+                text_hash = pairs[0].text_hash or self._read_text_hash(row)
+                if text_hash != _hash_text(record):
+                    self.remove_overwritten_pairs(document_id, row)
+
+    def remove_overwritten_pairs(self, document_id: bytes, row: int) -> None:
+        """Remove the id's training pairs that were saved for `row` or an earlier one."""
+        for pair in self._read_pairs(document_id):
+            if pair.row <= row:
+                self._batch.delete(_get_pair_key(pair))
+                if not pair.text_hash:
+                    self._batch.put(_REMOVED_PAIRS + _hash_key(document_id), b"")
 
     def add_pairs(self, pairs: Sequence[TrainingPair]) -> list[int]:
-        """Return the indexes of the pairs whose document does not exist."""
-        unknown_indexes = []
+        """Return the indexes of the pairs whose document does not exist.
+
+        A `StoredPair`, which comes from a backup, is skipped if its document now has another text.
+        """
+        unknown_indexes, read_text_hash = [], cache(self._read_text_hash)
         for index, pair in enumerate(pairs):
-            if self.find_row(pair.document_id) is None:
+            if (row := self.find_row(pair.document_id)) is None:
                 unknown_indexes.append(index)
-            else:
-                id_hash = _hash_key(pair.document_id.encode())
-                self._pair_filter.add_hash(id_hash)
-                self._batch.put(_PAIR + id_hash + _hash_key(pair.query.encode()), _encode(pair))
+            elif not (isinstance(pair, StoredPair) and self._is_pair_outdated(pair, read_text_hash(row))):
+                self._pair_filter.add_hash(_hash_key(pair.document_id.encode()))
+                stored_pair = StoredPair(pair.query, pair.document_id, read_text_hash(row), row)
+                self._batch.put(_get_pair_key(pair), _encode(stored_pair))
         return unknown_indexes
+
+    def has_pair(self, pair: TrainingPair) -> bool:
+        return self.read_entry(_get_pair_key(pair)) is not None
 
     def knows_id(self, document_id: bytes) -> bool:
         """Return whether the id is live or was ever deleted. Once true, it stays true."""
@@ -260,6 +294,25 @@ class DocumentStore:
         for key, rows in scan_prefix(self._database, _DEAD_ROWS, _pack_number(start_index)):
             yield int.from_bytes(key), msgspec.msgpack.decode(rows)
 
+    def erase_ids(self, dead_rows: Sequence[int]) -> None:
+        """Empty the stored ids of ascending `dead_rows`. No command reads them, so replicas may differ."""
+        stop_row = 0
+        with translate_errors(self._directory):
+            for dead_row in dead_rows:
+                if dead_row >= stop_row:
+                    key, value = read_floor_entry(self._database, _IDS + _pack_number(dead_row))
+                    first_row, ids = int.from_bytes(key[1:]), msgspec.msgpack.decode(value)
+                    kept_ids = [
+                        each if self.rows.is_live(row) else b"" for row, each in enumerate(ids, first_row)
+                    ]
+                    if kept_ids != ids:
+                        self._database.put(key, _encode(kept_ids))
+                    stop_row = first_row + len(ids)
+
+    def release_dead_ids(self) -> Iterator[None]:
+        """Drop dead rows' ids from memory in short steps. `rows` keeps them until the next write."""
+        return self._table.release_dead_ids()
+
     def open_reader(self) -> DocumentReader:
         return DocumentReader(self._database, self._directory, self.snapshots.open_snapshot())
 
@@ -275,14 +328,25 @@ class DocumentStore:
             return _get_values(self._database, [prefix + _pack_number(row) for row in rows])
 
     def read_result(self, key_epoch: int, key: bytes) -> list[Any] | None:
-        """Return `[result]` if `key` was applied in this epoch or the previous one."""
-        keys = [_RESULT + _pack_number(epoch) + key for epoch in (key_epoch, key_epoch - 1)]
-        # Bloom filters answer nearly all of these, sooner than the GIL would return after a release.
-        value = next(filter(None, map(self._database.get, keys)), None)
-        return None if value is None else [msgspec.msgpack.decode(value)]
+        """Return `[result, epoch of the write]` if `key` was applied. `key_epoch` is the current epoch."""
+        stored_epoch = self._result_epoch or key_epoch
+        for epoch in (stored_epoch, stored_epoch - 1):
+            # Bloom filters answer nearly all of these, sooner than the GIL would return after a release.
+            if value := self._database.get(_RESULT + _pack_number(epoch) + key):
+                if isinstance(result := msgspec.msgpack.decode(value), dict):
+                    write_epoch, result = result.popitem()
+                    return [result, write_epoch]
+                return [result, epoch]
+        return None
 
     def write_result(self, key_epoch: int, key: bytes, result: object) -> None:
-        self._batch.put(_RESULT + _pack_number(key_epoch) + key, _encode(result))
+        stored_epoch = self._result_epoch or key_epoch
+        self._batch.put(_RESULT + _pack_number(stored_epoch) + key, _encode({key_epoch: result}))
+
+    def keep_results(self, key_epoch: int) -> None:
+        """Store all later results under the ending `key_epoch` too, so that two lookups find any key."""
+        self._result_epoch = self._result_epoch or key_epoch
+        self.write_value("result_epoch", self._result_epoch)
 
     def delete_results_before(self, key_epoch: int) -> None:
         self._batch.delete_range(_RESULT, _RESULT + _pack_number(key_epoch))
@@ -335,6 +399,19 @@ class DocumentStore:
 
     def _find_row(self, document_id: bytes) -> int | None:
         return self._table.find_live_rows([document_id])[0]
+
+    def _read_pairs(self, document_id: bytes) -> list[StoredPair]:
+        if not self._pair_filter.may_contain(id_hash := _hash_key(document_id)):
+            return []
+        return [_decode_pair(value) for _, value in scan_prefix(self._database, _PAIR + id_hash)]
+
+    def _read_text_hash(self, row: int) -> bytes:
+        return _hash_text(cast(bytes, self._database[_RECORD + _pack_number(row)]))
+
+    def _is_pair_outdated(self, pair: StoredPair, text_hash: bytes) -> bool:
+        if pair.text_hash:
+            return pair.text_hash != text_hash
+        return self.read_entry(_REMOVED_PAIRS + _hash_key(pair.document_id.encode())) is not None
 
     def _put_features(
         self, rows: Sequence[int], live_rows: Container[int | None], features: Mapping[str, bytes]

@@ -1,6 +1,6 @@
 """The in-memory ids and liveness bitmap of a shard's rows."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from itertools import accumulate
 from typing import TypeVar
@@ -14,6 +14,7 @@ from tenbridge.storage.rows import RowSnapshot, set_bit_range
 ScalarT = TypeVar("ScalarT", bound=np.generic)
 
 MAX_SLOT_LOAD = 0.75
+ROWS_PER_STEP = 1_024
 
 
 def _reserve_capacity(array: NDArray[ScalarT], size: int) -> NDArray[ScalarT]:
@@ -56,6 +57,7 @@ class RowTable:
         # Maps each id to its newest row, live or not.
         self._slots = np.zeros(64, np.uint64)
         self._used_slot_count = 0
+        self._released_id_count = 0
 
     def find_live_rows(self, ids: list[bytes]) -> list[int | None]:
         rows = row_ids.find_rows(self._slots, self._id_offsets, self._id_bytes, ids)
@@ -103,6 +105,23 @@ class RowTable:
             self._shared_count -= _clear_bits(self._shared, rows)
             if self._shared_count == self._live_count:
                 self._shared = None
+
+    def release_dead_ids(self) -> Iterator[None]:
+        """Rebuild the id arrays without dead rows' ids, if those are many. Writes may follow each step."""
+        dead_count = self.row_count - self._live_count
+        if dead_count - self._released_id_count <= self._live_count // 4:
+            return
+        copy = RowTable()
+        while (start := copy.row_count) < self.row_count:
+            yield
+            snapshot = self.create_snapshot()
+            ids = [b""] * min(ROWS_PER_STEP, self.row_count - start)
+            for row in snapshot.find_live_rows(start, start + len(ids)).tolist():
+                ids[row - start] = snapshot.get_id(row)
+            copy.append_rows(ids)
+        self._id_offsets, self._id_bytes = copy._id_offsets, copy._id_bytes
+        self._slots, self._used_slot_count = copy._slots, copy._used_slot_count
+        self._released_id_count = dead_count
 
     def create_snapshot(self) -> RowSnapshot:
         return RowSnapshot(self.row_count, self._live_count, self._liveness, self._id_offsets, self._id_bytes)

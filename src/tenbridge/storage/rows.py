@@ -19,7 +19,7 @@ class RowSnapshot:
 
     Row r is live when `liveness[r >> 3] >> (r & 7) & 1`. Its id is the UTF-8 string
     `id_bytes[id_offsets[r]:id_offsets[r + 1]]`. The arrays may be longer than `row_count` requires;
-    their content beyond it is undefined.
+    their content beyond it is undefined. An erased row's id is empty.
     """
 
     row_count: int

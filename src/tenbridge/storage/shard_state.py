@@ -5,6 +5,7 @@ import threading
 from collections.abc import Callable
 from itertools import zip_longest
 from pathlib import Path
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
@@ -59,6 +60,14 @@ logger = logging.getLogger(__name__)
 _MANIFEST = b"M"  # version -> signed manifest
 
 KeyedCommand = PutCommand | DeleteCommand | DeleteRowsCommand | AddPairsCommand
+
+
+def create_expired_key_error() -> ConflictError:
+    """Such a request is a late retry, which must not apply, or a new write, which must not be dropped."""
+    return ConflictError(
+        "this request was sent with the same Idempotency-Key over an hour ago, and applying it now could "
+        "undo later writes; send a new key to apply it again"
+    )
 
 
 class ControlState(msgspec.Struct):
@@ -154,6 +163,11 @@ class ShardState:
     def is_key_applied(self, key: bytes) -> bool:
         return self.store.read_result(self.control.key_epoch, key) is not None
 
+    def is_key_expired(self, key: bytes) -> bool:
+        """Return whether `key` was applied before the previous epoch."""
+        earlier = self.store.read_result(self.control.key_epoch, key)
+        return earlier is not None and earlier[1] < self.control.key_epoch - 1
+
     def _start_generation(self, term: int) -> None:
         """Acknowledged entries may be missing, so the site must close before the shard serves.
 
@@ -201,6 +215,8 @@ class ShardState:
 
     def _apply_once(self, command: KeyedCommand | AdminCommand) -> object:
         if (earlier := self.store.read_result(self.control.key_epoch, command.key)) is not None:
+            if self.is_key_expired(command.key) and not self._is_result_current(command, earlier[0]):
+                return create_expired_key_error()
             return earlier[0]
         result: int | list[int] | bytes | None = None
         if isinstance(command, PutKeepingFlagsCommand):
@@ -219,6 +235,8 @@ class ShardState:
             features = None
             if isinstance(command, PutKeepingFlagsCommand):
                 mark_assumed_flags(command, self.store)
+                if command.removes_pairs:
+                    self.store.remove_outdated_pairs(command.ids, command.records)
                 features, command = command.features, resolve_private_flags(command, self.store)
             result = self.store.put_documents(command.ids, command.records, command.private_indexes, features)
             self.access_requests.handle_puts(command, compares_records=compares_records)
@@ -228,16 +246,30 @@ class ShardState:
             self._delete_documents(command.ids)
         elif isinstance(command, DeleteRowsCommand):
             rows = self.store.rows
-            overwritten_ids = [rows.get_id(row) for row in command.rows if not rows.is_live(row)]
             self._delete_documents([rows.get_id(row) for row in command.rows if rows.is_live(row)])
-            if command.ends_all_requests:
-                self.access_requests.end_requests(overwritten_ids, "document_deleted")
+            self.access_requests.end_requests(command.ids, "document_deleted")
+            for encoded_id, row in zip(command.ids, command.rows, strict=False):
+                if not rows.is_live(row):
+                    self.store.remove_overwritten_pairs(encoded_id, row)
         elif isinstance(command, AdminCommand):
             result = msgspec.msgpack.encode(self.control.access.apply_action(command.action))
         else:
             result = self.store.add_pairs(command.pairs)
         self.store.write_result(self.control.key_epoch, command.key, result)
         return result
+
+    def _is_result_current(self, command: KeyedCommand | AdminCommand, result: Any) -> bool:
+        """Return whether the `result` of the command's first application still describes the shard."""
+        if isinstance(command, PutCommand) and result is not None:
+            rows = range(result, result + len(command.ids))
+            return all(self.store.find_row(each.decode()) in rows for each in command.ids)
+        if isinstance(command, DeleteCommand):
+            return not self.store.find_rows([each.decode() for each in command.ids])
+        if isinstance(command, AddPairsCommand) and result is not None:
+            return all(
+                self.store.has_pair(pair) or index in result for index, pair in enumerate(command.pairs)
+            )
+        return not isinstance(command, AdminCommand)
 
     def _delete_documents(self, ids: list[bytes]) -> None:
         self.store.delete_documents(ids)
@@ -246,9 +278,12 @@ class ShardState:
     def _apply_control(self, command: Command) -> object | TenbridgeError:
         control = self.control
         match command:
-            case AdvanceKeyEpochCommand(epoch) if epoch == control.key_epoch + 1:
+            case AdvanceKeyEpochCommand(epoch, keeps_keys) if epoch == control.key_epoch + 1:
                 control.key_epoch = epoch
-                self.store.delete_results_before(epoch - 1)
+                if keeps_keys:
+                    self.store.keep_results(epoch - 1)
+                else:
+                    self.store.delete_results_before(epoch - 1)
             case FenceCommand(version):
                 control.fenced_below = max(control.fenced_below, version)
             case AdoptRecordCommand(signed):

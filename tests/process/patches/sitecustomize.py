@@ -17,6 +17,13 @@ def disable_deduplication():
     DocumentStore.read_result = lambda self, key_epoch, key: None
 
 
+def shorten_key_epochs():
+    """Idempotency keys expire within a second."""
+    from tenbridge.node.documents import service
+
+    service.KEY_EPOCH_S = 0.3
+
+
 def retain_readers():
     """Keep every reader alive, as a reference cycle does until it is collected."""
     from tenbridge.storage.document_store import DocumentStore

@@ -30,7 +30,7 @@ from tenbridge.protocol.backup import (
 )
 from tenbridge.protocol.data_loss import EXCHANGE_POLICY_COPY, PolicyCopy
 from tenbridge.protocol.document_limits import check_id, check_metadata_size, create_document
-from tenbridge.protocol.documents import Document, TrainingPair
+from tenbridge.protocol.documents import Document, StoredPair
 from tenbridge.protocol.versions import READ_MODEL, ReadModelRequest
 from tenbridge.storage.shard_state import ControlState
 from tenbridge.transport.network import SiteClient
@@ -250,8 +250,8 @@ def _parse_policy(value: bytes) -> PolicyCopy:
     return PolicyCopy(access.policy, access.training)
 
 
-def _parse_pair(key: bytes, value: bytes) -> tuple[str, TrainingPair]:
-    pair = msgspec.msgpack.decode(value, type=TrainingPair)
+def _parse_pair(key: bytes, value: bytes) -> tuple[str, StoredPair]:
+    pair = msgspec.msgpack.decode(value, type=StoredPair)
     check_query(pair.query)
     check_id(pair.document_id, "document_id")
     return pair.document_id, pair

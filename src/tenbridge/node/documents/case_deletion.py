@@ -5,6 +5,7 @@ import secrets
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from tenbridge.errors import OverloadedError, VersionNotReadyError
@@ -24,6 +25,7 @@ from tenbridge.protocol.method import Identity
 from tenbridge.storage.commands import DeleteRowsCommand, MarkDeletedCasesCommand
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.rows import RowSnapshot
+from tenbridge.storage.shard_state import create_expired_key_error
 from tenbridge.terms.conditions import encode_case_ranges, encode_padded_case_ranges, get_case_id, select_rows
 from tenbridge.terms.shard_terms import TermView
 from tenbridge.transport.network import Network
@@ -78,6 +80,10 @@ class CaseDeletionService:
             if document_count and request.moved_chunks_only:
                 # A moved chunk is saved empty and then overwritten, possibly after its row was selected.
                 await _delete_candidates(replica, request)
+        elif replica.state.is_key_expired(request.key) and await _delete_candidates(
+            replica, replace(request, dry_run=True)
+        ):
+            raise create_expired_key_error()
         if not request.dry_run:
             await replica.commit_command(
                 DeleteRowsCommand(request.key, []), barrier=request.moved_chunks_only
@@ -112,7 +118,8 @@ async def _delete_candidates(replica: ShardReplica, request: DeleteCasesRequest)
         rows = [row for row, each in documents.items() if each.is_chunk or not request.moved_chunks_only]
         document_count += len(rows)
         if rows and not request.dry_run:
-            commands.append(DeleteRowsCommand(secrets.token_bytes(16), rows, ends_all_requests=True))
+            ids = [documents[row].id.encode() for row in rows]
+            commands.append(DeleteRowsCommand(secrets.token_bytes(16), rows, ids))
         if len(commands) == MAX_ENTRIES_IN_FLIGHT or start + MAX_ENTRY_ITEMS >= len(candidates):
             await asyncio.gather(*map(replica.commit_command, commands))
             commands = []

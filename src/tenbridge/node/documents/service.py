@@ -44,7 +44,7 @@ from tenbridge.transport.network import Network
 
 T = TypeVar("T")
 
-# A key is remembered for its own epoch and the next, so for at least this long.
+# A key expires after its own epoch and the next, so after at least this long.
 KEY_EPOCH_S = 3_600.0
 MAX_WAITING_CHARACTERS = 128 * 1024 * 1024
 BACKPRESSURE_DELAY_S = 0.02
@@ -101,7 +101,7 @@ class DocumentService:
         network.register(DELETE_DOCUMENTS, self._delete_documents)
         network.register(ADD_TRAINING_PAIRS, self._add_pairs)
         network.register(GET_DOCUMENT, self._get_document)
-        tasks.run_periodically(self._advance_key_epochs, 60.0, "expire idempotency keys")
+        tasks.run_periodically(self._advance_key_epochs, KEY_EPOCH_S / 60, "expire idempotency keys")
 
     async def _put_documents(self, caller: Identity, request: PutRequest) -> PutReply:
         replica = self._shards.get_replica(request.shard)
@@ -133,7 +133,7 @@ class DocumentService:
         absent_flag_indexes = [index for index, document in enumerate(documents) if document.private is None]
         records = [_encode(replace(document, private=bool(document.private))) for document in documents]
         return PutKeepingFlagsCommand(
-            key, ids, records, vectors, private_indexes, absent_flag_indexes, features
+            key, ids, records, vectors, private_indexes, absent_flag_indexes, features, removes_pairs=True
         )
 
     async def _embed_documents(self, replica: ShardReplica, texts: list[str]) -> _Embeddings:
@@ -190,4 +190,4 @@ class DocumentService:
             if epoch != seen_epoch:
                 self._epoch_start_times[shard] = (epoch, read_clock())
             elif replica.log.is_leader and read_clock() - start_time > KEY_EPOCH_S:
-                await replica.commit_command(AdvanceKeyEpochCommand(epoch + 1))
+                await replica.commit_command(AdvanceKeyEpochCommand(epoch + 1, keeps_keys=True))

@@ -3,13 +3,14 @@
 import asyncio
 import contextlib
 import math
-from collections.abc import Callable, Iterable, Mapping
-from dataclasses import dataclass
+from collections.abc import AsyncIterator, Callable, Iterable, Mapping
+from dataclasses import dataclass, replace
 from itertools import islice
 from pathlib import Path
 
 import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from tenbridge.clock import read_clock
 from tenbridge.errors import UnavailableError
@@ -30,15 +31,21 @@ PAUSE_RATIO = 3
 # An entry removes up to 256 rows, and each scattered row costs two system calls.
 ENTRIES_PER_READ = 64
 ROWS_PER_TURN = 256
-VECTOR_PAUSE_S = 0.005
+ROW_TABLE_PAUSE_S = 0.005
+# Each scattered row costs a seek and a rewrite of up to 256 ids.
+IDS_PER_TURN = 32
 
 
 class ErasureMark(Struct, frozen=True):
-    """A copy from a peer has another `database` name, and may hold values that were erased here."""
+    """A copy from a peer has another `database` name, and may hold values that were erased here.
+
+    The passes of earlier releases left ids and disk blocks, so their marks lack `covers_ids`.
+    """
 
     database: str
     log_index: int
     dead_row_count: int = 0
+    covers_ids: bool = False
 
     def covers_database(self, replica: ShardReplica) -> bool:
         """A database that is behind the mark was emptied or rolled back, so its name can occur again."""
@@ -117,6 +124,9 @@ class Eraser:
         self.step = "truncating the shard logs, which waits for lagging replicas"
         await asyncio.gather(*(target.replica.log.truncate_log() for target in targets))
         if changed := [target for target in targets if target.has_dead_rows()]:
+            for target in changed:
+                await self._erase_ids(target)
+            changed = [replace(target, compaction=target.store.create_compaction()) for target in changed]
             self.step = "purging the term indexes"
             await self._terms.purge_dead_rows()
             await self._revoke_readers(changed)
@@ -142,6 +152,13 @@ class Eraser:
         patterns = ("log/shard-*/snapshots/upload-*/", "log/shard-*/snapshots/download-*/")
         return [path for pattern in patterns for path in self._directory.glob(pattern)]
 
+    async def _erase_ids(self, target: _Target) -> None:
+        self.step = f"erasing the ids of shard {target.replica.shard}"
+        async for rows in self._scan_dead_rows(target, IDS_PER_TURN):
+            target.store.erase_ids(rows.tolist())
+        for _ in target.store.release_dead_ids():
+            await asyncio.sleep(0 if self.is_urgent else ROW_TABLE_PAUSE_S)
+
     async def _revoke_readers(self, targets: list[_Target]) -> None:
         """Call it after the term indexes are purged: until then their pending rows need their readers."""
 
@@ -162,8 +179,7 @@ class Eraser:
         for key_range in await asyncio.to_thread(compaction.split_key_space):
             start_time = read_clock()
             await asyncio.to_thread(compaction.compact_range, key_range)
-            if not self.is_urgent:
-                await asyncio.sleep(PAUSE_RATIO * (read_clock() - start_time))
+            await self._pause_after_step(start_time)
         timeout_s, exports = POLL_INTERVAL_S, list(target.store.exports)
         while obsolete_files := compaction.list_obsolete_files():
             timeout_s *= 2
@@ -195,17 +211,28 @@ class Eraser:
                 erased_digests.add(sha256)
 
     async def _zero_dead_vectors(self, sha256: str, target: _Target) -> None:
+        async for rows in self._scan_dead_rows(target, ROWS_PER_TURN):
+            if (index := self._shards.get_index(sha256)) is None:
+                return
+            index.erase_vectors(target.replica.shard, rows)
+        if (index := self._shards.get_index(sha256)) is not None:
+            await asyncio.to_thread(index.free_dead_rows, target.replica.shard, target.replica.rows)
+
+    async def _scan_dead_rows(self, target: _Target, rows_per_turn: int) -> AsyncIterator[NDArray[np.int64]]:
+        """Yield ascending slices, with a pause after each."""
         start_index = target.start_index
         while start_index <= target.mark.log_index and (
             entries := list(islice(target.store.scan_dead_rows(start_index), ENTRIES_PER_READ))
         ):
             start_index = entries[-1][0] + 1
             rows = np.sort(np.concatenate([rows for _, rows in entries]))
-            for start in range(0, len(rows), ROWS_PER_TURN):
-                if (index := self._shards.get_index(sha256)) is None:
-                    return
-                index.erase_vectors(target.replica.shard, rows[start : start + ROWS_PER_TURN])
-                await asyncio.sleep(0 if self.is_urgent else VECTOR_PAUSE_S)
+            for start in range(0, len(rows), rows_per_turn):
+                start_time = read_clock()
+                yield rows[start : start + rows_per_turn]
+                await self._pause_after_step(start_time)
+
+    async def _pause_after_step(self, start_time: float) -> None:
+        await asyncio.sleep(0 if self.is_urgent else PAUSE_RATIO * (read_clock() - start_time))
 
     async def _wait_for_removal(self, subject: str, paths: Iterable[Path]) -> None:
         existing_paths = list(paths)
@@ -224,10 +251,15 @@ def _list_other_databases(replica: ShardReplica) -> set[Path]:
 
 def _create_target(replica: ShardReplica, previous: ErasureMark | None) -> _Target:
     store, database = replica.state.store, replica.state.directory.current_path.name
+    start_index = 0
+    if previous is not None and previous.covers_ids and previous.covers_database(replica):
+        start_index = previous.log_index + 1
     return _Target(
         replica,
         store,
         store.create_compaction(),
-        previous.log_index + 1 if previous is not None and previous.covers_database(replica) else 0,
-        ErasureMark(database, store.applied_index, store.rows.row_count - store.rows.live_count),
+        start_index,
+        ErasureMark(
+            database, store.applied_index, store.rows.row_count - store.rows.live_count, covers_ids=True
+        ),
     )
