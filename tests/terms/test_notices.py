@@ -41,6 +41,8 @@ def list_filter_notices(shard, conditions, sites=("north",)):
         ([str(10**20 + 1)], 10**20 + 1, ["type_mismatch"]),
         ([True], "True", ["type_mismatch"]),
         (["fraud"], "Fraud", ["other_spelling"]),
+        (["fraud\r\n"], "fraud", ["other_spelling"]),
+        (["money\u00a0mule"], "money\tmule", ["other_spelling"]),
         (["9,000.00"], [9000, "9000"], ["other_spelling"]),
         (["12,50"], [12.5, "12.5"], ["other_spelling"]),
         (["GB29 NWBK 6016"], "gb29nwbk6016", ["other_spelling"]),
@@ -113,6 +115,8 @@ def test_syntax_and_options_without_effect_get_a_notice(query, options, expected
         ("ACC-00481516", False, "such as '00481516'"),
         ("2345 6789 0123 2024", False, "such as '2345 6789 0123'"),
         ("654321 765432", False, "such as '654321'"),
+        ("+44 7700 900123 3 times", False, "such as '+44 7700 900123'"),
+        ("passport AB123456 2024", False, "such as 'ab123456'"),
         ("A123456(7)", True, "without its last character"),
     ],
 )
@@ -120,6 +124,11 @@ def test_ambiguous_identifier_gets_a_notice(query, has_hits, expected_text):
     (notice,) = explain_identifiers(find_identifiers(query), has_hits)
     assert notice.code == "ambiguous_identifier" and expected_text in notice.detail
     assert not list(explain_identifiers(find_identifiers(query), not has_hits))
+
+
+def test_hit_of_one_identifier_suppresses_no_notice_of_another():
+    (notice,) = explain_identifiers(find_identifiers("4417 1234 5678\t250, 550098765432"), has_hits=True)
+    assert "such as '4417 1234 5678'" in notice.detail
 
 
 @pytest.mark.parametrize(

@@ -30,8 +30,11 @@ _KIND_HINTS = {
 
 # These apply to the folded spelling of an identifier.
 _CHECK_CHARACTER = re.compile(r"\w\(\w\)$")
-# A phone number with "+", an IBAN, or groups of four digits of which neither end can be a year.
-_UNAMBIGUOUS_IDENTIFIER = re.compile(r"\+.*|[a-z]{2}\d\d.*|(?!19|20)(?:\d{4} )+(?!19|20)\d{4}", re.DOTALL)
+# A phone number with "+" that needs its last group, an IBAN, or groups of four digits of which neither end
+# can be a year.
+_UNAMBIGUOUS_IDENTIFIER = re.compile(
+    r"\+(?!(?:\D*\d){11,}\s+\d+$).*|[a-z]{2}\d\d\b.*|(?!19|20)(?:\d{4} )+(?!19|20)\d{4}", re.DOTALL
+)
 _FIRST_GROUP = re.compile(r"^(?:[a-z]+-|[(\[]?[^\W_]+[)\]\s/_])[\W_]*")
 _LAST_GROUP = re.compile(r"(?:-[a-z]+|[\s/_]+[^\W_]+)$")
 
@@ -78,7 +81,9 @@ def _describe_other_reading(spelling: str, identifiers: Identifiers, has_hits: b
             f"{spelling!r} was also searched without its last character, which may be a footnote. "
             "If it is a check character, write it without brackets to exclude other numbers."
         )
-    if has_hits or _UNAMBIGUOUS_IDENTIFIER.fullmatch(folded):
+    # The hits may be those of another identifier of the query.
+    is_found = has_hits and all(other in spelling or spelling in other for other in identifiers.spellings)
+    if is_found or _UNAMBIGUOUS_IDENTIFIER.fullmatch(folded):
         return None
     for part in (_LAST_GROUP.sub("", folded), _FIRST_GROUP.sub("", folded)):
         if (hashes := find_identifiers(part).hashes) and hashes[0] not in identifiers.hashes:

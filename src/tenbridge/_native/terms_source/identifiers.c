@@ -150,15 +150,15 @@ static const Word *find_line_stop(const Word *first, const Word *stop) {
     return stop;
 }
 
-/* Lines or table cells are a list, not one wrapped identifier, if each is longer than half a card number. */
+/* Lines or table cells are a list, not one wrapped identifier, if several are longer than half a card number. */
 static void emit_listed_identifiers(const Output *output, const Word *first, const Word *stop) {
     const Word *start, *line_stop;
-    if (find_line_stop(first, stop) == stop) return;
+    size_t long_line_count = 0;
     for (start = first; start < stop; start = line_stop) {
         line_stop = find_line_stop(start, stop);
-        if (join_words(start, line_stop).digit_count <= MIN_STANDALONE_DIGITS) return;
+        long_line_count += join_words(start, line_stop).digit_count > MIN_STANDALONE_DIGITS;
     }
-    for (start = first; start < stop; start = line_stop) {
+    for (start = first; long_line_count > 1 && start < stop; start = line_stop) {
         line_stop = find_line_stop(start, stop);
         emit_identifier(output, start, line_stop);
     }
@@ -209,8 +209,11 @@ static void emit_run(const Output *output, const Word *first, const Word *stop) 
     emit_identifiers_before_amount(output, first, stop);
 }
 
-/* As in "(1) 55779911", which may also be a phone number. */
+/* As in "(1) 55779911", which may also be a phone number, and "2. " at the start of a line. */
 static bool is_list_marker(const Word *word) {
+    const uint32_t *end = word->characters + word->length;
+    if (is_number(word, 1, 2) && word->characters[-1] == '\n' && end[0] == '.' && end[1] == ' ' && word[1].digit_count)
+        return true;
     return is_number(word, 1, 1) && word->characters[0] != '0' && is_any_of(word->characters[1], ")]") &&
            !is_check_character(word);
 }

@@ -7,6 +7,7 @@
 #define DIGITS_MASK UINT64_C(0x7ff)
 #define SPELLING_MASK UINT64_C(0xffffff)
 
+#define NO_BREAK_SPACE "\xc2\xa0"
 #define MICROSECONDS_PER_DAY INT64_C(86400000000)
 
 enum { LEADING_DIGIT_COUNT = 14, GROUP_DIGIT_COUNT = 3, MAX_EXPONENT = 20000, DATE_LENGTH = 10 };
@@ -113,7 +114,10 @@ static uint64_t hash_string(Cursor content) {
     uint64_t hash = HASH_SEED;
     for (Cursor text = trim_fraction(content); text.next < text.end; text.next++) {
         uint8_t byte = *text.next, lower = byte | 0x20;
-        if ('a' <= lower && lower <= 'z') hash = extend_hash(hash, lower);
+        bool is_space = text.next + 1 < text.end && (byte == '\\' ? strchr("nrtf", text.next[1]) != NULL
+                                                                  : !memcmp(text.next, NO_BREAK_SPACE, 2));
+        if (is_space) text.next++;
+        else if ('a' <= lower && lower <= 'z') hash = extend_hash(hash, lower);
         else if (byte >= 0x80 || is_digit(*text.next)) hash = extend_hash(hash, byte);
     }
     return (hash & ~SPELLING_MASK) | (hash_bytes(content) & SPELLING_MASK);

@@ -110,9 +110,10 @@ static const Word *skip_thousands(const Word *first, size_t digit_count) {
 bool read_amount(const Word *first, Amount *amount) {
     if (!first[1].digit_count || !is_any_of(first[1].separator, " ,.'")) return false;
     size_t digit_count = count_trailing_digits(first), prefix_length = first->length - digit_count;
-    if (!digit_count || first->characters[prefix_length] == '0') return false;
+    bool is_zero = first->characters[prefix_length] == '0';
+    if (!digit_count || (is_zero && digit_count > 1)) return false;
     if (first->continues_amount || continues_digits(first, '.')) return false;
-    const Word *fraction = skip_thousands(first, digit_count);
+    const Word *fraction = is_zero ? first + 1 : skip_thousands(first, digit_count);
     uint32_t mark = fraction->separator;
     bool has_mark = is_any_of(mark, ",.") && (fraction == first + 1 || mark != first[1].separator);
     size_t fraction_length = has_mark ? measure_amount_group(fraction, mark) : 0;
@@ -125,7 +126,8 @@ bool read_amount(const Word *first, Amount *amount) {
         hash = hash_characters(hash, word->characters, word->digit_count);
         digit_count += word->digit_count;
     }
-    if (fraction_length == 1 && digit_count < 3) return false;
+    bool has_currency = prefix_length || fraction->length > fraction_length || has_adjacent_currency(first, stop);
+    if (fraction_length == 1 && digit_count < 3 && !has_currency) return false;
     *amount = (Amount){fraction, stop, hash, hash, digit_count, first[1].separator == ' '};
     while (fraction_length && fraction->characters[fraction_length - 1] == '0') fraction_length--;
     if (fraction_length) amount->hash = hash_characters(extend_hash(hash, '.'), fraction->characters, fraction_length);
@@ -135,9 +137,14 @@ bool read_amount(const Word *first, Amount *amount) {
 uint64_t hash_amount_group(const Word *word) { return extend_hash(word->hash, ','); }
 
 bool has_attached_currency(const Word *word) {
+    if (!word->digit_count || word->digit_count == word->length) return false;
     size_t leading_count = count_leading_digits(word);
     return (leading_count == word->digit_count || count_trailing_digits(word) == word->digit_count) &&
            is_listed(CURRENCIES, word->characters + leading_count, word->length - word->digit_count);
+}
+
+uint64_t hash_attached_currency(const Word *word) {
+    return hash_characters(HASH_SEED, word->characters + count_leading_digits(word), word->length - word->digit_count);
 }
 
 bool precedes_currency(const Word *word) {
@@ -151,7 +158,14 @@ bool precedes_currency(const Word *word) {
 
 bool follows_currency(const Word *word) {
     const uint32_t *end = word->characters - (word->characters[-1] == ' ');
-    return end[-1] == '$' || (word->separator == ' ' && is_listed(CURRENCIES, word[-1].characters, word[-1].length));
+    if (end[-1] == '$') return true;
+    /* As in "Rs. 500". */
+    bool is_abbreviated = end[-1] == '.' && word[-1].length == 2 && word[-1].characters + 3 == end;
+    return (word->separator == ' ' || is_abbreviated) && is_listed(CURRENCIES, word[-1].characters, word[-1].length);
+}
+
+bool has_adjacent_currency(const Word *first, const Word *stop) {
+    return follows_currency(first) || precedes_currency(stop - 1);
 }
 
 bool has_attached_number(const Word *first, const Word *stop) {

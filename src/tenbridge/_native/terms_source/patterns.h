@@ -42,16 +42,18 @@ static inline bool is_identifier(JoinedWords words) {
 size_t count_leading_digits(const Word *word);
 size_t count_trailing_digits(const Word *word);
 
-/* Reads a number with thousands separators, or a fraction of one or two digits. "2.0" is too short for an amount. */
+/* Reads a number with thousands separators, or a fraction of one or two digits. "2.0" needs a currency. */
 bool read_amount(const Word *first, Amount *amount);
 /* A short number has this key where it is a group of an amount, so that "$50" does not select every "$12.50". */
 uint64_t hash_amount_group(const Word *word);
 static inline bool may_be_amount_group(const Word *word) { return is_number(word, 1, 3); }
 /* Returns whether `word` is digits with a currency before or after them, as "EUR950" is. */
 bool has_attached_currency(const Word *word);
+uint64_t hash_attached_currency(const Word *word);
 /* Returns whether a currency follows `word` and belongs to no later number. */
 bool precedes_currency(const Word *word);
 bool follows_currency(const Word *word);
+bool has_adjacent_currency(const Word *first, const Word *stop);
 /* Returns whether a dash, dot or slash attaches [first, stop) to a word with a digit. */
 bool has_attached_number(const Word *first, const Word *stop);
 

@@ -1,4 +1,5 @@
 /* The readings of a term, and their verification against a text. */
+#include "hash.h"
 #include "patterns.h"
 #include "queries.h"
 
@@ -32,8 +33,29 @@ static void append_identifier(Buffer *output, const Word *first, const Word *sto
     }
 }
 
-static bool has_adjacent_currency(const Word *first, const Word *stop) {
-    return follows_currency(first) || precedes_currency(stop - 1);
+static bool has_currency_symbol(const Word *first, const Word *stop) {
+    const uint32_t *start = first->characters, *end = stop[-1].characters + stop[-1].length;
+    return start[-1 - (start[-1] == ' ')] == '$' || (end[*end == ' '] == '$' && precedes_currency(stop - 1));
+}
+
+/* Appends "EUR950" as "EUR 950". */
+static void append_currency_and_amount(Buffer *output, const Word *first, const Word *stop) {
+    size_t prefix_length = count_leading_digits(first) ? 0 : first->length - first->digit_count;
+    Amount amount;
+    if (prefix_length) append_value(output, hash_attached_currency(first));
+    if (read_amount(first, &amount)) {
+        append_amount(output, &amount);
+    } else {
+        append_value(output, SEPARATE_AMOUNT);
+        append_value(output, hash_characters(HASH_SEED, first->characters + prefix_length, first->digit_count));
+    }
+    if (!prefix_length) append_value(output, hash_attached_currency(stop - 1));
+}
+
+static bool is_amount_with_attached_currency(const Word *first, const Word *stop) {
+    Amount amount;
+    return (read_amount(first, &amount) ? amount.stop : first + 1) == stop &&
+           has_attached_currency(first) != (stop > first + 1 && has_attached_currency(stop - 1));
 }
 
 /* A term that is one value of another kind than WORDS is not also read as a phrase of its words. */
@@ -51,8 +73,8 @@ static ValueKind append_joined_value(Buffer *output, const Word *first, const Wo
     /* "1/11/2024" and "11/1/2024" have the same digits, so a date is joined only if it has all eight. */
     bool is_joined = is_identifier(words) && words.length <= MAX_LENGTH && *stop - first <= MAX_GROUPS &&
                      (!date_stop || (first[1].joint && words.length == FULL_DATE_DIGITS));
-    /* A currency's code also stands beside account numbers. Its symbol, or thousands separators, mark an amount. */
-    bool is_account = is_joined && first->characters[-1] != '$' && !first[1].continues_amount &&
+    /* A currency's code also stands beside account numbers. Its symbol marks an amount. */
+    bool is_account = is_joined && !has_currency_symbol(first, *stop) &&
                       (*stop == first + 1 || words.digit_count >= MIN_GROUPED_ACCOUNT_DIGITS);
     bool has_currency = !is_account && has_adjacent_currency(first, *stop);
     Amount amount;
@@ -69,7 +91,9 @@ static ValueKind append_joined_value(Buffer *output, const Word *first, const Wo
         append_value(output, first->hash);
         return AMOUNT;
     }
-    if (is_account && *stop == first + 1 && has_adjacent_currency(first, *stop)) {
+    bool is_one_word = *stop == first + 1 && !first->continues_amount;
+    if ((is_one_word && has_attached_currency(first)) ||
+        (is_account && (is_one_word || first[1].continues_amount) && has_adjacent_currency(first, *stop))) {
         append_value(output, ACCOUNT_OR_AMOUNT);
         append_identifier(output, first, *stop);
         return IDENTIFIER_OR_AMOUNT;
@@ -85,6 +109,11 @@ static ValueKind append_words_and_amounts(Buffer *output, const Text *term) {
     for (const Word *first = term->words, *stop; first < term->end; first = stop) {
         size_t initial_size = output->size;
         ValueKind kind = append_joined_value(output, first, &stop);
+        if (is_amount_with_attached_currency(first, stop)) {
+            output->size = initial_size;
+            append_currency_and_amount(output, first, stop);
+            if (kind == WORDS) kind = AMOUNT;
+        }
         if (kind == AMOUNT || kind == IDENTIFIER_OR_AMOUNT) {
             amount_kind = kind;
             continue;
@@ -105,7 +134,9 @@ static bool may_be_one_word(const Text *term) {
 void hash_term(const Text *term, Buffer *output) {
     if (term->words == term->end) return;
     const Word *first = term->words, *stop;
-    if (append_joined_value(output, first, &stop) != WORDS && stop == term->end) return;
+    if (append_joined_value(output, first, &stop) != WORDS && stop == term->end &&
+        !is_amount_with_attached_currency(first, stop))
+        return;
     while (stop < term->end) append_joined_value(output, stop, &stop);
     append_value(output, NEXT_READING);
     ValueKind amount_kind = append_words_and_amounts(output, term);
@@ -144,11 +175,18 @@ static bool is_identifier_group(const Word *word) {
     return stop - first == CARD_GROUPS || has_attached_number(word, word + 1);
 }
 
+/* Returns whether the words before `stop` are an identifier, a date or a time. */
+static bool ends_other_value(const Word *stop) {
+    for (const Word *word = stop - 1; word->length && stop - word <= MAX_GROUPS; word--)
+        if (find_date_stop(word) == stop || find_iban_stop(word) == stop) return true;
+    return stop[-1].joint >= DOT_JOINED;
+}
+
 /* "15 500.00" may be two numbers, but "1 250 000" and "500 000" are taken for one. A group is no amount by itself if
  * only the other group has a currency, as "750" in "750 120 EUR". */
 static bool is_separate_amount(const Word *first, const Word *stop) {
     Amount amount;
-    bool is_later_group = first->separator == ' ' && first[-1].joint < DOT_JOINED && read_amount(first - 1, &amount);
+    bool is_later_group = first->separator == ' ' && read_amount(first - 1, &amount) && !ends_other_value(first);
     if (is_later_group && follows_currency(first - 1) && !precedes_currency(amount.stop - 1)) return false;
     if (!read_amount(first, &amount)) return stop == first + 1 && !is_identifier_group(first);
     if (amount.integer_stop <= stop) return !amount.is_spaced || !is_later_group;
@@ -160,7 +198,7 @@ static bool satisfies_marker(uint64_t marker, const Word *first, const Word *sto
     if (marker == ACCOUNT_OR_AMOUNT) {
         Amount amount;
         while (first + 1 < stop && !first->digit_count) first++;
-        return !read_amount(first, &amount) || is_separate_amount(first, stop);
+        return !first->continues_amount && (!read_amount(first, &amount) || is_separate_amount(first, stop));
     }
     if (marker != WHOLE_AMOUNT && marker != SEPARATE_AMOUNT) return true;
     return !first->continues_amount && !(marker == WHOLE_AMOUNT && stop->continues_amount) &&

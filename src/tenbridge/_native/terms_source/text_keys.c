@@ -88,9 +88,12 @@ static void emit_number_keys(const Output *output, const Word *word) {
     if (stop) emit_key(output, hash_address(word, stop), word, stop);
 }
 
+/* The currency of "EUR950" has a key that spans no word, so that it is adjacent to the number's. */
 void emit_text_keys(const Text *text, WordKeyConsumer consume, void *context) {
     Output output = {text->words, consume, context};
     for (const Word *word = text->words; word < text->end; word++) {
+        bool has_currency = word->digit_count && has_attached_currency(word);
+        if (has_currency && !count_leading_digits(word)) emit_key(&output, hash_attached_currency(word), word, word);
         emit_key(&output, is_amount_group(word) ? hash_amount_group(word) : word->hash, word, word + 1);
         /* Two words of letters with one space between them are the common case, and start no other key. */
         if (!word->digit_count && !word[1].digit_count && word[1].separator == ' ') continue;
@@ -98,5 +101,7 @@ void emit_text_keys(const Text *text, WordKeyConsumer consume, void *context) {
         if (!is_inside_amount(word)) emit_runs(&output, word, join_words(word, word + 1));
         const Word *stop = find_email_address_stop(word);
         if (stop) emit_key(&output, hash_address(word, stop), word, stop);
+        if (has_currency && count_leading_digits(word))
+            emit_key(&output, hash_attached_currency(word), word + 1, word + 1);
     }
 }

@@ -5,7 +5,7 @@
 
 /* The first five equal CharacterClass in encoder/features.py. The others are the ASCII part of SPACED. */
 enum { SEPARATOR, SPACED, UNSPACED, MARK, IGNORED, LETTER, DIGIT };
-enum { ZERO_WIDTH_SPACE = 0x200b, PROLONGED_SOUND_MARK = 0x30fc, LAST_IDEOGRAPH = 0x3ffff };
+enum { ZERO_WIDTH_SPACE = 0x200b, EM_DASH = 0x2014, PROLONGED_SOUND_MARK = 0x30fc, LAST_IDEOGRAPH = 0x3ffff };
 enum { MAX_LETTER_GROUP = 4, MAX_GAP = 3, MAX_AREA_CODE_DIGITS = 5, MAX_COUNTRY_CODE_DIGITS = 3, PADDING_WORDS = 4 };
 enum { IBAN_LABEL_LENGTH = 4 };
 
@@ -72,6 +72,8 @@ static bool fold_text(Text *text, Span content, const FoldingTable *table, bool 
         uint32_t code_point = decode_sequence(&content);
         text->has_zero_width_space |= code_point == ZERO_WIDTH_SPACE;
         if (code_point == ZERO_WIDTH_SPACE && splits_at_zero_width_space) code_point = ' ';
+        /* One dash would attach the neighbouring word, as a hyphen does in an e-mail address. */
+        if (code_point == EM_DASH) fold_code_point(text, table, code_point, source_index);
         fold_code_point(text, table, code_point, source_index++);
     }
     append_character(text, 0, source_index);
@@ -128,10 +130,18 @@ static void join_area_code(Word *code) {
     if (gap == opening || classify_joint(gap, opening - gap)) code->joint = DASH_JOINED;
 }
 
+/* Returns whether a number is attached to [first, stop), other than the other bound of a range of amounts. */
+static bool is_identifier_part(const Word *first, const Word *stop) {
+    Amount next;
+    if (first->separator == '-' && (first[-1].continues_amount || (first[-1].length && follows_currency(first - 1))))
+        return stop->joint >= DOT_JOINED && stop->digit_count;
+    return has_attached_number(first, stop->separator == '-' && read_amount(stop, &next) ? next.stop : stop);
+}
+
 /* A decimal point joins nothing: 1234.56 is not 123456. */
 static void mark_amount(Word *first) {
     Amount amount;
-    if (!read_amount(first, &amount) || has_attached_number(first, amount.stop)) return;
+    if (!read_amount(first, &amount) || is_identifier_part(first, amount.stop)) return;
     for (Word *word = first + 1; word < amount.stop; word++) {
         if (word->separator == ' ') continue;
         word->continues_amount = true;
