@@ -12,7 +12,8 @@ is not in `except_ids`, and the case holds other documents, the request gets 409
 **Options and limits.** Prefixing every own case made `delete_cases([ID])` of released programs miss. Sparing the row
 silently fails too: the repetition of that request finds the row alone, cannot be told from its intended deletion, and
 deletes it. Refusing the put would cost every put a read of another shard. Rows of earlier releases have no marker, and are
-deleted with the case as they were then.
+deleted with the case as they were then: their records equal those of a real case's document with the case's id
+(`test_case_deletion_keeps_a_caseless_row_of_an_earlier_release`, an expected failure).
 
 **Still open.** Until the row is loaded again, filters and `group_by` take it for a part of the later case, as in 4c9f90c.
 Moving it was the attempt to fix that, and [lost writes](bug-row-move-overwrites-put.md). Grouping by the marker would list

@@ -10,7 +10,8 @@ and deleted nothing. Without the pause it fails and names `81`.
 **Fix.** A case deletion needs all shards anyway, so its lookup now has the deletion's retries, and its failure fails the command.
 The short lookup of ids is repeated after the deletion. If it fails again, a padded, quoted or `81.0` id gives exit code 1.
 
-**Options.** Failing for plain ids too would bring back the delete that needs an unrelated shard.
+**Options.** Failing for plain ids too would bring back the delete that needs an unrelated shard. So they still only
+warn (`test_delete_of_a_plain_id_fails_if_its_padded_copy_is_not_looked_up`, an expected failure).
 
 **Cost:** while a shard is down, `delete --case` deletes nothing instead of a part, and a delete by id waits twice 3 s.
 **Test:** `tests/loading/test_spellings.py`.

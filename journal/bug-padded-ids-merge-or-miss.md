@@ -16,5 +16,7 @@ in one key range, so no stored format changes. `load` rejects the row, and `dele
 Rejecting all padded ids would refuse valid exports. Probing every width costs up to 512 reads per row. For cases, only spaces
 count as padding. The API and the SDK stay exact.
 
-**Cost:** one more lookup on all shards per batch, and 16 bytes per padded id at a leader. **Test:**
+**Cost:** one more lookup on all shards per batch, and 16 bytes per padded id at a leader. Reloading 60,000 rows into 4 shards
+took 6.8 and 7.3 s against 6.8 and 6.4 s, and with `--replace-cases` 9.6 and 7.8 s against 8.7 and 7.1 s (both loaders against the
+new nodes, at a load average of 16 on 32 cores). **Test:**
 `tests/loading/test_spellings.py` and `test_site_requests.py`.

@@ -1,8 +1,15 @@
 """Rows that the loader shares, loses or misreads."""
 
-import pytest
+from contextlib import suppress
+from unittest.mock import Mock
 
-from tests.known_issues.support import KnownIssueError, detect_known_issue
+import pytest
+from typer.testing import CliRunner
+
+from tenbridge.cli.documents import app
+from tenbridge.client import Client
+from tenbridge.errors import ConflictError, UnavailableError
+from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.loading.memory_site import MemorySite
 
 
@@ -22,3 +29,23 @@ def test_row_without_a_case_is_not_grouped_with_a_later_case():
     site.load_rows({"id": "note", "case_id": "7", "text": "other"})
     with detect_known_issue():
         assert site.documents["7"].metadata != site.documents["note"].metadata
+
+
+@pytest.mark.xfail(reason="earlier releases did not mark such a row", raises=KnownIssueError, strict=True)
+def test_case_deletion_keeps_a_caseless_row_of_an_earlier_release(start_cluster):
+    client = start_cluster(settings=SETTINGS, sites=1, **SINGLE_NODE).create_client(role="loader")
+    client.put_documents({"id": each, "text": "text", "metadata": {"case_id": "7"}} for each in ("7", "note"))
+    with suppress(ConflictError):
+        client.delete_cases(["7"])
+    with detect_known_issue():
+        assert client.read_documents(["7"])
+
+
+@pytest.mark.xfail(reason="a delete by id needs only its own shard", raises=KnownIssueError, strict=True)
+def test_delete_of_a_plain_id_fails_if_its_padded_copy_is_not_looked_up(start_cluster, monkeypatch):
+    cluster = start_cluster(settings=SETTINGS, sites=1, **SINGLE_NODE)
+    cluster.create_client(role="loader").put_document("q  ", "text")
+    monkeypatch.setattr(Client, "find_padded_ids", Mock(side_effect=UnavailableError("shard=1 is down")))
+    result = CliRunner().invoke(app, ["delete", "q", "--directory", str(cluster.directory)])
+    with detect_known_issue():
+        assert result.exit_code

@@ -1,8 +1,11 @@
 """A site in memory, which can fail after any write and hold the first release's documents."""
 
 import threading
+import zlib
 from contextlib import suppress
 from itertools import count
+
+from msgspec.structs import replace
 
 from tenbridge.errors import ConflictError, UnavailableError
 from tenbridge.loading.documents import decode_line
@@ -31,6 +34,8 @@ class MemorySite:
                 old = self.documents.get(line.id)
                 if line.if_exists not in (None, old is not None):
                     raise ConflictError("if_exists has failed")
+                if line.if_revision and (old is None or line.if_revision != compute_revision(old)):
+                    raise ConflictError("if_revision has failed")
                 private = bool(old and old.private) if line.private is None else line.private
                 if not private:
                     self.shared_texts.add(line.text)
@@ -52,7 +57,8 @@ class MemorySite:
 
     def read_documents(self, ids):
         with self._lock:
-            return [self.documents[each] for each in ids if each in self.documents]
+            documents = [self.documents[each] for each in ids if each in self.documents]
+        return [replace(each, revision=compute_revision(each)) for each in documents]
 
     def find_chunk_ids(self, ids):
         ids = set(ids)
@@ -120,6 +126,11 @@ class MemorySite:
         if self.remaining_write_count == 0:
             raise UnavailableError("the site is down")
         self.remaining_write_count -= 1
+
+
+def compute_revision(document):
+    """Unlike a counter, this lets the documents of sites with different histories be compared."""
+    return zlib.crc32(ascii(document).encode()) + 1
 
 
 def create_chunks(name, chunk_count):

@@ -234,3 +234,35 @@ def test_interruption_does_not_lose_the_flag_of_a_later_chunk(write_count):
     site.interrupt_load(write_count, {"id": "r", "text": "secret"})
     site.load_rows({"id": "r", "text": "secret"})
     assert site.list_contents() == [("secret", True)]
+
+
+def test_hiding_of_a_detached_chunk_keeps_a_concurrent_put():
+    site, row = MemorySite(), {"id": "a", "text": create_text("a", 2)}
+    site.load_rows(row)
+    site.store_document("a#2", site.documents["a#2"].text)
+    site.run_before_write(lambda: site.store_document("a#2", "corrected"))
+    with pytest.raises(ConflictError):
+        site.load_rows({**row, "private": True})
+    assert site.load_rows({**row, "private": True}) == []
+    assert site.documents["a#2"].text == "corrected"
+
+
+def test_hiding_of_a_numbered_row_keeps_a_concurrent_put():
+    site = MemorySite()
+    site.load_rows({"case_id": "N", "text": "old"})
+    site.run_before_write(lambda: site.store_document("N/1", "corrected"))
+    with pytest.raises(ConflictError):
+        site.load_rows(
+            {"case_id": "N", "text": "new", "private": True}, {"text": "(1 row)"}, replace_cases=True
+        )
+    assert site.documents["N/1"].text == "corrected"
+
+
+def test_move_of_a_chunk_keeps_a_concurrent_put_to_its_new_id():
+    site = MemorySite()
+    site.load_rows({"id": "INV", "text": create_text("old", 2)})
+    site.run_before_write(lambda: site.store_document("INV#02", "other"), write_index=1)
+    with pytest.raises(ConflictError):
+        site.load_rows({"id": "INV#2", "text": "real"})
+    assert site.load_rows({"id": "INV#2", "text": "real"}) == []
+    assert [text for text, _ in site.list_contents()] == [*create_chunks("old", 2), "other", "real"]

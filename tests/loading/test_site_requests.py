@@ -142,3 +142,18 @@ def test_cases_are_listed_in_any_padding(client):
         documents = client.list_case_documents(map(template.format, case_ids), ignore_padding=True)
         assert sorted(each.case_id for each in documents) == sorted(spellings)
     assert len(client.list_case_documents(case_ids)) == len(case_ids)
+
+
+def test_put_is_applied_only_over_its_revision(client):
+    revision = client.put_document("revised", "first").revision
+    assert client.read_documents(["revised"])[0].revision == revision
+    line = {"id": "revised", "text": "second", "if_revision": revision}
+    assert client.put_documents([line | {"if_exists": False}]).errors
+    assert client.put_documents([line]).errors == []
+    with pytest.raises(ConflictError):
+        client.put_documents([line | {"text": "stale"}])
+    (document,) = client.read_documents(["revised"])
+    assert document.text == "second"
+    client.delete_document("revised")
+    with pytest.raises(ConflictError):
+        client.put_documents([line | {"if_revision": document.revision}])

@@ -55,13 +55,16 @@ def parse_document_body(document_id: str, body: bytes) -> Document:
     return create_document(document_id, parsed.text, parsed.metadata, parsed.private)
 
 
-def parse_document_line(line: bytes) -> tuple[str, tuple[Document, bool | None], int]:
+def parse_document_line(line: bytes) -> tuple[str, tuple[Document, bool | int | None], int]:
     """Return the id that selects the shard, the item, and an upper bound of the item's size in bytes."""
     parsed = _decode_document(line, DocumentLine)
     document = create_document(
         parsed.id, parsed.text, parsed.metadata, parsed.private, parsed.is_chunk, parsed.source
     )
-    return document.id, (document, parsed.if_exists), len(line) + len(document.metadata)
+    if parsed.if_revision and parsed.if_exists is False:
+        raise InvalidRequestError(f"if_revision={parsed.if_revision} contradicts if_exists=false")
+    condition = parsed.if_revision or parsed.if_exists
+    return document.id, (document, condition), len(line) + len(document.metadata)
 
 
 def parse_pair_line(line: bytes) -> tuple[str, TrainingPair, int]:

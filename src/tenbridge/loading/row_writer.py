@@ -63,7 +63,7 @@ def write_rows(client: Client, rows: list[list[Item]], *, dry_run: bool, resume:
 
 
 def update_documents(client: Client, documents: list[StoredDocument]) -> None:
-    """Neither revives nor shares a document that was changed meanwhile."""
+    """Raise ConflictError if another request has changed or deleted a document since it was read."""
     lines = (
         DocumentLine(
             each.id,
@@ -72,7 +72,7 @@ def update_documents(client: Client, documents: list[StoredDocument]) -> None:
             each.private or None,
             bool(each.is_chunk),
             each.source,
-            if_exists=True,
+            if_revision=each.revision,
         )
         for each in documents
     )
@@ -92,14 +92,16 @@ def _copy_chunks(client: Client, chunks: dict[str, StoredDocument]) -> None:
         for new_id, chunk in chunks.items()
     )
     _put_lines(client, list(map(encode_line, empty_lines)))
-    originals = {each.id: each for each in client.read_documents([each.id for each in chunks.values()])}
-    client.delete_documents([new_id for new_id, chunk in chunks.items() if chunk.id not in originals])
-    copies = (
-        replace(originals[each.id], id=new_id, is_chunk=True)
-        for new_id, each in chunks.items()
-        if each.id in originals
-    )
-    update_documents(client, list(copies))
+    ids = [*chunks, *(each.id for each in chunks.values())]
+    documents = {each.id: each for each in client.read_documents(ids)}
+    client.delete_documents([new_id for new_id, chunk in chunks.items() if chunk.id not in documents])
+    copies = []
+    for new_id, chunk in chunks.items():
+        if original := documents.get(chunk.id):
+            if (copy := documents.get(new_id)) is None or copy.text:
+                raise ConflictError(f"another request has changed id={new_id!r}; repeat the load")
+            copies.append(replace(original, id=new_id, is_chunk=True, revision=copy.revision))
+    update_documents(client, copies)
 
 
 def _merge_duplicates(rows: list[list[Item]]) -> dict[str, list[Item]]:
@@ -206,7 +208,9 @@ def _plan_writes(stored: StoredRows, rows: dict[str, list[Item]]) -> _WritePlan:
             private = True
         plan.further_chunks += [
             encode_line(
-                DocumentLine(each.id, each.text, each.metadata, True, False, each.source, if_exists=True)
+                DocumentLine(
+                    each.id, each.text, each.metadata, True, False, each.source, if_revision=each.revision
+                )
             )
             for each in detached_chunks
             if private and not each.private

@@ -177,7 +177,8 @@ class DocumentLine(RequestBody, frozen=True):
     Without `private`, a live document keeps its flag, and a new one is shared. `is_chunk` says that the
     document `ID#N` continues the text of `ID`, so that `tenbridge load` replaces it together with that row.
     `source` tells `tenbridge load` which input the document came from. With `if_exists`, the request fails
-    with 409 unless a document with this id is live (true) or absent (false).
+    with 409 unless a document with this id is live (true) or absent (false), and with `if_revision`,
+    unless it is live with that revision.
     """
 
     id: str
@@ -187,6 +188,7 @@ class DocumentLine(RequestBody, frozen=True):
     is_chunk: bool = False
     source: Annotated[str, Meta(max_length=64)] | None = None
     if_exists: bool | None = None
+    if_revision: Annotated[int, Meta(ge=1, le=1 << 62)] | None = None
 
 
 class TrainingPairLine(RequestBody, frozen=True):
@@ -258,6 +260,7 @@ class StoredDocument(Struct, frozen=True, gc=False):
     private: bool
     is_chunk: bool | None
     source: str | None = None
+    revision: int = 0
 
 
 class DocumentReadResponse(Struct, frozen=True):

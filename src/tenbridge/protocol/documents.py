@@ -62,10 +62,12 @@ class StoredPair(TrainingPair, frozen=True):
 
 
 class PutRequest(Struct, frozen=True):
+    """An integer in `if_exists` is the revision with which that document must exist."""
+
     shard: int
     key: bytes
     documents: list[Document]
-    if_exists: dict[str, bool] = {}
+    if_exists: dict[str, bool | int] = {}
 
 
 class PutReply(Struct, frozen=True):
@@ -154,6 +156,7 @@ class ReadReply(Struct, frozen=True):
 
     documents: list[Document]
     unread_ids: list[str]
+    revisions: list[int] = []
 
 
 PUT_DOCUMENTS = Method("put_documents", PutRequest, PutReply, Caller.OWN_GATEWAY, bulk=True)

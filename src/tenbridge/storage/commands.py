@@ -29,12 +29,13 @@ class PutKeepingFlagsCommand(PutCommand, tag=16):
     """The records at `absent_flag_indexes` become private if the documents that they replace are.
 
     `features` maps a backbone id to the records' int8 features. Nothing is saved unless each id of
-    `if_exists` is live or absent as it says. `removes_pairs` is false only in logs of earlier releases.
+    `if_exists` is live (true), absent (false), or live with the given revision.
+    `removes_pairs` is false only in logs of earlier releases.
     """
 
     absent_flag_indexes: list[int] = []
     features: dict[str, bytes] = {}
-    if_exists: dict[str, bool] = {}
+    if_exists: dict[str, bool | int] = {}
     removes_pairs: bool = False
 
 

@@ -220,13 +220,15 @@ class ShardState:
             return earlier[0]
         result: int | list[int] | bytes | None = None
         if isinstance(command, PutKeepingFlagsCommand):
-            for document_id, exists in command.if_exists.items():
-                if exists != (self.store.find_row(document_id) is not None):
+            for document_id, expected in command.if_exists.items():
+                row = self.store.find_row(document_id)
+                revision = None if row is None else self.store.get_revision(row)
+                if expected != (row is not None if isinstance(expected, bool) else revision):
                     # A late duplicate must fail too.
                     self.store.write_result(self.control.key_epoch, command.key, None)
-                    change = "deleted" if exists else "saved"
+                    change = "deleted" if row is None else "saved"
                     return ConflictError(
-                        f"another request has {change} id={document_id!r}, against if_exists"
+                        f"another request has {change} id={document_id!r}, against if_exists or if_revision"
                     )
         if isinstance(command, PutCommand):
             if self.record is None or self.record.active.sha256 not in command.vectors:

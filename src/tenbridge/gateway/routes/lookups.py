@@ -109,9 +109,10 @@ class LookupRoutes:
             ids_by_shard[compute_shard(document_id, self._site.entry.shard_count)].append(document_id)
         replies = await self._call_shards(READ_DOCUMENTS, ids_by_shard)
         documents = [
-            msgspec.structs.asdict(document) | {"metadata": msgspec.Raw(document.metadata)}
+            msgspec.structs.asdict(document)
+            | {"metadata": msgspec.Raw(document.metadata), "revision": revision}
             for reply in replies
-            for document in reply.documents
+            for document, revision in zip(reply.documents, reply.revisions, strict=True)
         ]
         annotate_request(request, ids=[document["id"] for document in documents])
         unread_ids = [document_id for reply in replies for document_id in reply.unread_ids]

@@ -73,7 +73,7 @@ class DocumentWriter:
         return (await self._send_put(request, WRITE_TIMEOUT_S)).first_revision
 
     async def put_documents(self, write: WriteRequest) -> BulkResponse:
-        async def send_chunk(chunk: Chunk[tuple[Document, bool | None]]) -> list[LineError]:
+        async def send_chunk(chunk: Chunk[tuple[Document, bool | int | None]]) -> list[LineError]:
             documents = [document for document, _ in chunk.items]
             if_exists = {document.id: exists for document, exists in chunk.items if exists is not None}
             request = PutRequest(

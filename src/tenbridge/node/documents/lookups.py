@@ -47,10 +47,11 @@ class DocumentLookupService:
     async def _read_documents(self, caller: Identity, request: LookupRequest) -> ReadReply:
         store = await self._get_current_store(request.shard)
         rows = store.find_rows(request.ids)
+        revisions = list(map(store.get_revision, rows.values()))
         documents = await asyncio.wrap_future(
             self._executor.submit(_read_first_documents, store.open_reader(), list(rows.values()))
         )
-        return ReadReply(documents, list(rows)[len(documents) :])
+        return ReadReply(documents, list(rows)[len(documents) :], revisions[: len(documents)])
 
     async def _get_current_store(self, shard: int) -> DocumentStore:
         replica = self._shards.get_replica(shard)

@@ -76,7 +76,7 @@ def _embed_texts(encoders: dict[str, Encoder], texts: list[str]) -> _Embeddings:
 def _require_result(result: T | None) -> T:
     """A cancellation uses up the key of a write with an empty deletion, whose result is None."""
     if result is None:
-        raise ConflictError("the write was cancelled through /v1/cancellations, or its if_exists has failed")
+        raise ConflictError("the write was cancelled through /v1/cancellations, or its condition has failed")
     return result
 
 
