@@ -46,11 +46,12 @@ def check_closure(cluster, reason):
         response = search_from_other_site(cluster)
         coverages.add((response.coverage.covered_site_count, len(response.hits)))
         is_decided = all(missing.reason == "refused" for missing in response.missing_sites)
-        return is_decided and admin.get_status().healthy
+        return is_decided and admin.get_status().replicas_healthy
 
     coverages = set()
     wait_until(is_healthy_and_refusing)
     assert coverages == {(1, 0)}
+    assert not admin.get_status().healthy
     assert reason in admin.get_policy().closed_reason
     assert any(reason in each and "tenbridge policy reopen" in each for each in admin.get_status().problems)
     assert list_own_notices(cluster) == ["data_loss"]

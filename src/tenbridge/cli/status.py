@@ -4,7 +4,7 @@ import dataclasses
 import time
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
-from typing import TYPE_CHECKING, Annotated, TypeVar
+from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 
 import typer
 
@@ -22,7 +22,7 @@ T = TypeVar("T")
 
 app = typer.Typer()
 
-_CLIENT_OPTIONS = {"timeout_s": 10, "read_retry_timeout_s": 0}
+_CLIENT_OPTIONS: dict[str, Any] = {"timeout_s": 10, "read_retry_timeout_s": 0}
 _BUILD_HEADERS = ("version", "index", "estimated finish")
 
 
@@ -160,8 +160,29 @@ def _list_build_rows(
 
 
 def _get_site_status(connection: Connection) -> "StatusResponse":
-    with connection.open_gateway("admin", **_CLIENT_OPTIONS) as client:
-        return client.get_status()
+    """Ask every gateway, because each knows only its own problems."""
+    from concurrent.futures import ThreadPoolExecutor
+
+    from msgspec.structs import replace
+
+    from tenbridge.client import Client
+
+    urls, token, ca_file = connection.get_gateway_endpoint("admin")
+
+    def get_gateway_status(url: str) -> "StatusResponse":
+        with Client([url], token, ca_file, **_CLIENT_OPTIONS) as client:
+            return client.get_status()
+
+    with ThreadPoolExecutor(len(urls)) as executor:
+        futures = {url: executor.submit(get_gateway_status, url) for url in urls}
+    errors = {url: error for url, future in futures.items() if (error := future.exception())}
+    statuses = [future.result() for url, future in futures.items() if url not in errors]
+    if not statuses:
+        raise min(errors.values(), key=lambda error: isinstance(error, UnavailableError))
+    problems = [problem for status in statuses for problem in status.problems]
+    problems += [f"the gateway at {url} gave no status: {error}" for url, error in errors.items()]
+    is_healthy = all(status.healthy for status in statuses)
+    return replace(statuses[0], healthy=is_healthy, problems=list(dict.fromkeys(problems)))
 
 
 def _get_coordinator_status(connection: Connection) -> "CoordinatorStatus":

@@ -53,12 +53,14 @@ class SearchOptions(Struct, frozen=True, array_like=True, gc=False):
 
     `is_bulk` raises the size limit of the hits' documents, and moves the batch to the bulk connections.
     With `defers_documents`, the own site sends none, and the gateway uses `READ_ROWS` after its merge.
+    A probe that `checks_readiness` fails wherever a search would: it asks every shard, and obeys the policy.
     """
 
     exact: bool = False
     selection: Selection | None = None
     is_bulk: bool = False
     defers_documents: bool = False
+    checks_readiness: bool = False
 
     def classify_cost(self, k: int, identifier_count: int) -> CostClass:
         if self.exact:
@@ -73,7 +75,7 @@ class QueryBatch(Struct, frozen=True, array_like=True, gc=False):
     `identifiers` is empty, or holds the identifier hashes of each query. `scored_terms` is empty for dense
     ranking, or holds those of each query (`_native/scored_terms.h`).
 
-    A batch without queries is a version probe. It succeeds at a site that has not retired `version`.
+    A batch without queries is a probe. A version probe succeeds at a site that has not retired `version`.
     """
 
     version: int
@@ -83,6 +85,10 @@ class QueryBatch(Struct, frozen=True, array_like=True, gc=False):
     options: SearchOptions
     identifiers: Annotated[tuple[_Hashes, ...], _MAX_BATCH_LENGTH] = ()
     scored_terms: Annotated[tuple[bytes, ...], _MAX_BATCH_LENGTH] = ()
+
+    @property
+    def is_version_probe(self) -> bool:
+        return not self.limits and not self.options.checks_readiness
 
     def classify_cost(self) -> CostClass:
         identifier_count = max(map(len, self.identifiers)) if self.identifiers else 0
@@ -163,7 +169,6 @@ class SiteReply(Struct, frozen=True, array_like=True, gc=False):
     Without a `failure`, `hits` covers every shard. `record` is set when it supersedes the gateway's.
     `queue_delay_s` is the time that the batch waited for event loops and scan threads.
     While a node `is_catching_up`, it still answers, but the site's other nodes do so faster.
-    A site that `is_refusing` the caller by policy answers only its version probes.
     """
 
     active_version: int
@@ -172,7 +177,6 @@ class SiteReply(Struct, frozen=True, array_like=True, gc=False):
     record: Signed | None = None
     queue_delay_s: Annotated[float, Meta(ge=0)] = 0.0
     is_catching_up: bool = False
-    is_refusing: bool = False
 
 
 class PingReply(Struct, frozen=True):

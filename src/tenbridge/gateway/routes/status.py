@@ -130,6 +130,8 @@ class StatusRoutes:
                 f"searches are refused: they need {required_count} of {len(record.members)} sites, "
                 f"and these are missing: {names}"
             ]
+        if MissingSite(self._site.entry.name, "refused") in missing_sites:
+            return ["this site is closed, so no search covers it"]
         return ["searches are refused: no model version is confirmed"] if active_version is None else []
 
     async def _list_process_problems(self, nodes: dict[str, NodeStatus]) -> list[str]:

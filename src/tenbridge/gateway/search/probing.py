@@ -38,16 +38,15 @@ class VersionProber:
         """
         deadline = read_clock() + timeout_s
         while (record := self._versions.record) is not None and read_clock() < deadline:
-            if (outcome := await self._probe_sites(record, deadline)) is not None:
+            outcome, readiness = await asyncio.gather(
+                self._probe_sites(record, deadline),
+                self._probe_sites(record, deadline, checks_readiness=True),
+            )
+            if outcome is not None and readiness is not None:
                 version = record.active.version
                 is_current = len(outcome.replies) >= record.confirmation_count
                 is_released = is_current and await self.wait_for_release(version, deadline)
-                refusals = [
-                    MissingSite(site, "refused")
-                    for site in outcome.covered_sites
-                    if outcome.replies[site].is_refusing
-                ]
-                return version if is_released else None, list_missing_sites(outcome.failures) + refusals
+                return version if is_released else None, list_missing_sites(readiness.failures)
         return None, []
 
     async def wait_for_model(self, min_version: int, deadline: float) -> None:
@@ -119,6 +118,8 @@ class VersionProber:
             self._probe_sites(record, read_clock() + PROBE_TIMEOUT_S)
             await asyncio.sleep(PROBE_INTERVAL_S)
 
-    def _probe_sites(self, record: RolloutRecord, deadline: float) -> "asyncio.Future[Outcome | None]":
-        request = SiteRequest(create_probe(record))
+    def _probe_sites(
+        self, record: RolloutRecord, deadline: float, checks_readiness: bool = False
+    ) -> "asyncio.Future[Outcome | None]":
+        request = SiteRequest(create_probe(record, checks_readiness))
         return Scatter(self._get_context(), record, request, None, record.required, deadline).send_requests()

@@ -51,8 +51,9 @@ def _get_search_rules(record: RolloutRecord) -> tuple[object, ...]:
     return record.active, record.members, record.required, record.confirmation_count
 
 
-def create_probe(record: RolloutRecord) -> QueryBatch:
-    return QueryBatch(record.active.version, record.active.sha256, b"", (), SearchOptions())
+def create_probe(record: RolloutRecord, checks_readiness: bool = False) -> QueryBatch:
+    options = SearchOptions(checks_readiness=checks_readiness)
+    return QueryBatch(record.active.version, record.active.sha256, b"", (), options)
 
 
 class Scatter(FanoutDriver[str, SiteReply]):

@@ -33,7 +33,7 @@ def join_queries(parts: Sequence[BatchHits]) -> BatchHits:
 def merge_shards(batch: QueryBatch, parts: Sequence[BatchHits], shard_count: int) -> BatchHits:
     """Combine the hits of the same queries on disjoint shards."""
     first = parts[0]
-    if len(parts) == 1:
+    if len(parts) == 1 or not batch.limits:
         return first
     limits = batch.compute_merge_limits(shard_count)
     field_kinds = zip(*[part.field_kinds for part in parts], strict=True)

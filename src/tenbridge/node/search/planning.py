@@ -88,7 +88,7 @@ def _create_plan(node: NodeSnapshot, request: ShardRequest, confirmed_shards: tu
 def _check_replica(node: NodeSnapshot, shard: int, batch: QueryBatch) -> Failure | None:
     replica = node.replicas[shard]
     record, index = replica.record, node.indexes.get(batch.sha256)
-    if not batch.limits:
+    if batch.is_version_probe:
         return None if record is None or record.active.version <= batch.version else "version_not_ready"
     if (
         record is None
@@ -101,7 +101,8 @@ def _check_replica(node: NodeSnapshot, shard: int, batch: QueryBatch) -> Failure
 
 
 def _needs_terms(batch: QueryBatch) -> bool:
-    return batch.options.selection is not None or bool(batch.identifiers or batch.scored_terms)
+    options = batch.options
+    return bool(options.selection or options.checks_readiness or batch.identifiers or batch.scored_terms)
 
 
 def _create_scan(node: NodeSnapshot, batch: QueryBatch, plan: SearchPlan) -> ShardScan:

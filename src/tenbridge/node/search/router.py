@@ -64,7 +64,8 @@ class SiteSearch(FanoutDriver[Shards, ShardReply]):
     ) -> None:
         limits = request.batch.limits
         self._subrequests: list[Subrequest[Shards]] = [
-            Subrequest(shards, route) for shards, route in (routes.routes if limits else routes.probe_routes)
+            Subrequest(shards, route)
+            for shards, route in (routes.probe_routes if request.batch.is_version_probe else routes.routes)
         ]
         relative_cost = routes.cost_meter.compute_relative_cost(sum(limits)) if limits else 1.0
         super().__init__(routes.network, self._subrequests, relative_cost, deadline)

@@ -178,8 +178,13 @@ class SearchService:
             return None
         return self._shards.signed_record if record.sequence > sequence else None
 
+    def _is_refusing(self, site: str) -> bool:
+        policy = self._shards.policy
+        return policy.closed_reason is not None if site == self._site_name else not policy.is_serving(site)
+
     def _send_reply(self, call: IncomingCall, request: SiteRequest, result: ShardReply) -> None:
-        if result.hits.has_lost_data:
+        checks_readiness = request.batch.options.checks_readiness
+        if result.hits.has_lost_data or (checks_readiness and self._is_refusing(call.caller.site)):
             result = ShardReply(queue_delay_s=result.queue_delay_s, failure="refused")
         hits, record = result.hits, self._shards.record
         is_foreign = call.caller.site != self._site_name
@@ -201,7 +206,6 @@ class SearchService:
             result.record or self._find_newer_record(request),
             queue_delay_s,
             self._readiness.is_catching_up(),
-            is_foreign and not self._shards.policy.is_serving(call.caller.site),
         )
         with self._flusher:
             call.reply(reply)
