@@ -146,6 +146,7 @@ class LocalConsortium:
             models=self.models,
             settings=self.consortium.settings,
             record_phase=record_phase,
+            running_sums=[],
         )
 
     def _create_node(self, site, entry, sample):

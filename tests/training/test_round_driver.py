@@ -241,7 +241,7 @@ async def test_cancelled_round_is_discarded_and_cannot_restart(tmp_path):
         await wait_until(lambda: all(node.job_types for node in consortium.list_nodes()))
         task.cancel()
         await wait_until(
-            lambda: task.cancelled() and not (tmp_path / "site-00-node-0/training/round-5").exists()
+            lambda: task.cancelled() and not (tmp_path / "site-00-node-0/training/round-5-0").exists()
         )
         peer = consortium.network.get_peer("site-00-node-0")
         for round_number in (4, 5):

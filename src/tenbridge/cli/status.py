@@ -124,8 +124,10 @@ def print_rollout(status: "CoordinatorStatus") -> None:
         print_text(f"Building version: {status.building_version}. Estimated finish: {finish}.")
     for blocker in status.blockers:
         print_text(f"The cutover waits for: {blocker}")
-    if status.running_round is not None:
-        print_text(f"Round {status.running_round.round} is running, in phase {status.running_round.phase}.")
+    if (running_round := status.running_round) is not None:
+        print_text(f"Round {running_round.round} is running, in phase {running_round.phase}.")
+        if running_round.awaited_sites:
+            print_text(f"It waits for {', '.join(running_round.awaited_sites)}.")
     else:
         print_text(f"Next round: {_format_finish(max(0, status.next_round_time - time.time()))}.")
 

@@ -125,7 +125,7 @@ async def _get_status(request: web.Request, leader: Leader) -> web.Response:
 
 
 async def _list_rounds(request: web.Request, leader: Leader) -> web.Response:
-    return create_json_response(RoundList([info for _, info in sorted(leader.history.rounds.items())]))
+    return create_json_response(RoundList(list(map(leader.get_round, sorted(leader.history.rounds)))))
 
 
 async def _get_round(request: web.Request, leader: Leader) -> web.Response:

@@ -23,6 +23,7 @@ class ClockReading(msgspec.Struct, frozen=True):
 
     coordinator: str
     time: float
+    wall_time: float | None = None
 
 
 class History:

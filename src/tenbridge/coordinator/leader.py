@@ -8,7 +8,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from tenbridge.coordinator.context import CoordinatorContext
-from tenbridge.coordinator.history import ClockReading, History
+from tenbridge.coordinator.history import History
 from tenbridge.coordinator.rollout_driver import RolloutDriver
 from tenbridge.coordinator.rounds import RoundScheduler
 from tenbridge.coordinator.uploads import MAX_INDEX_DIMENSION
@@ -124,7 +124,7 @@ class Leader:
         return await self._witnesses.fetch_weights(self._get_manifest(version).model.sha256)
 
     async def fetch_committed_weights(self, sha256: str) -> None:
-        """Prepare a node's download. Sites cannot call each other, so the leader relays their weights."""
+        """Prepare a node's download. The leader relays weights that only other sites hold."""
         if sha256 in self._list_committed_digests():
             await self._witnesses.fetch_weights(sha256, SERVED_VERIFICATION_INTERVAL_S)
 
@@ -138,7 +138,7 @@ class Leader:
     def get_round(self, number: int) -> RoundInfo:
         if number not in self.history.rounds:
             raise NotFoundError(f"round={number} does not exist")
-        return self.history.rounds[number]
+        return self.rounds.describe_round(number)
 
     async def list_models(self) -> ModelList:
         active_version = await self.rollout.confirm_active_version()
@@ -179,7 +179,7 @@ class Leader:
             blockers=list_blockers(state, now),
             sites=[self._describe_site(site, now) for site in state.sites],
             running_round=self.rounds.get_running_round(),
-            next_round_time=self.rounds.get_next_round_time(),
+            next_round_time=self.rounds.get_next_round_time() - now + self._context.read_wall_time(),
         )
 
     def _describe_site(self, site: str, now: float) -> SiteRolloutStatus:
@@ -208,7 +208,7 @@ class Leader:
             await self._run_command(lambda: self.rounds.start_round(None, is_preemptible=True), None)
 
     async def _save_clock(self) -> None:
-        await self.history.commit(clock=ClockReading(self._context.name, self._context.read_time()))
+        await self.history.commit(clock=self._context.read_clocks())
 
     async def _recover_active_version(self) -> None:
         """After a restore from backups, a late site or a surviving disk may activate an unknown version."""

@@ -102,9 +102,16 @@ async def serve(
         restart_requested = asyncio.Event()
         initial_certificate, files = network.certificate, (config, consortium)
 
+        def validate_reload(new_config: CoordinatorConfig, new_consortium: Consortium) -> None:
+            _load_signing_key(new_config.signing_key_file, new_consortium)
+            if new_consortium.revision < consortium.revision:
+                raise ConfigurationError(
+                    f"consortium_file={new_config.consortium_file} has revision={new_consortium.revision}, "
+                    f"below the running revision={consortium.revision}; install the current file"
+                )
+
         def apply_reload(new_config: CoordinatorConfig, new_consortium: Consortium) -> None:
             nonlocal files
-            _load_signing_key(new_config.signing_key_file, new_consortium)
             server.load_certificate(new_config.certificate_file, new_config.key_file)
             has_stale_etcd_client = config.etcd is not None and network.certificate != initial_certificate
             is_changed = new_config != config or _get_term_inputs(new_consortium) != _get_term_inputs(
@@ -116,6 +123,7 @@ async def serve(
             else:
                 files = new_config, new_consortium
 
+        reloader.validators.append(validate_reload)
         reloader.callbacks.append(apply_reload)
         async with asyncio.TaskGroup() as group:
             service_task = group.create_task(service.run())

@@ -22,5 +22,5 @@ async def describe_consortium(service: CoordinatorService, caller: Identity, _: 
             for site in status.sites
         ],
         models=models[::-1][:MAX_HISTORY_LENGTH],
-        rounds=[leader.history.rounds[number] for number in round_numbers],
+        rounds=[leader.get_round(number) for number in round_numbers],
     )

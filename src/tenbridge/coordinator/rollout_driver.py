@@ -10,7 +10,7 @@ from tenbridge.coordinator.history import History
 from tenbridge.coordinator.witnesses import Witnesses
 from tenbridge.errors import TenbridgeError
 from tenbridge.protocol.method import Empty
-from tenbridge.protocol.status import GET_SITE_PROGRESS
+from tenbridge.protocol.status import GET_SITE_PROGRESS, ProgressRequest
 from tenbridge.protocol.versions import ADOPT_RECORD, FENCE_VERSIONS, READ_WITNESS, RolloutRecord
 from tenbridge.rollout.progress import FAST_POLL_INTERVAL_S, SLOW_POLL_INTERVAL_S, select_poll_interval
 from tenbridge.rollout.signing import sign_message
@@ -128,13 +128,17 @@ class RolloutDriver:
         stored_versions = set(self._witnesses.stored_versions.get(site, ()))
         try:
             client = self._context.network.get_site(site)
-            progress = await client.call_any(GET_SITE_PROGRESS, Empty(), POLL_TIMEOUT_S)
+            request = ProgressRequest(self.state.may_omit_late_sites(request_time))
+            progress = await client.call_any(GET_SITE_PROGRESS, request, POLL_TIMEOUT_S)
             record = self._context.verifier.open_record(progress.record) if progress.record else None
         except TenbridgeError as error:
             if site in self.state.reports and self.state.reports[site].is_reachable:
                 logger.warning("site=%s stopped reporting: %s", site, error)
             self.state.observe_failure(site)
             return None
+        if progress.lacks_majority:
+            # The node may only be cut off from a shard's leader.
+            client.rotate_nodes()
         if progress.stored_version_count < len(stored_versions):
             self._witnesses.stored_versions.pop(site, None)
         report = SiteReport(
@@ -144,6 +148,7 @@ class RolloutDriver:
             rounded_document_count=progress.rounded_document_count,
             serves_members=progress.serves_members,
             blocks_members=progress.blocks_members,
+            blocked_members=progress.blocked_members,
             holds_all_versions=stored_versions >= self._history.manifests.keys(),
         )
         if record is not None:

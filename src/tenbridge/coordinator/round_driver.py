@@ -14,7 +14,8 @@ from tenbridge.encoder.base import Encoder, InvalidModelError
 from tenbridge.encoder.loading import load_encoder
 from tenbridge.errors import TenbridgeError
 from tenbridge.limits import TRANSFER_CHUNK_BYTES
-from tenbridge.protocol.method import Method, ReplyT, RequestT
+from tenbridge.protocol.forwarding import PING_NODE
+from tenbridge.protocol.method import Empty, Method, ReplyT, RequestT
 from tenbridge.protocol.training import (
     END_ROUND,
     READ_MASKED_UPDATE,
@@ -35,6 +36,7 @@ from tenbridge.training.release_gate import RoundPlan, decide_release
 from tenbridge.training.statements import StatementVerifier
 from tenbridge.training.statistics import create_layouts
 from tenbridge.transport.network import Network
+from tenbridge.transport.peer import PING_TIMEOUT_S
 
 logger = logging.getLogger(__name__)
 
@@ -44,6 +46,7 @@ _TIMEOUT_SHARE = 0.95
 _TRAIN_HEDGE_SHARE = 1 / 3
 # Each download holds one payload in memory.
 _MAX_DOWNLOADS = 12
+MAX_ATTEMPTS = 4
 
 
 class RoundOutcome(Struct, frozen=True, kw_only=True):
@@ -62,6 +65,31 @@ class RoundOutcome(Struct, frozen=True, kw_only=True):
     best_version: int | None = None
 
 
+class _Attempt(Struct):
+    """One pass through the phases. `lost_nodes` maps each node that interrupted it to its site."""
+
+    round_number: int
+    index: int
+    start_time: float
+    timeout_s: float
+    running_sums: list[CoordinatorRound]
+    avoided_nodes: frozenset[str] = frozenset()
+    lost_nodes: dict[str, str] = {}
+
+    async def can_replace_node(self, network: Network) -> bool:
+        """Whether a site that lost its secrets has a node that can take part in another attempt."""
+        sites = [network.get_site(site) for site in set(self.lost_nodes.values())]
+        pings = [site.call_any(PING_NODE, Empty(), PING_TIMEOUT_S) for site in sites]
+        return Empty() in await asyncio.gather(*pings, return_exceptions=True)
+
+    def create_successor(self) -> "_Attempt":
+        now = read_clock()
+        timeout_s = self.start_time + self.timeout_s - now
+        return _Attempt(
+            self.round_number, self.index + 1, now, timeout_s, self.running_sums, frozenset(self.lost_nodes)
+        )
+
+
 async def execute_round(
     *,
     round_number: int,
@@ -71,55 +99,28 @@ async def execute_round(
     models: ModelStore,
     settings: Settings,
     record_phase: Callable[[str, float], Awaitable[None]],
+    running_sums: list[CoordinatorRound],
 ) -> RoundOutcome:
     """Compute a candidate and apply the release gate. The weights of `plan` must be in `models`.
 
     Awaits `record_phase(name, timeout_s)` before each phase. Returns or raises RoundFailedError within
     `round_timeout_s`. A round succeeds if either sum does. Cancellation abandons the round.
+    `running_sums` is kept equal to the sums that are in a phase.
     """
-    start_time = read_clock()
-    base_sha256, reference = plan.base.model.sha256, plan.reference.model
-    policy = QuorumPolicy(tuple(members), settings.min_round_participants)
     timeout = asyncio.timeout(settings.round_timeout_s * _TIMEOUT_SHARE)
     try:
         async with timeout:
-            encoder = await asyncio.to_thread(load_encoder, models.get_path(base_sha256))
-            drivers = []
-            for kind, layout in (await asyncio.to_thread(create_layouts, encoder, len(members))).items():
-                verifier = StatementVerifier(round_number, kind, network.trust_store.verify_certificate)
-                state = CoordinatorRound(
-                    base_sha256,
-                    layout,
-                    policy,
-                    verifier,
-                    settings.round_timeout_s,
-                    start_time,
-                    splits_by_query=plan.splits_by_query,
-                )
-                drivers.append(_PhaseDriver(state, network, members))
-            weights_driver = next(driver for driver in drivers if driver.state.kind is SumKind.WEIGHTS)
-            for phase in list(Phase)[:-1]:
-                drivers = await _run_phase(drivers, phase, record_phase)
+            attempt = _Attempt(round_number, 0, read_clock(), settings.round_timeout_s, running_sums)
             while True:
-                sums = {driver.state.kind: driver.state for driver in drivers}
-                candidate = await asyncio.to_thread(
-                    _unmask_candidate, sums, encoder, plan.step_scale, settings.lexical_weight
-                )
-                store_candidate = cache(partial(_store_candidate, models, candidate))
-                weights = candidate.lexical_weights
-                evaluator = weights_driver if weights_driver in drivers else drivers[0]
-                candidate_sha256 = await asyncio.to_thread(store_candidate, weights[0])
-                evaluator.state.evaluate_step = EvaluateStep(candidate_sha256, reference.sha256, weights)
                 try:
-                    await _run_phase([evaluator], Phase.EVALUATE, record_phase)
-                    break
-                except RoundFailedError:
-                    # The statistics may still have enough sites for a candidate without the weights.
-                    drivers.remove(evaluator)
-                    if not drivers:
+                    return await _execute_attempt(
+                        attempt, plan, members, network, models, settings, record_phase
+                    )
+                except RoundFailedError as error:
+                    if attempt.index + 1 == MAX_ATTEMPTS or not await attempt.can_replace_node(network):
                         raise
-            decision = decide_release(evaluator.state.get_reports(), weights, settings.release_gate_tolerance)
-            sha256 = await asyncio.to_thread(store_candidate, decision.lexical_weight)
+                    logger.warning("round=%d starts again, because: %s", round_number, error.detail)
+                    attempt = attempt.create_successor()
     except InvalidModelError as error:
         raise RoundFailedError(f"round={round_number} produced an unusable model: {error.detail}") from error
     except TimeoutError as error:
@@ -132,6 +133,56 @@ async def execute_round(
         for site in members:
             for peer in network.get_site(site).peers:
                 peer.notify(END_ROUND, EndRoundRequest(round_number))
+
+
+async def _execute_attempt(
+    attempt: _Attempt,
+    plan: RoundPlan,
+    members: Sequence[str],
+    network: Network,
+    models: ModelStore,
+    settings: Settings,
+    record_phase: Callable[[str, float], Awaitable[None]],
+) -> RoundOutcome:
+    round_number, base_sha256, reference = attempt.round_number, plan.base.model.sha256, plan.reference.model
+    policy = QuorumPolicy(tuple(members), settings.min_round_participants)
+    encoder = await asyncio.to_thread(load_encoder, models.get_path(base_sha256))
+    drivers = []
+    for kind, layout in (await asyncio.to_thread(create_layouts, encoder, len(members))).items():
+        verifier = StatementVerifier(round_number, kind, network.trust_store.verify_certificate)
+        state = CoordinatorRound(
+            base_sha256,
+            layout,
+            policy,
+            verifier,
+            attempt.timeout_s,
+            attempt.start_time,
+            splits_by_query=plan.splits_by_query,
+        )
+        drivers.append(_PhaseDriver(state, network, members, attempt))
+    weights_driver = next(driver for driver in drivers if driver.state.kind is SumKind.WEIGHTS)
+    for phase in list(Phase)[:-1]:
+        drivers = await _run_phase(drivers, phase, record_phase)
+    while True:
+        sums = {driver.state.kind: driver.state for driver in drivers}
+        candidate = await asyncio.to_thread(
+            _unmask_candidate, sums, encoder, plan.step_scale, settings.lexical_weight
+        )
+        store_candidate = cache(partial(_store_candidate, models, candidate))
+        weights = candidate.lexical_weights
+        evaluator = weights_driver if weights_driver in drivers else drivers[0]
+        candidate_sha256 = await asyncio.to_thread(store_candidate, weights[0])
+        evaluator.state.evaluate_step = EvaluateStep(candidate_sha256, reference.sha256, weights)
+        try:
+            await _run_phase([evaluator], Phase.EVALUATE, record_phase)
+            break
+        except RoundFailedError:
+            # The statistics may still have enough sites for a candidate without the weights.
+            drivers.remove(evaluator)
+            if not drivers:
+                raise
+    decision = decide_release(evaluator.state.get_reports(), weights, settings.release_gate_tolerance)
+    sha256 = await asyncio.to_thread(store_candidate, decision.lexical_weight)
     for kind, state in sums.items():
         if state.absence_reasons:
             logger.info(
@@ -187,12 +238,18 @@ def _unmask_candidate(
 class _PhaseDriver:
     """One task per site resends until it has a result, or until the state machine drops the site."""
 
-    def __init__(self, state: CoordinatorRound, network: Network, members: Sequence[str]) -> None:
+    def __init__(
+        self, state: CoordinatorRound, network: Network, members: Sequence[str], attempt: _Attempt
+    ) -> None:
         self.state = state
+        self._attempt = attempt
         self.failure_reason: str | None = None
         # The first peer of a site runs its steps.
         self._peers = {
-            site: sorted(network.get_site(site).peers, key=lambda peer: not peer.is_connected)
+            site: sorted(
+                network.get_site(site).peers,
+                key=lambda peer: (peer.name in attempt.avoided_nodes, not peer.is_connected),
+            )
             for site in members
         }
         self._first_trainers: dict[str, str] = {}
@@ -204,6 +261,7 @@ class _PhaseDriver:
         start_time = read_clock()
         state.start_phase(phase, start_time)
         tasks = {site: asyncio.create_task(self._collect_result(site)) for site in state.awaited_sites}
+        self._attempt.running_sums.append(state)
         try:
             while not state.check_phase(read_clock()):
                 for site in tasks.keys() - state.awaited_sites:
@@ -222,12 +280,16 @@ class _PhaseDriver:
                 "round=%d finished phase=%s of the %s in %.2f s", state.number, phase, state.kind, duration_s
             )
         finally:
+            self._attempt.running_sums.remove(state)
+            self._attempt.lost_nodes |= {self._peers[site][0].name: site for site in state.interrupted_sites}
             for task in tasks.values():
                 task.cancel()
 
     async def _collect_result(self, site: str) -> None:
         state, phase = self.state, self.state.phase
-        request = StepRequest(state.number, state.kind, state.create_step(site), self._poll_interval_s)
+        request = StepRequest(
+            state.number, state.kind, state.create_step(site), self._poll_interval_s, self._attempt.index
+        )
         start_time, peers = read_clock(), self._peers[site]
         hedge_time = start_time + _TRAIN_HEDGE_SHARE * (state.get_deadline(phase) - start_time)
         try:

@@ -17,6 +17,7 @@ from tenbridge.protocol.versions import Manifest, ModelReference, Signed
 from tenbridge.rollout.signing import sign_message
 from tenbridge.rollout.state import SiteReport, select_newest_model
 from tenbridge.service import TaskSet
+from tenbridge.training.coordinator_round import CoordinatorRound
 from tenbridge.training.quorum import QuorumPolicy
 from tenbridge.training.release_gate import RoundPlan, plan_round
 
@@ -67,6 +68,16 @@ class Round:
         self._timeout: asyncio.Timeout | None = None
         self._cancellation_reason: str | None = None
         self._is_publishing = False
+        self._sums: list[CoordinatorRound] = []
+
+    def list_awaited_sites(self) -> tuple[str, ...]:
+        """Return the sites that the current phase still waits for."""
+        if self._is_publishing:
+            stored_versions = self._witnesses.stored_versions
+            return tuple(
+                site for site in self._context.sites if self._version not in stored_versions.get(site, ())
+            )
+        return tuple(sorted({site for state in self._sums for site in state.awaited_sites}))
 
     def cancel(self, reason: str) -> None:
         """Make `run` fail the round, unless its model is already on its way to the witnesses."""
@@ -96,7 +107,7 @@ class Round:
                 f"unexpected {type(error).__name__}; the coordinator's log has the details"
             )
         else:
-            info = describe_committed_round(self._info, manifest, self._context.read_time())
+            info = describe_committed_round(self._info, manifest, self._context.read_wall_time())
             await self._history.commit(manifests=[signed], rounds=[info])
             logger.info("round=%d committed version=%d", info.round, manifest.model.version)
 
@@ -113,6 +124,7 @@ class Round:
             models=context.models,
             settings=replace(settings, round_timeout_s=settings.round_timeout_s * TRAINING_TIME_SHARE),
             record_phase=self._record_phase,
+            running_sums=self._sums,
         )
         await self._record_phase("publishing", settings.round_timeout_s)
         self._is_publishing = True
@@ -136,14 +148,14 @@ class Round:
         return manifest, signed
 
     async def _record_phase(self, phase: str, timeout_s: float) -> None:
-        phase_deadline = self._context.read_time() + timeout_s
+        phase_deadline = self._context.read_wall_time() + timeout_s
         self._info = replace(
             self._info, phase=phase, phase_deadline=min(phase_deadline, self._info.deadline or phase_deadline)
         )
         await self._history.commit(rounds=[self._info])
 
     async def _fail_round(self, reason: str) -> None:
-        info = describe_failed_round(self._info, reason, self._context.read_time())
+        info = describe_failed_round(self._info, reason, self._context.read_wall_time())
         abandoned = None if self._version is None else self._witnesses.abandon_versions([self._version])
         await self._history.commit(rounds=[info], abandoned=abandoned)
         logger.warning("round=%d failed: %s", info.round, reason)
@@ -175,7 +187,13 @@ class RoundScheduler:
 
     def get_running_round(self) -> RoundInfo | None:
         info = self._history.rounds.get(max(self._history.rounds, default=0))
-        return info if info is not None and info.state == "running" else None
+        return self.describe_round(info.round) if info is not None and info.state == "running" else None
+
+    def describe_round(self, number: int) -> RoundInfo:
+        info = self._history.rounds[number]
+        if info.state != "running" or self._latest is None:
+            return info
+        return replace(info, awaited_sites=self._latest[0].list_awaited_sites())
 
     def get_next_round_time(self) -> float:
         return (self._history.schedule_time or 0.0) + self._context.consortium.settings.round_interval_s
@@ -198,15 +216,17 @@ class RoundScheduler:
         if (running := self.get_running_round()) is not None:
             raise ConflictError(f"round={running.round} is still running", round=running.round)
         number = await self._witnesses.reserve_next_number("round")
+        if request_key is not None:
+            await self._witnesses.store_round_key(number, request_key)
         plan = plan_round(self._history.manifests, select_newest_model(self._history.manifests))
-        now = self._context.read_time()
+        now, wall_time = self._context.read_time(), self._context.read_wall_time()
         info = RoundInfo(
             round=number,
             state="running",
             base_version=plan.base.model.version,
             phase="starting",
-            start_time=now,
-            deadline=now + self._context.consortium.settings.round_timeout_s,
+            start_time=wall_time,
+            deadline=wall_time + self._context.consortium.settings.round_timeout_s,
         )
         await self._history.commit(
             rounds=[info], schedule_time=now, request_key=request_key, request_result=number

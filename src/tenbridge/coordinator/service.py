@@ -11,10 +11,11 @@ from tenbridge.coordinator.witnesses import Witnesses
 from tenbridge.errors import NotLeaderError, TenbridgeError, UnavailableError
 from tenbridge.protocol.backup import VersionHistory
 from tenbridge.protocol.method import Empty, Identity
-from tenbridge.protocol.versions import ModelChunk, ReadModelRequest
+from tenbridge.protocol.versions import READ_COORDINATOR_MODEL, ModelChunk, ReadModelRequest
 from tenbridge.registry.base import Registry
 from tenbridge.registry.leadership import TAKEOVER_TIMEOUT_S, Election, Lease
 from tenbridge.service import TaskSet
+from tenbridge.storage.models import CHUNK_TIMEOUT_S
 
 logger = logging.getLogger(__name__)
 
@@ -80,6 +81,12 @@ class CoordinatorService:
     async def read_model_chunk(self, caller: Identity, request: ReadModelRequest) -> ModelChunk:
         if self.leader is not None and caller.role == "node" and request.offset == 0:
             await self.leader.fetch_committed_weights(request.sha256)
+        leader = self.election.leader
+        is_absent = not self.context.models.contains(request.sha256)
+        if is_absent and caller.role == "node" and leader is not None and leader != self.context.name:
+            # The node may be unable to call the leader, which alone holds a round's candidate.
+            peer = self.context.network.get_peer(leader)
+            return await peer.call(READ_COORDINATOR_MODEL, request, CHUNK_TIMEOUT_S)
         return await self.context.models.read_chunk(caller, request)
 
     async def _run_term(self, lease: Lease, tasks: TaskSet) -> None:

@@ -49,10 +49,12 @@ async def take_over(context: CoordinatorContext, history: History, witnesses: Wi
     # A site that did not answer may hold the manifest of an interrupted operation, which now has failed.
     unused_versions = range(max(history.manifests) + 1, witnesses.highest_numbers["version"] + 1)
     await history.commit(abandoned=witnesses.abandon_versions(unused_versions))
-    now = context.read_time()
-    await _recover_rounds(history, witnesses.highest_numbers["round"], now)
-    await _convert_start_times(history, ClockReading(context.name, now))
-    settings = context.consortium.settings
+    await _recover_rounds(history, witnesses.highest_numbers["round"], context.read_wall_time())
+    for number, request_key in sorted(witnesses.round_keys.items(), reverse=True):
+        if number in history.rounds:
+            history.request_results.setdefault(request_key, number)
+    await _convert_start_times(history, context.read_clocks())
+    settings, now = context.consortium.settings, context.read_time()
     checkpoint = recover_checkpoint(
         history.checkpoint, record, history.manifests, context.sites, settings.min_coverage, now
     )
@@ -60,18 +62,19 @@ async def take_over(context: CoordinatorContext, history: History, witnesses: Wi
 
 
 async def _convert_start_times(history: History, clock: ClockReading) -> None:
-    """Express the start of the build and of the schedule in `clock`, keeping the time that has elapsed."""
-    previous, checkpoint = history.clock, history.checkpoint
-    offset_s = clock.time - previous.time if previous and previous.coordinator != clock.coordinator else 0.0
+    """Express the start of the build and of the schedule in `clock`, keeping the time that has elapsed.
 
-    def convert_time(time: float | None) -> float:
-        return clock.time if time is None else min(time + offset_s, clock.time)
-
+    Only a wall clock measures the time without a leader. It may have been stepped, so builds ignore it.
+    """
+    previous, checkpoint = history.clock or clock, history.checkpoint
+    offset_s = clock.time - previous.time
     if checkpoint is not None:
-        checkpoint = replace(checkpoint, build_start_time=convert_time(checkpoint.build_start_time))
-    await history.commit(
-        checkpoint=checkpoint, schedule_time=convert_time(history.schedule_time), clock=clock
-    )
+        start_time = min(checkpoint.build_start_time + offset_s, clock.time)
+        checkpoint = replace(checkpoint, build_start_time=start_time)
+    if previous.coordinator == clock.coordinator:
+        offset_s -= max(0.0, (clock.wall_time or clock.time) - (previous.wall_time or previous.time))
+    schedule_time = clock.time if history.schedule_time is None else history.schedule_time + offset_s
+    await history.commit(checkpoint=checkpoint, schedule_time=min(schedule_time, clock.time), clock=clock)
 
 
 async def _read_witnesses(

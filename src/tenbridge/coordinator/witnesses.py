@@ -27,6 +27,7 @@ from tenbridge.protocol.versions import (
 from tenbridge.registry.leadership import Lease
 from tenbridge.rollout.quorums import is_witness_quorum
 from tenbridge.rollout.signing import decode_signed
+from tenbridge.rollout.witness import MAX_ROUND_KEYS
 from tenbridge.service import TaskSet
 from tenbridge.storage.models import SERVED_VERIFICATION_INTERVAL_S, ModelSource
 
@@ -56,6 +57,7 @@ class Witnesses:
         self.stored_versions: dict[str, set[int]] = {}
         self.inherited_fences: dict[str, int] = {}
         self.abandoned_versions: tuple[int, ...] = ()
+        self.round_keys: dict[int, str] = {}
         self._context = context
         self._lease = lease
         self._tasks = tasks
@@ -98,6 +100,13 @@ class Witnesses:
         self.observe_number(reservation.kind, reservation.number)
         return True
 
+    async def store_round_key(self, number: int, request_key: str) -> None:
+        """A round that fails has no manifest, so only this makes its key outlive the registry."""
+        await self._call_quorum(
+            f"store the key of round={number}", lambda site: self._send_round_key(site, number, request_key)
+        )
+        self.round_keys[number] = request_key
+
     async def read_quorum(self) -> dict[str, WitnessReport]:
         return await self._call_quorum("read the version history", self.read_site, STRAGGLER_TIMEOUT_S)
 
@@ -123,6 +132,7 @@ class Witnesses:
             self._verified_manifests.add(signed)
         manifests = [decode_signed(signed, Manifest) for signed in report.manifests]
         self.stored_versions[site] = {manifest.model.version for manifest in manifests}
+        self.round_keys |= report.round_keys
         return report
 
     async def restore_numbers(self, site: str, report: WitnessReport) -> None:
@@ -132,6 +142,9 @@ class Witnesses:
             if kind != "epoch" and report.highest_numbers[kind] < number:
                 reservation = Reservation(kind, number, self._nonce)
                 await client.call_leader(0, RESERVE_NUMBER, reservation, CALL_TIMEOUT_S)
+        for number, request_key in sorted(self.round_keys.items())[-MAX_ROUND_KEYS:]:
+            if number not in report.round_keys:
+                await self._send_round_key(site, number, request_key)
 
     def abandon_versions(self, versions: Collection[int]) -> AbandonedVersions:
         """Return the registry's entry, which must be committed before a failure is reported.
@@ -184,6 +197,10 @@ class Witnesses:
         except UnavailableError:
             return False
         return True
+
+    async def _send_round_key(self, site: str, number: int, request_key: str) -> None:
+        reservation = Reservation("round", number, self._nonce, request_key)
+        await self._context.network.get_site(site).call_leader(0, RESERVE_NUMBER, reservation, CALL_TIMEOUT_S)
 
     async def _fence_site(self, site: str) -> None:
         client = self._context.network.get_site(site)

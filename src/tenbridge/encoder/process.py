@@ -34,6 +34,8 @@ from tenbridge.errors import UnavailableError
 logger = logging.getLogger(__name__)
 
 CONCURRENT_CALL_COUNT = 4
+MONITOR_INTERVAL_S = 1.0
+MAX_MONITOR_INTERVAL_S = 30.0
 
 _decode_greeting = msgspec.msgpack.Decoder(protocol.Attributes | protocol.Failure).decode
 _decode_reply = msgspec.msgpack.Decoder(protocol.Reply).decode
@@ -97,6 +99,10 @@ class _ChildProcess:
     def is_idle(self) -> bool:
         return self.failure is None and self._idle_connections.qsize() == CONCURRENT_CALL_COUNT
 
+    @property
+    def has_exited(self) -> bool:
+        return self._process.returncode is not None
+
     def send_request(self, request: protocol.Request, timeout_s: float) -> bytearray:
         """The wait for a free socket is bounded by the timeouts of the calls that hold them."""
         connection = self._idle_connections.get()
@@ -141,6 +147,9 @@ class ProcessEncoder(Encoder):
         self.lexical = deepcopy(model.read_lexical_model())
         self.head = deepcopy(model.read_head()) if "backbone_id" in self.configuration else None
         self.statistics_size = attributes.statistics_size
+        threading.Thread(
+            target=self._monitor_child, args=(weakref.ref(self),), name="monitor encoder", daemon=True
+        ).start()
 
     @property
     def pid(self) -> int:
@@ -199,10 +208,24 @@ class ProcessEncoder(Encoder):
                 threading.Thread(target=self._replace_child, args=(child,), daemon=True).start()
             raise
 
+    @staticmethod
+    def _monitor_child(reference: "weakref.ref[ProcessEncoder]") -> None:
+        """Replace a child that exits between calls. It ends once the encoder has been released."""
+        interval_s = MONITOR_INTERVAL_S
+        while (encoder := reference()) is not None:
+            if not encoder._child.has_exited:
+                interval_s = MONITOR_INTERVAL_S
+            elif encoder._restart_lock.acquire(blocking=False):
+                encoder._replace_child(encoder._child)
+                interval_s = min(2 * interval_s, MAX_MONITOR_INTERVAL_S)
+            del encoder
+            time.sleep(interval_s)
+
     def _replace_child(self, failed_child: _ChildProcess) -> None:
         try:
             if self._child is failed_child:
-                logger.warning("restarting the encoder: %s", failed_child.failure)
+                cause = failed_child.failure or f"the encoder with pid={failed_child.pid} ended"
+                logger.warning("restarting the encoder: %s", cause)
                 self._child = _ChildProcess(self._path, self._timeouts.load_s)
         except (InvalidModelError, UnavailableError, OSError) as error:
             logger.error("the encoder cannot be restarted: %s", error)

@@ -13,7 +13,7 @@ from tenbridge.gateway.search.versions import VersionTracker
 from tenbridge.protocol.status import SEND_GATEWAY_HEARTBEAT, GatewayHeartbeat
 from tenbridge.protocol.versions import ADOPT_RECORD, READ_MODEL, Signed
 from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet, call_for_each
-from tenbridge.storage.models import REPAIR_INTERVAL_S, ModelStore
+from tenbridge.storage.models import REPAIR_INTERVAL_S, ModelSource, ModelStore
 from tenbridge.storage.record_file import RecordFile
 from tenbridge.transport.network import Peer, SiteClient
 
@@ -78,12 +78,14 @@ class ModelSlots(EncoderSlots):
         site: SiteClient,
         versions: VersionTracker,
         is_loaded_by_children: Callable[[str], bool] = lambda _: True,
+        select_member_sources: Callable[[], list[ModelSource]] = list,
     ) -> None:
         super().__init__(versions, self.fetch_model)
         self._store = ModelStore(directory / "models")
         self._record_file = RecordFile(directory)
         self._site = site
         self._is_loaded_by_children = is_loaded_by_children
+        self._select_member_sources = select_member_sources
         self._disk_failure: str | None = None
         self._heartbeat_events = {peer: asyncio.Event() for peer in site.peers}
         self._record_file.restore_record(versions.adopt_record)
@@ -128,8 +130,9 @@ class ModelSlots(EncoderSlots):
     async def fetch_model(self, sha256: str) -> str:
         peers = random.sample(self._site.peers, len(self._site.peers))
         peers.sort(key=lambda peer: not peer.is_connected)
+        sources = [(peer, READ_MODEL) for peer in peers] + self._select_member_sources()
         try:
-            return str(await self._store.fetch(sha256, [(peer, READ_MODEL) for peer in peers]))
+            return str(await self._store.fetch(sha256, sources))
         except UnavailableError as error:
             # The detail lists the nodes in a random order, which would be logged as a new failure each time.
             raise UnavailableError(f"no node delivered the weights with sha256={sha256}") from error

@@ -22,6 +22,7 @@ from tenbridge.protocol.status import (
     GatewayHeartbeat,
     HeartbeatReply,
     NodeStatus,
+    ProgressRequest,
     ReplicaStatus,
     SiteProgress,
     SiteStatus,
@@ -66,9 +67,9 @@ class StatusService:
         self._gateways[call.caller.name] = (read_clock(), heartbeat)
         call.reply(HeartbeatReply(self._shards.signed_record))
 
-    async def _get_site_progress(self, caller: Identity, request: Empty) -> SiteProgress:
-        status = await self._get_site_status(caller, request)
-        return describe_to_coordinator(status.progress, self._shards.policy)
+    async def _get_site_progress(self, caller: Identity, request: ProgressRequest) -> SiteProgress:
+        status = await self._get_site_status(caller, Empty())
+        return describe_to_coordinator(status.progress, self._shards.policy, request.includes_blocked_members)
 
     async def _get_site_status(self, caller: Identity, request: Empty) -> SiteStatus:
         reports = await asyncio.gather(*map(self._request_node_status, self._site.peers))

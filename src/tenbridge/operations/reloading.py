@@ -28,10 +28,14 @@ _RELOADABLE_FIELDS = frozenset(
 
 
 class Reloader(Generic[ConfigT]):
-    """A reload that finds an invalid file changes nothing. `callbacks` run after each successful one."""
+    """A reload that finds an invalid file changes nothing. `callbacks` run after each successful one.
+
+    `validators` run before any change, and raise ConfigurationError to refuse the files.
+    """
 
     def __init__(self, config_path: Path, config: ConfigT, network: Network, tasks: TaskSet) -> None:
         self.callbacks: list[Callable[[ConfigT, Consortium], None]] = []
+        self.validators: list[Callable[[ConfigT, Consortium], None]] = []
         self.config = config
         self.has_failed = False
         self.reload_count = 0
@@ -58,6 +62,8 @@ class Reloader(Generic[ConfigT]):
             config = load_config(self._config_path, type(self._initial_config))
             consortium = load_consortium(config)
             TrustStore(consortium).read_identity(config, checks_dates=True)
+            for validate_files in self.validators:
+                validate_files(config, consortium)
             network.update_trust(config, consortium)
             for callback in self.callbacks:
                 callback(config, consortium)

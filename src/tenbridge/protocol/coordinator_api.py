@@ -31,6 +31,7 @@ class RoundInfo(Struct, frozen=True, kw_only=True):
     failure_reason: str | None = None
     statistics_contributors: tuple[str, ...] = ()
     training_skip_reason: str | None = None
+    awaited_sites: tuple[str, ...] = ()
 
 
 class RoundList(Struct, frozen=True):

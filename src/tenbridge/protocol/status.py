@@ -20,7 +20,8 @@ class BuildProgress(Struct, frozen=True, kw_only=True):
 class SiteProgress(Struct, frozen=True, kw_only=True):
     """What the coordinator learns about a site. The site has retired all versions below `record.active`.
 
-    `rounded_document_count` has one significant digit.
+    `rounded_document_count` has one significant digit. `blocked_members` is empty unless it was requested.
+    With `lacks_majority`, the reporting node sees no majority of live replicas in some shard.
     """
 
     site: str
@@ -30,6 +31,12 @@ class SiteProgress(Struct, frozen=True, kw_only=True):
     rounded_document_count: int = 0
     serves_members: bool = True
     blocks_members: bool = False
+    blocked_members: frozenset[str] = frozenset()
+    lacks_majority: bool = False
+
+
+class ProgressRequest(Struct, frozen=True):
+    includes_blocked_members: bool = False
 
 
 class ReplicaStatus(Struct, frozen=True, kw_only=True):
@@ -112,5 +119,5 @@ GATEWAY_TIMEOUT_S = 5.0
 
 GET_NODE_STATUS = Method("get_node_status", Empty, NodeStatus, Caller.OWN_NODE)
 GET_SITE_STATUS = Method("get_site_status", Empty, SiteStatus, Caller.OWN_GATEWAY)
-GET_SITE_PROGRESS = Method("get_site_progress", Empty, SiteProgress, Caller.COORDINATOR)
+GET_SITE_PROGRESS = Method("get_site_progress", ProgressRequest, SiteProgress, Caller.COORDINATOR)
 SEND_GATEWAY_HEARTBEAT = Method("gateway_heartbeat", GatewayHeartbeat, HeartbeatReply, Caller.OWN_GATEWAY)

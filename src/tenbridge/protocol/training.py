@@ -149,12 +149,16 @@ StepResult = SignedStatement | EncryptedShares | RevealedShares | EvaluationRepo
 
 
 class StepRequest(Struct, frozen=True):
-    """Starts `step`, or joins it when it is a resend, and waits up to `wait_s` for its result."""
+    """Starts `step`, or joins it when it is a resend, and waits up to `wait_s` for its result.
+
+    The `TrainStep` of a higher `attempt` starts the round again, with new secrets.
+    """
 
     round: int
     kind: SumKind
     step: Step
     wait_s: float
+    attempt: int = 0
 
 
 class StepReply(Struct, frozen=True):

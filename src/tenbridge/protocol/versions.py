@@ -108,11 +108,15 @@ NumberKind = Literal["epoch", "round", "version"]
 
 
 class Reservation(Struct, frozen=True):
-    """A site accepts only increasing numbers of each kind; a resend with the same `nonce` succeeds again."""
+    """A site accepts only increasing numbers of each kind; a resend with the same `nonce` succeeds again.
+
+    With `request_key`, it also stores that digest as the idempotency key of the round `number`.
+    """
 
     kind: NumberKind
     number: int
     nonce: bytes
+    request_key: str | None = None
 
 
 class ReservationReply(Struct, frozen=True):
@@ -151,6 +155,7 @@ class WitnessReport(Struct, frozen=True):
     abandoned: AbandonedVersions = AbandonedVersions()
     # The highest version whose activation has begun at this site.
     fenced_below: int | None = None
+    round_keys: dict[int, str] = {}
 
 
 class ReadModelRequest(Struct, frozen=True):
@@ -179,6 +184,14 @@ FENCE_VERSIONS = Method("fence_versions", int, Empty, Caller.COORDINATOR)
 AWAIT_RETIREMENT = Method("await_retirement", Signed, Empty, Caller.OWN_GATEWAY | Caller.FOREIGN_GATEWAY)
 
 READ_MODEL = Method("read_model", ReadModelRequest, ModelChunk, _CONTROL | Caller.OWN_GATEWAY, bulk=True)
+# Serves only the models of the rollout record, which every member receives.
+READ_MEMBER_MODEL = Method(
+    "read_member_model",
+    ReadModelRequest,
+    ModelChunk,
+    Caller.FOREIGN_NODE | Caller.FOREIGN_GATEWAY,
+    bulk=True,
+)
 READ_COORDINATOR_MODEL = Method(
     "read_coordinator_model",
     ReadModelRequest,

@@ -29,7 +29,7 @@ def list_blockers(state: RolloutState, now: float) -> list[str]:
                 f"{len(record.members)} sites; {compute_activation_quorum(record)} suffice after "
                 f"rollout_timeout_s, of which {_get_remaining_timeout(state, now):.0f} s remain"
             )
-        if not state.keeps_coverage(record.building, now):
+        if state.may_omit_late_sites(now) and not state.keeps_coverage(record.building, now):
             blockers += [
                 f"{site} refuses other members, so it does not count for the coverage"
                 for site, report in sorted(state.reports.items())

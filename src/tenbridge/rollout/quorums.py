@@ -16,7 +16,7 @@ def compute_required(site_count: int, min_coverage: float) -> int:
 def compute_activation_quorum(record: RolloutRecord) -> int:
     """Return the number of ready sites that activate a version after `rollout_timeout_s`."""
     quorum = max(record.required, record.retirement_quorum, record.confirmation_count)
-    return quorum + 1 if quorum + 1 < len(record.members) else quorum
+    return quorum + 1 if quorum + 1 < len(record.members) else min(quorum, len(record.members))
 
 
 def is_witness_quorum(voters: Collection[str], sites: Sequence[str], members: Sequence[str]) -> bool:
@@ -37,15 +37,18 @@ def change_membership(record: RolloutRecord, members: Sequence[str], min_coverag
 
     Conversely, a leader with a lost registry may retire the version by the earlier record. That leaves
     fewer sites than its `confirmation_count` serving, plus the added ones, so a search must ask that many.
+    Without `majority_confirms`, that can exceed `members`: a removed site alone may have completed the
+    retirement, so no search is confirmed until the newer version is active.
     """
     required = compute_required(len(members), min_coverage)
     removed_count = len(set(record.members) - set(members))
     overlap = max(1, min(required, record.confirmation_overlap - removed_count))
     added_count = len(set(members) - set(record.members))
+    count = record.confirmation_count + added_count
     return replace(
         record,
         members=tuple(members),
         required=required,
         retirement_margin=required - overlap,
-        min_confirmations=min(record.confirmation_count + added_count, len(members)),
+        min_confirmations=min(count, len(members)) if record.majority_confirms else count,
     )

@@ -41,6 +41,7 @@ def summarize_site(site: SiteEntry, nodes: Sequence[NodeStatus]) -> SiteStatus:
             builds=builds,
             stored_version_count=max(node.stored_version_count for node in nodes),
             rounded_document_count=round(document_count, 1 - len(str(document_count))),
+            lacks_majority=bool(_list_minority_shards(site, nodes)),
         ),
         document_count=document_count,
         healthy=not problems,
@@ -49,7 +50,9 @@ def summarize_site(site: SiteEntry, nodes: Sequence[NodeStatus]) -> SiteStatus:
     )
 
 
-def describe_to_coordinator(progress: SiteProgress, policy: SitePolicy) -> SiteProgress:
+def describe_to_coordinator(
+    progress: SiteProgress, policy: SitePolicy, includes_blocked_members: bool = False
+) -> SiteProgress:
     """All members see the result. An exact ratio of row counts would give them the document count."""
     builds = [
         replace(
@@ -60,12 +63,23 @@ def describe_to_coordinator(progress: SiteProgress, policy: SitePolicy) -> SiteP
         for build in progress.builds
     ]
     members = decode_signed(progress.record, RolloutRecord).members if progress.record else ()
+    blocked_members = policy.blocked_sites.intersection(members)
     return replace(
         progress,
         builds=builds,
         serves_members=policy.serve_foreign and not policy.closed_reason,
-        blocks_members=not policy.blocked_sites.isdisjoint(members),
+        blocks_members=bool(blocked_members),
+        blocked_members=blocked_members if includes_blocked_members else frozenset(),
     )
+
+
+def _list_minority_shards(site: SiteEntry, nodes: Sequence[NodeStatus]) -> list[int]:
+    live_counts = Counter(replica.shard for node in nodes for replica in node.replicas if replica.caught_up)
+    return [
+        shard
+        for shard in range(site.shard_count)
+        if live_counts[shard] <= len(site.get_replica_nodes(shard)) // 2
+    ]
 
 
 def _list_problems(site: SiteEntry, nodes: Sequence[NodeStatus], record: RolloutRecord | None) -> list[str]:
@@ -169,15 +183,12 @@ def _assess_build(site: SiteEntry, nodes: Sequence[NodeStatus], model: ModelRefe
     """A build is ready when it is complete on every replica that can serve, and on a majority per shard."""
     nodes = _omit_stalled_replicas(site, nodes, model.version)
     blockers: list[str] = []
-    live_replica_counts = [0] * site.shard_count
     total_rows = missing_rows = 0
     remaining_times: list[float | None] = []
     for node in nodes:
         replicas = [replica for replica in node.replicas if replica.caught_up]
         counts = [item.missing_vector_counts.get(model.version, item.document_count) for item in replicas]
-        for replica in replicas:
-            live_replica_counts[replica.shard] += 1
-            total_rows += replica.document_count
+        total_rows += sum(replica.document_count for replica in replicas)
         missing_rows += sum(counts)
         if any(counts):
             # The coordinator reads this, and must not learn a count that includes private documents.
@@ -193,11 +204,7 @@ def _assess_build(site: SiteEntry, nodes: Sequence[NodeStatus], model: ModelRefe
             blockers.append(f"{node.name} is loading the model")
         elif replicas and model.version not in node.indexed_versions:
             blockers.append(f"{node.name} is indexing the vectors")
-    if minority_shards := [
-        shard
-        for shard, live_count in enumerate(live_replica_counts)
-        if live_count <= len(site.get_replica_nodes(shard)) // 2
-    ]:
+    if minority_shards := _list_minority_shards(site, nodes):
         blockers.append(f"shards {minority_shards} have no majority of live replicas")
     blockers += _list_gateway_blockers(nodes, model)
     known_times = [seconds for seconds in remaining_times if seconds is not None]

@@ -53,6 +53,14 @@ class SiteReport(Struct, frozen=True, kw_only=True):
     rounded_document_count: int = 0
     serves_members: bool = True
     blocks_members: bool = False
+    blocked_members: frozenset[str] = frozenset()
+
+    @property
+    def has_unnamed_blocks(self) -> bool:
+        return self.blocks_members and not self.blocked_members
+
+    def serves_site(self, site: str) -> bool:
+        return self.serves_members and site not in self.blocked_members
 
     def is_fresh(self, now: float) -> bool:
         return self.is_reachable and 0 <= now - self.time <= REPORT_FRESHNESS_S
@@ -118,9 +126,16 @@ class RolloutState:
         """`fenced_versions` were read after this epoch was reserved, so no earlier leader counts a later one.
 
         If they leave no retirement quorum fenced, no such leader has announced a newer version, or ever will.
+        Before `majority_confirms`, leaders announced without fences, so all their members must answer.
         """
-        if self.record.majority_confirms and self.confirms_active_version(fenced_versions, self.record):
-            self._knows_all_activations = True
+        record = self.record
+        if record.majority_confirms:
+            self._knows_all_activations |= self.confirms_active_version(fenced_versions, record)
+        elif not record.min_confirmations:
+            self._knows_all_activations |= all(
+                site in fenced_versions and fenced_versions[site] <= record.active.version
+                for site in record.members
+            )
 
     def is_fenced(self, site: str) -> bool:
         return self._fenced_versions.get(site, 0) >= self.record.active.version
@@ -138,15 +153,31 @@ class RolloutState:
         return build is not None and build.ready
 
     def keeps_coverage(self, model: ModelReference, now: float) -> bool:
-        """Whether searches that succeed now also would under `model`. A refusing site covers none.
-
-        Sites do not disclose whom they block, so all ready sites with a block may refuse the same member.
-        """
+        """Whether each ready site whose searches have the required coverage keeps it under `model`."""
         reports = {site: self.reports[site] for site in self.record.members if site in self.reports}
-        serving_sites = [site for site, each in reports.items() if each.is_fresh(now) and each.serves_members]
-        ready_sites = [site for site in serving_sites if self.is_ready(site, model, now)]
-        unrestricted_count = sum(not reports[site].blocks_members for site in ready_sites)
-        return ready_sites == serving_sites or unrestricted_count >= self.record.required
+        ready_sites = {site for site in reports if self.is_ready(site, model, now)}
+        for member in ready_sites:
+            serving_sites = {member}
+            serving_sites.update(
+                site
+                for site, report in reports.items()
+                if report.is_fresh(now) and report.serves_site(member)
+            )
+            if len(serving_sites & ready_sites) < self.record.required <= len(serving_sites):
+                return False
+        has_unnamed_blocks = any(reports[site].has_unnamed_blocks for site in ready_sites)
+        has_late_site = any(reports[site].is_fresh(now) for site in reports.keys() - ready_sites)
+        return not (has_unnamed_blocks and has_late_site)
+
+    def may_omit_late_sites(self, now: float) -> bool:
+        """Whether the build is overdue and ready at enough sites. Only then do sites name whom they block."""
+        record = self.record
+        return (
+            record.building is not None
+            and now - self.checkpoint.build_start_time >= self.settings.rollout_timeout_s
+            and sum(self.is_ready(site, record.building, now) for site in record.members)
+            >= compute_activation_quorum(record)
+        )
 
     def is_committed(self, model: ModelReference) -> bool:
         """After a restore from backups, the version of `model` may be unknown, or name other weights."""
@@ -211,15 +242,11 @@ class RolloutState:
             newest = select_newest_model(self.manifests).model
             record = replace(record, building=newest if newest.version > record.active.version else None)
         # A newer inherited version may have been released by a retirement that a majority does not intersect.
-        is_newest = record.active.version >= self._newest_inherited_version
-        if is_newest:
+        if record.active.version >= self._newest_inherited_version or self._knows_all_activations:
             record = replace(record, majority_confirms=True)
-        if (
-            record.min_confirmations
-            and (is_newest or self._knows_all_activations)
-            and self._is_witnessed(record)
-        ):
-            record = replace(record, min_confirmations=0)
+            if record.min_confirmations:
+                max_count = 0 if self._is_witnessed(record) else len(record.members)
+                record = replace(record, min_confirmations=min(record.min_confirmations, max_count))
         record = replace(record, consortium_revision=self._consortium_revision)
         record = replace(record, initialized_sites=self._list_initialized_sites(record))
         if record == previous.record and get_epoch(record) == self.epoch:
@@ -285,8 +312,6 @@ class RolloutState:
         )
 
     def _can_activate(self, building: ModelReference, now: float) -> bool:
-        members = self.record.members
-        is_overdue = now - self.checkpoint.build_start_time >= self.settings.rollout_timeout_s
-        quorum = compute_activation_quorum(self.record) if is_overdue else len(members)
-        ready_count = sum(self.is_ready(site, building, now) for site in members)
-        return ready_count >= quorum and self.keeps_coverage(building, now)
+        if all(self.is_ready(site, building, now) for site in self.record.members):
+            return True
+        return self.may_omit_late_sites(now) and self.keeps_coverage(building, now)

@@ -1,6 +1,7 @@
 """A site's record of reserved numbers and model manifests, replicated by shard 0. No I/O."""
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from tenbridge.errors import ConflictError
 from tenbridge.protocol.versions import (
@@ -15,11 +16,14 @@ from tenbridge.protocol.versions import (
 )
 from tenbridge.rollout.signing import decode_signed
 
+MAX_ROUND_KEYS = 1_024
+
 
 class WitnessState(Struct):
     reservations: dict[NumberKind, Reservation] = {}
     manifests: dict[int, Signed] = {}
     abandoned: AbandonedVersions = AbandonedVersions()
+    round_keys: dict[int, str] = {}
 
     def get_highest_number(self, kind: NumberKind) -> int:
         """A stored manifest also takes its version number, even if the reservation never arrived."""
@@ -28,6 +32,10 @@ class WitnessState(Struct):
         return max([reserved_number, *self.manifests]) if kind == "version" else reserved_number
 
     def reserve_number(self, reservation: Reservation) -> ReservationReply:
+        if reservation.request_key is not None:
+            round_keys = {**self.round_keys, reservation.number: reservation.request_key}
+            self.round_keys = dict(sorted(round_keys.items())[-MAX_ROUND_KEYS:])
+            reservation = replace(reservation, request_key=None)
         if reservation.number > self.get_highest_number(reservation.kind):
             self.reservations[reservation.kind] = reservation
         accepted = self.reservations.get(reservation.kind) == reservation
@@ -48,4 +56,4 @@ class WitnessState(Struct):
         kinds: tuple[NumberKind, ...] = ("epoch", "round", "version")
         manifests = [self.manifests[version] for version in sorted(self.manifests)]
         numbers = {kind: self.get_highest_number(kind) for kind in kinds}
-        return WitnessReport(numbers, manifests, record, self.abandoned, fenced_below)
+        return WitnessReport(numbers, manifests, record, self.abandoned, fenced_below, self.round_keys)

@@ -5,6 +5,7 @@ import errno
 import hashlib
 import logging
 import math
+import random
 import re
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Sequence
@@ -28,8 +29,8 @@ from tenbridge.files import (
 )
 from tenbridge.limits import TRANSFER_CHUNK_BYTES
 from tenbridge.protocol.method import Identity, Method
-from tenbridge.protocol.versions import ModelChunk, ReadModelRequest
-from tenbridge.transport.peer import Peer
+from tenbridge.protocol.versions import READ_MEMBER_MODEL, ModelChunk, ReadModelRequest
+from tenbridge.transport.network import Network, Peer
 
 logger = logging.getLogger(__name__)
 
@@ -184,6 +185,12 @@ class ModelStore:
         finally:
             temporary_path.unlink(missing_ok=True)
         self._verification_times[sha256] = read_clock()
+
+
+def select_member_sources(network: Network) -> list[ModelSource]:
+    """Return a random node of another site, if any. Each further silent one would delay the next retry."""
+    peers = [peer for site in network.list_foreign_sites() for peer in network.get_site(site).peers]
+    return [(random.choice(peers), READ_MEMBER_MODEL)] if peers else []
 
 
 def _check_digest(sha256: str, expected_sha256: str | None) -> None:

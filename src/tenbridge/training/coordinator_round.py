@@ -13,7 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from tenbridge.errors import CorruptionError, TenbridgeError
+from tenbridge.errors import CorruptionError, NotFoundError, TenbridgeError
 from tenbridge.protocol.training import (
     Abstention,
     ConfirmStep,
@@ -83,6 +83,8 @@ class CoordinatorRound:
         self.masked_sum = MaskedSum(base_sha256, layout, verifier)
         self.evaluate_step = EvaluateStep("", "", ())
         self.absence_reasons: dict[str, str] = {}
+        # Dropped after the train phase, because the node with their secrets restarted or fell silent.
+        self.interrupted_sites: set[str] = set()
         self._train_step = TrainStep(base_sha256, layout.site_count, timeout_s, splits_by_query)
         self._policy = policy
         self._verifier = verifier
@@ -157,7 +159,7 @@ class CoordinatorRound:
         """Drop the site if a resend cannot help. Transport errors only count as silence."""
         self._failure_counts[site] += isinstance(error, StepFailedError)
         if not error.retryable or self._failure_counts[site] >= MAX_STEP_FAILURES:
-            self._drop_site(site, error.detail)
+            self._drop_site(site, error.detail, is_interrupted=isinstance(error, NotFoundError))
 
     def record_result(self, phase: Phase, site: str, result: StepResult) -> None:
         """A site's first result in a phase wins. Later ones, and those of dropped sites, are ignored."""
@@ -178,7 +180,8 @@ class CoordinatorRound:
         """
         for site, progress_time in list(self._progress_times.items()):
             if now - progress_time >= self.reply_timeout_s:
-                self._drop_site(site, f"unreachable for {self.reply_timeout_s:g} s in phase={self.phase}")
+                reason = f"unreachable for {self.reply_timeout_s:g} s in phase={self.phase}"
+                self._drop_site(site, reason, is_interrupted=True)
             elif now >= self.get_deadline(self.phase):
                 self._drop_site(site, f"missed the deadline of phase={self.phase}")
         required_count = self.threshold
@@ -250,6 +253,8 @@ class CoordinatorRound:
             case _:
                 raise RoundProtocolError(f"announced neither an abstention nor keys for sha256={base_sha256}")
 
-    def _drop_site(self, site: str, reason: str) -> None:
+    def _drop_site(self, site: str, reason: str, *, is_interrupted: bool = False) -> None:
         if self._progress_times.pop(site, None) is not None:
             self.absence_reasons[site] = reason
+            if is_interrupted and self.phase is not Phase.TRAIN:
+                self.interrupted_sites.add(site)

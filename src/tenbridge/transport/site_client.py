@@ -75,6 +75,10 @@ class SiteClient:
         order = self._site_order if shard is None else self._any_order[shard]
         return await _call_with_failover(order, method, request, timeout_s)
 
+    def rotate_nodes(self) -> None:
+        """Make the next `call_any` without a shard ask the node that answered it last after all others."""
+        self._site_order.append(self._site_order.pop(0))
+
     async def call_leader(
         self, shard: int, method: Method[RequestT, ReplyT], request: RequestT, timeout_s: float
     ) -> ReplyT:

@@ -30,6 +30,7 @@ from tenbridge.protocol.audit import AuditChunk
 from tenbridge.protocol.method import Empty
 from tenbridge.protocol.status import ProcessFigures
 from tenbridge.service import TaskSet
+from tenbridge.storage.models import select_member_sources
 
 # By this time, the copy of the tokens in a silent child has expired by itself.
 CHILD_TIMEOUT_S = MAX_REVOCATION_DELAY_S
@@ -58,6 +59,7 @@ class ParentGateway(GatewayProcess):
             self.site,
             self.versions,
             self._is_loaded_by_children,
+            lambda: select_member_sources(self.network),
         )
         self._slots.start(self.tasks)
         for witness_type in (SiteIdWitness, PositionWitness, PolicyWitness):

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import secrets
 import shutil
 from functools import cache
@@ -87,7 +88,8 @@ class TrainingService:
         self._trust_store = network.trust_store
         self._tasks = TaskSet()
         self._active: _ActiveRound | None = None
-        self._highest_round = -1
+        # A round's number and attempt. The attempt is infinite once that round has ended.
+        self._newest_attempt: tuple[int, float] = (-1, 0)
         self._scratch_directory = config.data_directory / "training"
         shutil.rmtree(self._scratch_directory, ignore_errors=True)
         network.register(RUN_ROUND_STEP, self._handle_step)
@@ -104,9 +106,11 @@ class TrainingService:
 
     async def _handle_step(self, caller: Identity, request: StepRequest) -> StepReply:
         step = request.step
-        if isinstance(step, TrainStep) and request.round > self._highest_round:
-            self._start_round(request.round, step)
+        if isinstance(step, TrainStep) and (request.round, request.attempt) > self._newest_attempt:
+            self._start_round(request.round, request.attempt, step)
         active = self._get_round(request.round)
+        if (request.round, request.attempt) != self._newest_attempt:
+            raise NotFoundError(f"{self._config.name} does not run attempt={request.attempt} of the round")
         active.states[request.kind].accept_step(step)
         key = request.kind, type(step)
         task = active.step_tasks.get(key)
@@ -127,19 +131,19 @@ class TrainingService:
         return UpdateChunk(await asyncio.to_thread(_read_chunk, path, request.offset))
 
     async def _handle_end(self, caller: Identity, request: EndRoundRequest) -> Empty:
-        if request.round >= self._highest_round:
-            self._highest_round = request.round
+        if request.round >= self._newest_attempt[0]:
+            self._newest_attempt = request.round, math.inf
             self._discard_round()
         return Empty()
 
     def _get_round(self, round_number: int) -> _ActiveRound:
-        if self._active is None or self._highest_round != round_number:
+        if self._active is None or self._newest_attempt[0] != round_number:
             raise NotFoundError(f"{self._config.name} has ended round={round_number} or was restarted")
         return self._active
 
-    def _start_round(self, round_number: int, step: TrainStep) -> None:
+    def _start_round(self, round_number: int, attempt: int, step: TrainStep) -> None:
         self._discard_round()
-        directory = self._scratch_directory / f"round-{round_number}"
+        directory = self._scratch_directory / f"round-{round_number}-{attempt}"
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         verify_certificate = cache(self._trust_store.verify_certificate)
         states = {
@@ -155,7 +159,7 @@ class TrainingService:
         }
         expiry_timer = asyncio.get_running_loop().call_later(step.timeout_s, self._discard_round)
         self._active = _ActiveRound(states, directory, expiry_timer)
-        self._highest_round = round_number
+        self._newest_attempt = round_number, attempt
         self._models.round_digests = frozenset([step.base_sha256])
 
     def _discard_round(self) -> None:

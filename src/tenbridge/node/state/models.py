@@ -8,17 +8,24 @@ from pathlib import Path
 
 from tenbridge.background_budget import BackgroundBudget
 from tenbridge.config import Consortium
+from tenbridge.errors import NotFoundError
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.protocol.site import FETCH_MODEL
 from tenbridge.protocol.versions import (
     READ_COORDINATOR_MODEL,
+    READ_MEMBER_MODEL,
     READ_MODEL,
     STORE_MODEL_TIMEOUT_S,
     ModelChunk,
     ModelReference,
     ReadModelRequest,
 )
-from tenbridge.storage.models import SERVED_VERIFICATION_INTERVAL_S, ModelSource, ModelStore
+from tenbridge.storage.models import (
+    SERVED_VERIFICATION_INTERVAL_S,
+    ModelSource,
+    ModelStore,
+    select_member_sources,
+)
 from tenbridge.transport.network import Network
 
 # From this many sites on, one node per site keeps a retired model. Below it, all nodes of shard 0 do.
@@ -37,6 +44,9 @@ class NodeModels:
         timeout_s = min(settings.round_timeout_s, settings.rollout_timeout_s, STORE_MODEL_TIMEOUT_S)
         # The running round may start from, or compare with, a retired version.
         self.round_digests: frozenset[str] = frozenset()
+        # The models of the rollout record, which members exchange while no coordinator delivers them.
+        self.record_digests: frozenset[str] = frozenset()
+        self._network = network
         self.store = ModelStore(directory, budget.create_pacer(timeout_s) if budget else None)
         self._site_sources: list[ModelSource] = [
             (peer, READ_MODEL)
@@ -53,12 +63,16 @@ class NodeModels:
         self._is_small_consortium = len(consortium.sites) < MIN_SITES_FOR_SINGLE_COPY
         self._min_age_s = consortium.settings.round_timeout_s
         network.register(READ_MODEL, self._handle_read)
+        network.register(READ_MEMBER_MODEL, self._handle_member_read)
         network.register(FETCH_MODEL, self._handle_fetch)
 
     async def fetch(self, sha256: str, max_age_s: float = 0.0) -> Path:
         """Return the verified file. It is kept for at least the duration of a round."""
         random.shuffle(self._site_sources)
-        path = await self.store.fetch(sha256, self._site_sources + self._coordinator_sources, max_age_s)
+        sources = self._site_sources + self._coordinator_sources
+        if sha256 in self.record_digests:
+            sources += select_member_sources(self._network)
+        path = await self.store.fetch(sha256, sources, max_age_s)
         os.utime(path)
         return path
 
@@ -86,6 +100,13 @@ class NodeModels:
     async def _handle_read(self, caller: Identity, request: ReadModelRequest) -> ModelChunk:
         if request.needs_verification:
             await self.fetch(request.sha256, SERVED_VERIFICATION_INTERVAL_S if request.offset else 0.0)
+        return await self.store.read_chunk(caller, request)
+
+    async def _handle_member_read(self, caller: Identity, request: ReadModelRequest) -> ModelChunk:
+        if request.sha256 not in self.record_digests:
+            raise NotFoundError(
+                f"sha256={request.sha256[:80]!r} is neither the active nor the building model"
+            )
         return await self.store.read_chunk(caller, request)
 
     async def _handle_fetch(self, caller: Identity, sha256: str) -> Empty:

@@ -139,6 +139,7 @@ class VersionSlots:
 
     async def _update_encoders(self) -> None:
         digests = self._get_dimensions()
+        self._models.record_digests = frozenset(digests)
         if retired := [self.encoders.pop(sha256) for sha256 in self.encoders.keys() - digests.keys()]:
             # Dropping the last reference unmaps the weights, which takes milliseconds.
             await asyncio.to_thread(retired.clear)
