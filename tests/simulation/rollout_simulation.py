@@ -59,6 +59,7 @@ def use_coverage_quorums():
     overlap = property(lambda record: record.required - record.retirement_margin)
     with (
         patch.object(RolloutState, "plan_checkpoint", plan_earlier_checkpoint),
+        patch.object(RolloutState, "observe_inherited_fences"),
         patch.object(RolloutRecord, "confirmation_overlap", overlap),
     ):
         yield
