@@ -1,4 +1,4 @@
-# A late bank that the others block delays every cutover (open)
+# A late bank that the others block delays every cutover
 
 **Found by** an independent test of the fixes to rollouts and the operator's tools.
 
@@ -9,7 +9,14 @@ cutover left it out.
 **Cause.** A regression of the [fix for blocking banks](bug-cutover-counts-blocking-site.md). Sites report only that they block someone, so
 `keeps_coverage` counts no site with a block. By that rule, four ready banks with a block suffice among 40 at the default coverage.
 
-**Fix.** None was tried, for lack of time. Each site could report whether its own searches have the coverage, and from which sites.
+**Fix.** Once a build is overdue and ready at the activation quorum, the coordinator asks the sites whom they block. It then waits only if
+a ready bank's searches have the required coverage now, and would lose it. The late bank's own searches do not count, as in 4c9f90c.
 
-**Expected failure.** `test_cutover_omits_a_late_site_that_all_others_block` in
-`tests/known_issues/test_operations.py`.
+**Rejected.** The number of blocked members: it does not tell two blocks of one ready bank from blocks of the late one. Each site reporting
+who refuses it: that discloses the same pairs, and an idle site does not know them.
+
+**Cost.** During an overdue build, the coordinator's process learns who blocks whom. It neither stores nor shows that. Such a cutover takes one more poll.
+
+**Tests.** `test_cutover_omits_a_late_site_that_the_ready_sites_block` in `tests/process/test_rollout_faults.py`, and
+`test_overdue_cutover_waits_only_if_a_ready_site_would_lose_its_coverage` in `tests/rollout/test_state.py`. They replace an expected
+failure whose reports did not say whom the sites block.

@@ -1,4 +1,4 @@
-# One cut link between two nodes blocks a cutover (open)
+# One cut link between two nodes blocks a cutover
 
 **Found by** an independent test of the known limits.
 
@@ -8,6 +8,10 @@ majority of live replicas".
 **Cause.** The coordinator keeps polling the node that answered last. If that node is cut off from a shard's leader, it counts
 neither itself nor the leader as live.
 
-**Fix.** None was tried, for lack of time. The coordinator could ask the site's next node while a report has that blocker.
+**Fix.** A report says whether its node sees a shard without a live majority. The coordinator's next poll then starts at another node.
 
-**Expected failure.** `test_cutover_completes_without_the_link_between_two_nodes` in `tests/known_issues/test_rollouts.py`.
+**Rejected.** Asking all nodes in each poll: a paused one would delay every report. Rotating in every poll: that seeks out the most optimistic view.
+
+**Cost.** One optional field.
+
+**Test.** `test_cutover_completes_without_the_link_between_two_nodes` in `tests/process/test_rollout_faults.py`.

@@ -13,4 +13,6 @@
 **Cost.** One optional field, which the coordinator's blockers can show. If several banks block different members, a cutover may wait for a
 reachable late site past `rollout_timeout_s` without need. An unreachable site is not awaited.
 
+That wait was [a regression](bug-blocked-bank-holds-cutover.md), whose fix does report the members for an overdue build.
+
 **Test.** `test_cutover_waits_for_a_late_site_if_a_ready_one_blocks_a_member` in `tests/rollout/test_state.py`.

@@ -20,6 +20,11 @@ own list at a majority, so that an old registry cannot abandon a version that ha
 **Open.** If the registry is lost before a majority has the list, the version can still be committed. The sites are then in the same
 state as after a success whose replies arrived, and P6 demands that such a version is kept.
 
+No protocol avoids this. Take a successful run, and the last message after which a majority's state implies a commit without the registry.
+In a second run, that message arrives, but the leader hears no more from any site. In a third, it is lost too. The leader cannot tell these two
+apart, and P7 makes it end the round. "Committed" violates P6 in the third run once the registry is lost, and "failed" is overturned in the second.
+A second phase of commit marks only makes the mark that message. What remains is an outcome "unknown", which is what a 503 already means.
+
 **Cost.** Optional fields in the witness state and two messages, one registry key, and one more read of each site per takeover.
 
 **Tests.** In `tests/coordinator/test_coordinator.py`: the tests named `test_failed_*`, of which one is an expected failure,

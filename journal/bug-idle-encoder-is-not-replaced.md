@@ -1,4 +1,4 @@
-# A building model's dead encoder process is not replaced (open)
+# A building model's dead encoder process is not replaced
 
 **Found by** an independent test of model versions.
 
@@ -7,7 +7,8 @@ while `/readyz` gave 200.
 
 **Cause.** Only a request detects the exit, so the new process starts loading at the first search.
 
-**Fix.** None was tried, for lack of time. The parent could wait for the child's exit in a thread.
+**Fix.** A thread checks every second whether the child has exited, and replaces it. After a failed load it backs off to 30 s.
 
-**Expected failure.** `test_idle_encoder_process_is_replaced_after_its_exit` in `tests/known_issues/test_encoders.py`. It shows
-the cause, without a cutover.
+**Cost.** One thread per encoder. A child that dies just before a cutover still has to load, like that of the active model.
+
+**Test.** `test_idle_encoder_process_is_replaced_after_its_exit` in `tests/encoder/test_process.py`.

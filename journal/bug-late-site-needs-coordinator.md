@@ -1,4 +1,4 @@
-# A site that missed a cutover cannot search without a coordinator (open)
+# A site that missed a cutover cannot search without a coordinator
 
 **Found by** an independent test of the known limits.
 
@@ -7,7 +7,12 @@ succeeded.
 
 **Cause.** A node fetches weights only from its own site and from coordinators.
 
-**Fix.** None was tried, for lack of time. Members could serve committed weights to each other, because the signed record names
-their digest. That adds a method to the trust boundary.
+**Fix.** Nodes serve the weights of their active and building versions to other members, who receive them anyway. After its usual sources,
+a gateway or node asks one random node of another site per attempt, and verifies the digest of the signed record.
 
-**Expected failure.** `test_site_that_missed_a_cutover_searches_without_a_coordinator` in `tests/known_issues/test_rollouts.py`.
+**Wrong guess.** Letting only nodes fetch did not help: the late site's nodes learn the record from their gateway's searches, which needed the
+weights. Gateways also reach other banks through the documented firewall rules, which nodes may not.
+
+**Cost.** One method for other members. Where a firewall keeps nodes apart, the bank searches the others, but builds and saves documents only once a coordinator is up.
+
+**Test.** `test_site_that_missed_a_cutover_searches_without_a_coordinator` in `tests/process/test_rollout_faults.py`.

@@ -1,4 +1,4 @@
-# One node's restart fails a round of three sites (open)
+# One node's restart fails a round of three sites
 
 **Found by** an independent test of the known limits.
 
@@ -6,7 +6,12 @@
 
 **Cause.** A round's secrets exist only in that node's memory, so its site drops out, and a sum needs three sites.
 
-**Fix.** None was tried. With a threshold of two, each site could subtract its own update from the sum and get the other's.
-Storing the secrets risks a reused mask. An automatic new round would avoid the wait for the schedule.
+**Fix.** If both sums fail after a site lost the node with its secrets, and one of that site's nodes answers, the round starts again under
+its number, in the time that remains. Every site samples and trains again with new secrets, and that site prefers another node. There are at most four attempts.
 
-**Expected failure.** `test_round_of_three_sites_survives_the_restart_of_one_node` in `tests/known_issues/test_training.py`.
+**Rejected.** A threshold of two: each site could subtract its own update and get the other's. Storing the secrets: it risks a reused mask.
+A new round: `tenbridge round --wait` would still fail.
+
+**Cost.** The repeated training, and one field in a step. An attempt gives the coordinator nothing that another round would not.
+
+**Test.** `test_round_of_three_sites_survives_the_loss_of_one_node` in `tests/training/test_round_driver.py`, for each phase.

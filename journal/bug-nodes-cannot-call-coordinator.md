@@ -1,4 +1,4 @@
-# Nodes that cannot call the leading coordinator fail every round (open)
+# Nodes that cannot call the leading coordinator fail every round
 
 **Found by** an independent test of the known limits.
 
@@ -6,7 +6,10 @@
 
 **Cause.** Only the leader holds the candidate, and it resigns only if its own calls fail.
 
-**Fix.** None was tried, for lack of time. The leader could resign after such a round, or a standby could fetch the candidate for
-the nodes.
+**Fix.** Nodes already ask every coordinator. A standby that lacks the file now passes each chunk request on to the leader.
 
-**Expected failure.** `test_round_commits_if_nodes_cannot_call_the_leading_coordinator` in `tests/known_issues/test_rollouts.py`.
+**Rejected.** Resigning: it costs a round, and another node may be unable to call the next leader. A copy at the standby: it needs its own cleanup.
+
+**Cost.** One more hop per chunk in that case.
+
+**Test.** `test_round_commits_if_nodes_cannot_call_the_leading_coordinator` in `tests/process/test_rollout_faults.py`.

@@ -15,9 +15,16 @@ Telling the removed site to stop: a partition defeats it. Waiting for it: a dead
 
 **Cost.** With `min_coverage` below 0.5, searches get 503 `version_unconfirmed` while more than half of the sites are down.
 
-**Open.** If half of the sites or more are removed and keep running, they can confirm the old version for a gateway that reaches
-no other site. That gateway sees the same messages as in a partition without a removal, in which it must answer. Only records that
-expire would stop it, and they would make searches depend on a coordinator.
+**Open: no fix keeps the other promises.** Let R be a set of sites that suffices to confirm a search, cut off from all others and from the
+coordinators. In run A nothing else happens, and a gateway in R must keep answering: coordinators are not on the query path. In run B the
+operator removes R, which then must stop counting, and the others activate a new version. R receives the same messages in both runs, so its
+gateway answers in B too, under the older version. A fix must therefore change one of the runs:
+
+| Option | What it breaks |
+|---|---|
+| Records expire | Run A: every search fails after a coordinator outage of that length |
+| A majority of the former members must acknowledge a removal | Run B: a consortium that has lost half of its banks for good can never remove them, or roll out again |
+| Refuse a file that removes half of the banks | Nothing, but two smaller removals have the same result |
 
 **Tests.** `test_retirement_quorum_intersects_every_earlier_confirmation_quorum` with `min_coverage=0.1`, and the expected failure
 `test_removed_half_of_the_sites_cannot_confirm_a_version`, in `tests/rollout/test_state.py`.

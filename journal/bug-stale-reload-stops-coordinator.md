@@ -1,4 +1,4 @@
-# A reload of an outdated consortium file stops the coordinator (open)
+# A reload of an outdated consortium file stops the coordinator
 
 **Found by** an independent test of the fixes to rollouts and the operator's tools.
 
@@ -8,7 +8,9 @@
 **Cause.** Only the takeover compares revisions. It runs after the reload has ended the term, and retries instead of returning to the
 earlier files.
 
-**Fix.** None was tried, for lack of time. The reload could refuse a `revision` below the running one.
+**Fix.** A coordinator's reload refuses a `revision` below the running one before it changes anything. The signing key is now checked at the
+same point; its check ran after the new members had been trusted.
 
-**Expected failure.** `test_coordinator_keeps_leading_after_it_reloads_an_outdated_consortium_file` in
-`tests/known_issues/test_operations.py`.
+**Cost.** None.
+
+**Test.** `test_coordinator_keeps_leading_after_it_reloads_an_outdated_consortium_file` in `tests/process/test_rollout_faults.py`.

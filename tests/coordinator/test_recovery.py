@@ -282,3 +282,63 @@ async def test_record_of_a_lost_version_whose_number_was_reused_is_replaced_by_a
     site.adopt_record(surviving_record, read_time())
     await asyncio.sleep(30)
     assert {each.active_version for each in world.sites.values()} == {3}
+
+
+@in_consortium(min_coverage=0.6, rollout_timeout_s=200)
+async def test_clock_step_at_the_leading_coordinator_keeps_the_rollout_timeout(world):
+    offset_s = 0
+    with patch("tests.simulation.rollout_consortium.read_time", lambda: read_time() + offset_s):
+        await world.restart_coordinator()
+    await world.wait_for_active_version(1)
+    world.sites["site-2"].build_duration_s = 1_000
+    await world.run_round()
+    await asyncio.sleep(20)
+    assert world.sites["site-0"].active_version == 1
+    offset_s = 3_600
+    await asyncio.sleep(20)
+    assert world.sites["site-0"].active_version == 1
+    await world.restart_coordinator()
+    await asyncio.sleep(100)
+    assert world.sites["site-0"].active_version == 1
+    await world.wait_for_active_version(2, timeout_s=90)
+
+
+@pytest.mark.parametrize("offset_s", [-30_000, 30_000])
+def test_clock_step_during_a_restart_keeps_the_rollout_timeout(offset_s):
+    async def run_scenario():
+        async with start_consortium(min_coverage=0.6, rollout_timeout_s=200) as world:
+            await world.wait_for_active_version(1)
+            world.sites["site-2"].build_duration_s = 1_000
+            await world.run_round()
+            await asyncio.sleep(100)
+            with patch("tests.simulation.rollout_consortium.read_time", lambda: read_time() + offset_s):
+                await world.restart_coordinator()
+            await asyncio.sleep(80)
+            assert world.sites["site-0"].active_version == 1
+            await world.wait_for_active_version(2)
+
+    run_in_virtual_time(run_scenario())
+
+
+@in_consortium(round_timeout_s=30)
+async def test_key_of_a_failed_round_survives_a_registry_loss(world):
+    world.round_duration_s = 1_000
+    round_number = await (await world.get_leader()).start_round("key")
+    await asyncio.sleep(31)
+    world.registry.clear()
+    await world.restart_coordinator()
+    retried_number = await (await world.get_leader()).start_round("key")
+    assert retried_number == round_number
+
+
+@in_consortium(round_timeout_s=30)
+async def test_site_that_was_down_receives_the_key_of_a_round(world):
+    await world.wait_for_active_version(1)
+    world.round_duration_s = 1_000
+    world.sites["site-2"].is_reachable = False
+    round_number = await (await world.get_leader()).start_round("key")
+    await world.restart_coordinator()
+    await world.get_leader()
+    world.sites["site-2"].is_reachable = True
+    await asyncio.sleep(20)
+    assert world.sites["site-2"].witness.round_keys == {round_number: "key"}

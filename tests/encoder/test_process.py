@@ -90,3 +90,11 @@ def test_load_failure_names_its_cause(tmp_path):
     (tmp_path / "model").write_bytes(b"text")
     with pytest.raises(InvalidModelError, match="model file model: not a valid safetensors file"):
         ProcessEncoder(tmp_path / "model")
+
+
+def test_idle_encoder_process_is_replaced_after_its_exit(model_path):
+    """The encoder of a building version is idle at a gateway until the cutover."""
+    isolated = ProcessEncoder(model_path)
+    os.kill(killed_pid := isolated.pid, signal.SIGKILL)
+    wait_until(lambda: isolated.pid != killed_pid)
+    assert len(isolated.encode_queries(["mule"])) == 1

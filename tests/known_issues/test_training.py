@@ -5,26 +5,12 @@ import pytest
 
 from benchmarks.quality.simulation import open_model
 from tenbridge.encoder.hashed import create_hashed_encoder
-from tenbridge.training.errors import RoundFailedError
 from tenbridge.training.evaluation import evaluate_candidate
 from tenbridge.training.release_gate import decide_release
 from tenbridge.training.samples import SiteSample
 from tests.known_issues.support import KnownIssueError, detect_known_issue
-from tests.training.consortium import create_sample, start_consortium
+from tests.training.consortium import create_sample
 from tests.training.test_release_gate import TOLERANCE, WEIGHTS
-from tests.training.test_round_driver import restart_node, run_in_event_loop
-
-
-@pytest.mark.xfail(reason="a round's secrets are in one node's memory", raises=RoundFailedError, strict=True)
-@run_in_event_loop
-async def test_round_of_three_sites_survives_the_restart_of_one_node(tmp_path):
-    async with start_consortium(tmp_path, 3, node_count=3) as consortium:
-
-        async def restart_training_node(phase):
-            if phase == "share":
-                await restart_node(next(node for node in consortium.nodes[0] if node.job_types))
-
-        assert (await consortium.run_round(1, restart_training_node)).contributors
 
 
 @pytest.mark.xfail(reason="probes compare consecutive versions", raises=KnownIssueError, strict=True)

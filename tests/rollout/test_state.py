@@ -244,7 +244,6 @@ def test_cutover_waits_for_a_late_site_if_a_ready_one_refuses_other_members():
     assert submit_reports(state, ["site-0"], TIMEOUT_S + 1) == (2, None)
 
 
-@pytest.mark.xfail(reason="in release 0.1.0, the removed site alone can complete a retirement", strict=True)
 def test_confirmations_after_a_removal_intersect_an_unknown_retirement_of_the_first_release():
     record = msgspec.structs.replace(create_state(3, 0.9).record, majority_confirms=False)
     changed = change_membership(record, record.members[1:], 0.9)
@@ -260,3 +259,40 @@ def test_cutover_waits_for_a_late_site_if_a_ready_one_blocks_a_member():
     assert submit_reports(state, ["site-0"], TIMEOUT_S, remaining_s=1) == (1, 2)
     state.observe_failure("site-0")
     assert advance_state(state, TIMEOUT_S) == (2, None)
+
+
+@pytest.mark.parametrize(
+    ("blocks", "expected_version"),
+    [
+        ({1: 0, 2: 0, 3: 0, 4: 0}, 2),
+        ({1: 2, 2: 3, 3: 4, 4: 1}, 2),
+        ({1: 4, 2: 4}, 1),
+        ({1: 4, 2: 4, 3: 4}, 2),
+        ({0: 4, 1: 4, 2: 4}, 2),
+    ],
+)
+def test_overdue_cutover_waits_only_if_a_ready_site_would_lose_its_coverage(blocks, expected_version):
+    """`blocks` maps the index of a site to that of the site which it blocks. Site 0 is late."""
+    state = create_state(5, 0.6)
+    publish_version(state, 2)
+    submit_reports(state, state.sites[1:], TIMEOUT_S - 1)
+    submit_reports(state, ["site-0"], TIMEOUT_S - 1, remaining_s=1)
+    for index, blocked_index in blocks.items():
+        site, blocked_members = state.sites[index], frozenset([state.sites[blocked_index]])
+        state.reports[site] = msgspec.structs.replace(
+            state.reports[site], blocks_members=True, blocked_members=blocked_members
+        )
+    assert [state.may_omit_late_sites(now) for now in (TIMEOUT_S - 1, TIMEOUT_S)] == [False, True]
+    assert advance_state(state, TIMEOUT_S)[0] == expected_version
+
+
+@pytest.mark.parametrize(("site_versions", "expected_count"), [([1, 1, 1], 2), ([1, 1], 3), ([1, 1, 2], 3)])
+def test_majority_confirms_once_every_member_rules_out_an_earlier_activation(site_versions, expected_count):
+    earlier = create_state(3, 0.9)
+    publish_version(earlier, 2)
+    stored = msgspec.structs.replace(earlier.record, majority_confirms=False)
+    checkpoint = recover_checkpoint(None, stored, earlier.manifests, earlier.sites, 0.9, 0)
+    state = RolloutState(2, earlier.sites, earlier.settings, earlier.manifests, checkpoint)
+    state.observe_inherited_fences(dict(zip(state.sites, site_versions, strict=False)))
+    advance_state(state, 0)
+    assert state.record.confirmation_count == expected_count

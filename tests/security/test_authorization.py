@@ -95,9 +95,9 @@ NODE_METHODS = {
         open_export read_export close_export restore_entries erase_dead_rows find_padded_ids
         await_positions exchange_policy_copy
     """,
-    "foreign_node": "",
+    "foreign_node": "read_member_model",
     "foreign_gateway": """
-        search_site search_site_bulk ping_search await_retirement
+        search_site search_site_bulk ping_search await_retirement read_member_model
         submit_access_request read_own_access_request list_own_access_requests list_own_requesters
     """,
     "coordinator": """

@@ -69,7 +69,7 @@ def simulate_fenced_rollouts(seeds):
 
 
 def test_promises_hold_when_fences_end_the_raised_confirmation_count():
-    simulate_fenced_rollouts(range(0, 1000, 2))
+    simulate_fenced_rollouts([*range(1000), 4293, 5539, 5873, 10919])
 
 
 def test_ignoring_the_inherited_fences_is_caught(monkeypatch):

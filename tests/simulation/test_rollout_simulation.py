@@ -25,8 +25,8 @@ def test_rollout_logic_keeps_its_promises():
 
 
 def test_promises_hold_when_reconfiguration_and_registry_loss_coincide():
-    """Odd seeds add an upgrade from 0.1.0; see journal/bug-reconfiguration-after-registry-loss.md."""
-    for seed in range(0, 1000, 2):
+    """Odd seeds add an upgrade from 0.1.0. The last three remove a site during its rollout."""
+    for seed in (*range(1000), 4293, 8283, 9007):
         simulate_rollouts(seed, ReconfiguredWorld)
 
 

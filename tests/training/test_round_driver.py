@@ -328,3 +328,22 @@ async def test_incomplete_removal_of_round_files_is_repeated(tmp_path, monkeypat
         monkeypatch.setattr(shutil, "rmtree", lambda *args, **kwargs: next(removals)(*args, **kwargs))
         await consortium.run_round()
         await wait_until(lambda: not consortium.list_round_files())
+
+
+@pytest.mark.parametrize("phase", list(Phase)[1:], ids=str)
+@pytest.mark.parametrize("node_count", [1, 2], ids=["restarted", "dead"])
+@run_in_event_loop
+async def test_round_of_three_sites_survives_the_loss_of_one_node(tmp_path, monkeypatch, phase, node_count):
+    patch_training(monkeypatch, [0.003, 0.006, 0.021])
+    async with start_consortium(tmp_path, 3, node_count=node_count) as consortium:
+
+        async def interrupt_training_node(name):
+            if name == str(phase) and consortium.recorded_phases.count(name) == 1:
+                node = next(node for node in consortium.nodes[0] if node.job_types)
+                node.network.close()
+                if node_count == 1:
+                    await restart_node(node)
+
+        outcome = await consortium.run_round(1, interrupt_training_node)
+        assert outcome.contributors == SITES[:3]
+        check_mean_update(consortium, outcome, 0.01)

@@ -3,12 +3,14 @@
 import asyncio
 import logging
 
+from tenbridge.clock import read_clock
 from tenbridge.coordinator.context import CoordinatorContext
 from tenbridge.coordinator.history import History
 from tenbridge.coordinator.leader import Leader
 from tenbridge.coordinator.takeover import take_over
 from tenbridge.coordinator.witnesses import Witnesses
 from tenbridge.errors import NotLeaderError, TenbridgeError, UnavailableError
+from tenbridge.files import is_disk_stalled
 from tenbridge.protocol.backup import VersionHistory
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.protocol.versions import READ_COORDINATOR_MODEL, ModelChunk, ReadModelRequest
@@ -95,9 +97,11 @@ class CoordinatorService:
         history = History(lease, await lease.read_entries(), self.context.verifier)
         witnesses = Witnesses(self.context, lease, tasks)
         contact_time = loop.time()
+        term_start_time = read_clock()
         self.context.disk_failed.clear()
         while not self.context.has_standby or loop.time() - contact_time < ISOLATION_TIMEOUT_S:
-            if self.context.has_standby and self.context.disk_failed.is_set():
+            has_disk_failed = self.context.disk_failed.is_set() or is_disk_stalled(term_start_time)
+            if self.context.has_standby and has_disk_failed:
                 logger.warning("resigning: a model could not be stored")
                 return
             if self.leader is None:

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from tenbridge.encoder.loading import load_encoder
 from tenbridge.errors import UnavailableError
+from tenbridge.files import is_disk_stalled
 from tenbridge.gateway.search.versions import VersionTracker
 from tenbridge.protocol.status import SEND_GATEWAY_HEARTBEAT, GatewayHeartbeat
 from tenbridge.protocol.versions import ADOPT_RECORD, READ_MODEL, Signed
@@ -117,7 +118,8 @@ class ModelSlots(EncoderSlots):
 
     async def _send_heartbeat(self, peer: Peer) -> None:
         loaded_digests = list(filter(self._is_loaded_by_children, self._versions.encoders))
-        heartbeat = GatewayHeartbeat(loaded_digests, self._disk_failure)
+        disk_failure = "its disk does not complete a write" if is_disk_stalled() else self._disk_failure
+        heartbeat = GatewayHeartbeat(loaded_digests, disk_failure)
         reply = await peer.call(SEND_GATEWAY_HEARTBEAT, heartbeat, HEARTBEAT_TIMEOUT_S)
         if reply.record is not None:
             record = self._versions.adopt_record(reply.record, is_from_own_site=True)

@@ -183,13 +183,10 @@ def _assess_build(site: SiteEntry, nodes: Sequence[NodeStatus], model: ModelRefe
     """A build is ready when it is complete on every replica that can serve, and on a majority per shard."""
     nodes = _omit_stalled_replicas(site, nodes, model.version)
     blockers: list[str] = []
-    total_rows = missing_rows = 0
     remaining_times: list[float | None] = []
     for node in nodes:
         replicas = [replica for replica in node.replicas if replica.caught_up]
         counts = [item.missing_vector_counts.get(model.version, item.document_count) for item in replicas]
-        total_rows += sum(replica.document_count for replica in replicas)
-        missing_rows += sum(counts)
         if any(counts):
             # The coordinator reads this, and must not learn a count that includes private documents.
             share = sum(counts) / max(sum(replica.document_count for replica in replicas), sum(counts))
@@ -207,6 +204,14 @@ def _assess_build(site: SiteEntry, nodes: Sequence[NodeStatus], model: ModelRefe
     if minority_shards := _list_minority_shards(site, nodes):
         blockers.append(f"shards {minority_shards} have no majority of live replicas")
     blockers += _list_gateway_blockers(nodes, model)
+    # Without a quorum no replica counts as caught up, although its index may be complete.
+    measured_replicas = [
+        each for node in nodes for each in node.replicas if each.caught_up or each.shard in minority_shards
+    ]
+    total_rows = sum(each.document_count for each in measured_replicas)
+    missing_rows = sum(
+        each.missing_vector_counts.get(model.version, each.document_count) for each in measured_replicas
+    )
     known_times = [seconds for seconds in remaining_times if seconds is not None]
     return BuildProgress(
         version=model.version,

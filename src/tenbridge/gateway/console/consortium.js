@@ -160,9 +160,12 @@ function createBankRow(site, rounds, identity) {
   const contributionCount = committed.filter((round) => round.contributors.includes(site.site)).length;
   const silence =
     site.report_age_s === null ? "no report" : `silent for ${formatDuration(site.report_age_s)}`;
+  const reachableBadge = site.builds[0]?.ready
+    ? createBadge("good", "current")
+    : createBadge("warning", "not ready");
   return [
     [site.site, site.site === identity.site && createText("span.muted", " (your bank)")],
-    site.reachable ? createBadge("good", "current") : createBadge("bad", silence),
+    site.reachable ? reachableBadge : createBadge("bad", silence),
     createText("div.builds", site.builds.map(createBuild)),
     pendingBuild ? formatFinish(site.reachable ? pendingBuild.estimated_remaining_s : null) : "–",
     committed.length ? `${contributionCount} of the last ${committed.length}` : "–",
