@@ -75,7 +75,10 @@ def main() -> None:
         candidate = create_candidate(base, step, statistics, arguments.lexical_weight)
         weights = candidate.lexical_weights
         encoder = open_model(candidate.serialize(weights[0]))
-        reports = [evaluate_candidate(base, reference, encoder, sample, weights) for sample in samples]
+        reports = [
+            evaluate_candidate(base, reference, encoder, sample, weights, origin=encoders[1])
+            for sample in samples
+        ]
         decision = decide_release(reports, weights, arguments.tolerance)
         encoders[version] = open_model(candidate.serialize(decision.lexical_weight))
         manifests[version] = Manifest(

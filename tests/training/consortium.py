@@ -132,7 +132,9 @@ class LocalConsortium:
     def list_round_files(self):
         return list(self._directory.glob("*/training/*"))
 
-    async def run_round(self, round_number=1, phase_hook=None, step_scale=1.0, splits_by_query=False):
+    async def run_round(
+        self, round_number=1, phase_hook=None, step_scale=1.0, splits_by_query=False, origin=None
+    ):
         async def record_phase(name, timeout_s):
             self.recorded_phases.append(name)
             if phase_hook is not None:
@@ -140,7 +142,7 @@ class LocalConsortium:
 
         return await execute_round(
             round_number=round_number,
-            plan=RoundPlan(self.base_manifest, self.reference_manifest, step_scale, splits_by_query),
+            plan=RoundPlan(self.base_manifest, self.reference_manifest, step_scale, splits_by_query, origin),
             members=[site.name for site in self.consortium.sites],
             network=self.network,
             models=self.models,

@@ -181,3 +181,26 @@ def test_first_round_on_a_small_vocabulary_keeps_identifier_search(site_count):
     reports = [evaluate_candidate(base, base, candidate, sample, WEIGHTS) for sample in samples]
     evaluation = decide_release(reports, WEIGHTS, TOLERANCE).evaluation
     assert evaluation["identifier_candidate_mrr"] > 0.88 * evaluation["identifier_base_mrr"]
+
+
+def test_gradual_decline_of_identifier_search_is_rejected():
+    """Each version shrinks the embeddings that no sampled text uses, so held-out scores stay equal."""
+    pairs = create_sample(0, 20).pairs
+    texts = [document for _, document in pairs]
+    sample = SiteSample(pairs, texts * 6)
+    reference = base = create_hashed_encoder(1 << 15, 64)
+    is_used = reference.count_statistics(texts)[-(1 << 15) :] > 0
+    scales = np.repeat(np.where(is_used, 1, 0.9), 64).astype(np.float32)
+
+    def evaluate_round(base, candidate):
+        report = evaluate_candidate(base, reference, candidate, sample, WEIGHTS, origin=reference)
+        return decide_release([report], WEIGHTS, TOLERANCE).rejection_reason
+
+    reasons = []
+    for _ in range(15):
+        candidate = open_model(base.serialize(base.get_parameters() * scales))
+        reasons.append(evaluate_round(base, candidate))
+        base = candidate
+    assert evaluate_round(reference, base).startswith("identifier_mrr fell")
+    assert reasons[0] is None
+    assert any(reason and reason.startswith("origin_identifier_mrr fell") for reason in reasons)

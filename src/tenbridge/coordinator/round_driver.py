@@ -172,7 +172,10 @@ async def _execute_attempt(
         weights = candidate.lexical_weights
         evaluator = weights_driver if weights_driver in drivers else drivers[0]
         candidate_sha256 = await asyncio.to_thread(store_candidate, weights[0])
-        evaluator.state.evaluate_step = EvaluateStep(candidate_sha256, reference.sha256, weights)
+        origin_sha256 = plan.origin.model.sha256 if plan.origin else None
+        evaluator.state.evaluate_step = EvaluateStep(
+            candidate_sha256, reference.sha256, weights, origin_sha256
+        )
         try:
             await _run_phase([evaluator], Phase.EVALUATE, record_phase)
             break

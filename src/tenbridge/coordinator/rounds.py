@@ -19,7 +19,7 @@ from tenbridge.rollout.state import SiteReport, select_newest_model
 from tenbridge.service import TaskSet
 from tenbridge.training.coordinator_round import CoordinatorRound
 from tenbridge.training.quorum import QuorumPolicy
-from tenbridge.training.release_gate import RoundPlan, plan_round
+from tenbridge.training.release_gate import RoundPlan, find_origin, plan_round
 
 logger = logging.getLogger(__name__)
 
@@ -116,6 +116,9 @@ class Round:
         settings = context.consortium.settings
         for needed in (self._plan.base, self._plan.reference):
             await self._witnesses.fetch_weights(needed.model.sha256)
+        origin = find_origin(self._history.manifests, self._plan.base)
+        if origin is not None and await self._witnesses.can_fetch_weights(origin.model.sha256):
+            self._plan = replace(self._plan, origin=origin)
         outcome = await execute_round(
             round_number=self._info.round,
             plan=self._plan,

@@ -102,11 +102,13 @@ class EvaluateStep(Struct, frozen=True, tag=True):
     """Compares the candidate with the best version so far. Result: `EvaluationReport`.
 
     The candidate is scored under each of `lexical_weights`, and the reference under the first.
+    The identifier probes also compare it with `origin_sha256`, the model from which training began.
     """
 
     candidate_sha256: str
     reference_sha256: str
     lexical_weights: tuple[float, ...]
+    origin_sha256: str | None = None
 
 
 class EncryptedShares(Struct, frozen=True, tag=True):
@@ -136,12 +138,13 @@ class RankingTotals(Struct, frozen=True):
 
 
 class EvaluationReport(Struct, frozen=True, tag=True):
-    """`held_out` has one item per lexical weight. The other two tasks are ranked by the inner product."""
+    """`held_out` has one item per lexical weight. The other tasks are ranked by the inner product."""
 
     is_finite: bool
     held_out: tuple[RankingTotals, ...]
     dense_held_out: ScoreTotals = ScoreTotals()
     identifier_probes: ScoreTotals = ScoreTotals()
+    origin_probes: ScoreTotals = ScoreTotals()
 
 
 Step = TrainStep | ShareStep | MaskStep | ConfirmStep | UnmaskStep | EvaluateStep

@@ -38,17 +38,24 @@ def evaluate_candidate(
     lexical_weights: Sequence[float],
     *,
     splits_by_query: bool = False,
+    origin: Encoder | None = None,
 ) -> EvaluationReport:
     """Loading a model checks its parameters; finite parameters can still yield non-finite vectors.
 
-    The probes compare with `base`: they decline for as long as training improves dense ranking.
+    The probes compare with `base` and `origin`, not with `reference`: they rise in the first round, and
+    useful training then loses most of that gain.
     """
     weight_pairs = [(0.0, 0.0), *((lexical_weights[0], weight) for weight in lexical_weights)]
     held_out_task = _create_held_out_task(sample, *split_pairs(sample.pairs, by_query=splits_by_query))
     dense, *hybrid = _compare_models(reference, candidate, held_out_task, weight_pairs)
-    (probes,) = _compare_models(base, candidate, _create_probe_task(sample), weight_pairs[:1])
+    probe_task, origin_probes = _create_probe_task(sample), RankingTotals()
+    (probes,) = _compare_models(base, candidate, probe_task, weight_pairs[:1])
+    if origin is not None:
+        (origin_probes,) = _compare_models(origin, candidate, probe_task, weight_pairs[:1])
     is_finite = bool(np.isfinite(dense.arithmetic.candidate_sum + probes.arithmetic.candidate_sum))
-    return EvaluationReport(is_finite, tuple(hybrid), dense.arithmetic, probes.arithmetic)
+    return EvaluationReport(
+        is_finite, tuple(hybrid), dense.arithmetic, probes.arithmetic, origin_probes.arithmetic
+    )
 
 
 def _create_held_out_task(

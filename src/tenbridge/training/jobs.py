@@ -69,6 +69,7 @@ class EvaluateJob(Struct, frozen=True, tag=True):
     candidate_path: str
     lexical_weights: tuple[float, ...]
     splits_by_query: bool = False
+    origin_path: str | None = None
 
 
 TrainingJob = TrainJob | UpdateJob | MaskJob | EvaluateJob
@@ -148,7 +149,8 @@ def _mask_update(job: MaskJob, directory: Path) -> MaskResult:
 
 def _evaluate_candidate(job: EvaluateJob, directory: Path) -> EvaluationReport:
     paths = map(Path, (job.base_path, job.reference_path, job.candidate_path))
-    base, reference, candidate = map(cache(load_encoder), paths)
+    load_once = cache(load_encoder)
+    base, reference, candidate = map(load_once, paths)
     return evaluate_candidate(
         base,
         reference,
@@ -156,6 +158,7 @@ def _evaluate_candidate(job: EvaluateJob, directory: Path) -> EvaluationReport:
         _read_sample(directory),
         job.lexical_weights,
         splits_by_query=job.splits_by_query,
+        origin=load_once(Path(job.origin_path)) if job.origin_path else None,
     )
 
 

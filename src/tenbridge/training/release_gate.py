@@ -26,12 +26,14 @@ class RoundPlan(Struct, frozen=True):
 
     `splits_by_query` keeps the held-out pairs of release 0.1.0 for weights that it has trained. On any other
     pairs the reference would be scored on its own training data, and the gate would reject good candidates.
+    `origin` is the result of `find_origin`, if its weights are available.
     """
 
     base: Manifest
     reference: Manifest
     step_scale: float
     splits_by_query: bool = False
+    origin: Manifest | None = None
 
 
 class GateDecision(Struct, frozen=True):
@@ -53,6 +55,16 @@ def plan_round(manifests: Mapping[int, Manifest], newest: Manifest) -> RoundPlan
     step_scale = 0.5 ** min(rejected_count, _MAX_STEP_HALVINGS)
     base = reference if rejected_count else newest
     return RoundPlan(base, reference, step_scale, base.model.version in _find_query_split_versions(manifests))
+
+
+def find_origin(manifests: Mapping[int, Manifest], base: Manifest) -> Manifest | None:
+    """Return the initial model, upload or rollback from which rounds have derived `base`."""
+    if base.round is None:
+        return None
+    versions = [
+        version for version, each in manifests.items() if each.round is None and version < base.model.version
+    ]
+    return manifests[max(versions)] if versions else None
 
 
 def _find_query_split_versions(manifests: Mapping[int, Manifest]) -> set[int]:
@@ -93,6 +105,10 @@ def decide_release(
         ("dense_held_out", dense, tolerance, float),
         ("identifier", probes, tolerance * _PROBE_TOLERANCE_FACTOR, float),
     ]
+    # A model that is already too far below its origin may still be replaced by one that is no worse.
+    if probes.candidate_sum < probes.reference_sum:
+        origin_probes = _pool_totals(report.origin_probes for report in finite_reports)
+        checks.append(("origin_identifier", origin_probes, tolerance * _PROBE_TOLERANCE_FACTOR, float))
     if geometric.query_count >= _MIN_QUERIES_FOR_GEOMETRIC_MEAN:
         checks.append(("geometric_held_out", geometric, tolerance**2, math.exp))
     evaluation = {"evaluating_site_count": float(len(reports)), "lexical_weight": lexical_weights[index]}

@@ -234,7 +234,7 @@ class TrainingService:
     async def _evaluate_candidate(
         self, active: _ActiveRound, state: SiteRound, step: EvaluateStep
     ) -> EvaluationReport:
-        self._models.round_digests |= {step.reference_sha256}
+        self._models.round_digests |= {step.reference_sha256, step.origin_sha256 or state.base_sha256}
         base_path = await self._models.fetch(state.base_sha256)
         reference_path = await self._models.fetch(step.reference_sha256)
         candidate_path = await self._models.fetch(step.candidate_sha256)
@@ -245,6 +245,7 @@ class TrainingService:
             str(candidate_path),
             step.lexical_weights,
             state.splits_by_query,
+            str(await self._models.fetch(step.origin_sha256)) if step.origin_sha256 else None,
         )
         run_job = self._worker.run if active.update_job is None else self._worker.run_isolated
         return await run_job(job, EvaluationReport)
