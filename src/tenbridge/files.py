@@ -5,16 +5,38 @@ import errno
 import os
 import re
 import secrets
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import BinaryIO
 
 # The log's fsync waits for the writes that are queued before it, so a large file is flushed in steps.
 SYNC_INTERVAL_BYTES = 4 * 1024**2
+DISK_STALL_TIMEOUT_S = 15.0
+
+_write_start_times: dict[object, float] = {}
 
 _FALLOC_FL_KEEP_SIZE, _FALLOC_FL_PUNCH_HOLE = 1, 2
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
+def is_disk_stalled(start_time: float = 0.0) -> bool:
+    """Whether a write or flush that this module began after `start_time` has run for DISK_STALL_TIMEOUT_S."""
+    max_time = time.monotonic() - DISK_STALL_TIMEOUT_S
+    return any(start_time <= each <= max_time for each in _write_start_times.copy().values())
+
+
+@contextmanager
+def _track_write() -> Iterator[None]:
+    _write_start_times[key := object()] = time.monotonic()
+    try:
+        yield
+    finally:
+        del _write_start_times[key]
+
+
+@_track_write()
 def sync_path(path: Path) -> None:
     """Flush a file's content, or a directory's entries, to disk."""
     descriptor = os.open(path, os.O_RDONLY)
@@ -48,12 +70,13 @@ def write_incrementally(file: BinaryIO, content: bytes | bytearray | memoryview)
     """Write `content`, and flush `file` to disk at every multiple of SYNC_INTERVAL_BYTES."""
     remaining = memoryview(content).cast("B")
     while remaining:
-        remaining = remaining[
-            file.write(remaining[: SYNC_INTERVAL_BYTES - file.tell() % SYNC_INTERVAL_BYTES]) :
-        ]
-        if file.tell() % SYNC_INTERVAL_BYTES == 0:
-            file.flush()
-            os.fdatasync(file.fileno())
+        with _track_write():
+            remaining = remaining[
+                file.write(remaining[: SYNC_INTERVAL_BYTES - file.tell() % SYNC_INTERVAL_BYTES]) :
+            ]
+            if file.tell() % SYNC_INTERVAL_BYTES == 0:
+                file.flush()
+                os.fdatasync(file.fileno())
 
 
 def write_atomically(
@@ -65,8 +88,9 @@ def write_atomically(
         with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
             for part in content if isinstance(content, list) else [memoryview(content)]:
                 write_incrementally(file, part)
-            file.flush()
-            os.fsync(file.fileno())
+            with _track_write():
+                file.flush()
+                os.fsync(file.fileno())
         temporary_path.replace(path)
     finally:
         temporary_path.unlink(missing_ok=True)

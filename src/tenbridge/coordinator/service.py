@@ -2,8 +2,8 @@
 
 import asyncio
 import logging
+import time
 
-from tenbridge.clock import read_clock
 from tenbridge.coordinator.context import CoordinatorContext
 from tenbridge.coordinator.history import History
 from tenbridge.coordinator.leader import Leader
@@ -97,7 +97,7 @@ class CoordinatorService:
         history = History(lease, await lease.read_entries(), self.context.verifier)
         witnesses = Witnesses(self.context, lease, tasks)
         contact_time = loop.time()
-        term_start_time = read_clock()
+        term_start_time = time.monotonic()
         self.context.disk_failed.clear()
         while not self.context.has_standby or loop.time() - contact_time < ISOLATION_TIMEOUT_S:
             has_disk_failed = self.context.disk_failed.is_set() or is_disk_stalled(term_start_time)
