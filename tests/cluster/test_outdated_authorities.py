@@ -1,5 +1,9 @@
 """Provisioning steps restore no removed trust."""
 
+import shutil
+
+import pytest
+
 from tenbridge.cluster import provisioning, rotation
 from tenbridge.cluster.descriptions import SiteDescription
 from tenbridge.cluster.organisation import OrganisationDirectory
@@ -14,7 +18,8 @@ gateways = [{ name = "gateway", address = "127.0.0.1:7002" }]
 """
 
 
-def test_outdated_ca_file_restores_no_removed_authority(tmp_path):
+@pytest.mark.parametrize("step", ["revoke", "provision"])
+def test_outdated_ca_file_restores_no_removed_authority(tmp_path, step):
     (tmp_path / "north.toml").write_text(SITE)
     north = OrganisationDirectory(tmp_path / "north")
     provisioning.provision_site(load_config(tmp_path / "north.toml", SiteDescription), north)
@@ -23,5 +28,13 @@ def test_outdated_ca_file_restores_no_removed_authority(tmp_path):
     rotation.switch_authority(north)
     rotation.remove_previous_authority(north)
     north.ca_file.write_bytes(outdated_bundle)
-    rotation.revoke_certificates(north, "node")
-    assert north.entry_file.read_text().count("BEGIN CERTIFICATE") == 1
+    if step == "revoke":
+        rotation.revoke_certificates(north, "node")
+    else:
+        shutil.rmtree(north.kits_directory / "node")
+        provisioning.provision_site(load_config(tmp_path / "north.toml", SiteDescription), north)
+        assert north.ca_file.read_bytes() != outdated_bundle
+    for path in (north.entry_file, north.kits_directory / "node" / "ca.pem"):
+        assert path.read_text().count("BEGIN CERTIFICATE") == 1
+    rotation.add_next_authority(north)
+    assert north.entry_file.read_text().count("BEGIN CERTIFICATE") == 2

@@ -70,9 +70,15 @@ class OrganisationDirectory:
     @property
     def authority(self) -> CertificateAuthority:
         try:
-            return CertificateAuthority.decode(self.ca_file.read_bytes(), self.ca_key_file.read_bytes())
+            return CertificateAuthority.decode(self.read_authorities(), self.ca_key_file.read_bytes())
         except (OSError, ValueError) as error:
             raise ConfigurationError(f"directory={self.path} has no usable authority: {error}") from error
+
+    def read_authorities(self) -> bytes:
+        """Return the PEM bundle. `ca_file` counts only until an entry is written, as it may be outdated."""
+        if self._private_entry_file.exists():
+            return str(_read_table(self._private_entry_file)["ca_certificate"]).encode()
+        return self.ca_file.read_bytes()
 
     def ensure_authority(self, organisation: str) -> str:
         """Return the PEM certificate of the organisation's authority."""
@@ -158,7 +164,7 @@ class OrganisationDirectory:
                 f"name={process.name!r} is described differently in {description_file}; "
                 "delete that kit to generate it again"
             )
-        files = {_DESCRIPTION_FILE: description, CA_FILE: self.ca_file.read_bytes(), **files}
+        files = {_DESCRIPTION_FILE: description, CA_FILE: self.read_authorities(), **files}
         for name, content in files.items():
             if not (kit / name).exists():
                 write_atomically(kit / name, content)
@@ -200,9 +206,10 @@ class OrganisationDirectory:
     def load_entry(self) -> SiteEntry | Consortium:
         """The operator's entry is a consortium without sites. An outdated public file restores no trust."""
         is_operator = self.authority.organisation == OPERATOR
-        trust = {"ca_certificate": self.ca_file.read_text(), "revoked_serials": self.list_revoked_serials()}
-        if self._private_entry_file.exists():
-            trust["ca_certificate"] = _read_table(self._private_entry_file)["ca_certificate"]
+        trust = {
+            "ca_certificate": self.read_authorities().decode(),
+            "revoked_serials": self.list_revoked_serials(),
+        }
         if is_operator:
             return replace(load_config(self.entry_file, Consortium), **trust)
         return replace(load_config(self.entry_file, SiteEntry), **trust)
@@ -233,7 +240,7 @@ class OrganisationDirectory:
             return
         if not self.entry_file.exists():
             write_atomically(self.entry_file, entry_files[0].read_bytes(), PUBLIC_MODE)
-        if not self.ca_file.exists():
+        if self._private_entry_file.exists() or not self.ca_file.exists():
             write_atomically(
                 self.ca_file, _read_table(entry_files[0])["ca_certificate"].encode(), PUBLIC_MODE
             )

@@ -27,14 +27,14 @@ def add_next_authority(directory: OrganisationDirectory) -> None:
     """Step 1: trust a second authority, which issues nothing yet."""
     current = directory.authority
     if not directory.next_ca_key_file.exists():
-        if len(x509.load_pem_x509_certificates(directory.ca_file.read_bytes())) > 1:
+        if len(x509.load_pem_x509_certificates(directory.read_authorities())) > 1:
             raise ConfigurationError(f"directory={directory.path} is in a rotation; run its step `finish`")
         write_atomically(
             directory.next_ca_key_file, certificates.encode_private_key(certificates.generate_private_key())
         )
     try:
         following = CertificateAuthority.decode(
-            directory.ca_file.read_bytes(), directory.next_ca_key_file.read_bytes()
+            directory.read_authorities(), directory.next_ca_key_file.read_bytes()
         )
     except ValueError:
         key = certificates.decode_private_key(directory.next_ca_key_file.read_bytes())
@@ -44,7 +44,7 @@ def add_next_authority(directory: OrganisationDirectory) -> None:
 
 def switch_authority(directory: OrganisationDirectory) -> None:
     """Step 2: give every kit a new key, certified by the second authority."""
-    if len(x509.load_pem_x509_certificates(directory.ca_file.read_bytes())) < 2:
+    if len(x509.load_pem_x509_certificates(directory.read_authorities())) < 2:
         raise ConfigurationError(f"directory={directory.path} has one authority; run the step `start` first")
     if directory.next_ca_key_file.exists():
         directory.next_ca_key_file.replace(directory.ca_key_file)
