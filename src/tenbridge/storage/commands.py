@@ -89,12 +89,14 @@ class DeleteRowsCommand(BaseCommand, tag=15):
     """Deletes the documents of those `rows` that are still live.
 
     An overwritten one counts as deleted before its put, so it loses its access requests and earlier pairs.
-    `ids` has the id of each row, and is empty in logs of earlier releases.
+    `ids` has the id of each row, and is empty in logs of earlier releases. Nothing is deleted once
+    `request_key` is applied, which means that the request is complete or cancelled.
     """
 
     key: bytes
     rows: list[int]
     ids: list[bytes] = []
+    request_key: bytes | None = None
 
 
 class SetPolicyCommand(BaseCommand, tag=20):
@@ -152,6 +154,8 @@ class MarkDeletedCasesCommand(BaseCommand, tag=42):
     deletion_key: bytes
     case_ids: list[str]
     except_ids: list[str]
+    # As in `DeleteRowsCommand`.
+    request_key: bytes | None = None
 
 
 class RestorePrivateFlagCommand(BaseCommand, tag=43):

@@ -128,7 +128,8 @@ class ShardState:
                 if self.store.rows.is_live(command.row):
                     result = self._apply_once(command.put)
             elif isinstance(command, MarkDeletedCasesCommand):
-                mark_deleted_cases(command, self.store)
+                if command.request_key is None or not self.is_key_applied(command.request_key):
+                    mark_deleted_cases(command, self.store)
             elif isinstance(command, StartTermCommand):
                 self.term_history.start_term(command.leader_id)
             elif isinstance(command, RecordLossCommand):
@@ -247,12 +248,8 @@ class ShardState:
         elif isinstance(command, DeleteCommand):
             self._delete_documents(command.ids)
         elif isinstance(command, DeleteRowsCommand):
-            rows = self.store.rows
-            self._delete_documents([rows.get_id(row) for row in command.rows if rows.is_live(row)])
-            self.access_requests.end_requests(command.ids, "document_deleted")
-            for encoded_id, row in zip(command.ids, command.rows, strict=False):
-                if not rows.is_live(row):
-                    self.store.remove_overwritten_pairs(encoded_id, row)
+            if command.request_key is None or not self.is_key_applied(command.request_key):
+                self._delete_rows(command)
         elif isinstance(command, AdminCommand):
             result = msgspec.msgpack.encode(self.control.access.apply_action(command.action))
         else:
@@ -272,6 +269,14 @@ class ShardState:
                 self.store.has_pair(pair) or index in result for index, pair in enumerate(command.pairs)
             )
         return not isinstance(command, AdminCommand)
+
+    def _delete_rows(self, command: DeleteRowsCommand) -> None:
+        rows = self.store.rows
+        self._delete_documents([rows.get_id(row) for row in command.rows if rows.is_live(row)])
+        self.access_requests.end_requests(command.ids, "document_deleted")
+        for encoded_id, row in zip(command.ids, command.rows, strict=False):
+            if not rows.is_live(row):
+                self.store.remove_overwritten_pairs(encoded_id, row)
 
     def _delete_documents(self, ids: list[bytes]) -> None:
         self.store.delete_documents(ids)

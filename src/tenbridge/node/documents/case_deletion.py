@@ -99,11 +99,11 @@ async def _mark_deleted_cases(replica: ShardReplica, request: DeleteCasesRequest
         store = replica.state.store
         if ids := [each for each in _decode_ids(encoded_ids) if not store.knows_id(each.encode())]:
             deletion_key = request.key
-            await replica.commit_command(MarkDeletedCasesCommand(deletion_key, [], ids))
+            await replica.commit_command(MarkDeletedCasesCommand(deletion_key, [], ids, request.key))
         await asyncio.sleep(0)
     for start in range(0, len(request.case_ids), MAX_ENTRY_ITEMS):
         case_ids = request.case_ids[start : start + MAX_ENTRY_ITEMS]
-        await replica.commit_command(MarkDeletedCasesCommand(deletion_key, case_ids, []))
+        await replica.commit_command(MarkDeletedCasesCommand(deletion_key, case_ids, [], request.key))
 
 
 async def _delete_candidates(replica: ShardReplica, request: DeleteCasesRequest) -> int:
@@ -119,7 +119,7 @@ async def _delete_candidates(replica: ShardReplica, request: DeleteCasesRequest)
         document_count += len(rows)
         if rows and not request.dry_run:
             ids = [documents[row].id.encode() for row in rows]
-            commands.append(DeleteRowsCommand(secrets.token_bytes(16), rows, ids))
+            commands.append(DeleteRowsCommand(secrets.token_bytes(16), rows, ids, request.key))
         if len(commands) == MAX_ENTRIES_IN_FLIGHT or start + MAX_ENTRY_ITEMS >= len(candidates):
             await asyncio.gather(*map(replica.commit_command, commands))
             commands = []
