@@ -81,6 +81,22 @@ def test_secrets_stay_with_their_owner(deployment):
     assert b"PRIVATE KEY" not in north.entry_file.read_bytes()
 
 
+@pytest.mark.parametrize("change", [{"revision": 2**40}, {"revoked_serials": ("ab12",)}])
+def test_outdated_consortium_file_is_not_installed(deployment, north, change):
+    provisioning.install_consortium(north, msgspec.structs.replace(deployment.consortium, **change))
+    files = read_files(north.path)
+    with pytest.raises(ConfigurationError, match="is older than"):
+        provisioning.install_consortium(north, deployment.consortium)
+    assert read_files(north.path) == files
+
+
+def test_damaged_consortium_file_is_replaced(deployment, north):
+    path = north.kits_directory / "north-node/consortium.toml"
+    path.write_text("invalid TOML")
+    provisioning.install_consortium(north, deployment.consortium)
+    assert load_config(path, type(deployment.consortium)) == deployment.consortium
+
+
 def test_unit_file_names_the_installed_paths(north):
     unit = (north.kits_directory / "north-node/tenbridge-north-node.service").read_text()
     assert '"/opt/tenbridge/bin/tenbridge" "node" "--config" "/etc/tenbridge/north-node/config.toml"' in unit

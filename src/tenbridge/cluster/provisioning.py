@@ -219,8 +219,33 @@ def install_consortium(directory: OrganisationDirectory, consortium: Consortium)
         )
     kits = sorted(path.parent for path in directory.kits_directory.glob(f"*/{CONFIG_FILE}"))
     for kit in kits:
+        if _is_outdated(consortium, kit / CONSORTIUM_FILE):
+            raise ConfigurationError(
+                f"the consortium file is older than {kit / CONSORTIUM_FILE}, and could undo a removal or a "
+                "revocation; ask the operator for the current one"
+            )
+    for kit in kits:
         write_atomically(kit / CONSORTIUM_FILE, encode_config(consortium), PUBLIC_MODE)
     return kits
+
+
+def _is_outdated(consortium: Consortium, installed_file: Path) -> bool:
+    """A revocation keeps the revision. An absent or damaged file can always be replaced."""
+    try:
+        installed = load_config(installed_file, Consortium)
+    except ConfigurationError:
+        return False
+    serials = _get_revoked_serials(consortium)
+    return consortium.revision < installed.revision or any(
+        installed_serials - serials[authority]
+        for authority, installed_serials in _get_revoked_serials(installed).items()
+        if authority in serials
+    )
+
+
+def _get_revoked_serials(consortium: Consortium) -> dict[str, set[str]]:
+    serials = {site.ca_certificate: set(site.revoked_serials) for site in consortium.sites}
+    return serials | {consortium.ca_certificate: set(consortium.revoked_serials)}
 
 
 def override_settings(settings: Settings, overrides: Mapping[str, object]) -> Settings:

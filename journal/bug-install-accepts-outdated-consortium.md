@@ -1,0 +1,13 @@
+# `provision install` accepted an outdated consortium file
+
+**Found by** an independent test of the operator's tools, by reading. An earlier file replaced the kits' copies, so the next reload trusted a
+removed bank or a revoked certificate again.
+
+**Cause.** The command compared only the organisation's own entry.
+
+**Fix.** It refuses a lower `revision`, and a file that lacks a revocation under the same authorities. Raising the revision for every changed entry
+would cover rotations too, but each revocation at any bank would then stop a coordinator that has not reloaded from leading.
+
+**Cost.** Going back to earlier settings needs a new `assemble`.
+
+**Test:** `test_outdated_consortium_file_is_not_installed` in `tests/cluster/test_provisioning.py`.
