@@ -154,3 +154,14 @@ def test_leader_with_a_hung_disk_resigns(start_cluster):
     wait_until(lambda: coordinator.get_status().leader != leader, 90)
     assert coordinator.wait_for_round(coordinator.start_round()).state == "committed"
     marker_path.unlink()
+
+
+def test_leader_that_is_cut_off_from_one_site_resigns(start_cluster):
+    require_etcd()
+    with apply_patches("simulate_unreachable_peers"):
+        cluster = start_cluster(settings=SETTINGS, sites=3, coordinators=2, **SINGLE_NODE)
+    coordinator = cluster.create_coordinator_client()
+    leader = wait_until(coordinator.get_status).leader
+    block_connections(cluster, leader, "site-02-node-0")
+    coordinator.wait_for_version(coordinator.roll_back_model(1), 90)
+    assert wait_until(coordinator.get_status).leader != leader

@@ -111,3 +111,18 @@ def test_two_nodes_restart_cleanly_in_turn_while_the_third_is_dead(cluster):
         cluster.restart(name)
     wait_until(lambda: put_once(cluster), 60)
     ScoreChecker(cluster).check_site(Gateway(cluster), TEXTS)
+
+
+def test_leader_without_the_building_weights_resigns_before_the_cutover(start_cluster):
+    """Its writes lack that version's vectors, which would keep the other replicas from becoming ready."""
+    with apply_patches("simulate_disk_faults"):
+        cluster = start_cluster(
+            settings={"encoder_buckets": 4096, "reembed_rate_limit": 1}, sites=1, shards=1
+        )
+    put_texts(cluster, create_texts("case", 999))
+    wait_until(lambda: get_leader(cluster) == NODE, 60)
+    coordinator = cluster.create_coordinator_client()
+    with inject_fault(cluster, "fail-fsync", "models"):
+        version = publish_permutation(coordinator)
+        wait_until(lambda: get_leader(cluster) not in (None, NODE), 60)
+        assert coordinator.get_status().building_version == version

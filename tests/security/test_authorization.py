@@ -111,7 +111,7 @@ COORDINATOR_METHODS = {
     "own_gateway": "get_overview",
     "foreign_node": "read_version_history read_coordinator_model",
     "foreign_gateway": "get_overview",
-    "coordinator": "read_coordinator_model",
+    "coordinator": "list_reachable_sites read_coordinator_model",
 }
 
 # These run over a socket pair between one gateway's processes, so no server may accept them.

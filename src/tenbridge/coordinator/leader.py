@@ -58,6 +58,7 @@ class Leader:
         self.history = history
         self.rollout = RolloutDriver(context, history, witnesses, state)
         self.rounds = RoundScheduler(context, history, witnesses, tasks, self.rollout.request_step)
+        self.has_better_standby = False
         self._context = context
         self._witnesses = witnesses
         self._tasks = tasks

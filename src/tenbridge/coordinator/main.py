@@ -17,6 +17,7 @@ from tenbridge.coordinator.context import CoordinatorContext
 from tenbridge.coordinator.metrics import CoordinatorCollector
 from tenbridge.coordinator.overview import describe_consortium
 from tenbridge.coordinator.proxy import LeaderProxy
+from tenbridge.coordinator.reachability import ReachabilityMonitor
 from tenbridge.coordinator.service import CoordinatorService
 from tenbridge.errors import ConfigurationError
 from tenbridge.operations.metrics import ProcessMonitor
@@ -81,6 +82,7 @@ async def serve(
         network.register(READ_COORDINATOR_MODEL, service.read_model_chunk)
         network.register(READ_VERSION_HISTORY, service.read_version_history)
         network.register(GET_OVERVIEW, partial(describe_consortium, service))
+        ReachabilityMonitor(service, tasks)
         await network.listen(config.listen_address)
         proxy = LeaderProxy(consortium, service.election)
         resources.push_async_callback(proxy.close)

@@ -107,6 +107,9 @@ class CoordinatorService:
             if self.leader is None:
                 self.leader = await self._attempt_takeover(history, witnesses, tasks)
                 contact_time = loop.time() if self.leader else contact_time
+            elif self.leader.has_better_standby:
+                logger.warning("resigning: a standby reaches more sites")
+                return
             elif self.leader.reaches_witness_quorum():
                 contact_time = loop.time()
             await asyncio.sleep(RETRY_DELAY_S)

@@ -34,3 +34,5 @@ class CallerIdentity(Struct, frozen=True):
 
 # Served by the leading coordinator; the others answer NotLeaderError.
 GET_OVERVIEW = Method("get_overview", Empty, ConsortiumOverview, Caller.FOREIGN_GATEWAY)
+# A standby answers its leader with the sites that it can call.
+LIST_REACHABLE_SITES = Method("list_reachable_sites", Empty, frozenset[str], Caller.COORDINATOR)

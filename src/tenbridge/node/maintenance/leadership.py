@@ -70,6 +70,8 @@ class LeadershipBalancer:
         return (
             (replica.record is None or replica.record.active.sha256 in self._slots.encoders)
             and not self._stalls.is_encoder_stalled()
+            # Its writes would lack the building version's vectors, so no peer's build would stay complete.
+            and not self._stalls.is_loading_stalled()
             and replica.terms.get_view().is_searchable
             and not self._stalls.is_term_index_stalled(replica)
             and not replica.state.directory.is_marked_corrupt()

@@ -41,6 +41,10 @@ class StallMonitor:
             self._get_count("encoder", each) >= WRITE_STALL_CHECK_COUNT for each in self._slots.encoders
         )
 
+    def is_loading_stalled(self) -> bool:
+        models = self._shards.record.models if self._shards.record else ()
+        return any(self._get_count("weights", each.sha256) >= BUILD_STALL_CHECK_COUNT for each in models)
+
     def is_build_stalled(self, sha256: str) -> bool:
         check_count = max(self._get_count("weights", sha256), self._get_count("backfill", sha256))
         return (
