@@ -192,3 +192,18 @@ def test_consortium_view_follows_a_round_and_a_coordinator_outage(cluster, open_
         expect(page.get_by_text("Your bank, site-00, is healthy. Active version: 2.")).to_be_visible()
         with pytest.raises(UnavailableError, match="no coordinator answered"):
             client.get_consortium()
+
+
+def test_bank_without_a_ready_index_is_not_shown_as_current(open_console):
+    page = open_console("site-00", "loader")
+    banks = page.get_by_role("region", name="Banks")
+    expect(banks).to_contain_text("current")
+    with page.expect_response("**/v1/consortium") as response:
+        pass
+    overview = response.value.json()
+    for site in overview["sites"]:
+        site["builds"][0]["ready"] = False
+    page.route("**/v1/consortium", lambda route: route.fulfill(json=overview))
+    page.reload()
+    expect(banks).to_contain_text("not ready")
+    expect(banks.get_by_text("current", exact=True)).to_have_count(0)

@@ -1,4 +1,4 @@
-"""Rounds that fail after one restart, and declines that the release gate accepts."""
+"""Declines that the release gate accepts."""
 
 import numpy as np
 import pytest
@@ -13,25 +13,22 @@ from tests.training.consortium import create_sample
 from tests.training.test_release_gate import TOLERANCE, WEIGHTS
 
 
-@pytest.mark.xfail(reason="probes compare consecutive versions", raises=KnownIssueError, strict=True)
-def test_gradual_decline_of_identifier_search_is_rejected():
-    """Each version shrinks the embeddings that no sampled text uses, so held-out scores stay equal."""
-    pairs = create_sample(0, 20).pairs
-    texts = [document for _, document in pairs]
-    sample = SiteSample(pairs, texts * 6)
-    reference = base = create_hashed_encoder(1 << 15, 64)
-    is_used = reference.count_statistics(texts)[-(1 << 15) :] > 0
-    scales = np.repeat(np.where(is_used, 1, 0.9), 64).astype(np.float32)
+@pytest.mark.xfail(reason="only training pairs say what is relevant", raises=KnownIssueError, strict=True)
+def test_decline_on_a_topic_without_pairs_is_rejected():
+    """The candidate gives one embedding to all features that only the documents without pairs have."""
+    paired, unpaired = create_sample(0, 4000), create_sample(1, 4000)
+    base = create_hashed_encoder(1 << 15, 64)
+    is_paired, is_unpaired = (
+        base.count_statistics(each.texts)[-(1 << 15) :] > 0 for each in (paired, unpaired)
+    )
+    is_changed = np.repeat(is_unpaired & ~is_paired, 64)
+    candidate = open_model(base.serialize(np.where(is_changed, np.float32(0.125), base.get_parameters())))
 
-    def get_rejection_reason(base, candidate):
-        report = evaluate_candidate(base, reference, candidate, sample, WEIGHTS)
+    def get_rejection_reason(pairs):
+        sample = SiteSample(pairs, paired.texts + unpaired.texts)
+        report = evaluate_candidate(base, base, candidate, sample, WEIGHTS)
         return decide_release([report], WEIGHTS, TOLERANCE).rejection_reason
 
-    reasons = []
-    for _ in range(15):
-        candidate = open_model(base.serialize(base.get_parameters() * scales))
-        reasons.append(get_rejection_reason(base, candidate))
-        base = candidate
-    assert get_rejection_reason(reference, base).startswith("identifier_mrr fell")
+    assert "dense_held_out_mrr fell" in get_rejection_reason(unpaired.pairs)
     with detect_known_issue():
-        assert any(reasons)
+        assert get_rejection_reason(paired.pairs)

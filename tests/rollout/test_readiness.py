@@ -109,3 +109,8 @@ def test_gateway_that_cannot_store_the_model_blocks_unless_another_has_loaded_it
 
     assert list_blockers(full=["one"]) == ["full cannot store a model: No space"]
     assert list_blockers(full=["one"], other=["one", "two"]) == []
+
+
+def test_complete_index_is_reported_as_built_without_a_quorum():
+    active_build = summarize_site(SITE, [create_report("a", caught_up=False)]).progress.builds[0]
+    assert active_build.fraction == 1

@@ -204,7 +204,10 @@ def _assess_build(site: SiteEntry, nodes: Sequence[NodeStatus], model: ModelRefe
     if minority_shards := _list_minority_shards(site, nodes):
         blockers.append(f"shards {minority_shards} have no majority of live replicas")
     blockers += _list_gateway_blockers(nodes, model)
-    measured_replicas = [each for node in nodes for each in node.replicas if each.caught_up]
+    # Without a quorum no replica counts as caught up, although its index may be complete.
+    measured_replicas = [
+        each for node in nodes for each in node.replicas if each.caught_up or each.shard in minority_shards
+    ]
     total_rows = sum(each.document_count for each in measured_replicas)
     missing_rows = sum(
         each.missing_vector_counts.get(model.version, each.document_count) for each in measured_replicas
