@@ -8,7 +8,25 @@
 **Cause.** Probes compare consecutive versions. Held-out documents share their cases with trained ones, and descendants of weights
 that 0.1.0 trained keep its split by query.
 
-**Fix.** None was tried. Comparing probes with the best version could stop useful training. Holding out whole cases is untested.
+**Fix for the probes.** They also compare with the *origin*: version 1, or the last upload or rollback. That bounds the total decline.
+A model that is already below the bound is replaced only by one whose probes did not fall further, and a rollback to it sets a new origin.
+Single runs of ten rounds over four sites, with the default encoder:
 
-**Expected failure.** `test_gradual_decline_of_identifier_search_is_rejected` in `tests/known_issues/test_training.py`. It uses
-constructed models. The decline on SQuAD needs that data set and has no test, nor has the split by query.
+| Data | Probe MRR: origin, after round 1, lowest later | Rounds rejected against the best probes so far |
+|---|---|---|
+| Banking77 | 0.939, 0.990, 0.956 | 0 |
+| SQuAD | 0.346, 0.531, 0.364 | 5 |
+| Synthetic | 0.337, 0.462, 0.356 | 0 |
+
+Comparing with the best probes was rejected: on SQuAD it held the held-out MRR at 0.815 instead of 0.820. None of these runs fell below its origin.
+Frozen MiniLM on Banking77 fell from 0.339 to 0.284 with up to 4,000 pairs per site, and was released. With 800 pairs, and without the new check, it fell to
+0.270, which is at the tolerance. So a larger consortium, whose standard error is smaller, may see such rounds rejected. Fine-tuned transformers were not measured.
+
+**Cost.** Each site loads one more model for the evaluation, and encodes the probes twice more.
+
+**Open: topics without pairs.** Nothing says which documents are relevant there. Holding out whole topics was tried: with one SQuAD article per site held
+out and `lexical_weight=1`, held-out MRR fell from 0.867 to 0.842, but within the tolerance plus three standard errors, and all ten rounds were released.
+Such a split would also keep whole topics out of training, and invalidate the held-out pairs of existing weights.
+
+**Tests.** `test_gradual_decline_of_identifier_search_is_rejected` in `tests/training/test_release_gate.py`, and the expected failure
+`test_decline_on_a_topic_without_pairs_is_rejected` in `tests/known_issues/test_training.py`. Both use constructed models.

@@ -15,20 +15,21 @@ from tests.training.test_release_gate import TOLERANCE, WEIGHTS
 
 @pytest.mark.xfail(reason="only training pairs say what is relevant", raises=KnownIssueError, strict=True)
 def test_decline_on_a_topic_without_pairs_is_rejected():
-    """The candidate gives one embedding to all features that only the documents without pairs have."""
+    """The candidate overweights some features that only the documents without pairs have."""
     paired, unpaired = create_sample(0, 4000), create_sample(1, 4000)
     base = create_hashed_encoder(1 << 15, 64)
-    is_paired, is_unpaired = (
-        base.count_statistics(each.texts)[-(1 << 15) :] > 0 for each in (paired, unpaired)
-    )
-    is_changed = np.repeat(is_unpaired & ~is_paired, 64)
-    candidate = open_model(base.serialize(np.where(is_changed, np.float32(0.125), base.get_parameters())))
+    numbers = [str(number) for number in np.random.default_rng(0).integers(10**9, 10**10, 128)]
+    is_paired = base.count_statistics(paired.texts + numbers)[-(1 << 15) :] > 0
+    is_unpaired = base.count_statistics(unpaired.texts)[-(1 << 15) :] > 0
+    is_changed = is_unpaired & ~is_paired & (np.arange(1 << 15) % 20 == 0)
+    scales = np.repeat(np.where(is_changed, 30, 1), 64).astype(np.float32)
+    candidate = open_model(base.serialize(base.get_parameters() * scales))
 
-    def get_rejection_reason(pairs):
-        sample = SiteSample(pairs, paired.texts + unpaired.texts)
+    def get_rejection_reason(pairs, texts):
+        sample = SiteSample(pairs, texts)
         report = evaluate_candidate(base, base, candidate, sample, WEIGHTS)
         return decide_release([report], WEIGHTS, TOLERANCE).rejection_reason
 
-    assert "dense_held_out_mrr fell" in get_rejection_reason(unpaired.pairs)
+    assert "dense_held_out_mrr fell" in get_rejection_reason(unpaired.pairs, unpaired.texts)
     with detect_known_issue():
-        assert get_rejection_reason(paired.pairs)
+        assert get_rejection_reason(paired.pairs, paired.texts + unpaired.texts)

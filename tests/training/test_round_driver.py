@@ -241,7 +241,7 @@ async def test_cancelled_round_is_discarded_and_cannot_restart(tmp_path):
         await wait_until(lambda: all(node.job_types for node in consortium.list_nodes()))
         task.cancel()
         await wait_until(
-            lambda: task.cancelled() and not (tmp_path / "site-00-node-0/training/round-5-0").exists()
+            lambda: task.cancelled() and not (tmp_path / "site-00-node-0/training/round-5").exists()
         )
         peer = consortium.network.get_peer("site-00-node-0")
         for round_number in (4, 5):
@@ -356,3 +356,16 @@ async def test_sites_compare_the_identifier_probes_with_the_origin(tmp_path, mon
     async with start_consortium(tmp_path, 3) as consortium:
         outcome = await consortium.run_round(origin=consortium.base_manifest)
         assert "origin_identifier_mrr fell" in outcome.rejection_reason
+
+
+@pytest.mark.parametrize("job_type", [TrainJob, MaskJob, EvaluateJob])
+@run_in_event_loop
+async def test_another_node_replaces_one_whose_disk_is_full(tmp_path, job_type):
+    async def fail_job(job):
+        if isinstance(job, job_type):
+            raise OSError("No space left on device")
+
+    async with start_consortium(tmp_path, 3, node_count=2) as consortium:
+        consortium.nodes[0][0].job_hook = fail_job
+        outcome = await consortium.run_round()
+        assert outcome.contributors == outcome.statistics_contributors == SITES[:3]

@@ -86,7 +86,12 @@ class _Attempt(Struct):
         now = read_clock()
         timeout_s = self.start_time + self.timeout_s - now
         return _Attempt(
-            self.round_number, self.index + 1, now, timeout_s, self.running_sums, frozenset(self.lost_nodes)
+            self.round_number,
+            self.index + 1,
+            now,
+            timeout_s,
+            self.running_sums,
+            self.avoided_nodes.union(self.lost_nodes),
         )
 
 

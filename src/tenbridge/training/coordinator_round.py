@@ -83,7 +83,7 @@ class CoordinatorRound:
         self.masked_sum = MaskedSum(base_sha256, layout, verifier)
         self.evaluate_step = EvaluateStep("", "", ())
         self.absence_reasons: dict[str, str] = {}
-        # Dropped after the train phase, because the node with their secrets restarted or fell silent.
+        # Dropped after the train phase, because the node with their secrets restarted, failed or fell silent.
         self.interrupted_sites: set[str] = set()
         self._train_step = TrainStep(base_sha256, layout.site_count, timeout_s, splits_by_query)
         self._policy = policy
@@ -159,7 +159,9 @@ class CoordinatorRound:
         """Drop the site if a resend cannot help. Transport errors only count as silence."""
         self._failure_counts[site] += isinstance(error, StepFailedError)
         if not error.retryable or self._failure_counts[site] >= MAX_STEP_FAILURES:
-            self._drop_site(site, error.detail, is_interrupted=isinstance(error, NotFoundError))
+            self._drop_site(
+                site, error.detail, is_interrupted=isinstance(error, NotFoundError | StepFailedError)
+            )
 
     def record_result(self, phase: Phase, site: str, result: StepResult) -> None:
         """A site's first result in a phase wins. Later ones, and those of dropped sites, are ignored."""

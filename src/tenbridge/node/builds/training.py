@@ -143,7 +143,9 @@ class TrainingService:
 
     def _start_round(self, round_number: int, attempt: int, step: TrainStep) -> None:
         self._discard_round()
-        directory = self._scratch_directory / f"round-{round_number}-{attempt}"
+        directory = self._scratch_directory / (
+            f"round-{round_number}-{attempt}" if attempt else f"round-{round_number}"
+        )
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         verify_certificate = cache(self._trust_store.verify_certificate)
         states = {
