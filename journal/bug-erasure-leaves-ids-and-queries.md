@@ -1,13 +1,22 @@
-# Erasure leaves ids and training queries (open)
+# Erasure left training queries, and leaves ids (open for ids)
 
 **Found by** an independent test of the known limits.
 
 **Symptom.** After the receipt, a table file still held a deleted document's id, and the training query of an overwritten
 document.
 
-**Cause.** Tombstones, the row table and audit logs hold ids. Pairs belong to an id, so only a delete removes them.
+**Cause.** Tombstones, the row table, access requests and audit logs held ids. Pairs belonged to an id, so only a delete removed them.
 
-**Fix.** None was tried. Removing pairs when a put changes the text needs a new log entry, and users would have to load them again
-after each edit. Ids need new formats in all three places.
+**Fix for queries.** A stored pair has the hash of its document's text and the row that it was saved for. A put with another text
+removes the pairs, and a restore skips them. A case deletion that a put overtook removes the pairs up to the selected row. Puts in the
+logs of earlier releases lack the flag `removes_pairs`, so replicas agree after an upgrade.
 
-**Expected failure.** The two `test_erasure_removes_*` tests in `tests/known_issues/test_storage.py`.
+**Cost.** Users load a document's pairs again after they edit its text. Saving a pair reads its document once.
+
+**Ids.** A pass now empties the ids of dead rows. Tombstones still hold them. Keying a tombstone by `hash_document_id` was tried,
+with an index from digests to live ids for restores: no file of a node but the audit log then held a deleted id. It was not merged,
+because the gateways' journal of deletes, written at the same time, needs the same conversion. Audit logs and access requests keep ids
+on purpose: they record who asked for which document, and a hash chain protects the logs against edits.
+
+**Test.** `tests/storage/test_training_pairs.py` and `tests/erasure/test_dead_rows.py`. The expected failure is
+`test_erasure_removes_the_id_of_a_deleted_document` in `tests/known_issues/test_storage.py`.
