@@ -12,9 +12,12 @@ from tenbridge.cluster.organisation import CONFIG_FILE
 from tenbridge.cluster.preflight import run_checks
 from tenbridge.config import NodeEntry, SiteEntry, encode_config, load_config
 from tenbridge.errors import ConfigurationError
-from tenbridge.storage.placement import check_placement, record_placement
+from tenbridge.node.state.placement import check_placement
+from tenbridge.protocol.documents import compute_shard
+from tenbridge.storage.placement import read_placement, record_placement
 from tests.formats import content
-from tests.process.support import create_cluster
+from tests.process.support import create_cluster, create_texts, get_data_directory, put_texts
+from tests.support import wait_until
 from tests.support.commands import COMMAND
 from tests.support.documents import read_texts
 
@@ -80,9 +83,65 @@ def test_directory_of_an_earlier_release_must_hold_only_hosted_shards(data_direc
         check_placement(data_directory, create_site(shards=(0,)), "node")
 
 
-@pytest.mark.xfail(strict=True, reason="earlier releases did not record the shard count")
-def test_directory_of_an_earlier_release_is_refused_under_a_higher_shard_count(tmp_path):
+@pytest.mark.parametrize("archive_name", ["cluster-1.tar.xz", "cluster-2.tar.xz"])
+@pytest.mark.parametrize("removed_name", ["terms", "log", "documents"])
+def test_upgraded_directory_is_accepted_only_under_its_shard_count(
+    tmp_path, archive_name, removed_name
+):
+    with tarfile.open(Path(content.__file__).with_name(archive_name)) as archive:
+        archive.extractall(tmp_path, filter="data")
+    directory = tmp_path / "data" / NODE
+    shutil.rmtree(directory / removed_name)
+
+    def read_files():
+        return {path: path.is_file() and path.read_bytes() for path in directory.rglob("*")}
+
+    stored_files = read_files()
+    for shard_count in (3, 4, 64):
+        with pytest.raises(ConfigurationError, match="another shard_count"):
+            check_placement(directory, create_site("site-00", shard_count, tuple(range(shard_count))), "node")
+    check_placement(directory, create_site("site-00", 2), "node")
+    assert read_files() == stored_files
+
+
+def test_node_whose_ids_fit_a_wrong_shard_count_accepts_the_true_one_again(tmp_path):
+    with create_cluster(tmp_path / "cluster", sites=1, shards=2, replicas=1, nodes_per_site=2) as cluster:
+        texts = {key: text for key, text in create_texts("case", 40).items() if compute_shard(key, 4) != 1}
+        put_texts(cluster, texts)
+        names = cluster.list_names("node")
+        cluster.kill(*names)
+        entry_files = [Path(cluster.get_process(name).kit_directory, "entry.toml") for name in names]
+        site = load_config(entry_files[0], SiteEntry)
+        nodes = tuple(replace(node, shards=(*node.shards, node.shards[0] + 2)) for node in site.nodes)
+        for name, path in zip(names, entry_files, strict=True):
+            (get_data_directory(cluster, name) / "placement.json").unlink()
+            path.write_bytes(encode_config(replace(site, shard_count=4, nodes=nodes)))
+        arguments = [*COMMAND, "node", "--config", entry_files[1].with_name(CONFIG_FILE)]
+        assert (
+            "another shard_count"
+            in subprocess.run(arguments, capture_output=True, text=True, timeout=60).stderr
+        )
+        cluster.restart(NODE)
+        client = cluster.create_client()
+        wait_until((get_data_directory(cluster, NODE) / "log/shard-2").exists)
+
+        cluster.kill(NODE)
+        for path in entry_files:
+            path.write_bytes(encode_config(site))
+        cluster.restart(*names)
+        wait_until(lambda: client.get_status().replicas_healthy)
+        assert read_texts(cluster.create_client(role="loader"), *texts) == list(texts.values())
+        assert wait_until(lambda: read_placement(get_data_directory(cluster, NODE))).shard_count == 2
+
+
+@pytest.mark.xfail(strict=True, reason="earlier releases recorded neither the site nor the shard count")
+@pytest.mark.parametrize(("name", "shard_count"), [("site-01", 2), ("site-00", 1)])
+def test_shard_0_of_an_earlier_release_is_refused_by_another_site_or_a_lower_count(
+    tmp_path, name, shard_count
+):
     with tarfile.open(Path(content.__file__).with_name("cluster-2.tar.xz")) as archive:
         archive.extractall(tmp_path, filter="data")
+    for parent in ("documents", "log"):
+        shutil.rmtree(tmp_path / "data" / NODE / parent / "shard-1")
     with pytest.raises(ConfigurationError):
-        check_placement(tmp_path / "data" / NODE, create_site("site-00", 4, (0, 1, 2, 3)), "node")
+        check_placement(tmp_path / "data" / NODE, create_site(name, shard_count, (0,)), "node")

@@ -32,9 +32,9 @@ from tenbridge.config import (
     split_address,
 )
 from tenbridge.errors import ConfigurationError, TenbridgeError
+from tenbridge.node.state.placement import check_placement
 from tenbridge.protocol.method import Identity
 from tenbridge.security.tls import TrustStore
-from tenbridge.storage.placement import check_placement
 from tenbridge.transport.frames import WIRE_PROTOCOL
 
 Config = NodeConfig | GatewayConfig | CoordinatorConfig

@@ -32,6 +32,7 @@ from tenbridge.node.maintenance.stalls import StallMonitor
 from tenbridge.node.search.service import SearchService
 from tenbridge.node.state.data_loss import DataLossGuard
 from tenbridge.node.state.models import NodeModels
+from tenbridge.node.state.placement import PlacementRecorder, check_placement
 from tenbridge.node.state.policy import PolicyService
 from tenbridge.node.state.positions import PositionService
 from tenbridge.node.state.rollout import SiteControl
@@ -44,7 +45,6 @@ from tenbridge.operations.reloading import Reloader
 from tenbridge.protocol.audit import READ_AUDIT
 from tenbridge.rollout.signing import Verifier
 from tenbridge.service import TaskSet, run_service
-from tenbridge.storage.placement import check_placement, record_placement
 from tenbridge.storage.staging import remove_staging_directory
 from tenbridge.transport.network import Network
 
@@ -62,7 +62,6 @@ def run(config_path: Path) -> None:
         except BlockingIOError as error:
             raise ConfigurationError(f"data_directory={config.data_directory} is in use") from error
         check_placement(config.data_directory, site, config.name)
-        record_placement(config.data_directory, site)
         remove_staging_directory(config.data_directory)
         run_service(config.name, partial(_serve, config_path, config, consortium))
 
@@ -90,6 +89,7 @@ async def _run_services(
     directory, settings = config.data_directory, consortium.settings
     tasks = TaskSet()
     reloader = Reloader(config_path, config, network, tasks)
+    PlacementRecorder(directory, network.get_site(config.site), tasks)
     shards = LocalShards(network, consortium.get_site(config.site), directory, settings.lease_duration_s)
     for replica in shards.replicas.values():
         replica.log.core.recovery.require_generation(config.min_generation)

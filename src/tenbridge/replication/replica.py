@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import closing
 from pathlib import Path
 from random import Random
@@ -51,6 +51,10 @@ def verify_only_replica(directory: Path, applied_index: int) -> None:
     """
     stored = SegmentedLog(directory / _LOG_DIRECTORY, LogLimits().segment_bytes).load()
     _require_all_entries(stored, applied_index, directory)
+
+
+def scan_log_payloads(directory: Path) -> Iterator[bytes]:
+    return SegmentedLog(directory / _LOG_DIRECTORY, LogLimits().segment_bytes).scan_payloads()
 
 
 def create_empty_log(directory: Path, term: int) -> None:

@@ -15,6 +15,7 @@ import struct
 import zlib
 from array import array
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
@@ -78,12 +79,22 @@ class SegmentedLog:
     def _get_path(self, segment_number: int) -> Path:
         return self._directory / f"{segment_number:010d}.log"
 
+    def _list_segment_numbers(self) -> list[int]:
+        return sorted(int(path.stem) for path in list_matching_paths(self._directory, r"\d{10}\.log"))
+
+    def scan_payloads(self) -> Iterator[bytes]:
+        """Yield the entries' non-empty payloads, also replaced ones. Another process may be using the log."""
+        for segment_number in self._list_segment_numbers() if self._directory.is_dir() else ():
+            with suppress(FileNotFoundError):
+                for _, record in self._scan_segment(segment_number):
+                    if record.log_index != _TERM_RECORD_INDEX and record.payload:
+                        yield record.payload
+
     def load(self) -> StoredLog:
         """Replay the segments, ignoring the rest of each after its first invalid record."""
         self._directory.mkdir(parents=True, exist_ok=True)
         remove_temporary_files(self._directory)
-        paths = list_matching_paths(self._directory, r"\d{10}\.log")
-        self._segment_numbers = sorted(int(path.stem) for path in paths)
+        self._segment_numbers = self._list_segment_numbers()
         stored = StoredLog()
         for segment_number in self._segment_numbers:
             for location, record in self._scan_segment(segment_number):

@@ -6,6 +6,7 @@ Changes collect in one batch, which `commit` writes atomically together with the
 import hashlib
 import struct
 from collections.abc import Container, Iterator, Mapping, Sequence
+from contextlib import suppress
 from functools import cache, partial
 from pathlib import Path
 from typing import Any, TypeVar, cast
@@ -20,6 +21,7 @@ from tenbridge.protocol.documents import Document, StoredPair, TrainingPair, dec
 from tenbridge.protocol.generations import get_first_term, get_generation
 from tenbridge.storage.compaction import Compaction
 from tenbridge.storage.database import (
+    DatabaseDirectory,
     copy_database,
     open_database,
     read_floor_entry,
@@ -92,6 +94,17 @@ def read_applied_index(directory: Path) -> int:
     """Return the log index of a closed database, without changing its files."""
     with translate_errors(directory, is_opening=True):
         return _read_position(open_database(directory, read_only=True))[0]
+
+
+def scan_row_ids(shard_directory: Path) -> Iterator[bytes]:
+    """Yield the id of every readable row, live or not. Opening the shard reports or repairs any damage."""
+    if shard_directory.is_dir():
+        # rocksdict raises plain Exception.
+        with suppress(Exception):
+            path = DatabaseDirectory(shard_directory).current_path
+            if (path / "CURRENT").exists():
+                for _, ids in scan_prefix(open_database(path, read_only=True), _IDS):
+                    yield from msgspec.msgpack.decode(ids)
 
 
 def start_restored_generation(database: Rdict, min_generation: int) -> int:
