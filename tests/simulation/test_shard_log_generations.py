@@ -7,6 +7,7 @@ from tenbridge.replication.election import Campaign, Election
 from tenbridge.replication.log import StoredLog
 from tenbridge.replication.messages import VoteReply, VoteRequest
 from tenbridge.replication.recovery import RecoveryExchange
+from tests.simulation import shard_log_readmission
 from tests.simulation.shard_log_checkers import GuaranteeViolationError
 from tests.simulation.shard_log_generations import create_cluster, has_converged, run_seed
 from tests.simulation.shard_log_node import Disk
@@ -39,6 +40,25 @@ def test_random_losses_expose_a_disabled_rule(owner, name, replacement, monkeypa
         except (RuntimeError, IndexError):
             continue  # A safety check of the replica itself stopped the run before a checker did.
     pytest.fail("no seed violates a guarantee")
+
+
+@pytest.mark.parametrize("first_seed", [0, 60])
+def test_guarantees_hold_while_outdated_disks_are_readmitted(first_seed):
+    seeds = range(first_seed, first_seed + 60)
+    assert sum(shard_log_readmission.run_seed(seed)["readmissions"] for seed in seeds) > 10
+
+
+def test_readmission_of_a_diverged_disk_violates_agreement(monkeypatch):
+    monkeypatch.setattr(shard_log_readmission.ReadmissionWorkload, "is_prefix", lambda *_: True)
+    for seed in range(2000):
+        try:
+            shard_log_readmission.run_seed(seed)
+        except GuaranteeViolationError as violation:
+            if violation.guarantee == "agreement":
+                return
+        except (RuntimeError, IndexError):
+            continue
+    pytest.fail("no seed violates agreement")
 
 
 def return_old_disk_during_first_election(has_voted):

@@ -4,27 +4,35 @@ import pytest
 
 from tests.simulation import shard_log_mutations as mutations
 from tests.simulation.shard_log_checkers import GuaranteeViolationError
+from tests.simulation.shard_log_node import Disk
 from tests.simulation.shard_log_simulation import run_seed
-
-# It shows an open bug, and runs in a test of its own.
-LOSS_MARK_SEED = 30
+from tests.simulation.test_shard_log_scenarios import SEEDS, start_cluster, write_entry
 
 
 @pytest.mark.parametrize("first_seed", range(0, 240, 60))
 def test_guarantees_hold_under_random_faults(first_seed):
-    counters = [run_seed(seed) for seed in range(first_seed, first_seed + 60) if seed != LOSS_MARK_SEED]
+    counters = [run_seed(seed) for seed in range(first_seed, first_seed + 60)]
     for event in ("writes", "barriers", "lease_reads", "confirmed_reads", "snapshots", "damage_disk"):
         assert sum(counter[event] for counter in counters) > 20
 
 
-@pytest.mark.xfail(raises=GuaranteeViolationError, reason="the loss mark outlasts the catch-up", strict=True)
-def test_replica_that_crashes_right_after_catching_up_counts_as_intact():
-    try:
-        run_seed(LOSS_MARK_SEED)
-    except GuaranteeViolationError as error:
-        if not str(error).startswith("progress:"):
-            pytest.fail(f"only progress may fail, but got {error}")
-        raise
+@pytest.mark.parametrize("needs_snapshot", [False, True])
+def test_replica_that_crashes_right_after_catching_up_counts_as_intact(needs_snapshot):
+    def has_caught_up():
+        return node.has_lease() or (node.core.recovery.is_complete and node.core.recovery.borrowed is None)
+
+    for seed in SEEDS:
+        cluster, leader, node, _ = start_cluster(seed)
+        write_entry(cluster)
+        if needs_snapshot:
+            leader.deliver_event(leader.run_checkpoint, True)
+        node.replace_disk(Disk())
+        node.write_delay_s = 0.05
+        node.start()
+        cluster.run_until(has_caught_up, step_s=0.001)
+        node.crash()
+        node.start()
+        assert not node.core.recovery.has_lost_entries
 
 
 def test_seed_determines_the_run():

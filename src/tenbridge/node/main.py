@@ -35,6 +35,7 @@ from tenbridge.node.state.models import NodeModels
 from tenbridge.node.state.placement import PlacementRecorder, check_placement
 from tenbridge.node.state.policy import PolicyService
 from tenbridge.node.state.positions import PositionService
+from tenbridge.node.state.readmission import ReadmissionService
 from tenbridge.node.state.rollout import SiteControl
 from tenbridge.node.state.shards import LocalShards
 from tenbridge.node.state.versions import VersionSlots
@@ -103,6 +104,7 @@ async def _run_services(
     sampler = SiteSampler(network, shards, budget.create_pacer(settings.round_timeout_s))
     loss_guard = DataLossGuard(network, shards, tasks)
     PositionService(network, shards, tasks)
+    ReadmissionService(network, shards, tasks)
     control = SiteControl(network, shards, models, verifier, loss_guard, tasks)
     embedder = RowEmbedder(network, shards, models, worker, directory, settings, budget)
     backfill = Backfill(network, shards, embedder, tasks)

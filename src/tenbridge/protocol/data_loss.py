@@ -19,6 +19,11 @@ class EntryId(NamedTuple):
     log_index: int
     leader_id: int = 0
 
+    def extends(self, other: "EntryId") -> bool:
+        """Return whether this is `other`, or a later entry of the same leader and term."""
+        is_same_leader = (self.term, self.leader_id) == (other.term, other.leader_id)
+        return is_same_leader and self.log_index >= other.log_index
+
 
 ShardPositions = dict[int, EntryId]
 
@@ -53,6 +58,14 @@ class NodeHistory(Struct, frozen=True):
     initialized_shards: list[int]
 
 
+class ContinuationRequest(Struct, frozen=True):
+    shard: int
+    last_entry: EntryId
+    restore_time_ms: int
+
+
+# Returns the generation of the callee's last durable entry if its history contains `last_entry`, or else 0.
+FIND_CONTINUATION = Method("find_continuation", ContinuationRequest, int, Caller.OWN_NODE)
 READ_NODE_HISTORY = Method("read_node_history", Empty, NodeHistory, Caller.OWN_NODE)
 # Takes the time of the sender's last restore from nothing, in milliseconds since the epoch.
 ANNOUNCE_RESTORE = Method("announce_restore", int, Empty, Caller.OWN_NODE)

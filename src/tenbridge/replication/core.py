@@ -71,6 +71,7 @@ class ReplicaCore:
         incarnation = random.getrandbits(62)
         self.recovery = RecoveryExchange(group, self.peers, incarnation, timing, now, clock_generation)
         self.recovery.has_lost_entries = self._has_written_loss = stored.is_incomplete(applied)
+        self.recovery.is_loss_stored = self._has_written_loss
         self.lease = ReadLease(group, self.peers, incarnation, timing, now)
         self.barriers = BarrierQueue(self.lease, timing.barrier_wait_s)
         self._election = Election(group, name, members, timing, random)
@@ -149,6 +150,17 @@ class ReplicaCore:
         """Declare a loss that no replica can see on its disk."""
         self._enter_term(get_first_term(max(self.generation + 1, min_generation)), now)
         self._election.expedite_campaign(now)
+
+    def join_generation(self, generation: int, now: float) -> bool:
+        """Continue as a replica of `generation` whose log was cut. Return False unless this one is outdated.
+
+        A peer with a durable entry of `generation` must have confirmed that its history begins with this log.
+        """
+        if self.recovery.is_complete or not self.recovery.is_outdated or generation <= self.generation:
+            return False
+        self.recovery.has_lost_entries, self.recovery.is_outdated = True, False
+        self._enter_term(get_first_term(generation), now)
+        return True
 
     def report_disconnect(self, peer: str, now: float) -> None:
         if peer == self.leader:
@@ -297,6 +309,10 @@ class ReplicaCore:
     def generation(self) -> int:
         return get_generation(self.term)
 
+    def get_entry_generation(self) -> int:
+        """Return the generation of the last durable entry."""
+        return get_generation(self._get_durable_position().term)
+
     def is_current_generation(self, position: Position) -> bool:
         return get_generation(position.term) == self.generation
 
@@ -383,6 +399,7 @@ class ReplicaCore:
         self._written_term = self.term
         self._write_start_time = now
         self._has_written_loss = self.recovery.has_lost_entries
+        self.recovery.is_loss_stored |= self._has_written_loss
         return self.log.start_write(self.term, self._has_written_loss)
 
     def complete_write(self, now: float) -> None:
@@ -391,8 +408,11 @@ class ReplicaCore:
         self.log.complete_write()
         if self.leadership is not None:
             self.leadership.advance_commit_index()
+        self.recovery.is_loss_stored = self._has_written_loss
         if self.recovery.borrowed is not None:
             self.recovery.release_position(self._get_durable_position())
+            if self.recovery.borrowed is None and self.leader is None:
+                self._election.expedite_campaign(now)
         if self._withheld_votes:
             self._release_votes(now)
 
@@ -464,5 +484,6 @@ class ReplicaCore:
         # Until a generation has an entry, a read could miss acknowledged entries and not know of their loss.
         if self.is_current_generation(self._get_vote_position()):
             self.lease.send_probes(now, is_heartbeat, self._get_probe_index(), outbox)
-        self.lease.extend_expiry(log.applied_index)
+        if not self.recovery.is_loss_stored:
+            self.lease.extend_expiry(log.applied_index)
         return outbox

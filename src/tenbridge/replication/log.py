@@ -1,7 +1,7 @@
 """The in-memory view of a replica's log: every entry's term and size, and a bounded payload cache."""
 
 from array import array
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -119,6 +119,11 @@ class ReplicaLog:
         """Return the last index at which a log ending at `position` can match; below the base if none."""
         last_with_term = self.base_index + bisect_right(self._terms, position.term) - 1
         return min(position.log_index, last_with_term)
+
+    def find_term_indexes(self, term: int) -> range:
+        """Return the indexes of the retained entries of `term`."""
+        start, stop = bisect_left(self._terms, term, 1), bisect_right(self._terms, term, 1)
+        return range(self.base_index + start, self.base_index + stop)
 
     def append(self, entry: Entry) -> None:
         self._append_metadata(entry.term, len(entry.payload))

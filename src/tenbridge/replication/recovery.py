@@ -60,6 +60,8 @@ class RecoveryExchange:
         self.borrowed: Position | None = None
         self.deadline = now
         self.has_lost_entries = False
+        # Whether the disk may still say that entries are lost. The driver of this exchange sets it.
+        self.is_loss_stored = False
         self.outdated_peers: list[str] = []
         self.is_outdated = False
 
@@ -121,11 +123,15 @@ class RecoveryExchange:
         return True
 
     def release_position(self, own_position: Position) -> None:
-        """Stop borrowing once the durable `own_position` has reached the borrowed one."""
+        """Stop borrowing once the durable `own_position` has reached the borrowed one.
+
+        A replica that would count as damaged again after a crash has not caught up yet.
+        """
         if self.borrowed is not None and own_position >= self.borrowed:
-            self.borrowed = None
             self.has_lost_entries = False
-            self.deadline = NEVER
+            if not self.is_loss_stored:
+                self.borrowed = None
+                self.deadline = NEVER
 
     def _can_omit_peers(self, own_position: Position, own_summary: LogSummary) -> bool:
         if self.is_complete or self.has_lost_entries or not self._has_silent_peer:

@@ -86,7 +86,9 @@ class Replica:
         limits: LogLimits,
         runtime: Runtime,
     ) -> None:
-        segments = SegmentedLog(directory / _LOG_DIRECTORY, limits.segment_bytes)
+        segments = SegmentedLog(
+            directory / _LOG_DIRECTORY, limits.segment_bytes, is_only_copy=len(members) == 1
+        )
         stored = segments.load()
         applied = Position(state_machine.applied_term, state_machine.applied_index)
         if len(members) == 1:
@@ -181,6 +183,10 @@ class Replica:
     def start_generation(self, min_generation: int) -> None:
         self.core.start_generation(max(min_generation, read_clock_generation()), read_clock())
         self._runtime.schedule(self.core.group)
+
+    def join_generation(self, generation: int) -> bool:
+        self._runtime.schedule(self.core.group)
+        return self.core.join_generation(generation, read_clock())
 
     def has_lease(self, now: float) -> bool:
         """Return whether a read may be served alone. `now` is `read_clock()` after the request arrived."""

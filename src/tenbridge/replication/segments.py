@@ -5,8 +5,9 @@ predecessor, or the whole log if that is absent. So conflicts, snapshots and dam
 record type of their own, and no segment is ever modified in place.
 
 A torn write and a damaged tail look alike. A separate file therefore holds the last position that was
-fsynced, and a log that ends before it has lost entries. That file is written after the fsync and without
-one, so it is never ahead of an intact log. After a power loss it may be some seconds behind.
+fsynced, and a log that ends before it has lost entries. That file is written after the fsync, so it is
+never ahead of an intact log. A shard's only replica fsyncs it too. Any other may find it some seconds behind
+after a power loss, and then recovers like an old disk.
 """
 
 import logging
@@ -65,7 +66,8 @@ def _read_record(file: BinaryIO, file_size: int) -> _Record | None:
 class SegmentedLog:
     """Use from one thread at a time, starting with `load`. After an exception, only `close` is allowed."""
 
-    def __init__(self, directory: Path, segment_bytes: int) -> None:
+    def __init__(self, directory: Path, segment_bytes: int, *, is_only_copy: bool = False) -> None:
+        self._is_only_copy = is_only_copy
         self._directory = directory
         self._segment_bytes = segment_bytes
         self._term = 0
@@ -130,8 +132,9 @@ class SegmentedLog:
         descriptor = os.open(self._synced_position_path, os.O_WRONLY | os.O_CREAT, 0o600)
         try:
             os.write(descriptor, _Record(position.log_index, position.term).encode())
-            if LOST_POSITION in (position, self._synced_position):
+            if self._is_only_copy or LOST_POSITION in (position, self._synced_position):
                 os.fdatasync(descriptor)
+            if position == LOST_POSITION or self._synced_position == Position(0, 0):
                 sync_path(self._directory.parent)
         finally:
             os.close(descriptor)

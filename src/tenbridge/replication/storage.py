@@ -7,7 +7,7 @@ from pathlib import Path
 
 from tenbridge.clock import read_clock
 from tenbridge.replication.core import ReplicaCore
-from tenbridge.replication.messages import Position
+from tenbridge.replication.messages import Entry, Position
 from tenbridge.replication.runtime import Runtime
 from tenbridge.replication.segments import SegmentedLog
 from tenbridge.replication.settings import LogLimits
@@ -80,6 +80,12 @@ class ReplicaStorage:
                 core.log.add_loaded_entries(first_index, entries)
         self._is_transferring = False
         self._runtime.schedule(core.group)
+
+    async def read_entry(self, index: int) -> Entry | None:
+        """Return None unless the entry is on disk."""
+        async with self._segments_lock:
+            entries = await self._runtime.run_blocking(self._segments.read_entries, index, 1)
+        return entries[0] if entries else None
 
     async def _run_checkpoint(self) -> None:
         """Compact up to the previous checkpoint, so that a briefly absent follower needs no snapshot."""

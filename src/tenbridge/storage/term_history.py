@@ -35,8 +35,4 @@ class TermHistory:
         if not entry.leader_id or entry.log_index > self._store.applied_index:
             return False
         last_entry = self.find_last_entry(entry.term)
-        return (
-            last_entry is None
-            or last_entry.leader_id != entry.leader_id
-            or last_entry.log_index < entry.log_index
-        )
+        return last_entry is None or not last_entry.extends(entry)

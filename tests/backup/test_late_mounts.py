@@ -1,0 +1,56 @@
+"""Two of three nodes start before their volumes are mounted, and are then restarted with them."""
+
+import pytest
+
+from tests.backup.test_generations import NODES, copy_disk, install_disk, reopen_closed_site
+from tests.process.support import check_each_node, create_cluster, create_texts, put_texts
+from tests.support import wait_until
+from tests.support.commands import run_command
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with create_cluster(tmp_path / "cluster", sites=1) as cluster:
+        yield cluster
+
+
+def start_without_volumes(cluster):
+    cluster.kill(*NODES[:2])
+    disks = {name: copy_disk(cluster, name) for name in NODES[:2]}
+    cluster.kill(NODES[2])
+    cluster.wipe(*disks)
+    cluster.start()
+    return disks
+
+
+def mount_volumes(cluster, disks):
+    for name, disk in disks.items():
+        install_disk(cluster, name, disk)
+    cluster.restart(*NODES)
+
+
+@pytest.mark.parametrize("is_compacted", [False, True])
+def test_shard_recovers_after_two_disks_were_mounted_late(cluster, is_compacted):
+    put_texts(cluster, texts := create_texts("old", 20))
+    disks = start_without_volumes(cluster)
+    put_texts(cluster, new_texts := create_texts("new", 10))
+    cluster.create_client(role="loader").delete_document(texts.popitem()[0])
+    if is_compacted:
+        run_command("erase", "--directory", cluster.directory)
+    mount_volumes(cluster, disks)
+    reopen_closed_site(cluster, "may have lost acknowledged writes")
+    check_each_node(cluster, texts | new_texts)
+
+
+def test_disks_with_the_only_copies_of_writes_stay_excluded_until_their_peer_is_emptied(cluster):
+    cluster.kill(NODES[2])
+    put_texts(cluster, texts := create_texts("only-copy", 20))
+    mount_volumes(cluster, start_without_volumes(cluster))
+    admin = cluster.create_client(role="admin")
+    wait_until(lambda: sum("predates a loss" in each for each in admin.get_status().problems) == 4)
+    with pytest.raises(AssertionError):
+        wait_until(lambda: admin.get_status().replicas_healthy, 8, "the readmission")
+    cluster.wipe(NODES[2])
+    cluster.restart(NODES[2])
+    reopen_closed_site(cluster, "may have lost acknowledged writes")
+    check_each_node(cluster, texts)
