@@ -34,7 +34,10 @@ exactly what they would see had the entry never been written and B's disk been i
 acknowledged write in the first. `test_replica_with_an_old_or_empty_disk_waits_for_every_peer[crash]` tries such a rule, and the checkers
 report the loss. Demoting a replica that has long been dead could narrow the wait; that needs membership changes, and was not tried.
 
-The wait also remains if both live replicas are down at once, since the notice is in memory.
+The wait also remains if both live replicas are down at once, since the notice is in memory. The same counterexample applies, and is the case
+`both_clean` of that test: C's restart removes the only evidence of B's later state. A notice on C's disk would not help C itself, which
+stops last and has no peer to tell. A mode in which B and C both store that every commit needs both would be safe only if leaving it also
+needed both. Then A and C could not continue after B's death, which they can today.
 
 **Cost.** One message in protocol 3. A stop waits for one round trip, at most 2 s. The shard is down during the restart and for about 1 s more.
 

@@ -1,4 +1,4 @@
-# A shard stays down after two disks were mounted late (open)
+# A shard stays down after two disks were mounted late
 
 **Found by** an independent test of the recovery from lost data.
 
@@ -7,8 +7,18 @@ although each disk had every document. This is a regression: before generations 
 
 **Cause.** The two empty replicas start a generation, which excludes both returning disks.
 
-**Partial fix.** The systemd units have `RequiresMountsFor` for their data and audit directories (`tests/cluster/test_unit_files.py`). No
-reboot was tested. The exclusion stays: the two temporary disks were a majority and may have acknowledged writes, so admitting the
-returning disks needs another generation and a proof that their logs are prefixes. That changes a voting rule, and was not simulated.
+**Fix.** An excluded replica asks its peers whether their history contains its last entry, by term, index and
+[leader id](bug-rollback-reuses-position.md). If so, its disk equals a peer's whose log was cut. It takes that peer's generation and the
+loss mark, and the rules for cut logs apply unchanged (`node/state/readmission.py`). The systemd units also have `RequiresMountsFor`.
 
-**Expected failure.** `test_shard_recovers_after_two_disks_were_mounted_late` in `tests/known_issues/test_recovery.py`.
+**Rejected.** Emptying such a disk: that leaves one copy until the refill ends. Comparing only term and index: rolled-back disks repeat both.
+
+**Simulation.** `shard_log_readmission.py` adds readmissions, with delayed replies, to the simulation with emptied, cut and old disks. It
+compares whole histories; the comparison by entry id runs only on real processes. Seeds 0 to 999 passed. Admitting every disk violates agreement.
+
+**Cost.** The site stays closed until it is reopened, and each node's process restarts once more.
+
+**Still open.** If the third node had missed an entry, as when it stopped first, the histories diverge. Each may hold the only copy of
+acknowledged writes, so no automatic choice is safe. Emptying the third node keeps the writes from before the late mount.
+
+**Tests.** `tests/backup/test_late_mounts.py`, and an expected failure in `tests/known_issues/test_shard_losses.py`.

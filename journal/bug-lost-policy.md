@@ -10,6 +10,6 @@
 
 **Options.** The strictest policy alone loses the list of blocked members, and makes the documented restore and reopening end in a site that serves nobody. The backup's policy alone misses later blocks.
 
-**Cost.** A file and one read a second per gateway. A change in the last second before the loss can still be lost, so the site stays closed until an administrator has checked the policy.
+**Cost.** A file and one read a second per gateway. A change in the last second before the loss can still be lost, so the site stays closed until an administrator has checked the policy. That remains open, with an expected failure in `tests/known_issues/test_shard_losses.py`. Saving the gateway's copy before the reply could close it, and was not tried.
 
 **Test.** The first three tests of `tests/backup/test_emptied_site.py`.

@@ -8,8 +8,8 @@
 
 **Fix.** The log is compared with `log.synced`. A sole replica that has lost entries starts a generation, which closes the site before the shard serves. The writes themselves had no other copy.
 
-**Options.** Refusing to start would leave no way to restore into the surviving data. An fsync of `log.synced` would double the fsyncs of every write.
+**Options.** Refusing to start would leave no way to restore into the surviving data. The first fix did not fsync `log.synced`, so after a power loss it missed damage to the last seconds' entries. With peers, such a disk equals one old disk, which they repair; so only a sole replica fsyncs it.
 
-**Cost.** After a power loss `log.synced` may be some seconds old. Damage to those entries is then noticed only through a gateway's position.
+**Cost.** A sole replica makes two fsyncs per group commit instead of one. The time was not measured.
 
-**Test.** `test_only_replica_with_a_damaged_tail_closes_the_site` in `tests/backup/test_generations.py`.
+**Test.** `test_only_replica_with_a_damaged_tail_closes_the_site` in `tests/backup/test_generations.py`, and `tests/replication/test_synced_position.py`.

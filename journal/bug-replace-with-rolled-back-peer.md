@@ -14,5 +14,8 @@
 
 **Test.** `test_rolled_back_peer_blocks_a_replacement` and `test_rollback_of_every_disk_closes_the_site` in `tests/backup/test_generations.py`.
 
-**Still open.** If no node and no gateway has a trace of a write, the site's state equals one in which it never happened.
+**Still open.** If no node and no gateway has a trace of a write, the site's state equals one in which it never happened. No other witness can help:
+a write must be acknowledged while the coordinators and all other banks are unreachable, so it may change none of them. A rule could only close
+the site in both states. For emptied gateways, that closes a site after a power failure and one lost gateway disk, and at every upgrade. For gateways that
+are rolled back with the nodes, it closes the site after every power failure.
 `test_rollback_closes_a_site_whose_gateways_lost_their_disks` in `tests/backup/test_restore_limits.py` is the expected failure.

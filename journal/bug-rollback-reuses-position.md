@@ -18,4 +18,8 @@ would still hide the entry. A hash chain: checking a compacted index needs a sto
 
 **Cost.** One database key per election, a new log command, and a third number in each position.
 
+**Still open.** Until a gateway that saw the lost entries reaches it, the shard serves other banks. Closing that window means waiting for
+every gateway after each restart of all replicas, so one dead gateway would stop the site. That was not tried. The expected failure is in
+`tests/known_issues/test_shard_losses.py`.
+
 **Tests.** `tests/backup/test_rolled_back_disks.py` and `tests/storage/test_term_history.py`.

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.backup.test_generations import NODES, copy_disk, install_disk, reopen_closed_site
+from tests.backup.test_generations import NODES, copy_disk, install_disk, reopen_closed_site, replace_node
 from tests.process.support import check_each_node, create_cluster, create_texts, put_texts
 from tests.support import wait_until
 from tests.support.commands import run_command
@@ -54,3 +54,15 @@ def test_disks_with_the_only_copies_of_writes_stay_excluded_until_their_peer_is_
     cluster.restart(NODES[2])
     reopen_closed_site(cluster, "may have lost acknowledged writes")
     check_each_node(cluster, texts)
+
+
+def test_stopped_node_with_the_only_copy_of_lost_writes_is_not_replaced(cluster):
+    put_texts(cluster, create_texts("only-copy", 1))
+    old_disk = copy_disk(cluster, NODES[0])
+    cluster.wipe(*NODES)
+    cluster.start()
+    admin = cluster.create_client(role="admin", read_retry_timeout_s=60)
+    wait_until(lambda: admin.get_policy().closed_reason)
+    install_disk(cluster, NODES[0], old_disk)
+    assert "the only copy" in replace_node(cluster, NODES[0], expected_exit_code=1)
+    replace_node(cluster, NODES[0], "--accept-data-loss")

@@ -5,6 +5,7 @@ import asyncio
 from tenbridge.config import GatewayConfig
 from tenbridge.protocol.method import Empty
 from tenbridge.protocol.search import GET_SEARCH_COUNTERS
+from tenbridge.replication.replica import scan_log_payloads
 from tests.process.support import (
     Gateway,
     ScoreChecker,
@@ -34,9 +35,21 @@ def read_counters(cluster):
     return asyncio.run(call_nodes())
 
 
+def compact_logs(cluster, text):
+    """Write until no log holds the put of `text`. A replay of that entry would include its vector."""
+
+    def write_and_check_logs():
+        put_texts(cluster, create_texts("filler", 100))
+        paths = [path for name in NODES for path in get_data_directory(cluster, name).glob("log/shard-*")]
+        return not any(text.encode() in payload for path in paths for payload in scan_log_payloads(path))
+
+    wait_until(write_and_check_logs)
+
+
 def test_replaced_first_node_gets_no_searches_until_it_has_its_vectors(tmp_path):
     with apply_patches("shorten_log", "simulate_low_disk"), create_cluster(tmp_path, sites=1) as cluster:
-        put_texts(cluster, create_texts("case", 5_000))
+        put_texts(cluster, texts := create_texts("case", 5_000))
+        compact_logs(cluster, texts["case-4999"])
         # The node gets its documents from snapshots, but its backfill waits for disk space.
         marker_path = get_data_directory(cluster, NODES[0]) / "low-disk"
         with run_searches([Gateway(cluster)], interval_s=0.001) as observations:

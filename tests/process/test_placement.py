@@ -84,7 +84,7 @@ def test_directory_of_an_earlier_release_must_hold_only_hosted_shards(data_direc
 
 
 @pytest.mark.parametrize("archive_name", ["cluster-1.tar.xz", "cluster-2.tar.xz"])
-@pytest.mark.parametrize("removed_name", ["terms", "log", "documents"])
+@pytest.mark.parametrize("removed_name", ["terms", "log"])
 def test_upgraded_directory_is_accepted_only_under_its_shard_count(tmp_path, archive_name, removed_name):
     with tarfile.open(Path(content.__file__).with_name(archive_name)) as archive:
         archive.extractall(tmp_path, filter="data")

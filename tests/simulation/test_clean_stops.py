@@ -40,6 +40,18 @@ def test_replica_recovers_from_a_crash_while_one_is_dead():
     write_entry(cluster)
 
 
+@pytest.mark.xfail(reason="no running peer holds a stop notice", raises=GuaranteeViolationError, strict=True)
+def test_two_replicas_restart_at_once_while_one_is_dead():
+    cluster, *nodes, dead_node = start_cluster()
+    cluster.kill(dead_node)
+    for node in nodes:
+        stop_cleanly(cluster, node)
+    cluster.run_for(0.1)
+    for node in nodes:
+        node.start()
+    cluster.run_until(nodes[0].has_lease)
+
+
 def restart_without_an_entry(stop):
     """The leader and one follower acknowledge an entry. The leader dies, and that follower loses it."""
     cluster, leader, follower, lagging = start_cluster()
@@ -55,16 +67,21 @@ def restart_without_an_entry(stop):
     leader.crash()
     if stop == "delayed_notice":
         lagging.deliver_event(lagging.receive_messages, follower.name, [old_notice])
-    elif stop in ("clean", "clean_and_wiped"):
+    elif stop in ("clean", "clean_and_wiped", "both_clean"):
         cluster.send_messages(follower.name, follower.core.create_stop_notice([lagging.name]))
     follower.replace_disk(Disk() if stop == "clean_and_wiped" else backup)
     cluster.run_for(0.1)
+    if stop == "both_clean":
+        stop_cleanly(cluster, lagging)
+        lagging.start()
     follower.start()
     run_reads(cluster, 10)
     assert follower.core.recovery.get_awaited_peers() == [leader.name]
 
 
-@pytest.mark.parametrize("stop", ["crash", "clean", "clean_and_wiped", "used_notice", "delayed_notice"])
+@pytest.mark.parametrize(
+    "stop", ["crash", "clean", "clean_and_wiped", "both_clean", "used_notice", "delayed_notice"]
+)
 def test_replica_with_an_old_or_empty_disk_waits_for_every_peer(stop, monkeypatch):
     restart_without_an_entry(stop)
     if stop == "delayed_notice":

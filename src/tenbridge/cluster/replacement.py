@@ -102,6 +102,11 @@ def _holds_earlier_generation(status: StatusResponse, name: str) -> bool:
     )
 
 
+def _is_site_closed(status: StatusResponse) -> bool:
+    """The policy cannot be read while shard 0 waits for the replacement."""
+    return any("`tenbridge policy reopen`" in problem for problem in status.problems)
+
+
 def _plan_replacement(client: Client, site: SiteEntry, name: str, accept_data_loss: bool) -> dict[str, int]:
     """Return the changes to the node's configuration.
 
@@ -111,7 +116,7 @@ def _plan_replacement(client: Client, site: SiteEntry, name: str, accept_data_lo
     own_replicas = next(node.replicas for node in status.nodes if node.name == name)
     if any(replica.caught_up for replica in own_replicas):
         raise ConflictError(f"name={name!r} is serving; stop it first if it must be replaced")
-    if not accept_data_loss and _holds_earlier_generation(status, name) and client.get_policy().closed_reason:
+    if not accept_data_loss and _holds_earlier_generation(status, name) and _is_site_closed(status):
         raise ConflictError(
             f"name={name!r} has a disk from before the loss of data, which may hold the only copy of the "
             "lost writes. Bring back its peers' disks of that time too, or pass --accept-data-loss"
@@ -120,6 +125,11 @@ def _plan_replacement(client: Client, site: SiteEntry, name: str, accept_data_lo
         raise ConflictError(
             f"replacing name={name!r} could lose acknowledged writes: {'; '.join(risks)}. "
             "Bring those copies back, restore a backup, or pass --accept-data-loss"
+        )
+    if not accept_data_loss and not own_replicas and _is_site_closed(status):
+        raise ConflictError(
+            f"the site has lost data, and name={name!r} does not answer, so its disk may hold the only copy "
+            "of the lost writes. Start it, reopen the site, or pass --accept-data-loss"
         )
     generations = [replica.generation + 1 for node in status.nodes for replica in node.replicas]
     return {"min_generation": max([read_clock_generation(), *generations])} if risks else {}
