@@ -15,7 +15,7 @@ fails. The review saw this in 1 of 1,000 seeds.
 **Rejected.** Storing the borrowed position in place of the mark. A later round can lower that position to one that the log has already
 reached, and a snapshot can precede its write. Both leave the same window.
 
-**Cost.** Two more fsyncs before a repaired or new replica serves.
+**Cost.** Two more fsyncs before a repaired replica serves.
 
 **Test.** `test_replica_that_crashes_right_after_catching_up_counts_as_intact` in `tests/simulation/test_shard_log_simulation.py`. It is
 scripted, because any change of timing can make a seed pass. Seeds 0 to 999 of the plain, generation and clean-stop simulations passed.

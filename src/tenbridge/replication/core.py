@@ -411,8 +411,6 @@ class ReplicaCore:
         self.recovery.is_loss_stored = self._has_written_loss
         if self.recovery.borrowed is not None:
             self.recovery.release_position(self._get_durable_position())
-            if self.recovery.borrowed is None and self.leader is None:
-                self._election.expedite_campaign(now)
         if self._withheld_votes:
             self._release_votes(now)
 

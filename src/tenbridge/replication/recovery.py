@@ -173,7 +173,7 @@ class RecoveryExchange:
         if self.has_lost_entries and (is_majority_lost or is_starting or generation < self._min_generation):
             generation = max(generation + 1, self._clock_generation, self._min_generation)
             self.highest_term = get_first_term(generation)
-            # This replica has acknowledged nothing in that generation.
-            self.has_lost_entries, is_starting = False, True
+            # This replica has acknowledged nothing in that generation, and clears the mark before it votes.
+            self.has_lost_entries, self.is_loss_stored, is_starting = False, False, True
         if is_starting:
             self._commit_floor = Position(0, 0)
