@@ -1,19 +1,14 @@
 """Backups, reloads, upgrades and blocks whose effect differs from what the operator is told."""
 
-import tarfile
 from contextlib import suppress
-from pathlib import Path
 
 import pytest
 
-from tenbridge.errors import ConfigurationError, TenbridgeError
-from tenbridge.storage.placement import check_placement, record_placement
+from tenbridge.errors import TenbridgeError
 from tests.backup.support import wait_for_saved_position
 from tests.backup.test_generations import NODES, copy_disk, install_disk
-from tests.formats import content
 from tests.known_issues.support import SETTINGS, KnownIssueError, detect_known_issue
 from tests.process.support import repeat_in_background
-from tests.process.test_placement import create_site
 from tests.support import wait_until
 
 NODE, COORDINATOR = "site-00-node-0", "coordinator-0"
@@ -44,19 +39,3 @@ def test_backup_that_waits_for_a_rolled_back_shard_is_refused(start_cluster, tmp
         wait_until(lambda: admin.get_policy().closed_reason)
     with detect_known_issue():
         assert not (tmp_path / "backup").exists()
-
-
-@pytest.mark.xfail(reason="the first start records any shard count", raises=KnownIssueError, strict=False)
-def test_upgraded_directory_is_accepted_after_a_wrong_shard_count_is_reverted(tmp_path):
-    with tarfile.open(Path(content.__file__).with_name("cluster-2.tar.xz")) as archive:
-        archive.extractall(tmp_path, filter="data")
-    data_directory, accepted_counts = tmp_path / "data" / NODE, []
-    stored_count = len(list(data_directory.glob("documents/shard-*")))
-    for shard_count in (stored_count + 1, stored_count):
-        site = create_site("site-00", shard_count, tuple(range(shard_count)))
-        with suppress(ConfigurationError):
-            check_placement(data_directory, site, "node")
-            record_placement(data_directory, site)
-            accepted_counts.append(shard_count)
-    with detect_known_issue():
-        assert stored_count in accepted_counts

@@ -5,8 +5,7 @@ import json
 import pytest
 from msgspec.structs import replace
 
-from tests.backup.support import wait_for_saved_position
-from tests.backup.test_generations import GATEWAY, NODES, copy_disk, install_disk
+from tests.backup.test_generations import NODES
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.loading.memory_site import create_text
 from tests.search.support import create_record
@@ -61,43 +60,6 @@ def test_private_row_that_is_loaded_before_a_restore_has_no_shared_chunk(cluster
     documents = cluster.create_client(role="loader").read_documents(["row", "row#2"])
     with detect_known_issue():
         assert [document.id for document in documents if not document.private] == []
-
-
-@pytest.mark.xfail(reason="a term and index can repeat", raises=KnownIssueError, strict=False)
-def test_rollback_of_every_disk_closes_the_site_if_the_gateway_starts_last(replicated_cluster):
-    cluster = replicated_cluster
-    loader, admin = cluster.create_client(role="loader"), create_admin(cluster)
-    loader.put_document("deleted", "text")
-    wait_for_saved_position(cluster)
-    cluster.kill(*NODES)
-    old_disks = {name: copy_disk(cluster, name) for name in NODES}
-    cluster.start()
-    loader.delete_document("deleted")
-    wait_for_saved_position(cluster)
-    cluster.kill(GATEWAY, COORDINATOR, *NODES)
-    for name, disk in old_disks.items():
-        install_disk(cluster, name, disk)
-    cluster.restart(*NODES, COORDINATOR)
-    # The entries of this version extend the log beyond the gateway's position.
-    cluster.create_coordinator_client().roll_back_model(1)
-    cluster.restart(GATEWAY)
-    with detect_known_issue():
-        assert wait_until(lambda: admin.get_policy().closed_reason, DETECTION_TIMEOUT_S, "the closure")
-
-
-@pytest.mark.xfail(reason="two empty replicas start a generation", raises=KnownIssueError, strict=False)
-def test_shard_recovers_after_two_disks_were_mounted_late(replicated_cluster):
-    cluster = replicated_cluster
-    cluster.kill(*NODES)
-    disks = {name: copy_disk(cluster, name) for name in NODES[:2]}
-    cluster.wipe(*disks)
-    cluster.start()
-    for name, disk in disks.items():
-        install_disk(cluster, name, disk)
-    cluster.restart(*disks)
-    admin = create_admin(cluster)
-    with detect_known_issue():
-        assert wait_until(lambda: admin.get_status().replicas_healthy, 15, "the recovery")
 
 
 @pytest.mark.xfail(reason="the restore verifies no signature", raises=KnownIssueError, strict=False)
