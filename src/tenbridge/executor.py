@@ -1,4 +1,4 @@
-"""The threads that run one cost class of scans, fairly among the calling sites.
+"""The threads that run one cost class of scans, fairly among the calling sites and their users.
 
 A gateway encodes queries with them too. There, a job's `site` is its user.
 """
@@ -21,7 +21,7 @@ MAX_QUEUED_JOBS_PER_SITE = 1_024
 # A job that has not started after this share of its timeout is refused, so that a replica can still answer.
 MAX_WAIT_FRACTION = 0.25
 TIME_SLICE_S = 0.002
-# A site's jobs run in order of arrival, except that one yields to those that have run for much less time.
+# A queue's jobs run in order of arrival, except that one yields to those that have run for much less time.
 SERVICE_LEVEL_FACTOR = 4
 # A job that reaches this level is refused if it would delay earlier jobs that were overdue when it
 # was submitted. Otherwise all of them share the threads until all miss their deadlines.
@@ -44,6 +44,7 @@ class Job(Generic[ResultT]):
         "site",
         "steps",
         "submit_time",
+        "user",
     )
 
     def __init__(
@@ -53,9 +54,11 @@ class Job(Generic[ResultT]):
         deadline: float,
         callback: Callable[[ResultT | Exception, float], None],
         max_wait_fraction: float = MAX_WAIT_FRACTION,
+        user: bytes = b"",
     ) -> None:
         self.steps = steps
         self.site = site
+        self.user = user
         self.deadline = deadline
         self.callback: Callable[[ResultT | Exception, float], None] | None = callback
         self.submit_time = read_clock()
@@ -87,30 +90,44 @@ class Job(Generic[ResultT]):
             callback(result, self.queue_delay_s)
 
 
+# A heap of (service level, sequence number, job).
+_Queue = list[tuple[int, int, Job[Any]]]
+_SHARED_QUEUE_KEY = b""
+
+
 class ScanExecutor:
-    """Sites take turns, one time slice each. Threads start on demand, up to `thread_count`."""
+    """Sites take turns, one time slice each, and so do the queues of a site. Threads start on demand.
+
+    A user's first job enters the site's shared queue, and further ones a queue of that user. With a queue
+    for every user, an overload by many users would share the threads until all jobs miss their deadlines.
+    """
 
     def __init__(self, thread_count: int) -> None:
         self.thread_count = self._unstarted_count = thread_count
         self._loop = asyncio.get_running_loop()
         self._lock = threading.Lock()
-        # Heaps of (service level, sequence number, job), in the order of the sites' turns.
-        self._queues: dict[str, list[tuple[int, int, Job[Any]]]] = {}
+        # The non-empty queues by site and user, both in the order of their turns.
+        self._queues: dict[str, dict[bytes, _Queue]] = {}
         self._sequence_numbers = itertools.count()
         # Each idle thread waits for its own lock. The last one to become idle has the warmest caches.
         self._idle_locks: list[threading.Lock] = []
 
     def measure_longest_wait(self, site: str, now: float) -> float:
         with self._lock:
-            return max([job.measure_wait(now) for _, _, job in self._queues.get(site, ())], default=0.0)
+            queues = self._queues.get(site, {}).values()
+            return max([job.measure_wait(now) for queue in queues for _, _, job in queue], default=0.0)
 
     def submit_job(self, job: Job[Any]) -> None:
         with self._lock:
-            queue = self._queues.setdefault(job.site, [])
-            if len(queue) >= MAX_QUEUED_JOBS_PER_SITE:
-                error = OverloadedError(f"site={job.site} has {len(queue)} queued scans")
+            queues = self._queues.setdefault(job.site, {})
+            if (job_count := _count_jobs(queues)) >= MAX_QUEUED_JOBS_PER_SITE:
+                error = OverloadedError(f"site={job.site} has {job_count} queued scans")
                 self._loop.call_soon(job.deliver_result, error)
                 return
+            has_queued_job = job.user in queues or any(
+                other.user == job.user for _, _, other in queues.get(_SHARED_QUEUE_KEY, ())
+            )
+            queue = queues.setdefault(job.user if has_queued_job else _SHARED_QUEUE_KEY, [])
             heapq.heappush(queue, (0, next(self._sequence_numbers), job))
             idle_lock = self._idle_locks.pop() if self._idle_locks else None
         if idle_lock is not None:
@@ -133,10 +150,13 @@ class ScanExecutor:
             if not self._queues:
                 self._idle_locks.append(idle_lock)
                 return False
-            queue = self._queues.pop(next(iter(self._queues)))
+            queues = self._queues.pop(next(iter(self._queues)))
+            queue = queues.pop(queue_key := next(iter(queues)))
             previous_level, sequence_number, job = heapq.heappop(queue)
             if queue:
-                self._queues[job.site] = queue
+                queues[queue_key] = queue
+            if queues:
+                self._queues[job.site] = queues
         try:
             job.run_time_slice()
         except StopIteration as stop:
@@ -147,21 +167,29 @@ class ScanExecutor:
             if job.callback is not None:
                 level = 1 + int(math.log(job.service_s / TIME_SLICE_S, SERVICE_LEVEL_FACTOR))
                 with self._lock:
-                    if previous_level < SHEDDING_LEVEL <= level and self._delays_overdue_job(job):
+                    if previous_level < SHEDDING_LEVEL <= level and self._delays_overdue_job(job, queue_key):
                         refusal = OverloadedError("earlier scans have waited for too long")
                         self._loop.call_soon_threadsafe(job.deliver_result, refusal)
                     else:
-                        heapq.heappush(self._queues.setdefault(job.site, []), (level, sequence_number, job))
+                        queue = self._queues.setdefault(job.site, {}).setdefault(queue_key, [])
+                        heapq.heappush(queue, (level, sequence_number, job))
         return True
 
-    def _delays_overdue_job(self, job: Job[Any]) -> bool:
-        """Neither a site with more jobs nor a job with a short timeout causes the refusal of `job`."""
-        own_count = len(self._queues.get(job.site, ())) + 1
+    def _delays_overdue_job(self, job: Job[Any], queue_key: bytes) -> bool:
+        """No site or user with more jobs, and no job with a short timeout, causes the refusal of `job`."""
+        own_queues = self._queues.get(job.site, {})
+        site_job_count, user_job_count = _count_jobs(own_queues) + 1, len(own_queues.get(queue_key, ())) + 1
         return any(
             other.callback is not None
             and other.measure_wait(job.submit_time) > max(other.max_wait_s, job.max_wait_s)
-            for queue in self._queues.values()
-            if len(queue) <= own_count
+            for queues in self._queues.values()
+            if _count_jobs(queues) <= site_job_count
+            for key, queue in queues.items()
+            if key == _SHARED_QUEUE_KEY or len(queue) <= user_job_count
             for level, _, other in queue
             if level >= SHEDDING_LEVEL
         )
+
+
+def _count_jobs(queues: dict[bytes, _Queue]) -> int:
+    return sum(map(len, queues.values()))

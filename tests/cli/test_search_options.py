@@ -28,3 +28,10 @@ def test_repeated_bound_is_refused():
 
 def test_whole_decimal_keeps_all_its_digits():
     assert parse_filter(["acct>=6222020000123456789.00"], []) == {"acct": {"gte": 6222020000123456789}}
+
+
+def test_site_condition_only_narrows_the_listed_sites():
+    assert parse_filter([], ["a", "b"]) == {"site": {"in": ["a", "b"]}}
+    assert parse_filter(["site=b"], ["a", "b"]) == {"site": {"in": ["b"]}}
+    with pytest.raises(InvalidRequestError, match="site=c is outside"):
+        parse_filter(["site=a", "site=c"], ["a", "b"])

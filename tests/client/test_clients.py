@@ -3,6 +3,7 @@ import socket
 import subprocess
 import sys
 from dataclasses import make_dataclass
+from datetime import UTC, datetime
 from types import SimpleNamespace
 from urllib.parse import unquote
 
@@ -229,6 +230,35 @@ def test_batch_fails_over_if_all_its_searches_failed(start_server, create_client
     client = create_client(isolated, start_server(answer, answer))
     assert [client.search_batch(["q"])[0].error for _ in range(2)] == [None, None]
     assert len(isolated.requests) == 1
+
+
+@pytest.mark.parametrize(("capacity", "is_partial"), [(13, True), (1, True), (4, False), (0, False)])
+def test_failed_searches_of_a_batch_are_repeated_in_smaller_requests(
+    start_server, create_client, capacity, is_partial
+):
+    error = {"code": "insufficient_coverage", "detail": "overloaded", "retryable": True, "fields": {}}
+
+    def answer_searches():
+        queries = [search["query"] for search in json.loads(server.requests[-1].body)["searches"]]
+        answered = set(queries[:capacity] if is_partial or len(queries) <= capacity else ()) - {"20"}
+        response = create_search_reply(1)[1]
+        results = [
+            {"response": response | {"request_id": query}} if query in answered else {"error": error}
+            for query in queries
+        ]
+        return 200, {"results": results}
+
+    server, queries = start_server(*[answer_searches] * 100), list(map(str, range(32)))
+    results = create_client(server).search_batch(queries)
+    expected_ids = [query if capacity and query != "20" else None for query in queries]
+    assert [result.response and result.response.request_id for result in results] == expected_ids
+    assert capacity or len(server.requests) == 3
+
+
+def test_audit_query_with_reversed_times_is_refused(start_server, create_client):
+    since, until = (datetime(year, 1, 1, tzinfo=UTC) for year in (2090, 2020))
+    with pytest.raises(errors.InvalidRequestError, match="is after until"):
+        create_client(start_server()).query_audit(since=since, until=until)
 
 
 def test_shared_iterator_and_binary_dataclass_field_are_refused(start_server, create_client):

@@ -1,6 +1,7 @@
 """Clients on connections that are slow, damaged or abandoned."""
 
 import asyncio
+import gc
 import os
 import threading
 import time
@@ -78,3 +79,33 @@ def test_threads_never_queue_for_a_connection(start_server, credentials):
     ):
         list(executor.map(client.delete_document, ["a"] * thread_count))
     assert len(server.requests) == thread_count
+
+
+def test_wait_in_the_client_queue_does_not_count_against_the_timeout(start_server, credentials, monkeypatch):
+    monkeypatch.setattr("tenbridge.client.drivers.MAX_CONCURRENT_CALLS", 1)
+    server = start_server(*[lambda: (time.sleep(0.2), DELETED)[1]] * 30)
+
+    async def run_calls():
+        options = {"timeout_s": 5, "write_retry_timeout_s": 0}
+        async with AsyncClient(server.url, "t", credentials / "ca.pem", **options) as client:
+            await asyncio.gather(*map(client.delete_document, ["a"] * 30))
+
+    start_time = time.monotonic()
+    asyncio.run(run_calls())
+    assert len(server.requests) == 30 and time.monotonic() - start_time > 5
+
+
+@pytest.mark.filterwarnings("ignore::ResourceWarning")
+def test_asynchronous_client_works_in_consecutive_event_loops(start_server, credentials):
+    server = start_server(DELETED, DELETED)
+
+    class KeepAliveHandler(server.RequestHandlerClass):
+        protocol_version = "HTTP/1.1"
+
+    server.RequestHandlerClass = KeepAliveHandler
+    client = AsyncClient(server.url, "t", credentials / "ca.pem")
+    for _ in range(2):
+        asyncio.run(client.delete_document("a"))
+    asyncio.run(client.close())
+    gc.collect()
+    assert len(server.requests) == 2

@@ -65,7 +65,7 @@ def test_refusal_within_the_delay_is_not_hedged(start_server, create_client, mon
     assert second.requests == []
 
 
-def test_asynchronous_client_cancels_the_slower_attempt():
+def test_asynchronous_client_cancels_the_slower_attempt(monkeypatch):
     cancelled_ports = []
 
     async def answer_request(request):
@@ -78,10 +78,11 @@ def test_asynchronous_client_cancels_the_slower_attempt():
 
     async def run_search():
         async with tenbridge.AsyncClient(URLS, "t") as client:
-            client._http = httpx.AsyncClient(transport=httpx.MockTransport(answer_request))
             await client.search("q")
             assert cancelled_ports == [1]
 
+    transport = httpx.MockTransport(answer_request)
+    monkeypatch.setattr("tenbridge.client.drivers.AsyncConnectionPool", lambda _: transport)
     asyncio.run(run_search())
 
 

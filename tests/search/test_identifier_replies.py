@@ -1,10 +1,15 @@
 import asyncio
 from types import SimpleNamespace
 
+import msgspec
+import pytest
+
 from tenbridge.index.hits import list_hit_rows, select_hits
 from tenbridge.node.search import service
+from tenbridge.node.search.documents import select_documents
 from tenbridge.node.search.merging import join_queries
-from tenbridge.protocol.search import BatchHits, ShardReply
+from tenbridge.protocol.documents import Document
+from tenbridge.protocol.search import BatchHits, QueryBatch, SearchOptions, ShardReply
 from tests.index.support import create_vectors
 from tests.search.test_node_search import QUERY, Node
 
@@ -39,3 +44,14 @@ def test_another_site_gets_no_row_numbers_of_identifier_hits(indexed_shards, mon
 
     monkeypatch.setattr(service, "SiteSearch", create_search)
     assert list_hit_rows(asyncio.run(run_search()).hits.identifier_block) == [(0, 0)]
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_whole_record_wins_over_a_longer_one_that_holds_only_the_case(indexed_shards, order):
+    documents = [Document("1", "", b'{"case_id":81}'), Document("", "", b'{"case_id":"81"}')]
+    records, block = list(map(msgspec.msgpack.encode, documents)), create_block(indexed_shards, QUERY)
+    batch, remaining_records = QueryBatch(1, "", b"", (10,), SearchOptions()), iter(records[::order])
+    selected = select_documents(
+        batch, BatchHits(block, None, block), lambda _: [("1", next(remaining_records))]
+    )
+    assert selected == {"1": records[0]}

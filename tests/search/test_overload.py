@@ -123,16 +123,17 @@ def test_queue_at_a_filtered_site_refuses_only_the_searches_of_that_site(indexed
     asyncio.run(run_scenario())
 
 
-def simulate_scans(monkeypatch, arrival_times, step_count=25, step_s=0.004):
+def simulate_scans(monkeypatch, arrival_times, step_count=25, step_s=0.004, users=()):
     """Return the result and queueing delay of scans with a timeout of 1 s, in simulated time."""
-    now, results = 0.0, []
+    now, results, users = 0.0, [], iter(users)
     monkeypatch.setattr(executor, "read_clock", lambda: now)
 
-    def run_steps():
+    def run_steps(user):
         nonlocal now
         for _ in range(step_count):
             now += step_s
             yield
+        return user or None
 
     async def run_scans():
         nonlocal now
@@ -142,8 +143,9 @@ def simulate_scans(monkeypatch, arrival_times, step_count=25, step_s=0.004):
                 now = max(now, arrival_times[0])
             while arrival_times and arrival_times[0] <= now:
                 arrival_times.pop(0)
+                user = next(users, b"")
                 scan_executor.submit_job(
-                    Job(run_steps(), "site-00", now + 1, lambda *each: results.append(each))
+                    Job(run_steps(user), "site-00", now + 1, lambda *each: results.append(each), user=user)
                 )
             is_busy = scan_executor._run_next_job(threading.Semaphore())
             await asyncio.sleep(0)
@@ -166,6 +168,20 @@ def test_node_finishes_most_of_its_capacity_at_three_times_that_load(monkeypatch
     results = [result for result, _ in simulate_scans(monkeypatch, [index / 30 for index in range(300)])]
     assert results.count(None) >= 80
     assert all(result is None or isinstance(result, OverloadedError) for result in results)
+
+
+@pytest.mark.parametrize("arrival_time", [0, 0.1, 0.4, 0.8])
+def test_batch_above_the_capacity_does_not_fail_another_user(monkeypatch, arrival_time):
+    users = [b"batch"] * 64 + [b"other"] * 2
+    results = simulate_scans(monkeypatch, [0] * 64 + [arrival_time] * 2, users=users)
+    assert [result for result, _ in results].count(b"other") == 2
+
+
+@pytest.mark.parametrize("user_count", [1, 2, 5, 10, 300])
+def test_overload_by_several_users_leaves_most_of_the_capacity(monkeypatch, user_count):
+    users = [b"%d" % (index % user_count) for index in range(300)]
+    results = simulate_scans(monkeypatch, [index / 30 for index in range(300)], users=users)
+    assert sum(isinstance(result, bytes) for result, _ in results) >= 60
 
 
 @pytest.mark.xfail(reason="the scans that are refused take about half of the thread's time", strict=True)

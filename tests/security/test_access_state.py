@@ -93,6 +93,11 @@ def test_nodes_that_report_their_usage_stay_within_one_quota(batches):
         assert admitted_count <= 100 * (1 + now / 60) + 1e-6
 
 
+def test_batch_above_the_quota_is_refused_and_not_charged():
+    ledger = QuotaLedger()
+    assert [count for count in (64, 4, 3, 1) if ledger.admit_queries("north", count, 3, now=0)] == [3]
+
+
 def test_changed_quota_turns_no_permitted_query_into_debt():
     ledger = QuotaLedger()
     assert ledger.admit_queries("north", 6_000, 6_000, now=0)

@@ -131,7 +131,7 @@ def test_nodes_with_empty_disks_learn_the_policy_before_they_answer(cluster, adm
 def test_quota_is_shared_by_the_nodes_of_the_site(cluster, admin):
     nodes = cluster.list_names("node", "site-00")
     admin.change_policy(default_quota=1_000, quotas={"site-01": 1})
-    wait_until(lambda: search_nodes(cluster, nodes[:1], query_count=50) == ["refused"])
+    wait_until(lambda: search_nodes(cluster, nodes[:1]) == ["refused"])
     # The other nodes could each admit a batch until the first one's report arrives, so give it time.
     time.sleep(2)
     assert search_nodes(cluster, nodes[1:]) == ["refused"] * 3
@@ -141,8 +141,11 @@ def test_quota_is_shared_by_the_nodes_of_the_site(cluster, admin):
 
 def test_quota_usage_survives_a_restart(cluster, admin):
     names = list_nodes(cluster, with_shard_zero=False)[:1]
-    admin.change_policy(quotas={"site-01": 1})
-    wait_until(lambda: search_nodes(cluster, names, query_count=50) == ["refused"])
+    # The high quota drains earlier usage, so the bucket stays used for a whole minute from here.
+    for quota in (1_000_000, 1):
+        admin.change_policy(quotas={"site-01": quota})
+        wait_until(lambda: search_nodes(cluster, names) == [None])
+    assert search_nodes(cluster, names) == ["refused"]
     cluster.terminate(*names)
     cluster.start()
     failures = []

@@ -169,6 +169,27 @@ def test_the_commands_take_phrases_filters_and_batches(cluster, search):
     assert [len(result["response"]["hits"]) for result in results] == [1, 0]
 
 
+def test_site_filter_takes_the_eq_operator(cluster, search):
+    response = search.client.search("cash", filter={"site": {"eq": OWN}}, timeout_ms=TIMEOUT_MS)
+    assert response.coverage.site_count == 1
+
+
+def test_empty_audit_export_prints_its_conditions(cluster):
+    result = run_command("audit", "export", "--directory", cluster.directory, "--kind", "requests")
+    assert "no audit record matches kind=requests" in result.stderr
+
+
+def test_failed_search_of_a_batch_names_the_missing_site(cluster, search):
+    admin = cluster.create_client(THIRD, "admin")
+    admin.change_policy(serve_foreign=False)
+    try:
+        arguments = ("search-batch", "--directory", cluster.directory, "-", "--only-site", THIRD)
+        result = run_command(*arguments, stdin="cash\n", expected_exit_code=1)
+    finally:
+        admin.change_policy(serve_foreign=True)
+    assert f"not searched: {THIRD} (refused)" in " ".join(result.stdout.split())
+
+
 def test_documents_beyond_the_reply_limit_are_fetched(cluster, search):
     loader = cluster.create_client(OWN, "loader")
     loader.put_documents(

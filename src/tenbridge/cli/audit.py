@@ -86,8 +86,13 @@ def export_records(
         raise InvalidRequestError(str(error)) from error
     problems: dict[str, str] = {}
     pages = _read_site(connection, query, problems) if path is None else _read_files(path, query, problems)
+    record_count = 0
     for records in pages:
         _print_records(records)
+        record_count += len(records)
+    if not record_count:
+        conditions = "".join(f" {name}={value}" for name, value in filters.items() if value)
+        print_diagnostic(f"no audit record matches{conditions}")
     for process, detail in problems.items():
         print_diagnostic(f"error: the log of {process} is incomplete: {detail}")
     if problems:

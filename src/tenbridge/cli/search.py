@@ -2,7 +2,7 @@
 
 from enum import StrEnum
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
@@ -85,10 +85,7 @@ def search_documents(
                 group_by="case_id" if group_by_case else None,
             )
         except InsufficientCoverageError as error:
-            missing = ", ".join(
-                f"{site['site']} ({site['reason']})" for site in error.fields["missing_sites"]
-            )
-            raise InsufficientCoverageError(f"{error}; not searched: {missing}") from error
+            raise InsufficientCoverageError(_describe_error(str(error), error.fields)) from error
     if as_json:
         print_json(response)
     else:
@@ -132,8 +129,8 @@ def search_batch(
                 print_search_response(
                     result.response, bool(conditions or terms or find_quoted_phrases(query))
                 )
-            elif result.error is not None:
-                print_text(f"FAILED ({result.error.code}): {result.error.detail}")
+            elif (error := result.error) is not None:
+                print_text(f"FAILED ({error.code}): {_describe_error(error.detail, error.fields)}")
     if any(result.error is not None for result in results):
         raise typer.Exit(1)
 
@@ -169,6 +166,11 @@ def print_search_response(response: "SearchResponse", is_restricted: bool = Fals
         print_text(f"NOTICE: {notice.detail}")
     if response.trace is not None:
         _print_trace(response.trace)
+
+
+def _describe_error(detail: str, fields: dict[str, Any]) -> str:
+    missing = ", ".join(f"{site['site']} ({site['reason']})" for site in fields.get("missing_sites", ()))
+    return f"{detail}; not searched: {missing}" if missing else detail
 
 
 def _print_trace(trace: "SearchTrace") -> None:

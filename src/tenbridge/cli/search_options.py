@@ -18,8 +18,11 @@ _BOUND_OPERATORS = {">=": "gte", ">": "gt", "<=": "lte", "<": "lt"}
 
 
 def parse_filter(conditions: Sequence[str], sites: Sequence[str]) -> dict[str, Any]:
-    """Convert `FIELD=VALUE` and `FIELD>=VALUE`. Repeated values of one field are alternatives."""
-    fields: dict[str, dict[str, Any]] = {"site": {"in": list(sites)}} if sites else {}
+    """Convert `FIELD=VALUE` and `FIELD>=VALUE`. Repeated values of one field are alternatives.
+
+    A condition on `site` can only narrow `sites`.
+    """
+    fields: dict[str, dict[str, Any]] = {}
     for condition in conditions:
         match = _CONDITION.fullmatch(condition)
         if match is None:
@@ -40,6 +43,10 @@ def parse_filter(conditions: Sequence[str], sites: Sequence[str]) -> dict[str, A
             operators.setdefault("in", []).extend(
                 [value] if isinstance(value, str) or name == "site" else [value, text]
             )
+    if sites:
+        for site in fields.setdefault("site", {}).setdefault("in", list(sites)):
+            if site not in sites:
+                raise InvalidRequestError(f"--filter site={site} is outside --only-site {', '.join(sites)}")
     warn_about_field_names(fields)
     return fields
 

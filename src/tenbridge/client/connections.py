@@ -1,11 +1,9 @@
 """The connections of an asynchronous client."""
 
-import asyncio
 import ssl
 
 import httpx
 
-MAX_CONNECTIONS = 100
 MAX_IDLE_CONNECTIONS = 20
 
 
@@ -18,27 +16,15 @@ class AsyncConnectionPool(httpx.AsyncBaseTransport):
 
     def __init__(self, ssl_context: ssl.SSLContext) -> None:
         self._ssl_context = ssl_context
-        self._semaphore = asyncio.Semaphore(MAX_CONNECTIONS)
         self._idle_transports: list[httpx.AsyncHTTPTransport] = []
         self._is_closed = False
-
-    async def handle_async_request(self, request: httpx.Request) -> httpx.Response:
-        try:
-            async with asyncio.timeout(request.extensions["timeout"]["pool"]):
-                await self._semaphore.acquire()
-        except TimeoutError as error:
-            raise httpx.PoolTimeout(f"all {MAX_CONNECTIONS} connections of the client are in use") from error
-        try:
-            return await self._send_request(request)
-        finally:
-            self._semaphore.release()
 
     async def aclose(self) -> None:
         self._is_closed = True
         while self._idle_transports:
             await self._idle_transports.pop().aclose()
 
-    async def _send_request(self, request: httpx.Request) -> httpx.Response:
+    async def handle_async_request(self, request: httpx.Request) -> httpx.Response:
         idle_transports, is_complete = self._idle_transports, False
         transport = idle_transports.pop() if idle_transports else httpx.AsyncHTTPTransport(self._ssl_context)
         try:

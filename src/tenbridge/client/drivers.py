@@ -9,7 +9,7 @@ from collections.abc import Callable, Coroutine, Sequence
 from concurrent import futures
 from contextlib import nullcontext
 from functools import cached_property, wraps
-from typing import Any, Concatenate, ParamSpec, Self, TypeVar
+from typing import Any, Concatenate, NamedTuple, ParamSpec, Self, TypeVar
 
 import httpx
 
@@ -27,6 +27,8 @@ from tenbridge.errors import ConfigurationError, DeadlineExceededError, Tenbridg
 
 P = ParamSpec("P")
 T = TypeVar("T")
+
+MAX_CONCURRENT_CALLS = 100
 
 
 class BaseClient:
@@ -118,12 +120,27 @@ class SyncDriver(BaseClient):
         return future
 
 
+class _LoopResources(NamedTuple):
+    http: httpx.AsyncClient
+    call_semaphore: asyncio.Semaphore
+
+
 class AsyncDriver(BaseClient):
-    """The tasks of one event loop may share one client. A cancelled write may still be applied."""
+    """Tasks may share one client. A cancelled write may still be applied."""
 
     @cached_property
-    def _http(self) -> httpx.AsyncClient:
-        return httpx.AsyncClient(transport=AsyncConnectionPool(self._ssl_context), trust_env=False)
+    def _loop_resources(self) -> dict[asyncio.AbstractEventLoop, _LoopResources]:
+        return {}
+
+    def _get_resources(self) -> _LoopResources:
+        """Connections and semaphores work only in the event loop that first used them."""
+        resources, loop = self._loop_resources, asyncio.get_running_loop()
+        if loop not in resources:
+            for closed_loop in [each for each in list(resources) if each.is_closed()]:
+                resources.pop(closed_loop, None)
+            http = httpx.AsyncClient(transport=AsyncConnectionPool(self._ssl_context), trust_env=False)
+            resources[loop] = _LoopResources(http, asyncio.Semaphore(MAX_CONCURRENT_CALLS))
+        return resources[loop]
 
     async def __aenter__(self) -> Self:
         return self
@@ -132,7 +149,7 @@ class AsyncDriver(BaseClient):
         await self.close()
 
     async def close(self) -> None:
-        await self._http.aclose()
+        await self._get_resources().http.aclose()
 
     aclose = close
 
@@ -150,7 +167,7 @@ class AsyncDriver(BaseClient):
                 result = await self._run_hedge(step)
             else:
                 try:
-                    result = await self._http.send(step)
+                    result = await self._get_resources().http.send(step)
                 except httpx.RequestError as error:
                     result = _translate_error(step, error)
 
@@ -186,7 +203,9 @@ def create_async_method(
 ) -> Callable[Concatenate[AsyncDriver, P], Coroutine[Any, Any, T]]:
     @wraps(operation)
     async def run_method(client: AsyncDriver, /, *args: P.args, **kwargs: P.kwargs) -> T:
-        return await client._run_operation(operation(client._session, *args, **kwargs))
+        # An operation's timeouts start with its first step, so they exclude this wait.
+        async with client._get_resources().call_semaphore:
+            return await client._run_operation(operation(client._session, *args, **kwargs))
 
     return run_method
 
@@ -196,7 +215,7 @@ def _translate_error(request: httpx.Request, error: httpx.RequestError) -> Tenbr
     translated: TenbridgeError
     if "CERTIFICATE_VERIFY_FAILED" in detail:
         translated = ConfigurationError(f"{detail}; check ca_file and the host name")
-    elif isinstance(error, httpx.ConnectError | httpx.ConnectTimeout | httpx.PoolTimeout):
+    elif isinstance(error, httpx.ConnectError | httpx.ConnectTimeout):
         translated = ConnectError(detail)
     elif isinstance(error, httpx.TimeoutException):
         translated = DeadlineExceededError(detail)

@@ -64,6 +64,8 @@ _DEFAULT_SEARCH_TIMEOUT_MS = 1_000
 # A gateway that is silent this long after the search's own timeout has stalled.
 _SEARCH_TIMEOUT_MARGIN_S = 4
 _MAX_VERSION_ATTEMPTS = 3
+# This many consecutive requests without a completed search indicate an outage, not an oversized batch.
+_MAX_FAILED_BATCH_REQUESTS = 3
 # Covers a search's `min_version` and its share of the enclosing object, in bytes and in JSON values.
 _SEARCH_OVERHEAD = 64
 
@@ -126,13 +128,7 @@ def search_batch(
     check_bulk_arguments(searches, MAX_BATCH_SEARCHES)
     results: list[BatchSearchResult] = []
     for batch in _split_searches(searches, options):
-        # A gateway that reaches no node still answers a batch with 200.
-        for _ in range(session.server_count):
-            batch_results = yield from _send_searches(session, batch)
-            if not all(result.error and result.error.retryable for result in batch_results):
-                break
-            session.prefer_next_server()
-        results += batch_results
+        results += yield from _retry_searches(session, batch)
     return results
 
 
@@ -325,6 +321,28 @@ def get_identity(session: Session, /) -> Operation[CallerIdentity]:
 
 def _list_terms(terms: Iterable[str]) -> list[str]:
     return [terms] if isinstance(terms, str) else list(terms)
+
+
+def _retry_searches(session: Session, batch: list[SearchRequest]) -> Operation[list[BatchSearchResult]]:
+    """Repeat failed searches in smaller requests, because those of one request compete for its timeout."""
+    results: dict[int, BatchSearchResult] = {}
+    pending_indexes, request_size, failure_count = list(range(len(batch))), len(batch), 0
+    while pending_indexes and failure_count < _MAX_FAILED_BATCH_REQUESTS:
+        indexes, pending_indexes = pending_indexes[:request_size], pending_indexes[request_size:]
+        # A gateway that reaches no node still answers a batch with 200.
+        for _ in range(session.server_count):
+            replies = yield from _send_searches(session, [batch[index] for index in indexes])
+            new_results = dict(zip(indexes, replies, strict=False))
+            results |= new_results
+            failed_indexes = [key for key, each in new_results.items() if each.error and each.error.retryable]
+            if completed_count := len(indexes) - len(failed_indexes):
+                break
+            session.prefer_next_server()
+        failure_count = 0 if completed_count else failure_count + 1
+        if failed_indexes and len(indexes) > 1:
+            pending_indexes += failed_indexes
+            request_size = max(completed_count // 2, 1)
+    return list(results.values())
 
 
 def _send_searches(session: Session, batch: list[SearchRequest]) -> Operation[list[BatchSearchResult]]:

@@ -6,6 +6,7 @@ from typing import Annotated, Any, Literal
 from msgspec import UNSET, Meta, Struct, UnsetType, field
 
 from tenbridge.config import TokenRole
+from tenbridge.errors import InvalidRequestError
 from tenbridge.protocol.api import RequestBody
 from tenbridge.protocol.policy import Quota
 
@@ -110,6 +111,10 @@ class AuditQuery(RequestBody, frozen=True, kw_only=True):
     limit: Annotated[int, Meta(ge=1, le=10_000)] = 1_000
     include_nodes: bool = True
     cursor: dict[str, Annotated[int, Meta(ge=0, lt=1 << 62)]] | None = None
+
+    def __post_init__(self) -> None:
+        if self.since and self.until and self.since.tzinfo and self.until.tzinfo and self.since > self.until:
+            raise InvalidRequestError(f"since={self.since} is after until={self.until}")
 
 
 class AuditPage(Struct, frozen=True, kw_only=True):

@@ -73,7 +73,8 @@ class QueryBatch(Struct, frozen=True, array_like=True, gc=False):
     """`vectors` holds one float32 row per element of `limits`, which are the queries' k.
 
     `identifiers` is empty, or holds the identifier hashes of each query. `scored_terms` is empty for dense
-    ranking, or holds those of each query (`_native/scored_terms.h`).
+    ranking, or holds those of each query (`_native/scored_terms.h`). `user` is the first query's pseudonym,
+    by which nodes schedule long and exact scans. It is empty for a short batch.
 
     A batch without queries is a probe. A version probe succeeds at a site that has not retired `version`.
     """
@@ -85,6 +86,7 @@ class QueryBatch(Struct, frozen=True, array_like=True, gc=False):
     options: SearchOptions
     identifiers: Annotated[tuple[_Hashes, ...], _MAX_BATCH_LENGTH] = ()
     scored_terms: Annotated[tuple[bytes, ...], _MAX_BATCH_LENGTH] = ()
+    user: Annotated[bytes, Meta(max_length=64)] = b""
 
     @property
     def is_version_probe(self) -> bool:

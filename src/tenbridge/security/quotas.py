@@ -41,9 +41,8 @@ class QuotaLedger:
         self._unreported: dict[str, int] = {}
 
     def admit_queries(self, site: str, query_count: int, quota: int, now: float) -> bool:
-        """A batch larger than the whole quota is admitted when nothing is used, and repaid afterwards."""
         bucket = self._drain_bucket(site, quota, now)
-        if bucket.used and bucket.used + query_count > quota:
+        if bucket.used + query_count > quota:
             return False
         self._charge_bucket(site, query_count)
         self._unreported[site] = self._unreported.get(site, 0) + query_count

@@ -59,7 +59,8 @@ def read_site_filter(request: SearchRequest) -> frozenset[str] | None:
     if not request.filter or SITE_KEY not in request.filter:
         return None
     condition = request.filter[SITE_KEY]
-    names = condition.get("in") if isinstance(condition, dict) and len(condition) == 1 else condition
+    has_operator = isinstance(condition, dict) and len(condition) == 1
+    names = condition.get("in", condition.get("eq")) if has_operator else condition
     names = [names] if isinstance(names, str) else names
     if not isinstance(names, list) or not names or not all(isinstance(name, str) for name in names):
         raise InvalidRequestError(

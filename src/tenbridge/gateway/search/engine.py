@@ -226,6 +226,7 @@ class SearchEngine:
             scope.options,
             identifiers if any(identifiers) else (),
             tuple([lexical.content for lexical in lexical_queries]),
+            b"" if queries[0].classify_cost() is CostClass.SHORT else queries[0].origin.pseudonym,
         )
         request = SiteRequest(batch, None, _encode([query.origin for query in queries]))
         cost_class, required_count = (

@@ -46,8 +46,10 @@ def select_documents(
             for document_id, document in read_documents(block):
                 if (remaining_bytes := remaining_bytes - len(document)) < 0:
                     break
-                # One list may need only the `case_id` of a document that the other returns.
-                documents[document_id] = max(document, documents.get(document_id, b""), key=len)
+                # One list may need only the `case_id` of a document that the other returns. Such a
+                # record has an empty `id`.
+                if documents.setdefault(document_id, document) != document and decode_document(document).id:
+                    documents[document_id] = document
     return documents
 
 

@@ -128,7 +128,8 @@ class _LocalSearch:
         self._operations = []
         for index, part in enumerate(_divide_batch(batch, scan, executor.thread_count)):
             steps = _scan_shards(part, scan, plan.released_fields)
-            job = Job(steps, request.calling_site, self._deadline, partial(self._collect_part, plan, index))
+            callback = partial(self._collect_part, plan, index)
+            job = Job(steps, request.calling_site, self._deadline, callback, user=batch.user)
             self._operations.append(job)
             executor.submit_job(job)
 
