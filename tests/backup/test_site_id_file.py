@@ -1,6 +1,7 @@
 """A gateway reports only an intact site id, because any other one closes the site."""
 
 import asyncio
+import errno
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -33,3 +34,13 @@ def test_damaged_site_id_is_learned_again(tmp_path, damaged_content, is_upgraded
     path.write_bytes(damaged_content)
     assert read_reported_id(tmp_path, site_id) == ""
     assert read_reported_id(tmp_path, site_id) == path.read_text() == site_id
+
+
+def test_file_of_an_earlier_release_is_used_although_the_disk_is_full(tmp_path, monkeypatch):
+    (tmp_path / "site-id").write_text("0123456789abcdef")
+    error = OSError(errno.ENOSPC, "No space left on device")
+    monkeypatch.setattr("tenbridge.gateway.site_id.write_atomically", Mock(side_effect=error))
+    site, tasks = AsyncMock(), Mock()
+    SiteIdWitness(tmp_path, site, tasks)
+    asyncio.run(tasks.run_periodically.call_args.args[0]())
+    assert "0123456789abcdef" in site.call_leader.call_args.args

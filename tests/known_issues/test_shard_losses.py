@@ -1,17 +1,24 @@
-"""Losses that precede the copy by which a gateway or the coordinator would reveal them."""
+"""Losses of a shard's data that are noticed late, missed, or assumed wrongly."""
 
 import asyncio
+import shutil
+import tarfile
+import time
+from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
 
 from tenbridge.node.state.data_loss import DataLossGuard
-from tests.backup.support import wait_for_policy_copy, wait_for_saved_position
+from tenbridge.protocol.data_loss import ShardPositions
+from tests.backup.support import read_gateway_file, wait_for_policy_copy, wait_for_saved_position
 from tests.backup.test_generations import GATEWAY, NODES, copy_disk, install_disk
 from tests.backup.test_late_mounts import mount_volumes, start_without_volumes
+from tests.formats import content
+from tests.formats.test_stored_cluster import install_stored_data
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
-from tests.process.support import Gateway
+from tests.process.support import Gateway, get_data_directory
 from tests.search.support import create_record
 from tests.support import wait_until
 
@@ -68,3 +75,30 @@ def test_shard_recovers_after_late_mounts_beside_a_lagging_node(start_cluster):
     client = cluster.create_client()
     with detect_known_issue():
         assert wait_until(lambda: client.get_status().replicas_healthy, 8, "the recovery")
+
+
+@pytest.mark.xfail(reason="a gateway keeps the abandoned positions", raises=KnownIssueError, strict=False)
+def test_second_upgrade_keeps_the_site_open(start_cluster, tmp_path):
+    with tarfile.open(Path(content.__file__).with_name("cluster-2.tar.xz")) as archive:
+        archive.extractall(tmp_path, filter="data")
+    cluster = start_cluster(settings=content.SETTINGS, **content.TOPOLOGY)
+    names = [*cluster.list_names("node"), *cluster.list_names("gateway")]
+    install_stored_data(cluster, tmp_path)
+    cluster.restart(*names)
+    wait_until(
+        lambda: any(
+            each.leader_id for each in read_gateway_file(cluster, "positions", ShardPositions).values()
+        )
+    )
+    # The earlier release restores its backup, and ignores this file.
+    shutil.copy(get_data_directory(cluster, GATEWAY) / "positions", tmp_path / "data" / GATEWAY)
+    restore_time_ms = time.time_ns() // 1_000_000
+    for directory in tmp_path.glob("data/site-00-node-*"):
+        (directory / "generation").write_text(f"{restore_time_ms}\n")
+    install_stored_data(cluster, tmp_path)
+    cluster.restart(*names)
+    admin = cluster.create_client(role="admin", read_retry_timeout_s=120)
+    for _ in range(100):
+        time.sleep(0.1)
+        with detect_known_issue():
+            assert admin.get_policy().closed_reason is None

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import re
 import zlib
+from contextlib import suppress
 from pathlib import Path
 
 from tenbridge.files import write_atomically
@@ -46,7 +47,10 @@ class SiteIdWitness:
         content = self._path.read_bytes()
         if re.fullmatch(rb"[0-9a-f]{16}", content):
             if not self._checksum_path.exists():
-                self._save_site_id(content)
+                # A full disk postpones the checksum to the next start.
+                with suppress(OSError):
+                    self._save_site_id(content)
+                return content.decode()
             if self._checksum_path.read_bytes() == _compute_checksum(content):
                 return content.decode()
         logger.warning("ignoring the corrupt file %s", self._path)

@@ -26,6 +26,7 @@ from tenbridge.protocol.data_loss import (
 from tenbridge.protocol.generations import get_generation
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.protocol.policy import READ_POLICY, SitePolicy
+from tenbridge.protocol.site import READ_LOCAL_WITNESS
 from tenbridge.protocol.versions import RolloutRecord
 from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
 from tenbridge.storage.commands import (
@@ -107,6 +108,8 @@ class DataLossGuard:
         if replica.record is not None:
             return False
         if replica.shard != 0:
+            if (await self._site.call_any(READ_LOCAL_WITNESS, Empty(), CALL_TIMEOUT_S, 0)).record is None:
+                raise UnavailableError("shard 0 has no record, and may not yet know that it has lost data")
             site_id = await self._site.call_leader(0, VERIFY_SITE_ID, "", CALL_TIMEOUT_S)
             return bool(site_id or (await self._read_policy()).loss_ids)
         if (

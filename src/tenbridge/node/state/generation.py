@@ -12,7 +12,7 @@ from pathlib import Path
 from tenbridge.protocol.data_loss import ANNOUNCE_RESTORE
 from tenbridge.protocol.generations import GENERATION_DURATION_MS
 from tenbridge.replication.host import Replica, ReplicationHost
-from tenbridge.storage.generation import read_generation, write_generation
+from tenbridge.storage.generation import add_generation_checksum, read_generation, write_generation
 from tenbridge.transport.network import IncomingCall, Network
 
 logger = logging.getLogger(__name__)
@@ -22,6 +22,7 @@ class SiteGeneration:
     """`number` is the time of the restore in milliseconds since the epoch."""
 
     def __init__(self, data_directory: Path, network: Network, host: ReplicationHost) -> None:
+        add_generation_checksum(data_directory)
         self.number = read_generation(data_directory)
         # By peer, while it has another generation.
         self.problems: dict[str, str] = {}
