@@ -12,18 +12,10 @@ from tests.search.support import create_record
 from tests.support import wait_until
 from tests.support.commands import run_command
 
-COORDINATOR = "coordinator-0"
-DETECTION_TIMEOUT_S = 8
-
 
 @pytest.fixture
 def cluster(start_cluster):
     return start_cluster(settings=SETTINGS, sites=1, **SINGLE_NODE)
-
-
-@pytest.fixture
-def replicated_cluster(start_cluster):
-    return start_cluster(settings=SETTINGS, sites=1, shards=1)
 
 
 def create_admin(cluster):
