@@ -52,12 +52,17 @@ def parse_arguments():
     command = commands.add_parser("run", parents=[topology], help="random faults on a new local cluster")
     command.add_argument("--nodes-per-site", type=int, default=4)
     command.add_argument("--unprivileged", action="store_true", help="no partitions and no full disks")
+    command.add_argument("--slow-disks", action="store_true", help="also delay single processes' fsync calls")
     command.set_defaults(function=run_locally, injector_type=LocalInjector)
     command = commands.add_parser(
         "failover", parents=[topology], help="time failovers on a new local cluster"
     )
     command.set_defaults(
-        function=run_locally, injector_type=FailoverInjector, nodes_per_site=3, unprivileged=True
+        function=run_locally,
+        injector_type=FailoverInjector,
+        nodes_per_site=3,
+        unprivileged=True,
+        slow_disks=False,
     )
     command = commands.add_parser(
         "observe", parents=[workload], help="use an empty cluster; inject no faults"
@@ -124,6 +129,8 @@ def run_locally(arguments):
     output_directory = arguments.output_directory.resolve()
     output_directory.mkdir(parents=True)
     machine = Machine(output_directory / "cluster", not arguments.unprivileged, arguments.gateway_processes)
+    if arguments.slow_disks:
+        machine.preload_sync_delay()
 
     async def run_cluster():
         try:

@@ -14,6 +14,8 @@ ROLLOUT_PHASES = ("building", "retiring")
 PHASE_TIMEOUT_S = 12
 EXIT_TIMEOUT_S = 10
 LOG_TAIL_BYTES = 4096
+# Long enough for a leader to give up its role.
+MIN_SLOW_DISK_DURATION_S = 8
 
 
 async def kill_process(fault):
@@ -217,6 +219,17 @@ async def fill_disk(fault):
     while not fault.machine.list_stopped([name]) and time.monotonic() < deadline:
         await asyncio.sleep(0.1)
     fault.details["exit_delay_s"] = time.monotonic() - deadline + EXIT_TIMEOUT_S
+
+
+async def delay_disk_syncs(fault):
+    role = fault.generator.choice(["node", "node", "node", "gateway", "coordinator"])
+    (name,) = fault.reserve([fault.choose_name(role)])
+    fault.details["delay_ms"] = delay_ms = fault.generator.choice([200, 1_000, 4_000, 60_000])
+    delay_file = fault.machine.sync_delay_directory / str(fault.machine.cluster.get_process(name).pid)
+    delay_file.write_bytes(bytes(delay_ms))
+    await asyncio.sleep(MIN_SLOW_DISK_DURATION_S)
+    await fault.hold()
+    delay_file.unlink()
 
 
 async def crash_coordinator_in_phase(fault):

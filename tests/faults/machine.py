@@ -50,6 +50,7 @@ class Machine:
         self.is_privileged = is_privileged
         self.gateway_process_count = gateway_process_count
         self.network = None
+        self.sync_delay_directory = None
 
     @property
     def cluster(self):
@@ -57,6 +58,15 @@ class Machine:
 
     def get_data_directory(self, name):
         return self.cluster.get_process(name).data_directory
+
+    def preload_sync_delay(self):
+        """Build `sync_delay.c`, and load it into every process that starts from now on."""
+        self.sync_delay_directory = directory = self.directory.parent / "sync_delays"
+        directory.mkdir()
+        library, source = directory / "sync_delay.so", Path(__file__).with_name("sync_delay.c")
+        definition = f'-DSYNC_DELAY_DIRECTORY="{directory}"'
+        subprocess.run(["cc", "-shared", "-fPIC", definition, "-o", library, source], check=True)
+        os.environ["LD_PRELOAD"] = str(library)
 
     async def start_cluster(self, options):
         await self._run_cluster_command("up", *options)

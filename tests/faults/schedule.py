@@ -13,6 +13,7 @@ from tests.faults.fault_types import (
     GATEWAY_CHILD_FAULTS,
     PRIVILEGED_FAULTS,
     UNPRIVILEGED_FAULTS,
+    delay_disk_syncs,
     isolate_site_minority,
 )
 from tests.faults.history import Record
@@ -79,6 +80,8 @@ class LocalInjector:
             counts[isolate_site_minority] = 3
         if self._machine.gateway_process_count > 1:
             counts |= GATEWAY_CHILD_FAULTS
+        if self._machine.sync_delay_directory:
+            counts[delay_disk_syncs] = 6
         faults = list(Counter(counts).elements())
         while True:
             yield from self._generator.sample(faults, len(faults))
