@@ -515,6 +515,13 @@ took 1.4 to 2.2 s. The client measured up to 3.2 s for single searches at that g
 No check was violated: 97 faults, 45 cutovers, 63,595 of 68,621 searches answered, and a lowest recall of 0.9992. None of the 468 searches that waited
 for another site was late or failed. The machine was less loaded than in the first run, so this does not establish that run's cause.
 
+**Slow disks.** Run 92's options with `--seed 30 --duration 420 --slow-disks` ran once on the source of c9b5bd8, at a load average of about 25. No check was
+violated: 71 faults, of which 11 were slow disks, 31 cutovers, and 48,072 of 56,110 searches answered.
+
+**Allowances.** In that run, none of 2,224 answerable site-filtered searches failed, so their allowance fell from 20% to 5%. No dense answer needed any time
+after a fault, so the ranking checker's recovery time fell from 15 s to 5 s. The allowances for late answers stay, because their cause does: 82 of the 617
+searches that waited were late, by up to 184 ms, or failed, all within three single seconds.
+
 ## Not covered
 
 Drifting or frozen clocks on real processes (only steps were injected), network traffic for P9, and corpora beyond

@@ -8,7 +8,7 @@ from tests.faults.checkers.deadlines import MIN_SAMPLE_SIZE, is_site_affected
 # A fault's record ends when its processes have started, which is before they have caught up.
 RECOVERY_MARGIN_S = 5
 # A site without a fault can still be late on a shared machine, or lack the index of a new version.
-MAX_FAILED_FRACTION = 0.2
+MAX_FAILED_FRACTION = 0.05
 
 
 def check_confirmations(analysis):

@@ -6,7 +6,7 @@ from tests.faults.history import NO_RESPONSE, get_ranking
 # A gateway's copy of `send_terms` is valid for 9.5 s, and may be 2.5 s old when a fault starts.
 MIN_POLICY_OUTAGE_S = 7
 # After a fault, a site's processes have this long to start, reconnect and elect a leader.
-RECOVERY_TIMEOUT_S = 15
+RECOVERY_TIMEOUT_S = 5
 
 
 def check_ranking(analysis):
