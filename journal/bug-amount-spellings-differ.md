@@ -12,6 +12,8 @@
 | `250 000 EUR` missed `10:30 250 000 EUR` | `30 250 000` was one amount | The end of a time, date or IBAN starts none |
 | An e-mail address between em dashes was missed | The dash folded to one hyphen | It counts as two |
 
+The first version made `$1.5 million` an amount only, which missed `1.5 million dollars`. It keeps its reading as words.
+
 Splitting every word at an attached currency would have been shorter, but `RS35` and `TL38` start IBANs, and it would change the scored words.
 
 **Still open.** `March 15 250 000 EUR` has the form of `1 250 000 EUR`, in which `250,000 EUR` must not match. No rule is right for both.

@@ -9,6 +9,6 @@ wrote both authorities into every `entry.toml`, including the private one and th
 **Cause.** `load_entry` took the authorities from `ca.pem`, which is a public file like `entry.toml`.
 
 **Fix.** Every step takes them from the private entry, and provisioning rewrites `ca.pem`. The first fix changed only `load_entry`;
-an independent test of the operator's tools showed the same fault in `provision site`. A directory of an earlier release has none until its entry is next written.
+an independent test of the operator's tools showed the same fault in `provision site`. A directory of an earlier release has none, so a kit's copy counts there.
 
 **Cost:** none. **Test:** `tests/cluster/test_outdated_authorities.py`.

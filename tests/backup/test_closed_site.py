@@ -51,7 +51,7 @@ def check_closure(cluster, reason):
     coverages = set()
     wait_until(is_healthy_and_refusing)
     assert coverages == {(1, 0)}
-    assert not admin.get_status().healthy
+    assert not wait_until(lambda: (status := admin.get_status()).active_version and status).healthy
     assert reason in admin.get_policy().closed_reason
     assert any(reason in each and "tenbridge policy reopen" in each for each in admin.get_status().problems)
     assert list_own_notices(cluster) == ["data_loss"]

@@ -18,7 +18,7 @@ gateways = [{ name = "gateway", address = "127.0.0.1:7002" }]
 """
 
 
-@pytest.mark.parametrize("step", ["revoke", "provision"])
+@pytest.mark.parametrize("step", ["revoke", "provision", "upgrade"])
 def test_outdated_ca_file_restores_no_removed_authority(tmp_path, step):
     (tmp_path / "north.toml").write_text(SITE)
     north = OrganisationDirectory(tmp_path / "north")
@@ -28,6 +28,8 @@ def test_outdated_ca_file_restores_no_removed_authority(tmp_path, step):
     rotation.switch_authority(north)
     rotation.remove_previous_authority(north)
     north.ca_file.write_bytes(outdated_bundle)
+    if step == "upgrade":
+        (north.path / "private/issued/entry.toml").unlink()
     if step == "revoke":
         rotation.revoke_certificates(north, "node")
     else:

@@ -69,3 +69,9 @@ def test_status_names_the_failed_reload_of_a_second_gateway(start_cluster):
     reload_processes(cluster, [name], "reload failed")
     (site,) = run_json_command("status", "--site", "site-00", "--directory", cluster.directory)["sites"]
     assert any(name in problem for problem in site["problems"])
+
+    cluster.kill(name)
+    result = run_command(
+        "status", "--site", "site-00", "--directory", cluster.directory, expected_exit_code=1
+    )
+    assert f"{cluster.state.sites[0].gateway_urls[1]} did not answer" in result.stderr

@@ -57,7 +57,7 @@ def show_status(
 
     with ThreadPoolExecutor(len(gateways) + 1) as executor:
         futures = [
-            executor.submit(read_status, name, partial(_get_site_status, gateway))
+            executor.submit(read_status, name, partial(_get_site_status, gateway, errors))
             for name, gateway in gateways.items()
         ]
         consortium = None
@@ -161,8 +161,8 @@ def _list_build_rows(
         summary = [""] * len(summary)
 
 
-def _get_site_status(connection: Connection) -> "StatusResponse":
-    """Ask every gateway, because each knows only its own problems."""
+def _get_site_status(connection: Connection, errors: dict[str, str]) -> "StatusResponse":
+    """Ask every gateway, because each knows only its own problems. `errors` gets those that fail."""
     from concurrent.futures import ThreadPoolExecutor
 
     from msgspec.structs import replace
@@ -177,12 +177,12 @@ def _get_site_status(connection: Connection) -> "StatusResponse":
 
     with ThreadPoolExecutor(len(urls)) as executor:
         futures = {url: executor.submit(get_gateway_status, url) for url in urls}
-    errors = {url: error for url, future in futures.items() if (error := future.exception())}
-    statuses = [future.result() for url, future in futures.items() if url not in errors]
+    failures = {url: error for url, future in futures.items() if (error := future.exception())}
+    statuses = [future.result() for url, future in futures.items() if url not in failures]
     if not statuses:
-        raise min(errors.values(), key=lambda error: isinstance(error, UnavailableError))
+        raise min(failures.values(), key=lambda error: isinstance(error, UnavailableError))
     problems = [problem for status in statuses for problem in status.problems]
-    problems += [f"the gateway at {url} gave no status: {error}" for url, error in errors.items()]
+    errors.update({url: str(error) for url, error in failures.items()})
     is_healthy = all(status.healthy for status in statuses)
     return replace(statuses[0], healthy=is_healthy, problems=list(dict.fromkeys(problems)))
 

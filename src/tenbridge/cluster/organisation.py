@@ -75,10 +75,10 @@ class OrganisationDirectory:
             raise ConfigurationError(f"directory={self.path} has no usable authority: {error}") from error
 
     def read_authorities(self) -> bytes:
-        """Return the PEM bundle. `ca_file` counts only until an entry is written, as it may be outdated."""
+        """Return the PEM bundle. `ca_file` counts only without another copy, as it may be outdated."""
         if self._private_entry_file.exists():
             return str(_read_table(self._private_entry_file)["ca_certificate"]).encode()
-        return self.ca_file.read_bytes()
+        return min(self.kits_directory.glob(f"*/{CA_FILE}"), default=self.ca_file).read_bytes()
 
     def ensure_authority(self, organisation: str) -> str:
         """Return the PEM certificate of the organisation's authority."""
@@ -240,10 +240,11 @@ class OrganisationDirectory:
             return
         if not self.entry_file.exists():
             write_atomically(self.entry_file, entry_files[0].read_bytes(), PUBLIC_MODE)
-        if self._private_entry_file.exists() or not self.ca_file.exists():
+        if not self.ca_file.exists():
             write_atomically(
                 self.ca_file, _read_table(entry_files[0])["ca_certificate"].encode(), PUBLIC_MODE
             )
+        write_atomically(self.ca_file, self.read_authorities(), PUBLIC_MODE)
 
     def _list_issued_roles(self) -> set[str]:
         return {

@@ -81,6 +81,8 @@ static ValueKind append_joined_value(Buffer *output, const Word *first, const Wo
     if (read_amount(first, &amount) && amount.stop >= *stop + (is_joined && !has_currency)) {
         append_amount(output, &amount);
         *stop = amount.stop;
+        /* The "1.5" of a document's "1.5 million dollars" is only two words. */
+        if (amount.integer_digit_count < 3 && amount.stop[-1].length == 1) return WORDS;
         if (has_adjacent_currency(first, *stop)) return AMOUNT;
         /* The words of "250,000" would match "1,250,000". "10.30" and "9 500" need not be amounts. */
         return first->digit_count <= 3 && amount.integer_digit_count >= 3 && !amount.is_spaced ? AMOUNT : WORDS;
@@ -191,7 +193,7 @@ static bool is_separate_amount(const Word *first, const Word *stop) {
     if (!read_amount(first, &amount)) return stop == first + 1 && !is_identifier_group(first);
     if (amount.integer_stop <= stop) return !amount.is_spaced || !is_later_group;
     return amount.is_spaced && stop == first + 1 && stop->characters[0] != '0' &&
-           (follows_currency(first) || !precedes_currency(amount.stop - 1));
+           (follows_currency(first) || has_attached_currency(first) || !precedes_currency(amount.stop - 1));
 }
 
 static bool satisfies_marker(uint64_t marker, const Word *first, const Word *stop) {
