@@ -1,13 +1,15 @@
-# A restore from nothing accepts another consortium's backup (open)
+# A restore from nothing accepted another consortium's backup
 
 **Found by** an independent test of the operator's tools.
 
 **Symptom.** `cluster restore` installed a backup from an earlier provisioning with exit code 0. Searches then got 503, with that
-site `version_not_ready`.
+site `version_not_ready`. The [coordinator failed too](bug-bad-signature-blocks-takeover.md).
 
-**Cause.** The restore keeps the backup's record and manifests without verifying their signatures.
+**Cause.** The restore kept the backup's record and manifests without verifying their signatures.
 
-**Fix.** The [coordinator's failure](bug-bad-signature-blocks-takeover.md) is fixed. For the restore none was tried, for lack of
-time.
+**Fix.** The plan verifies each shard's record, before any data is discarded, and points to `backup restore`. Dropping the foreign
+versions was rejected: their reserved numbers would still reach the new consortium.
 
-**Expected failure.** `test_restore_refuses_a_backup_with_another_signing_key` in `tests/known_issues/test_recovery.py`.
+**Cost.** One more pass over the file.
+
+**Test.** `test_restore_refuses_a_backup_with_another_signing_key` in `tests/backup/test_restore_limits.py`.

@@ -1,19 +1,32 @@
-# Open: `backup restore` keeps state that is older than the backup
+# `backup restore` kept state that was older than the backup
 
 **Found by** an independent test of the operator's tools.
 
-**How it shows.** A shard continues from a stale replica after `--accept-data-loss`, or an older backup is restored before the newest.
-The restore exits with 0, and the edits, deletes and private flags that the newest backup holds are missing.
+**How it showed.** A shard continued from a stale replica, or an older backup was restored before the newest. The restore exited
+with 0, and the newest backup's edits, deletes and private flags were missing.
 
-**Cause.** `is_restorable` skips every id that the shard knows, and `restore_references` stores a tombstone without removing the live
-row. Both assume that the shard's state of an id is newer than the backup's.
+**Cause.** The restore skipped every id that the shard knew. It assumed that the shard's state is newer than the backup's.
 
-**Options, none implemented for lack of time.**
+**Options.**
 
-- Overwriting always would undo the writes between the loss and the restore, which are promised to win.
-- Refusing a backup that is ahead of the shard's position at the loss would also withhold the missing documents, and the shard would still hold the stale ones.
-- A complete fix stores the origin of each row and tombstone: survived the loss at a position, restored from a backup's position, or
-  written since. Each restore frame must then carry the backup's position, which now follows the documents, and positions must
-  be comparable across shard counts.
+- Overwriting always would undo the writes between the loss and the restore.
+- Refusing a backup that is ahead of the shard would also withhold the missing documents.
+- A timestamp in every record would depend on clocks, and old records have none.
 
-**Test.** `test_newer_backup_replaces_what_an_older_one_restored` in `tests/backup/test_outdated_state.py`, an expected failure. It covers the older backup only.
+**Fix.** Each row and tombstone has an *origin* (`storage/origins.py`). A shard lists its ended generations with their last index and
+row count, which gives the generation of every written row at no cost per put. A restored row or tombstone stores the backup's position.
+A backup supersedes an older origin, unless the shard's history contains the backup's position. Equal documents only get the new origin.
+
+Three traps:
+
+- A backup also holds the tombstone of a document that was saved again. Its documents come first and take the backup's origin, so that
+  tombstone supersedes nothing. The SDK of 4c9f90c re-encodes document frames but not tombstone frames, so a new field of the page would
+  have reached only the tombstones, and deleted live documents. The position therefore travels in the cursor.
+- A case deletion stored only those `except_ids` that the shard did not know. It now stores all that were not written since the loss.
+- A write between a rollback and its detection has the backup's generation, and would count as older. A node now refuses a gateway's
+  writes until that gateway has reported its position, for at most 10 s after the node's start, because a cut link forwards writes but no reports.
+
+**Cost.** One log command, about 20 bytes per restored document, one byte per tombstone, and one more pass over the file. Backups of
+earlier releases, which reused log indexes after a loss, are ordered among themselves by their times.
+
+**Tests.** `tests/backup/test_newer_backup.py`, and `test_newer_backup_replaces_what_an_older_one_restored` in `tests/backup/test_outdated_state.py`.

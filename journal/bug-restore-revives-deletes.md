@@ -14,13 +14,26 @@
 
 **Test.** `test_restore_from_nothing_keeps_later_restrictions_and_hides_deleted_documents` in `tests/backup/test_emptied_site.py`.
 
-**Still open.** After a reopening without repeating the deletes, the documents are served again. No complete fix exists: gateways may
-lose their disks at any time, and a site that then loses its nodes is in the same state with and without the delete. Repeating the
-deletes that surviving gateways know of was considered, and not built:
+## After the reopening
+
+Unless the administrator repeated the deletes, the documents were served again.
+
+**Options.**
 
 - Audit logs hold only the first 1,000 ids of a deletion, no `except_ids` and no log position. Ordered by clocks against the backup,
   a repeated delete could remove a document that was saved again.
-- A separate journal needs an fsync before each acknowledgement, must reach back to the oldest backup, and would keep ids where no
-  erasure reaches. It would help whenever the gateways survive.
+- A journal of the requests would exist at one gateway only, and the retry of a case deletion no longer finds the ids.
 
-`test_delete_after_the_backup_survives_a_restore_and_reopening` in `tests/backup/test_restore_limits.py` is the expected failure.
+**Fix.** Every gateway follows each shard's dead rows into an SQLite file: an id, and a position at which it was deleted. The gateway
+that serves a delete updates its file before it answers. When a shard has a new generation, the gateway sends the entries back, and the log
+treats them like the tombstones of a [newer backup](bug-restore-keeps-state-older-than-backup.md). A reopening waits for that.
+
+**Cost.** A delete takes one more call to the leader and an SQLite commit. The file grows with the number of deleted ids. A reopening needs
+a leader of every shard. A restore that is meant to undo a mistaken delete needs `--undo-deletes`.
+
+**Still open.** If the gateways lose their disks together with the nodes, the site is in the same state with and without the delete, so
+no fix exists short of storing deletes at other banks. A gateway whose file fails still acknowledges deletes, since they have taken
+effect. A delete of a document that is lost at that moment removes no row, so only its shard remembers it.
+
+**Tests.** `tests/backup/test_deletion_journal.py`. `test_delete_after_the_backup_survives_a_restore_and_reopening` in
+`tests/backup/test_restore_limits.py` has the open cases as expected failures.

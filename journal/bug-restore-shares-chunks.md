@@ -1,14 +1,19 @@
-# A restore leaves chunks of a private row shared (open)
+# A restore left chunks of a private row shared
 
 **Found by** an independent test of the recovery from lost data.
 
 **Symptom.** A row was loaded between a loss and `backup restore`. If a private row had grown, its new chunks stayed shared. If a
-shared row had been shortened and made private, its former chunks came back shared.
+row had been shortened, its former chunks came back, shared even if the row had become private.
 
-**Cause.** The restore decides per id, not per row. It visits only the backup's ids, and the loader writes no tombstone for a
-chunk that is lost.
+**Cause.** The restore decided per id, not per row, and the loader cannot delete a chunk that is lost.
 
-**Fix.** None was tried, for lack of time.
+**Options.** Skipping the chunks of every row whose first document is newer would lose them after a put through the API, which
+replaces only that document. Tombstones for all possible chunk ids are unbounded.
 
-**Expected failure.** `test_private_row_that_is_loaded_before_a_restore_has_no_shared_chunk` in
-`tests/known_issues/test_recovery.py`.
+**Fix.** `load` stores `chunk_count` in a row's first chunk. Before it restores a batch, the gateway reads the newer first chunks from
+their shards. It drops the chunks beyond that count, and makes the others private if the row is. If the backup makes a row private
+whose put had no flag, the gateway first makes that row's live chunks private, so that a repetition completes an interrupted restore.
+
+**Cost.** One optional field in a document line and record, and a lookup per batch that has chunks or private documents.
+
+**Test.** `test_row_that_is_loaded_before_a_restore_has_its_flag_and_no_former_chunk` in `tests/backup/test_newer_backup.py`.

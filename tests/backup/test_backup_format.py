@@ -76,5 +76,5 @@ def test_export_is_one_state_and_holds_each_key_once(tmp_path, monkeypatch):
             start_key = page.next_key
 
     assert [value for _, value in entries["documents"]] == [b"1", b"2", b"3"]
-    assert entries["tombstones"] == [(b"td", b"")]
+    assert entries["tombstones"] == [(b"td", b"\x00")]
     assert sorted(value for each in entries.values() for _, value in each) == expected_values

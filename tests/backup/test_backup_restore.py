@@ -115,6 +115,7 @@ def test_restore_from_nothing_keeps_versions_and_excludes_former_disks(cluster, 
     )
     state = ShardState(installed, is_replicated=False)
     assert state.record.active.version == state.control.witness.get_highest_number("version") == version
+    assert state.control.fenced_below == version
     assert sorted(state.control.witness.manifests) == [1, version]
 
     cluster.wipe(*nodes)

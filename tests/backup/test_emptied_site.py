@@ -48,7 +48,7 @@ def search_all_sites(cluster, site):
 
 
 def get_settings(policy):
-    return msgspec.structs.replace(policy, revision=0, closed_reason=None)
+    return msgspec.structs.replace(policy, revision=0, closed_reason=None, closure_id=None)
 
 
 def test_site_without_any_disk_is_closed_with_the_strictest_policy_until_a_restore(cluster, admin, tmp_path):
@@ -126,3 +126,15 @@ def test_backup_is_refused_from_a_loss_until_the_site_is_reopened(cluster, admin
     admin.restore_backup(tmp_path / "first")
     admin.change_policy(reopen=True)
     assert admin.create_backup(tmp_path / "second").document_count == 1
+
+
+def test_restore_from_nothing_keeps_the_restrictions_of_a_site_that_had_closed(cluster, admin, tmp_path):
+    admin.create_backup(tmp_path / "backup")
+    expected_policy = admin.change_policy(**RESTRICTIONS)
+    wait_for_policy_copy(cluster, expected_policy.revision)
+    empty_site(cluster, admin, NODE)
+    wait_for_policy_copy(cluster, admin.get_policy().revision)
+    cluster.kill(NODE)
+    run_command("cluster", "restore", tmp_path / "backup", "--discard-data", "--directory", cluster.directory)
+    cluster.wait_until_healthy()
+    wait_until(lambda: get_settings(admin.get_policy()) == get_settings(expected_policy))

@@ -10,6 +10,7 @@ from tenbridge.cluster.organisation import CONFIG_FILE
 from tenbridge.cluster.ports import PortReservation
 from tenbridge.cluster.processes import ProcessGroup, spawn_process, stop_groups
 from tenbridge.config import Consortium, NodeConfig, encode_config, load_config
+from tenbridge.errors import PermissionDeniedError
 from tests.operations.support import reload_processes
 from tests.process.support import SEARCH_TIMEOUT_MS, create_cluster
 from tests.support import wait_until
@@ -31,7 +32,6 @@ def admin(cluster):
     return cluster.create_client(role="admin", read_retry_timeout_s=60)
 
 
-@pytest.mark.xfail(strict=True, reason="a restore assumes that stored documents are newer than the backup")
 def test_newer_backup_replaces_what_an_older_one_restored(cluster, admin, tmp_path):
     loader = cluster.create_client(role="loader")
     loader.put_documents({"id": each, "text": "first"} for each in ("edited", "deleted"))
@@ -48,12 +48,29 @@ def test_newer_backup_replaces_what_an_older_one_restored(cluster, admin, tmp_pa
     assert read_texts(loader, "edited", "deleted") == ["second", None]
 
 
-@pytest.mark.xfail(reason="other sites do not learn of a restore, and call the previous addresses")
-def test_previous_host_serves_no_other_site_after_a_restore_at_a_new_address(cluster, admin, tmp_path):
+@pytest.mark.parametrize(
+    "misses_record",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                reason="nothing tells the other site of the restore", raises=AssertionError
+            ),
+        ),
+    ],
+)
+def test_previous_host_serves_no_other_site_after_a_restore_at_a_new_address(
+    cluster, admin, tmp_path, misses_record
+):
     loader, backup, plan = cluster.create_client(role="loader"), tmp_path / "backup", tmp_path / "plan.json"
     loader.put_document("deleted", "case file")
+    requester, approver = cluster.create_client("site-01"), cluster.create_client(role="approver")
+    request_id = requester.request_access("site-00", "deleted", "reason").request_id
+    approver.approve_access_request(request_id, loader.get_document("deleted").revision, full_text=True)
     admin.create_backup(backup)
-    cluster.kill(NODE, GATEWAY)
+    absent_names = ["site-01-node-0", "site-01-gateway-0"] if misses_record else []
+    cluster.kill(NODE, GATEWAY, *absent_names)
 
     def search_previous_host():
         response = cluster.create_client("site-01").search("case file", timeout_ms=SEARCH_TIMEOUT_MS)
@@ -84,8 +101,12 @@ def test_previous_host_serves_no_other_site_after_a_restore_at_a_new_address(clu
             cluster.wait_until_healthy("site-00")
             admin.change_policy(reopen=True)
             loader.delete_document("deleted")
-            cluster.restart(NODE)
+            if misses_record:
+                cluster.kill(*cluster.list_names("coordinator"), GATEWAY)
+            cluster.restart(NODE, *absent_names)
             assert wait_until(search_previous_host).hits == []
+            with pytest.raises(PermissionDeniedError):
+                requester.get_access_request(request_id)
         finally:
             stop_groups([ProcessGroup(child.pid, str(kit))], 0)
             child.wait()

@@ -1,17 +1,22 @@
 """Installations that are refused, and losses of which no trace remains."""
 
 import shutil
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
+from tenbridge.errors import TenbridgeError
 from tenbridge.storage.record_file import RECORD_FILE
-from tests.process.support import create_cluster, get_data_directory
+from tests.backup.support import wait_for_saved_position
+from tests.backup.test_generations import NODES, copy_disk, install_disk
+from tests.process.support import create_cluster, get_data_directory, repeat_in_background
 from tests.support import wait_until
 from tests.support.commands import run_command
 from tests.support.documents import read_texts
 
 NODE, GATEWAY = "site-00-node-0", "site-00-gateway-0"
+SETTINGS = {"encoder_buckets": 4096}
 
 
 @pytest.fixture
@@ -39,10 +44,54 @@ def test_plan_is_refused_once_its_node_has_run(cluster, tmp_path):
     assert "create a new plan" in run_command(*installation, expected_exit_code=1).stderr
 
 
-@pytest.mark.xfail(reason="only the lost nodes held the delete", strict=True, raises=AssertionError)
-def test_delete_after_the_backup_survives_a_restore_and_reopening(cluster, tmp_path):
+def test_restore_refuses_a_backup_with_another_signing_key(cluster, start_cluster, tmp_path):
+    other_cluster = start_cluster(settings=SETTINGS, sites=1, shards=1, replicas=1, nodes_per_site=1)
+    other_cluster.kill(NODE)
+    options = ("--discard-data", "--directory", other_cluster.directory)
+    result = run_command("cluster", "restore", tmp_path / "backup", *options, expected_exit_code=1)
+    assert "signing_public_key" in result.stderr
+    assert (get_data_directory(other_cluster, NODE) / RECORD_FILE).exists()
+
+
+def test_backup_that_waits_for_a_rolled_back_shard_is_refused(start_cluster, tmp_path):
+    cluster = start_cluster(settings=SETTINGS, sites=1, shards=1)
+    cluster.kill(*NODES)
+    old_disks = {name: copy_disk(cluster, name) for name in NODES}
+    cluster.start()
+    loader, admin = cluster.create_client(role="loader"), cluster.create_client(role="admin")
+    for index in range(20):
+        loader.put_document(f"case-{index}", "text")
+    wait_for_saved_position(cluster)
+    cluster.kill(*NODES)
+    for name, disk in old_disks.items():
+        install_disk(cluster, name, disk)
+
+    def attempt_backup():
+        with suppress(TenbridgeError):
+            admin.create_backup(tmp_path / "backup")
+
+    with repeat_in_background(attempt_backup):
+        cluster.restart(*NODES)
+        wait_until(lambda: admin.get_policy().closed_reason)
+    assert not (tmp_path / "backup").exists()
+
+
+NO_TRACE = pytest.mark.xfail(reason="no surviving disk holds the delete", strict=True, raises=AssertionError)
+
+
+@pytest.mark.parametrize(
+    "further_loss",
+    [None, pytest.param("gateway", marks=NO_TRACE), pytest.param("before_delete", marks=NO_TRACE)],
+)
+def test_delete_after_the_backup_survives_a_restore_and_reopening(cluster, tmp_path, further_loss):
+    if further_loss == "before_delete":
+        cluster.wipe(NODE)
+        cluster.start()
     cluster.create_client(role="loader").delete_document("report")
     cluster.wipe(NODE)
+    if further_loss == "gateway":
+        cluster.wipe(GATEWAY)
+        cluster.restart(GATEWAY)
     run_command("cluster", "restore", tmp_path / "backup", "--directory", cluster.directory)
     cluster.wait_until_healthy()
     cluster.create_client(role="admin").change_policy(reopen=True)

@@ -2,9 +2,10 @@
 
 import pytest
 
+from tenbridge.protocol.backup import BackupPosition
 from tenbridge.protocol.generations import GENERATION_DURATION_MS, get_first_term
 from tenbridge.storage.commands import MarkDeletedCasesCommand
-from tenbridge.storage.restore_marks import is_restorable, mark_deleted_cases
+from tenbridge.storage.restore_marks import is_deleted_with_case, mark_deleted_cases
 from tenbridge.storage.shard_state import ShardState
 from tests.backup.test_generations import NODES, reopen_closed_site
 from tests.process.support import create_cluster
@@ -45,4 +46,6 @@ def test_earlier_case_deletion_depends_on_the_backup_time(tmp_path, document_id,
     store.commit(1, first_term)
     store.record_loss(second_term)
     store.commit(2, second_term)
-    assert is_restorable(store, document_id, "case", backup_time) == expected
+    time_ms = int(backup_time * 1_000)
+    backup = BackupPosition(time_ms // GENERATION_DURATION_MS, 1, time_ms)
+    assert is_deleted_with_case(store, document_id, "case", backup) != expected

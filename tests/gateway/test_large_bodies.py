@@ -3,6 +3,7 @@ import io
 import json
 import tracemalloc
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
@@ -29,7 +30,7 @@ def measure_request(monkeypatch, handler_name, body):
     """Return the handler's result or refusal, and its peak allocation as a multiple of the body's size."""
     monkeypatch.setattr(documents, "annotate_request", lambda *_, **__: None)
     routes = DocumentRoutes(
-        SimpleNamespace(entry=SimpleNamespace(shard_count=1), call_leader=acknowledge_call), 1
+        SimpleNamespace(entry=SimpleNamespace(shard_count=1), call_leader=acknowledge_call), 1, AsyncMock()
     )
     request = SimpleNamespace(rel_url=SimpleNamespace(raw_path="/v1/documents/a"))
     tracemalloc.start()
@@ -141,7 +142,7 @@ def create_restore(metadata, document_count):
         ByteBudget(0),
     )
     entries = [(b"key", msgspec.msgpack.encode(Document("a", "text", metadata)))] * document_count
-    return routes._restore_content(ShardEntries(0, 0.0, "documents", entries))
+    return routes._restore_content(Page("id", 1, None, ShardEntries(0, 0.0, "documents", entries)))
 
 
 def test_oversized_parts_of_a_backup_are_refused_without_being_decoded(request):

@@ -91,10 +91,10 @@ class Node:
         )
         SearchService(self.network, consortium, self, None, self, self, BackgroundBudget())
 
-    def admit_queries(self, site, query_count):
+    def admit_queries(self, site, query_count, min_revision):
         return self.policy.is_serving(site)
 
-    def may_be_outdated(self):
+    def may_be_outdated(self, min_revision):
         return self.is_replaying
 
     def answer(self, request):

@@ -147,8 +147,10 @@ def reopen_site(connection: Connection, as_json: JsonFlag = False) -> None:
     First repeat the deletes, private flags, policy changes and revocations that were lost.
     """
     with connection.open_gateway("admin") as client:
-        # With the revision, a delayed attempt cannot end the closure of a later loss.
-        _print_policy(client.change_policy(reopen=True, if_revision=client.get_policy().revision), as_json)
+        # With the id, a delayed attempt cannot end the closure of a later loss.
+        if (policy := client.get_policy()).closed_reason is not None:
+            policy = client.change_policy(reopen=True, if_closure_id=policy.closure_id)
+    _print_policy(policy, as_json)
 
 
 def _check_selection(members: list[str] | None, all_members: bool) -> None:

@@ -44,6 +44,7 @@ def change_policy(
     release_matched_terms: bool | UnsetType = UNSET,
     reopen: bool = False,
     if_revision: int | None = None,
+    if_closure_id: int | None = None,
 ) -> Operation[PolicyResponse]:
     """Change the given settings. Every search that is sent after the return obeys them.
 
@@ -66,6 +67,7 @@ def change_policy(
         release_matched_terms=release_matched_terms,
         reopen=reopen,
         if_revision=if_revision,
+        if_closure_id=if_closure_id,
     )
     return session.fetch_json(create_write("PATCH", "/v1/policy", encode_json(change)), PolicyResponse)
 

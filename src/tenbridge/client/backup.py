@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import BinaryIO
 from urllib.parse import urlencode
 
+import msgspec
 from msgspec.structs import replace
 
 from tenbridge.client.pacing import BatchPacer, estimate_cost
@@ -16,7 +17,7 @@ from tenbridge.client.session import Call, Operation, Session, create_write
 from tenbridge.errors import ConflictError
 from tenbridge.files import sync_path
 from tenbridge.protocol import backup
-from tenbridge.protocol.backup import BackupSummary, RestoreResponse, ShardEntries, SiteHeader
+from tenbridge.protocol.backup import BackupSummary, LogPosition, RestoreResponse, ShardEntries, SiteHeader
 
 
 def _require_new_path(path: Path) -> None:
@@ -52,7 +53,7 @@ def create_backup(session: Session, /, path: str | os.PathLike[str]) -> Operatio
 
 
 def restore_backup(session: Session, /, path: str | os.PathLike[str]) -> Operation[RestoreResponse]:
-    """Save the backup's documents that the site neither holds nor has deleted, with their training pairs.
+    """Apply the backup's documents, deletes and training pairs that the site has lost. Later writes stay.
 
     The whole file is verified first. An interrupted restore can be repeated.
     """
@@ -60,8 +61,10 @@ def restore_backup(session: Session, /, path: str | os.PathLike[str]) -> Operati
     with Path(path).open("rb") as file:
         backup.verify_backup(file, check_weights=False)
         file.seek(0)
+        positions = _read_positions(file)
+        file.seek(0)
         pacer = BatchPacer()
-        for frame, cost in _split_frames(file, pacer):
+        for frame, cost in _split_frames(file, positions, pacer):
             call = create_write("POST", "/v1/restore", frame, "application/octet-stream")
             start_time = time.monotonic()
             response = yield from session.fetch_json(call, RestoreResponse)
@@ -72,7 +75,16 @@ def restore_backup(session: Session, /, path: str | os.PathLike[str]) -> Operati
     return RestoreResponse(restored_count, skipped_count)
 
 
-def _split_frames(file: BinaryIO, pacer: BatchPacer) -> Iterator[tuple[bytes, int]]:
+def _read_positions(file: BinaryIO) -> dict[int, LogPosition]:
+    return {
+        shard: msgspec.msgpack.decode(value, type=LogPosition)
+        for shard, value in backup.read_state_values(file, backup.POSITION_KEY).items()
+    }
+
+
+def _split_frames(
+    file: BinaryIO, positions: dict[int, LogPosition], pacer: BatchPacer
+) -> Iterator[tuple[bytes, int]]:
     """Yield each frame to restore, and the cost of its documents, which `pacer` limits."""
     for page, frame in backup.read_frames(file):
         match page.content:
@@ -81,11 +93,16 @@ def _split_frames(file: BinaryIO, pacer: BatchPacer) -> Iterator[tuple[bytes, in
                 for stop, (_, record) in enumerate(entries, 1):
                     cost += estimate_cost(record)
                     if cost >= pacer.cost_limit or stop == len(entries):
-                        part = replace(content, entries=entries[start:stop])
+                        part = replace(
+                            content, entries=entries[start:stop], position=positions.get(content.shard)
+                        )
                         yield backup.encode_frame(replace(page, content=part)), cost
                         start, cost = stop, 0
             case ShardEntries(section="state", entries=entries) as content:
                 if entries := [entry for entry in entries if entry[0] == backup.CONTROL_KEY]:
                     yield backup.encode_frame(replace(page, content=replace(content, entries=entries))), 0
-            case SiteHeader() | ShardEntries(section="pairs" | "tombstones"):
+            case ShardEntries() as content:
+                part = replace(content, position=positions.get(content.shard))
+                yield backup.encode_frame(replace(page, content=part)), 0
+            case SiteHeader():
                 yield frame, 0

@@ -36,11 +36,13 @@ from tenbridge.protocol.backup import (
     VersionHistory,
     read_frame,
     read_frames,
+    read_state_values,
     verify_backup,
 )
 from tenbridge.protocol.data_loss import DataLoss
 from tenbridge.protocol.generations import GENERATION_DURATION_MS
 from tenbridge.protocol.method import Empty
+from tenbridge.protocol.policy import RESTORE_REASON
 from tenbridge.protocol.status import GET_NODE_STATUS
 from tenbridge.protocol.versions import Manifest, RolloutRecord
 from tenbridge.replication.host import get_group_directory
@@ -52,6 +54,7 @@ from tenbridge.storage.generation import read_generation, write_generation
 from tenbridge.storage.models import ModelStore
 from tenbridge.storage.placement import record_placement
 from tenbridge.storage.record_file import RECORD_FILE
+from tenbridge.storage.restore_marks import UNDONE_DELETES_KEY
 from tenbridge.storage.shard_state import ControlState
 from tenbridge.storage.staging import STAGING_DIRECTORY, remove_staging_directory
 from tenbridge.transport.network import Network
@@ -70,9 +73,12 @@ class RestorePlan(msgspec.Struct, frozen=True):
     backup: BackupSummary
     generation: int
     history: VersionHistory
+    undo_deletes: bool = False
 
 
-def plan_restore(backup_path: Path, config_path: Path, *, use_coordinator: bool = True) -> RestorePlan:
+def plan_restore(
+    backup_path: Path, config_path: Path, *, use_coordinator: bool = True, undo_deletes: bool = False
+) -> RestorePlan:
     """`config_path` is any node's. The site must be down, so that it promises nothing after the plan."""
     config = load_config(config_path, NodeConfig)
     consortium = load_consortium(config)
@@ -84,12 +90,34 @@ def plan_restore(backup_path: Path, config_path: Path, *, use_coordinator: bool 
             f"{backup_path} is of site={summary.site!r} with shard_count={summary.shard_count}, "
             f"not of site={site.name!r} with shard_count={site.shard_count}"
         )
+    _verify_signatures(backup_path, consortium)
     history = asyncio.run(_fetch_history(config, consortium, use_coordinator))
-    return RestorePlan(summary, time.time_ns() // 1_000_000, history)
+    return RestorePlan(summary, time.time_ns() // 1_000_000, history, undo_deletes)
+
+
+def _verify_signatures(backup_path: Path, consortium: Consortium) -> None:
+    """A site verifies its record and its manifests with one key, so the record stands for both."""
+    verifier = Verifier(consortium.signing_public_key)
+    with backup_path.open("rb") as file:
+        controls = read_state_values(file, CONTROL_KEY).values()
+    for record in filter(None, (msgspec.msgpack.decode(each, type=ControlState).record for each in controls)):
+        try:
+            verifier.open_record(record)
+        except CorruptionError as error:
+            raise ConfigurationError(
+                f"the model versions in {backup_path} do not match this consortium's signing_public_key; "
+                "start the nodes, and save its documents with `tenbridge backup restore`"
+            ) from error
 
 
 def restore_local_site(
-    launcher: Launcher, backup_path: Path, *, discard_data: bool, use_coordinator: bool, timeout_s: float
+    launcher: Launcher,
+    backup_path: Path,
+    *,
+    discard_data: bool,
+    use_coordinator: bool,
+    timeout_s: float,
+    undo_deletes: bool = False,
 ) -> RestorePlan:
     with backup_path.open("rb") as file:
         header = read_frame(file)[0].content
@@ -97,7 +125,9 @@ def restore_local_site(
     site = state.get_site(header.site if isinstance(header, SiteHeader) else None)
     nodes = [process for process in state.processes if (process.role, process.site) == ("node", site.name)]
     config_paths = [Path(node.kit_directory) / CONFIG_FILE for node in nodes]
-    plan = plan_restore(backup_path, config_paths[0], use_coordinator=use_coordinator)
+    plan = plan_restore(
+        backup_path, config_paths[0], use_coordinator=use_coordinator, undo_deletes=undo_deletes
+    )
     if not discard_data:
         for node in nodes:
             _require_no_documents(Path(node.data_directory))
@@ -111,7 +141,7 @@ def restore_local_site(
 
 
 def _require_no_documents(data_directory: Path) -> None:
-    if any(data_directory.glob("documents/*")):
+    if any(data_directory.glob("documents/shard-*")):
         raise ConflictError(
             f"data_directory={data_directory} holds documents, which may be newer than the backup; "
             "pass --discard-data to replace them"
@@ -230,6 +260,8 @@ def _unpack_backup(
         generation = plan.generation // GENERATION_DURATION_MS
         terms = {shard: start_restored_generation(each, generation) for shard, each in databases.items()}
         for database in databases.values():
+            if plan.undo_deletes:
+                database.put(UNDONE_DELETES_KEY, generation.to_bytes(8))
             database.flush()
     for path in [*directory.iterdir(), directory]:
         sync_path(path)
@@ -251,7 +283,11 @@ def _update_control(encoded: bytes, shard: int, plan: RestorePlan) -> bytes:
         for reservation in history.reservations:
             control.witness.reserve_number(reservation)
         for signed in history.manifests:
-            control.witness.manifests.setdefault(decode_signed(signed, Manifest).model.version, signed)
-        loss = DataLoss("it was restored from nothing", str(plan.generation), suspends_tokens=True)
+            manifest = decode_signed(signed, Manifest)
+            control.witness.manifests.setdefault(manifest.model.version, signed)
+            if manifest.rejection_reason is None:
+                # A leader whose registry was lost may have counted this site's fence.
+                control.fenced_below = max(control.fenced_below, manifest.model.version)
+        loss = DataLoss(RESTORE_REASON, str(plan.generation), suspends_tokens=True)
         control.access.close_site(loss, plan.generation)
     return msgspec.msgpack.encode(control)

@@ -147,6 +147,7 @@ class RolloutDriver:
             builds=progress.builds,
             rounded_document_count=progress.rounded_document_count,
             serves_members=progress.serves_members,
+            closure_revision=progress.closure_revision,
             blocks_members=progress.blocks_members,
             blocked_members=progress.blocked_members,
             holds_all_versions=stored_versions >= self._history.manifests.keys(),

@@ -13,6 +13,7 @@ from tenbridge.audit.origins import SearchAuditor
 from tenbridge.config import Consortium, GatewayConfig
 from tenbridge.errors import TenbridgeError
 from tenbridge.gateway.authentication import GatewayAuthenticator, NamedTokens
+from tenbridge.gateway.deletion_journal import DeletionJournal
 from tenbridge.gateway.routes.access_requests import AccessRequestRoutes
 from tenbridge.gateway.routes.administration import AdminRoutes
 from tenbridge.gateway.routes.audit import AuditRoutes
@@ -62,6 +63,7 @@ class GatewayProcess(ABC):
             network, consortium, versions, term_policy.allows_terms, metrics, tasks
         )
         self.named_tokens = NamedTokens(site, tasks)
+        journal = self.deletion_journal = DeletionJournal(config.data_directory, site)
 
         def count_search_error(error: TenbridgeError) -> None:
             metrics.errors.labels(error.code).inc()
@@ -75,11 +77,13 @@ class GatewayProcess(ABC):
                 )
                 for route in search_routes
             ),
-            *AdminRoutes(config, network, site, self.named_tokens, self.expire_tokens, audit).list_routes(),
+            *AdminRoutes(
+                config, network, site, self.named_tokens, self.expire_tokens, audit, journal
+            ).list_routes(),
             *ConsoleRoutes(network, consortium).list_routes(),
             *AuditRoutes(config.name, self.query_audit, site).list_routes(),
-            *DocumentRoutes(site, consortium.settings.lease_duration_s, large_budget).list_routes(),
-            *AccessRequestRoutes(network, audit).list_routes(),
+            *DocumentRoutes(site, consortium.settings.lease_duration_s, journal, large_budget).list_routes(),
+            *AccessRequestRoutes(network, audit, versions).list_routes(),
             *ErasureRoute(site, audit).list_routes(),
             *BackupRoutes(site, large_budget).list_routes(),
             *StatusRoutes(

@@ -59,7 +59,13 @@ def parse_document_line(line: bytes) -> tuple[str, tuple[Document, bool | int | 
     """Return the id that selects the shard, the item, and an upper bound of the item's size in bytes."""
     parsed = _decode_document(line, DocumentLine)
     document = create_document(
-        parsed.id, parsed.text, parsed.metadata, parsed.private, parsed.is_chunk, parsed.source
+        parsed.id,
+        parsed.text,
+        parsed.metadata,
+        parsed.private,
+        parsed.is_chunk,
+        parsed.source,
+        parsed.chunk_count,
     )
     if parsed.if_revision and parsed.if_exists is False:
         raise InvalidRequestError(f"if_revision={parsed.if_revision} contradicts if_exists=false")

@@ -222,7 +222,9 @@ def _plan_writes(stored: StoredRows, rows: dict[str, list[Item]]) -> _WritePlan:
             plan.further_chunks.append(
                 item.change_document(chunk_id, private, is_chunk=True, **condition).content
             )
-        plan.first_chunks.append(items[0].change_document(row_id, private, **condition).content)
+        plan.first_chunks.append(
+            items[0].change_document(row_id, private, chunk_count=len(items), **condition).content
+        )
         has_private_first_chunk = any(
             each.private for each in old_documents if each.id in (row_id, former_id)
         )

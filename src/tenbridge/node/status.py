@@ -3,6 +3,8 @@
 import asyncio
 from collections import deque
 
+from msgspec.structs import replace
+
 from tenbridge.clock import read_clock
 from tenbridge.errors import TenbridgeError
 from tenbridge.node.builds.backfill import Backfill
@@ -69,7 +71,10 @@ class StatusService:
 
     async def _get_site_progress(self, caller: Identity, request: ProgressRequest) -> SiteProgress:
         status = await self._get_site_status(caller, Empty())
-        return describe_to_coordinator(status.progress, self._shards.policy, request.includes_blocked_members)
+        progress = describe_to_coordinator(
+            status.progress, self._shards.policy, request.includes_blocked_members
+        )
+        return replace(progress, closure_revision=self._shards.policy.closure_revision)
 
     async def _get_site_status(self, caller: Identity, request: Empty) -> SiteStatus:
         reports = await asyncio.gather(*map(self._request_node_status, self._site.peers))

@@ -48,6 +48,8 @@ class OwnRequestQuery(Struct, frozen=True):
     requester: str | None
     audit_id: str
     request_id: str
+    # The owner's closure revision in the caller's rollout record.
+    min_policy_revision: int = 0
 
 
 class OwnPageQuery(Struct, frozen=True):

@@ -22,7 +22,7 @@ class PolicyChange(RequestBody, frozen=True, kw_only=True):
     """Absent members change nothing. Quotas are in queries per minute, and null removes one.
 
     With `if_revision`, the change applies only to that revision. `reopen` ends the closure that follows a
-    loss of data.
+    loss of data. With `if_closure_id`, it is refused if a further loss has closed the site.
     """
 
     released_fields: FieldNames | UnsetType = UNSET
@@ -37,12 +37,14 @@ class PolicyChange(RequestBody, frozen=True, kw_only=True):
     release_matched_terms: bool | UnsetType = UNSET
     reopen: bool = False
     if_revision: Annotated[int, Meta(ge=-(1 << 62), le=1 << 62)] | None = None
+    if_closure_id: Annotated[int, Meta(ge=0, le=1 << 62)] | None = None
 
 
 class PolicyResponse(Struct, frozen=True, kw_only=True):
     """Quotas are in queries per minute. `default_quota` applies to each member that is not in `quotas`.
 
     While `closed_reason` is not null, the site refuses all other members and does not train.
+    `closure_id` then changes with each further loss of data.
     Without `send_terms`, the site's own searches rank densely and send no hashes of scored words.
     """
 
@@ -57,6 +59,7 @@ class PolicyResponse(Struct, frozen=True, kw_only=True):
     send_terms: bool
     release_matched_terms: bool
     closed_reason: str | None
+    closure_id: int | None = None
 
 
 class TokenRequest(RequestBody, frozen=True):

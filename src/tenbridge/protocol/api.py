@@ -178,7 +178,8 @@ class DocumentLine(RequestBody, frozen=True):
     document `ID#N` continues the text of `ID`, so that `tenbridge load` replaces it together with that row.
     `source` tells `tenbridge load` which input the document came from. With `if_exists`, the request fails
     with 409 unless a document with this id is live (true) or absent (false), and with `if_revision`,
-    unless it is live with that revision.
+    unless it is live with that revision. `chunk_count` says that the
+    document starts a row of that many chunks, so that a restore brings back no further one.
     """
 
     id: str
@@ -189,6 +190,7 @@ class DocumentLine(RequestBody, frozen=True):
     source: Annotated[str, Meta(max_length=64)] | None = None
     if_exists: bool | None = None
     if_revision: Annotated[int, Meta(ge=1, le=1 << 62)] | None = None
+    chunk_count: Annotated[int, Meta(ge=1, le=2**31)] | None = None
 
 
 class TrainingPairLine(RequestBody, frozen=True):

@@ -26,6 +26,9 @@ SECTIONS: tuple[Section, ...] = get_args(Section)
 # The keys of `state` that a restore into a running site reads.
 CONTROL_KEY, POSITION_KEY = b"mcontrol", b"mposition"
 
+# The index and term of a log entry.
+LogPosition = tuple[int, int]
+
 _MAGIC = b"TBK1"
 _FRAME_HEADER = struct.Struct(">4sI32s")  # magic, payload size, SHA-256 of the payload
 
@@ -35,13 +38,17 @@ class SiteHeader(Struct, frozen=True, tag=True):
     shard_count: int
 
 
-class ShardEntries(Struct, frozen=True, tag=True):
-    """Keys and values of a shard's database, which held every write acknowledged before `time`."""
+class ShardEntries(Struct, frozen=True, tag=True, omit_defaults=True):
+    """Keys and values of a shard's database, which held every write acknowledged before `time`.
+
+    A restoring client adds `position`, the value of the shard's `POSITION_KEY`, which follows the documents.
+    """
 
     shard: int
-    time: float
+    time: Annotated[float, Meta(ge=0, le=1 << 40)]
     section: Section
     entries: Annotated[list[tuple[bytes, bytes]], Meta(max_length=MAX_PAGE_ENTRIES)]
+    position: LogPosition | None = None
 
 
 class ModelPart(Struct, frozen=True, tag=True):
@@ -95,6 +102,17 @@ def read_frames(source: BinaryIO) -> Iterator[tuple[Page, bytes]]:
         (page, frame), number = read_frame(source), number + 1
     if source.read(1):
         raise CorruptionError(f"data follows the backup's last page={number}")
+
+
+def read_state_values(source: BinaryIO, key: bytes) -> dict[int, bytes]:
+    """Return each shard's value of `key`."""
+    return {
+        page.content.shard: value
+        for page, _ in read_frames(source)
+        if isinstance(page.content, ShardEntries) and page.content.section == "state"
+        for entry_key, value in page.content.entries
+        if entry_key == key
+    }
 
 
 class BackupSummary(Struct):
@@ -158,7 +176,7 @@ class BackupQuery(RequestBody, frozen=True):
 
 
 class RestoreResponse(Struct, frozen=True):
-    """A document is skipped when the site holds its id or has deleted it."""
+    """A document is skipped when the site holds it, or a newer put or delete of its id."""
 
     restored_count: int
     skipped_count: int
@@ -171,6 +189,8 @@ class ExportHandle(Struct, frozen=True, array_like=True):
     export_id: bytes
     time: float
     model_digests: list[str]
+    # None in the cursors of backups by earlier releases.
+    position: LogPosition | None = None
 
 
 class ExportRequest(Struct, frozen=True):
@@ -186,13 +206,66 @@ class ExportReply(Struct, frozen=True):
     next_key: bytes | None
 
 
+class BackupPosition(Struct, frozen=True, array_like=True):
+    """The state of a shard that a backup or a deletion journal holds. It is part of the log format.
+
+    Earlier releases reused log indexes after a loss, so only `time_ms` orders their backups.
+    """
+
+    generation: int
+    log_index: int
+    time_ms: int = 0
+    is_of_earlier_release: bool = False
+
+
 class RestoreRequest(Struct, frozen=True):
+    """Those of `private_chunk_ids` that are stored as chunks become private."""
+
     shard: int
+    backup: BackupPosition
     documents: list[Document] = []
     pairs: list[StoredPair] = []
     deleted_ids: list[str] = []
-    # The `ShardEntries.time` of `documents`.
-    backup_time: float = float("inf")
+    private_chunk_ids: list[str] = []
+
+
+class LoadedRowsRequest(Struct, frozen=True):
+    shard: int
+    backup: BackupPosition
+    ids: list[str]
+
+
+class LoadedRow(Struct, frozen=True):
+    """A live document that is at least as new as the backup."""
+
+    id: str
+    private: bool
+    has_assumed_flag: bool
+    chunk_count: int | None
+
+
+class DeletionQuery(Struct, frozen=True):
+    """Unless `generation` is the shard's present one, the reply starts at the first entry of that one."""
+
+    shard: int
+    generation: int | None
+    start_index: int
+
+
+class DeletionPage(Struct, frozen=True):
+    """Entries before `next_index` have deleted `ids`, and they are still deleted at `position`."""
+
+    ids: list[str]
+    position: BackupPosition
+    next_index: int
+    is_last: bool
+
+
+class RepeatDeletionsRequest(Struct, frozen=True):
+    """`positions` has, by id, a position at which that id was deleted."""
+
+    shard: int
+    positions: dict[str, BackupPosition]
 
 
 class VersionHistory(Struct, frozen=True):
@@ -208,5 +281,10 @@ READ_EXPORT = Method("read_export", ExportRequest, ExportReply, Caller.OWN_GATEW
 CLOSE_EXPORT = Method("close_export", bytes, Empty, Caller.OWN_GATEWAY)
 # Replies with the number of documents that it saved.
 RESTORE_ENTRIES = Method("restore_entries", RestoreRequest, int, Caller.OWN_GATEWAY, bulk=True)
+READ_LOADED_ROWS = Method(
+    "read_loaded_rows", LoadedRowsRequest, list[LoadedRow], Caller.OWN_GATEWAY, bulk=True
+)
+READ_DELETIONS = Method("read_deletions", DeletionQuery, DeletionPage, Caller.OWN_GATEWAY)
+REPEAT_DELETIONS = Method("repeat_deletions", RepeatDeletionsRequest, Empty, Caller.OWN_GATEWAY)
 # Served by the leading coordinator.
 READ_VERSION_HISTORY = Method("read_version_history", Empty, VersionHistory, Caller.FOREIGN_NODE, bulk=True)

@@ -38,11 +38,18 @@ def create_document(
     private: bool | None,
     is_chunk: bool | None = False,
     source: str | None = None,
+    chunk_count: int | None = None,
 ) -> Document:
     check_id(document_id)
     check_size("text", text, MAX_TEXT_BYTES)
     return Document(
-        document_id, text, _encode_metadata(metadata) if metadata else b"{}", private, is_chunk, source
+        document_id,
+        text,
+        _encode_metadata(metadata) if metadata else b"{}",
+        private,
+        is_chunk,
+        source,
+        chunk_count,
     )
 
 

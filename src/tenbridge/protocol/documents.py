@@ -36,6 +36,7 @@ class Document(Struct, frozen=True, array_like=True, gc=False):
 
     `private` is None only in a `PutRequest`, where it keeps the flag of the replaced document.
     `is_chunk` is None in the records that were stored before that field existed.
+    `chunk_count` is set in the first chunk of a row that replaces all chunks of its id.
     """
 
     id: str
@@ -44,6 +45,7 @@ class Document(Struct, frozen=True, array_like=True, gc=False):
     private: bool | None = False
     is_chunk: bool | None = None
     source: str | None = None
+    chunk_count: int | None = None
 
 
 decode_document = msgpack.Decoder(Document).decode

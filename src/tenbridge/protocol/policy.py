@@ -8,6 +8,7 @@ from tenbridge.config import TokenRole
 from tenbridge.protocol.method import Caller, Empty, Method
 
 REASON_SEPARATOR = "; "
+RESTORE_REASON = "it was restored from nothing"
 
 Quota = Annotated[int, Meta(ge=1, le=1_000_000_000)]
 
@@ -17,6 +18,9 @@ class SitePolicy(Struct, frozen=True, kw_only=True):
 
     Quotas are in queries per minute. `default_quota` applies to each member that is not in `quotas`.
     `closed_reason` is set from a loss of data until the site is reopened. `loss_ids` names all such losses.
+    `closure_revision` is the revision with which the last of them closed the site.
+    `is_reset` says that a loss has turned the settings off, and no copy or change has followed.
+    `settings_revision` is the revision at which the settings were chosen, if closures have followed.
     """
 
     revision: int = 0
@@ -27,8 +31,15 @@ class SitePolicy(Struct, frozen=True, kw_only=True):
     quotas: dict[str, Quota] = {}
     closed_reason: str | None = None
     loss_ids: frozenset[str] = frozenset()
+    closure_revision: int = 0
+    is_reset: bool = False
+    settings_revision: int | None = None
     send_terms: bool = True
     release_matched_terms: bool = True
+
+    def get_settings_revision(self) -> int:
+        """This orders copies, because a closure also moves an outdated policy's `revision` to the present."""
+        return self.revision if self.settings_revision is None else self.settings_revision
 
     def is_serving(self, site: str) -> bool:
         return self.closed_reason is None and self.serve_foreign and site not in self.blocked_sites

@@ -156,6 +156,7 @@ class SiteRequest(Struct, frozen=True, array_like=True, gc=False):
 
     `origins` is an encoded list of `audit.QueryOrigin`, one per query.
     `record_sequence` is that of the record from which the gateway took the members.
+    `min_policy_revision` is the site's closure revision in that record.
     """
 
     batch: QueryBatch
@@ -163,6 +164,7 @@ class SiteRequest(Struct, frozen=True, array_like=True, gc=False):
     origins: Annotated[bytes, Meta(max_length=MAX_ORIGINS_BYTES)] = b""
     tie: Tie | None = None
     record_sequence: int | None = None
+    min_policy_revision: int = 0
 
 
 class SiteReply(Struct, frozen=True, array_like=True, gc=False):

@@ -30,6 +30,7 @@ class SiteProgress(Struct, frozen=True, kw_only=True):
     stored_version_count: int
     rounded_document_count: int = 0
     serves_members: bool = True
+    closure_revision: int = 0
     blocks_members: bool = False
     blocked_members: frozenset[str] = frozenset()
     lacks_majority: bool = False

@@ -72,6 +72,11 @@ class RolloutRecord(Struct, frozen=True, kw_only=True, tag=True):
     min_confirmations: int = 0
     # The `revision` of the leader's consortium file.
     consortium_revision: int = 0
+    # Each site's highest `SitePolicy.closure_revision`. Hosts with a lower revision predate its restore.
+    closure_revisions: tuple[tuple[str, int], ...] = ()
+
+    def get_closure_revision(self, site: str) -> int:
+        return dict(self.closure_revisions).get(site, 0)
 
     @property
     def models(self) -> tuple[ModelReference, ...]:

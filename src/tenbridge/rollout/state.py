@@ -52,6 +52,7 @@ class SiteReport(Struct, frozen=True, kw_only=True):
     is_reachable: bool = True
     rounded_document_count: int = 0
     serves_members: bool = True
+    closure_revision: int = 0
     blocks_members: bool = False
     blocked_members: frozenset[str] = frozenset()
 
@@ -249,6 +250,7 @@ class RolloutState:
                 record = replace(record, min_confirmations=min(record.min_confirmations, max_count))
         record = replace(record, consortium_revision=self._consortium_revision)
         record = replace(record, initialized_sites=self._list_initialized_sites(record))
+        record = replace(record, closure_revisions=self._list_closure_revisions(record))
         if record == previous.record and get_epoch(record) == self.epoch:
             return None
         sequence = max(previous.record.sequence, self.epoch << EPOCH_SHIFT) + 1
@@ -264,6 +266,14 @@ class RolloutState:
         sites = {site for site, report in self.reports.items() if report.record is not None}
         sites.update(self.record.list_initialized_sites(), record.list_initialized_sites())
         return tuple(sorted(sites.intersection(self.sites)))
+
+    def _list_closure_revisions(self, record: RolloutRecord) -> tuple[tuple[str, int], ...]:
+        """A revision never decreases, because a report may come from a host that predates a restore."""
+        reported = [(site, report.closure_revision) for site, report in self.reports.items()]
+        revisions = dict(sorted([*reported, *self.record.closure_revisions, *record.closure_revisions]))
+        return tuple(
+            (site, revision) for site, revision in revisions.items() if revision and site in self.sites
+        )
 
     def _find_newer_record(self) -> RolloutRecord | None:
         """Find an activation that only a lost registry and a minority of sites knew of."""

@@ -62,6 +62,7 @@ class AccessState(msgspec.Struct):
 
     def describe_policy(self) -> PolicyResponse:
         policy, training = msgspec.to_builtins((self.policy, self.training), order="deterministic")
+        policy["closure_id"] = self.policy.closure_revision if self.policy.closed_reason else None
         return msgspec.convert(policy | training, PolicyResponse)
 
     def set_policy(self, policy: SitePolicy) -> TenbridgeError | None:
@@ -80,28 +81,31 @@ class AccessState(msgspec.Struct):
         policy = self.policy
         if loss.loss_id in policy.loss_ids:
             return
+        revision, settings_revision = max(policy.revision + 1, time_ms), policy.get_settings_revision()
         self.policy = replace(
             policy,
-            revision=max(policy.revision + 1, time_ms),
+            revision=revision,
+            closure_revision=revision,
+            settings_revision=settings_revision,
             closed_reason=REASON_SEPARATOR.join(dict.fromkeys([*policy.list_closed_reasons(), loss.reason])),
             loss_ids=policy.loss_ids | {loss.loss_id},
         )
         if loss.suspends_tokens:
             self._set_token_suspension(True)
         if loss.suspends_tokens or loss.resets_policy:
-            recovery = self.policy_recovery or PolicyRecovery("", policy.revision, policy.revision)
+            recovery = self.policy_recovery or PolicyRecovery("", settings_revision, settings_revision)
             self.policy_recovery = replace(recovery, loss_id=loss.loss_id, may_relax=loss.resets_policy)
         if loss.resets_policy:
             self.policy = replace(
-                self.policy, serve_foreign=False, send_terms=False, release_matched_terms=False
+                self.policy, serve_foreign=False, send_terms=False, release_matched_terms=False, is_reset=True
             )
             self.training = replace(self.training, train=False)
 
     def needs_policy_copy(self, copy: PolicyCopy) -> bool:
-        """The copy of a closed site may hold the strictest policy, which must not restrict a backup's."""
+        """The restrictions of a reset policy are nobody's choice, so they must not replace a real copy."""
         if (recovery := self.policy_recovery) is None or recovery.loss_id in copy.policy.loss_ids:
             return False
-        return recovery.may_relax or copy.policy.closed_reason is None
+        return not copy.policy.is_reset
 
     def reinstate_policy(self, copy: PolicyCopy) -> None:
         """Continue from a copy that precedes the loss, unless the policy was changed since."""
@@ -115,6 +119,8 @@ class AccessState(msgspec.Struct):
                 revision=max(self.policy.revision, copy.policy.revision) + 1,
                 closed_reason=self.policy.closed_reason,
                 loss_ids=self.policy.loss_ids,
+                settings_revision=self.policy_recovery.policy_revision,
+                closure_revision=self.policy.closure_revision,
             )
 
     def has_imported(self, node_name: str, settings: TrainingSettings) -> bool:
@@ -172,6 +178,11 @@ class AccessState(msgspec.Struct):
                     raise InvalidRequestError(f"{parameter} names site={site!r}, which is not another member")
         if change.if_revision not in (None, policy.revision):
             raise ConflictError(f"if_revision={change.if_revision} differs from revision={policy.revision}")
+        if change.if_closure_id not in (None, policy.closure_revision):
+            raise ConflictError(
+                f"if_closure_id={change.if_closure_id} differs from closure_id={policy.closure_revision}, "
+                "so the site has lost data again; check the policy before you reopen it"
+            )
 
     def _change_policy(self, change: PolicyChange) -> None:
         policy, fields, terms = self.policy, change.released_fields, change.excluded_terms
@@ -188,6 +199,8 @@ class AccessState(msgspec.Struct):
             release_matched_terms=policy.release_matched_terms
             if change.release_matched_terms is UNSET
             else change.release_matched_terms,
+            is_reset=False,
+            settings_revision=None,
             closed_reason=None if change.reopen else policy.closed_reason,
         )
         self.training = TrainingSettings(

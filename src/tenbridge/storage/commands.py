@@ -5,6 +5,7 @@ import msgspec
 from tenbridge.protocol.access_api import AccessRequest
 from tenbridge.protocol.access_requests import Decision
 from tenbridge.protocol.administration import AdminAction
+from tenbridge.protocol.backup import BackupPosition
 from tenbridge.protocol.data_loss import DataLoss, PolicyCopy
 from tenbridge.protocol.documents import StoredPair, TrainingPair
 from tenbridge.protocol.policy import SitePolicy, StoredToken, TrainingSettings
@@ -159,9 +160,9 @@ class MarkDeletedCasesCommand(BaseCommand, tag=42):
 
 
 class RestorePrivateFlagCommand(BaseCommand, tag=43):
-    """Replaces `row` by the private copy in `put`. Yields None, and saves nothing, unless `row` is live."""
+    """Replaces `rows` by their private copies in `put`. Yields None, and saves nothing, if any is dead."""
 
-    row: int
+    rows: list[int]
     put: PutCommand | PutKeepingFlagsCommand
 
 
@@ -183,18 +184,32 @@ class DecideAccessRequestCommand(BaseCommand, tag=31):
 
 
 class RestoreDocumentsCommand(BaseCommand, tag=32):
-    """Yields None, and saves nothing, if the shard holds or has deleted any of the ids.
+    """Yields None, and saves nothing, unless `backup` is newer than the shard's state of each id.
 
-    `case_ids` has the case of each document. `backup_time` is in seconds since the epoch.
+    `case_ids` has the case of each document. `backup` is None only in logs of earlier releases.
     """
 
     put: PutCommand | PutKeepingFlagsCommand
     case_ids: list[str | None] = []
-    backup_time: float = float("inf")
+    backup: BackupPosition | None = None
+
+
+class RestoreOriginsCommand(BaseCommand, tag=34):
+    """Deletes those `deleted_ids`, and confirms those `unchanged_rows`, that are older than `backup`."""
+
+    backup: BackupPosition
+    deleted_ids: list[bytes]
+    unchanged_rows: list[int]
+
+
+class RepeatDeletionsCommand(BaseCommand, tag=35):
+    """Deletes each id whose state is older than its position."""
+
+    positions: dict[str, BackupPosition]
 
 
 class RestoreReferencesCommand(BaseCommand, tag=33):
-    """`deleted_ids` only become tombstones, which keep an older backup from reviving them."""
+    """`deleted_ids`, which only become tombstones, are only in logs of earlier releases."""
 
     pairs: list[StoredPair]
     deleted_ids: list[str]
@@ -205,6 +220,8 @@ Command = (
     | PutKeepingFlagsCommand
     | StoreFeaturesCommand
     | RestoreDocumentsCommand
+    | RestoreOriginsCommand
+    | RepeatDeletionsCommand
     | RestoreReferencesCommand
     | AddAccessRequestCommand
     | DecideAccessRequestCommand

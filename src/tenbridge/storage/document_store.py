@@ -9,7 +9,7 @@ from collections.abc import Container, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import cache, partial
 from pathlib import Path
-from typing import Any, TypeVar, cast
+from typing import Any, NamedTuple, TypeVar, cast
 from weakref import WeakSet
 
 import msgspec
@@ -48,7 +48,7 @@ _VALUE = b"m"  # name -> small value
 _PAIR = b"p"  # hash of id, hash of query -> StoredPair
 _REMOVED_PAIRS = b"q"  # hash of an id whose pairs without a text hash a put has removed -> nothing
 _RECORD = b"r"  # live row -> Document
-_TOMBSTONE = b"t"  # id that a delete has named, known or not -> nothing
+_TOMBSTONE = b"t"  # id that a delete has named, known or not -> its origin, see `origins.py`
 _PRIVATE_ROWS = b"v"  # first row of a put -> its private rows
 _DEAD_ROWS = b"x"  # log index -> rows that the entry removed
 
@@ -58,6 +58,14 @@ _REVISIONS_PER_GENERATION = 100_000
 _pack_number = struct.Struct(">Q").pack
 _encode = msgspec.msgpack.Encoder().encode
 _decode_pair = msgspec.msgpack.Decoder(StoredPair).decode
+
+
+class EndedGeneration(NamedTuple):
+    """The part of a generation that survived the loss of data that ended it."""
+
+    generation: int
+    last_index: int
+    row_count: int
 
 
 def _hash_key(key: bytes) -> bytes:
@@ -111,6 +119,9 @@ def start_restored_generation(database: Rdict, min_generation: int) -> int:
     """Make a database from a backup the first state of a new generation, and return its term."""
     index, term = _read_position(database)
     generation = max(min_generation, get_generation(term) + 1)
+    row_count = sum(len(msgspec.msgpack.decode(ids)) for _, ids in scan_prefix(database, _IDS))
+    ended = _read_value(database, "ended_generations", list[EndedGeneration], [])
+    database.put(_VALUE + b"ended_generations", _encode([*ended, (get_generation(term), index, row_count)]))
     database.put(POSITION_KEY, _encode((index, get_first_term(generation))))
     database.put(_VALUE + b"loss_generation", _encode(generation))
     return get_first_term(generation)
@@ -158,6 +169,7 @@ class DocumentStore:
         self.loss_generation = self.read_value("loss_generation", int, 0)
         # The epoch in the stored keys of all new results, or 0 while that is the current epoch.
         self._result_epoch = self.read_value("result_epoch", int, 0)
+        self.ended_generations = self.read_value("ended_generations", list[EndedGeneration], [])
         # A seek reads a block of every level, so a write seeks only if its document may have pairs.
         self._pair_filter = HashFilter(partial(scan_prefix, self._database, _PAIR))
         self._feature_prefixes: list[bytes] = self.read_value("feature_prefixes", list[bytes], [])
@@ -186,6 +198,11 @@ class DocumentStore:
             self._table.remove_rows(self._dead_rows)
             self.rows, self.shared_rows = self._table.create_snapshots()
             self._new_ids, self._private_rows, self._dead_rows = [], [], []
+
+    def end_generation(self) -> None:
+        ended = EndedGeneration(get_generation(self.applied_term), self.applied_index, self.rows.row_count)
+        self.ended_generations.append(ended)
+        self.write_value("ended_generations", self.ended_generations)
 
     def record_loss(self, term: int) -> None:
         self.loss_generation = max(get_generation(term), 1)
@@ -224,12 +241,13 @@ class DocumentStore:
         """`features` maps a backbone id to the concatenated features of `rows`. Dead rows are skipped."""
         self._put_features(rows, {row for row in rows if self.rows.is_live(row)}, features)
 
-    def delete_documents(self, ids: Sequence[bytes]) -> None:
-        """Also deletes the documents' training pairs."""
+    def delete_documents(self, ids: Sequence[bytes], origin: bytes | None = None) -> None:
+        """Also deletes the documents' training pairs. A restore passes the encoded `origin`."""
+        origin = origin or _encode(len(self.ended_generations))
         ids = list(dict.fromkeys(ids))
         self._pair_filter.read_stored_keys(len(ids))
         for document_id, row in zip(ids, self._table.find_live_rows(ids), strict=True):
-            self._batch.put(_TOMBSTONE + document_id, b"")
+            self._batch.put(_TOMBSTONE + document_id, origin)
             if row is not None:
                 self._remove_row(row)
                 for pair in self._read_pairs(document_id):
@@ -270,11 +288,8 @@ class DocumentStore:
     def has_pair(self, pair: TrainingPair) -> bool:
         return self.read_entry(_get_pair_key(pair)) is not None
 
-    def knows_id(self, document_id: bytes) -> bool:
-        """Return whether the id is live or was ever deleted. Once true, it stays true."""
-        return (
-            self._find_row(document_id) is not None or self.read_entry(_TOMBSTONE + document_id) is not None
-        )
+    def read_tombstone(self, document_id: bytes) -> bytes | None:
+        return self.read_entry(_TOMBSTONE + document_id)
 
     def restore_references(self, pairs: Sequence[TrainingPair], deleted_ids: Sequence[str]) -> None:
         """A pair whose id was ever deleted is left out: the live document may be another one."""

@@ -19,15 +19,15 @@ class PolicyRecovery(Struct):
     may_relax: bool = False
 
     def merge_policy(self, policy: SitePolicy, copy: PolicyCopy) -> SitePolicy:
-        if copy.policy.revision < self.policy_revision:
+        if copy.policy.get_settings_revision() < self.policy_revision:
             return policy
-        self.policy_revision = copy.policy.revision
+        self.policy_revision = copy.policy.get_settings_revision()
         return copy.policy if self.may_relax else _combine_restrictions(policy, copy.policy)
 
     def merge_training(self, training: TrainingSettings, copy: PolicyCopy) -> TrainingSettings:
-        if copy.training is None or copy.policy.revision < self.training_revision:
+        if copy.training is None or copy.policy.get_settings_revision() < self.training_revision:
             return training
-        self.training_revision = copy.policy.revision
+        self.training_revision = copy.policy.get_settings_revision()
         return TrainingSettings(
             copy.training.train and (self.may_relax or training.train),
             tuple(sorted({*training.excluded_terms, *copy.training.excluded_terms})),

@@ -1,4 +1,4 @@
-"""What writes mean for the documents that a shard has lost, and that a restore may bring back later.
+"""What a restore changes in a shard, and what writes after a loss mean for a later restore.
 
 A put without `private` keeps the flag of a lost document too, and a case deletion also deletes the lost
 documents of its cases. A shard stores these marks only after a loss. After the next loss, a backup may be
@@ -7,14 +7,36 @@ newer than a case deletion, which then counts only for backups that precede its 
 
 import hashlib
 
-from tenbridge.protocol.generations import GENERATION_DURATION_MS
-from tenbridge.storage.commands import MarkDeletedCasesCommand, PutKeepingFlagsCommand
-from tenbridge.storage.document_store import DocumentStore
+import msgspec
 
-_ASSUMED_FLAG = b"U"  # hash of id -> nothing
+from tenbridge.protocol.backup import BackupPosition
+from tenbridge.storage.commands import (
+    MarkDeletedCasesCommand,
+    PutKeepingFlagsCommand,
+    RepeatDeletionsCommand,
+    RestoreDocumentsCommand,
+    RestoreOriginsCommand,
+    RestoreReferencesCommand,
+)
+from tenbridge.storage.document_store import DocumentStore
+from tenbridge.storage.origins import (
+    Origin,
+    get_backup_origin,
+    is_current_write,
+    is_restored_row,
+    is_superseded,
+    read_origin,
+    read_row_origin,
+    write_row_origin,
+)
+
+_ASSUMED_FLAG = b"U"  # hash of id -> origin of the state that supplied the flag, or None
 _DELETED_CASE = b"D"  # hash of case id, generation, deletion key -> generation, deletion key
 _EXCEPTED_ID = b"E"  # deletion key, hash of id -> nothing
+UNDONE_DELETES_KEY = b"G"  # -> the generation below which the gateways repeat no delete
 _GENERATION_BYTES = 8
+
+_decode_flag_origin = msgspec.msgpack.Decoder(Origin | None).decode
 
 
 def _hash_id(value: bytes) -> bytes:
@@ -26,7 +48,7 @@ def _get_case_prefix(case_id: str) -> bytes:
 
 
 def mark_assumed_flags(command: PutKeepingFlagsCommand, store: DocumentStore) -> None:
-    """Mark the unknown ids that `command` shares by default. An explicit flag removes the mark."""
+    """Mark the ids whose flag comes from state that a backup may supersede. An explicit flag unmarks."""
     if not store.loss_generation:
         return
     absent_indexes = set(command.absent_flag_indexes)
@@ -35,12 +57,17 @@ def mark_assumed_flags(command: PutKeepingFlagsCommand, store: DocumentStore) ->
         key = _ASSUMED_FLAG + _hash_id(document_id)
         if document_id in explicit_ids:
             store.write_entry(key, None)
-        elif store.find_row(document_id.decode()) is None:
-            store.write_entry(key, None if store.knows_id(document_id) else b"")
+        elif store.find_row(document_id.decode()) is None or store.read_entry(key) is None:
+            origin = read_origin(store, document_id)
+            store.write_entry(
+                key, None if is_current_write(store, origin) else msgspec.msgpack.encode(origin)
+            )
 
 
-def has_assumed_flag(store: DocumentStore, document_id: bytes) -> bool:
-    return store.read_entry(_ASSUMED_FLAG + _hash_id(document_id)) is not None
+def has_assumed_flag(store: DocumentStore, document_id: bytes, backup: BackupPosition) -> bool:
+    """Return whether a put has kept a flag that is older than `backup`."""
+    mark = store.read_entry(_ASSUMED_FLAG + _hash_id(document_id))
+    return mark is not None and is_superseded(store, _decode_flag_origin(mark), backup)
 
 
 def mark_deleted_cases(command: MarkDeletedCasesCommand, store: DocumentStore) -> None:
@@ -51,18 +78,63 @@ def mark_deleted_cases(command: MarkDeletedCasesCommand, store: DocumentStore) -
         store.write_entry(_get_case_prefix(case_id) + mark, mark)
 
 
-def is_deleted_with_case(store: DocumentStore, document_id: bytes, case_id: str, backup_time: float) -> bool:
-    for mark in store.scan_entries(_get_case_prefix(case_id)):
+def is_deleted_with_case(
+    store: DocumentStore, document_id: bytes, case_id: str | None, backup: BackupPosition
+) -> bool:
+    for mark in () if case_id is None else store.scan_entries(_get_case_prefix(case_id)):
         generation, deletion_key = int.from_bytes(mark[:_GENERATION_BYTES]), mark[_GENERATION_BYTES:]
-        follows_backup = generation * GENERATION_DURATION_MS > backup_time * 1_000
         is_excepted = store.read_entry(_EXCEPTED_ID + deletion_key + _hash_id(document_id)) is not None
-        if (follows_backup or generation == store.loss_generation) and not is_excepted:
+        if (generation > backup.generation or generation == store.loss_generation) and not is_excepted:
             return True
     return False
 
 
-def is_restorable(store: DocumentStore, document_id: bytes, case_id: str | None, backup_time: float) -> bool:
-    """`backup_time` is in seconds since the epoch."""
-    return not store.knows_id(document_id) and (
-        case_id is None or not is_deleted_with_case(store, document_id, case_id, backup_time)
+def is_outdated(store: DocumentStore, document_id: bytes, backup: BackupPosition) -> bool:
+    """Return whether the document in `backup` is newer than the shard's state of its id."""
+    origin = read_origin(store, document_id)
+    # A backup also holds the tombstone of a document that was saved again.
+    is_own_tombstone = origin == get_backup_origin(backup) and store.find_row(document_id.decode()) is None
+    return is_own_tombstone or is_superseded(store, origin, backup)
+
+
+def is_restorable(store: DocumentStore, command: RestoreDocumentsCommand) -> bool:
+    if (backup := command.backup) is None:
+        return all(read_origin(store, document_id) is None for document_id in command.put.ids)
+    return all(
+        is_outdated(store, document_id, backup)
+        and not is_deleted_with_case(store, document_id, case_id, backup)
+        for document_id, case_id in zip(command.put.ids, command.case_ids, strict=True)
     )
+
+
+def restore_origins(command: RestoreOriginsCommand, store: DocumentStore) -> list[bytes]:
+    """Return the ids that were deleted."""
+    backup, origin = command.backup, get_backup_origin(command.backup)
+    for row in command.unchanged_rows:
+        if is_superseded(store, read_row_origin(store, row), backup):
+            write_row_origin(store, row, origin)
+    return _delete_older_documents(store, command.deleted_ids, backup)
+
+
+def repeat_deletions(command: RepeatDeletionsCommand, store: DocumentStore) -> list[bytes]:
+    """Return the ids that were deleted."""
+    min_generation = int.from_bytes(store.read_entry(UNDONE_DELETES_KEY) or b"")
+    deleted_ids = []
+    for document_id, position in command.positions.items():
+        if position.generation >= min_generation:
+            deleted_ids += _delete_older_documents(store, [document_id.encode()], position)
+    return deleted_ids
+
+
+def _delete_older_documents(store: DocumentStore, ids: list[bytes], position: BackupPosition) -> list[bytes]:
+    ids = [each for each in ids if is_superseded(store, read_origin(store, each), position)]
+    store.delete_documents(ids, msgspec.msgpack.encode(get_backup_origin(position)))
+    return ids
+
+
+def restore_references(command: RestoreReferencesCommand, store: DocumentStore) -> None:
+    """A document that came from the backup gets its pairs, even if its id was deleted before."""
+    store.restore_references(command.pairs, command.deleted_ids)
+    rows = store.find_rows([each.document_id for each in command.pairs])
+    restored_ids = {document_id for document_id, row in rows.items() if is_restored_row(store, row)}
+    store.add_pairs([each for each in command.pairs if each.document_id in restored_ids])

@@ -3,7 +3,6 @@
 import logging
 import threading
 from collections.abc import Callable
-from itertools import zip_longest
 from pathlib import Path
 from typing import Any
 
@@ -37,8 +36,10 @@ from tenbridge.storage.commands import (
     PutKeepingFlagsCommand,
     RecordLossCommand,
     ReinstatePolicyCommand,
+    RepeatDeletionsCommand,
     ReserveCommand,
     RestoreDocumentsCommand,
+    RestoreOriginsCommand,
     RestorePrivateFlagCommand,
     RestoreReferencesCommand,
     RevokeTokenCommand,
@@ -51,8 +52,16 @@ from tenbridge.storage.commands import (
 )
 from tenbridge.storage.database import DatabaseDirectory, translate_errors
 from tenbridge.storage.document_store import DocumentStore
+from tenbridge.storage.origins import Origin, get_backup_origin, read_row_origin, write_row_origin
 from tenbridge.storage.private_flags import resolve_private_flags
-from tenbridge.storage.restore_marks import is_restorable, mark_assumed_flags, mark_deleted_cases
+from tenbridge.storage.restore_marks import (
+    is_restorable,
+    mark_assumed_flags,
+    mark_deleted_cases,
+    repeat_deletions,
+    restore_origins,
+    restore_references,
+)
 from tenbridge.storage.term_history import TermHistory
 
 logger = logging.getLogger(__name__)
@@ -121,12 +130,17 @@ class ShardState:
             elif isinstance(command, AddAccessRequestCommand | DecideAccessRequestCommand):
                 result = self.access_requests.apply_command(command)
             elif isinstance(command, RestoreDocumentsCommand):
-                documents = zip_longest(command.put.ids, command.case_ids)
-                if all(is_restorable(self.store, *each, command.backup_time) for each in documents):
-                    result = self._apply_once(command.put)
+                if is_restorable(self.store, command):
+                    origins = [get_backup_origin(command.backup)] if command.backup else []
+                    result = self._restore_rows(command.put, origins * len(command.put.ids))
             elif isinstance(command, RestorePrivateFlagCommand):
-                if self.store.rows.is_live(command.row):
-                    result = self._apply_once(command.put)
+                if all(map(self.store.rows.is_live, command.rows)):
+                    origins = [read_row_origin(self.store, row) for row in command.rows]
+                    result = self._restore_rows(command.put, origins)
+            elif isinstance(command, RepeatDeletionsCommand):
+                self.access_requests.end_requests(repeat_deletions(command, self.store), "document_deleted")
+            elif isinstance(command, RestoreOriginsCommand):
+                self.access_requests.end_requests(restore_origins(command, self.store), "document_deleted")
             elif isinstance(command, MarkDeletedCasesCommand):
                 if command.request_key is None or not self.is_key_applied(command.request_key):
                     mark_deleted_cases(command, self.store)
@@ -135,7 +149,7 @@ class ShardState:
             elif isinstance(command, RecordLossCommand):
                 self.store.record_loss(term)
             elif isinstance(command, RestoreReferencesCommand):
-                self.store.restore_references(command.pairs, command.deleted_ids)
+                restore_references(command, self.store)
             elif isinstance(command, StoreFeaturesCommand):
                 self.store.write_features(command.rows, {command.backbone_id: command.features})
             elif command is not None:
@@ -174,6 +188,7 @@ class ShardState:
 
         Without a record the shard serves nothing, and its leader closes the site before it adopts one.
         """
+        self.store.end_generation()
         self.store.record_loss(term)
         if self._holds_policy:
             reason = "shard 0 may have lost acknowledged writes"
@@ -277,6 +292,12 @@ class ShardState:
         for encoded_id, row in zip(command.ids, command.rows, strict=False):
             if not rows.is_live(row):
                 self.store.remove_overwritten_pairs(encoded_id, row)
+
+    def _restore_rows(self, put: PutCommand, origins: list[Origin]) -> object:
+        if isinstance(result := self._apply_once(put), int):
+            for row, origin in enumerate(origins, result):
+                write_row_origin(self.store, row, origin)
+        return result
 
     def _delete_documents(self, ids: list[bytes]) -> None:
         self.store.delete_documents(ids)

@@ -13,8 +13,9 @@ from aiohttp import web
 from tenbridge.audit.completion import run_to_completion
 from tenbridge.audit.log import AuditRecorder
 from tenbridge.clock import read_clock
-from tenbridge.errors import InvalidRequestError, PermissionDeniedError, TenbridgeError
+from tenbridge.errors import InvalidRequestError, PermissionDeniedError, TenbridgeError, UnavailableError
 from tenbridge.gateway.parsing import MAX_LINE_BYTES
+from tenbridge.gateway.search.versions import VersionTracker
 from tenbridge.gateway.writes.bodies import MAX_SMALL_BODY_BYTES, WriteAdmission
 from tenbridge.limits import MAX_TEXT_BYTES
 from tenbridge.protocol import access_requests as methods
@@ -52,7 +53,8 @@ LIST_TIMEOUT_S = 2.0
 
 
 class AccessRequestRoutes:
-    def __init__(self, network: Network, audit: AuditRecorder) -> None:
+    def __init__(self, network: Network, audit: AuditRecorder, versions: VersionTracker) -> None:
+        self._versions = versions
         self._network = network
         self._audit = audit
         self._site = network.get_site(network.identity.site)
@@ -138,7 +140,10 @@ class AccessRequestRoutes:
         deadline = read_clock() + CALL_TIMEOUT_S
 
         async def read_at_owner(requester: str | None) -> AccessRequest:
-            query = OwnRequestQuery(requester, get_request_id(request), request_id)
+            if (record := self._versions.record) is None:
+                raise UnavailableError("the gateway has not yet received a rollout record")
+            revision = record.get_closure_revision(site_name)
+            query = OwnRequestQuery(requester, get_request_id(request), request_id, revision)
             reply = await owner.call_any(methods.READ_OWN_ACCESS_REQUEST, query, deadline - read_clock())
             return msgspec.json.decode(reply, type=AccessRequest)
 

@@ -5,6 +5,7 @@ import base64
 import io
 import secrets
 from collections.abc import Callable
+from contextlib import suppress
 
 import msgspec
 from aiohttp import web
@@ -14,10 +15,12 @@ from tenbridge.errors import CorruptionError, InvalidRequestError, TenbridgeErro
 from tenbridge.gateway.parsing import SLICE_BYTES, SLICE_LINES, check_query
 from tenbridge.gateway.writes.bodies import Budget, WriteAdmission
 from tenbridge.gateway.writes.pipeline import Chunk, ItemT, WritePipeline
+from tenbridge.gateway.writes.restored_rows import reconcile_rows
 from tenbridge.gateway.writes.writer import BULK_WRITE_TIMEOUT_S, MAX_CHUNKS_IN_FLIGHT
 from tenbridge.protocol import backup
 from tenbridge.protocol.backup import (
     SECTIONS,
+    BackupPosition,
     BackupQuery,
     ExportHandle,
     ExportRequest,
@@ -31,6 +34,7 @@ from tenbridge.protocol.backup import (
 from tenbridge.protocol.data_loss import EXCHANGE_POLICY_COPY, PolicyCopy
 from tenbridge.protocol.document_limits import check_id, check_metadata_size, create_document
 from tenbridge.protocol.documents import Document, StoredPair
+from tenbridge.protocol.generations import get_generation
 from tenbridge.protocol.versions import READ_MODEL, ReadModelRequest
 from tenbridge.storage.shard_state import ControlState
 from tenbridge.transport.network import SiteClient
@@ -61,6 +65,19 @@ class _Cursor(msgspec.Struct, frozen=True, array_like=True):
         return base64.urlsafe_b64encode(msgspec.msgpack.encode(self)).decode()
 
 
+def _parse_cursor(encoded: str) -> _Cursor:
+    return msgspec.msgpack.decode(base64.urlsafe_b64decode(encoded), type=_Cursor)
+
+
+def _get_backup_position(content: ShardEntries, next_cursor: str | None) -> BackupPosition:
+    """An unchanged frame has its position in the cursor, unless an earlier release wrote it."""
+    position = None
+    with suppress(ValueError, RecursionError):
+        position = export.position if (export := _parse_cursor(next_cursor or "").export) else None
+    log_index, term = position or content.position or (0, 0)
+    return BackupPosition(get_generation(term), log_index, int(content.time * 1_000), position is None)
+
+
 class BackupRoutes:
     def __init__(self, site: SiteClient, large_budget: Budget) -> None:
         self._site = site
@@ -82,7 +99,7 @@ class BackupRoutes:
                 "POST",
                 "/v1/restore",
                 self._restore_page,
-                "Save what the site lacks from one frame of a backup",
+                "Apply what is newer in one frame of a backup",
                 ("admin",),
                 bytes,
                 RestoreResponse,
@@ -111,7 +128,7 @@ class BackupRoutes:
     def _decode_cursor(self, encoded: str) -> _Cursor:
         refusal = InvalidRequestError(f"cursor={encoded[:40]!r} was not issued by this site")
         try:
-            cursor = msgspec.msgpack.decode(base64.urlsafe_b64decode(encoded), type=_Cursor)
+            cursor = _parse_cursor(encoded)
         except ValueError as error:
             raise refusal from error
         if not (
@@ -169,30 +186,31 @@ class BackupRoutes:
             except CorruptionError as error:
                 raise InvalidRequestError(error.detail) from error
             annotate_request(request, backup_id=page.backup_id[:32], page=page.number)
-            return create_json_response(await self._restore_content(page.content))
+            return create_json_response(await self._restore_content(page))
 
-    async def _restore_content(self, content: SiteHeader | ShardEntries | ModelPart) -> RestoreResponse:
-        match content:
+    async def _restore_content(self, page: Page) -> RestoreResponse:
+        match content := page.content:
             case SiteHeader(site, _) if site != self._site.entry.name:
                 raise InvalidRequestError(f"the backup is of site={site!r}, not of {self._site.entry.name!r}")
             case ShardEntries(section="documents"):
+                position = _get_backup_position(content, page.next_cursor)
                 count = await self._send_entries(
-                    content,
-                    _parse_document,
-                    lambda chunk: RestoreRequest(
-                        chunk.shard, documents=chunk.items, backup_time=content.time
-                    ),
+                    content, _parse_document, lambda chunk: RestoreRequest(chunk.shard, position, chunk.items)
                 )
                 return RestoreResponse(count, len(content.entries) - count)
             case ShardEntries(section="pairs"):
+                position = _get_backup_position(content, page.next_cursor)
                 await self._send_entries(
-                    content, _parse_pair, lambda chunk: RestoreRequest(chunk.shard, pairs=chunk.items)
+                    content,
+                    _parse_pair,
+                    lambda chunk: RestoreRequest(chunk.shard, position, pairs=chunk.items),
                 )
             case ShardEntries(section="tombstones"):
+                position = _get_backup_position(content, page.next_cursor)
                 await self._send_entries(
                     content,
                     _parse_tombstone,
-                    lambda chunk: RestoreRequest(chunk.shard, deleted_ids=chunk.items),
+                    lambda chunk: RestoreRequest(chunk.shard, position, deleted_ids=chunk.items),
                 )
             case ShardEntries(section="state", shard=0):
                 if copies := [
@@ -212,6 +230,8 @@ class BackupRoutes:
 
         async def send_chunk(chunk: Chunk[ItemT]) -> None:
             request = create_request(chunk)
+            documents = await reconcile_rows(self._site, request.backup, request.documents)
+            request = replace(request, documents=documents)
             counts.append(
                 await self._site.call_leader(
                     chunk.shard, backup.RESTORE_ENTRIES, request, BULK_WRITE_TIMEOUT_S
@@ -238,7 +258,13 @@ def _parse_document(key: bytes, value: bytes) -> tuple[str, Document]:
     check_metadata_size(document.metadata)
     metadata = decode_json(document.metadata, dict)
     return document.id, create_document(
-        document.id, document.text, metadata, document.private, document.is_chunk, document.source
+        document.id,
+        document.text,
+        metadata,
+        document.private,
+        document.is_chunk,
+        document.source,
+        document.chunk_count,
     )
 
 

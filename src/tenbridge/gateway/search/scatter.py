@@ -48,7 +48,7 @@ class ScatterContext:
 
 
 def _get_search_rules(record: RolloutRecord) -> tuple[object, ...]:
-    return record.active, record.members, record.required, record.confirmation_count
+    return record.active, record.members, record.required, record.confirmation_count, record.closure_revisions
 
 
 def create_probe(record: RolloutRecord, checks_readiness: bool = False) -> QueryBatch:
@@ -147,7 +147,14 @@ class Scatter(FanoutDriver[str, SiteReply]):
         return self.call_target(
             attempt,
             self._method,
-            SiteRequest(request.batch, record, request.origins, tie, self._record.sequence),
+            SiteRequest(
+                request.batch,
+                record,
+                request.origins,
+                tie,
+                self._record.sequence,
+                self._record.get_closure_revision(site),
+            ),
         )
 
     def record_reply(self, attempt: Attempt[str], reply: SiteReply, now: float) -> None:

@@ -96,12 +96,17 @@ class DocumentWriter:
 
         return await self._load_lines(write.body, parse_pair_line, send_chunk, MAX_ENTRY_ITEMS)
 
-    async def delete_documents(self, write: WriteRequest, ids: Iterable[str]) -> None:
+    async def delete_documents(self, write: WriteRequest, ids: Iterable[str]) -> set[int]:
+        """Return the shards of `ids`."""
+        shards = set()
+
         async def send_chunk(chunk: Chunk[str]) -> None:
+            shards.add(chunk.shard)
             request = DeleteRequest(chunk.shard, write.derive_key(chunk.shard, chunk.number), chunk.items)
             await self._call_leader(chunk.shard, DELETE_DOCUMENTS, request, self._delete_timeout_s)
 
         await self._send_ids(ids, send_chunk)
+        return shards
 
     async def delete_cases(
         self, write: WriteRequest, case_ids: list[str], except_ids: Iterable[str], *, dry_run: bool

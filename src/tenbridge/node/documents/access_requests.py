@@ -98,7 +98,7 @@ class ForeignAccessService:
             raise
 
     async def _serve_request(self, caller: Identity, query: OwnRequestQuery) -> bytes:
-        await self._require_service(caller)
+        await self._require_service(caller, query.min_policy_revision)
         _, shard = parse_request_id(query.request_id)
         if shard >= self._site.entry.shard_count:
             raise create_unknown_request_error(query.request_id)
@@ -150,9 +150,9 @@ class ForeignAccessService:
         )
         return set().union(*shard_sets)
 
-    async def _require_service(self, caller: Identity) -> None:
+    async def _require_service(self, caller: Identity, min_policy_revision: int = 0) -> None:
         policy = await self._site.call_any(READ_POLICY, Empty(), CALL_TIMEOUT_S, 0)
-        if not policy.is_serving(caller.site):
+        if not policy.is_serving(caller.site) or policy.revision < min_policy_revision:
             raise PermissionDeniedError(f"site={self._site.entry.name!r} does not serve site={caller.site!r}")
 
     def _record_event(self, kind: str, audit_id: str, request: AccessRequest, **fields: str) -> None:

@@ -24,6 +24,7 @@ from tenbridge.protocol.documents import (
 from tenbridge.protocol.method import Identity
 from tenbridge.storage.commands import DeleteRowsCommand, MarkDeletedCasesCommand
 from tenbridge.storage.document_store import DocumentReader
+from tenbridge.storage.origins import is_current_write, read_origin
 from tenbridge.storage.rows import RowSnapshot
 from tenbridge.storage.shard_state import create_expired_key_error
 from tenbridge.terms.conditions import encode_case_ranges, encode_padded_case_ranges, get_case_id, select_rows
@@ -67,6 +68,7 @@ class CaseDeletionService:
         replica = self._shards.get_replica(request.shard)
         replica.require_leadership()
         await replica.log.confirm_read()
+        replica.require_witnessed_entries(caller.name)
         document_count = 0
         # A late duplicate must not delete what was written after the first request was acknowledged.
         if not replica.state.is_key_applied(request.key):
@@ -97,7 +99,8 @@ async def _mark_deleted_cases(replica: ShardReplica, request: DeleteCasesRequest
     deletion_key = b""
     for encoded_ids in request.except_id_slices:
         store = replica.state.store
-        if ids := [each for each in _decode_ids(encoded_ids) if not store.knows_id(each.encode())]:
+        ids = _decode_ids(encoded_ids)
+        if ids := [each for each in ids if not is_current_write(store, read_origin(store, each.encode()))]:
             deletion_key = request.key
             await replica.commit_command(MarkDeletedCasesCommand(deletion_key, [], ids, request.key))
         await asyncio.sleep(0)

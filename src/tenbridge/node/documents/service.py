@@ -106,6 +106,8 @@ class DocumentService:
     async def _put_documents(self, caller: Identity, request: PutRequest) -> PutReply:
         replica = self._shards.get_replica(request.shard)
         replica.require_leadership()
+        # A restore takes a write that precedes the detection of a rollback for one that precedes the backup.
+        replica.require_witnessed_entries(caller.name)
         await self.wait_for_term_index(replica, request.documents)
         command = await self.create_put_command(replica, request.key, request.documents)
         command.if_exists = request.if_exists
@@ -164,7 +166,10 @@ class DocumentService:
 
     async def _delete_documents(self, caller: Identity, request: DeleteRequest) -> Empty:
         command = DeleteCommand(request.key, [document_id.encode() for document_id in request.ids])
-        await self._shards.get_replica(request.shard).commit_command(command, barrier=True)
+        replica = self._shards.get_replica(request.shard)
+        replica.require_leadership()
+        replica.require_witnessed_entries(caller.name)
+        await replica.commit_command(command, barrier=True)
         return Empty()
 
     async def _add_pairs(self, caller: Identity, request: AddPairsRequest) -> AddPairsReply:

@@ -129,7 +129,7 @@ class SearchService:
         # A refused member's version probes are still answered, because its P5 depends on them.
         is_foreign = bool(request.batch.limits) and call.caller.site != self._site_name
         if is_foreign and not self._admit_foreign_batch(call.caller, request):
-            is_replaying = self._site_policy.may_be_outdated()
+            is_replaying = self._site_policy.may_be_outdated(request.min_policy_revision)
             self._send_reply(call, request, ShardReply(failure="incomplete" if is_replaying else "refused"))
             return
         policy_revision = self._shards.policy.revision if is_foreign else None
@@ -144,7 +144,9 @@ class SearchService:
     def _admit_foreign_batch(self, caller: Identity, request: SiteRequest) -> bool:
         # A batch that cannot be recorded uses none of the quota.
         self._audit.admit_request()
-        is_admitted = self._site_policy.admit_queries(caller.site, len(request.batch.limits))
+        is_admitted = self._site_policy.admit_queries(
+            caller.site, len(request.batch.limits), request.min_policy_revision
+        )
         self._record_foreign_batch(caller, request, is_admitted)
         return is_admitted
 

@@ -11,6 +11,8 @@ record lists the site as initialized. The gateways store the id too, for records
 import time
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
 from tenbridge.errors import PermissionDeniedError, UnavailableError
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.protocol.data_loss import (
@@ -84,6 +86,19 @@ class DataLossGuard:
 
     async def detect_shard_loss(self, replica: ShardReplica, record: RolloutRecord) -> None:
         """Close the site if the shard has lost data. Call it before the shard adopts `record`."""
+        await self._detect_missing_record(replica, record)
+        revision = record.get_closure_revision(self._site.entry.name)
+        if revision and replica.shard == 0 and replica.state.control.access.policy.revision < revision:
+            await replica.log.confirm_read()
+            if replica.state.control.access.policy.revision < revision:
+                loss = DataLoss(
+                    "shard 0 predates the site's last restore or loss",
+                    f"record-{revision}",
+                    suspends_tokens=True,
+                )
+                await replica.commit_command(CloseSiteCommand(loss, revision), barrier=True)
+
+    async def _detect_missing_record(self, replica: ShardReplica, record: RolloutRecord) -> None:
         # The first entry of a generation drops the record, and may not have been applied yet.
         is_generation_applied = get_generation(replica.state.applied_term) == replica.log.generation
         if replica.record is not None and is_generation_applied:
@@ -154,6 +169,10 @@ class DataLossGuard:
     async def _commit_closure(self, loss: DataLoss) -> Empty:
         replica = self._shards.get_replica(0)
         replica.require_leadership()
+        await replica.log.confirm_read()
+        if replica.record is None:
+            # Another shard reports its loss first. The default policy of an empty shard 0 must not spread.
+            loss = replace(loss, resets_policy=True)
         # The closure replaces the nodes' copies. A node with revision 0 may merely have restarted.
         histories = (await self._collect_histories()).values() if loss.resets_policy else ()
         copies = [PolicyCopy(history.policy) for history in histories if history.policy.revision]
@@ -166,7 +185,8 @@ class DataLossGuard:
         replica.require_leadership()
         await replica.log.confirm_read()
         await self._reinstate_policy(replica, copies)
-        if replica.record is None or replica.lacks_witnessed_entry:
+        replica.require_witnessed_entries(caller.name)
+        if replica.record is None or get_generation(replica.state.applied_term) != replica.log.generation:
             raise UnavailableError("shard 0 may not yet know that it has lost the policy")
         access = replica.state.control.access
         return PolicyCopy(access.policy, access.training)

@@ -11,15 +11,23 @@ from pathlib import Path
 import msgspec
 
 from tenbridge.clock import read_clock
+from tenbridge.errors import UnavailableError
 from tenbridge.node.state.shards import LocalShards
 from tenbridge.protocol.admin_api import PolicyResponse
-from tenbridge.protocol.administration import COMMIT_ADMIN_ACTION, DESCRIBE_POLICY, AdminOutcome, AdminRequest
+from tenbridge.protocol.administration import (
+    COMMIT_ADMIN_ACTION,
+    DESCRIBE_POLICY,
+    AdminOutcome,
+    AdminRequest,
+    PolicyUpdate,
+)
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.protocol.policy import (
     ANNOUNCE_POLICY,
     READ_POLICY,
     READ_TOKENS,
     REPORT_QUOTA_USAGE,
+    RESTORE_REASON,
     SitePolicy,
     TokensReply,
 )
@@ -35,6 +43,7 @@ SPREAD_INTERVAL_S = 0.5
 class PolicyService:
     def __init__(self, network: Network, shards: LocalShards, directory: Path, tasks: TaskSet) -> None:
         self._shards = shards
+        self._site_name = network.identity.site
         self._tasks = tasks
         self._quotas = QuotaLedger()
         usage_file = directory / "quota-usage.json"
@@ -57,22 +66,37 @@ class PolicyService:
             self._notify_peers, self._get_interval, "spread policy", shards.create_change_event()
         )
 
-    def admit_queries(self, site: str, query_count: int) -> bool:
+    def admit_queries(self, site: str, query_count: int, min_revision: int = 0) -> bool:
         """Return whether the other member `site` is served, and charge its quota."""
         policy = self._shards.policy
-        if not policy.is_serving(site):
+        if not policy.is_serving(site) or policy.revision < min_revision:
             return False
         quota = policy.get_quota(site)
         return quota is None or self._quotas.admit_queries(site, query_count, quota, read_clock())
 
-    def may_be_outdated(self) -> bool:
+    def may_be_outdated(self, min_revision: int = 0) -> bool:
         """A replica that replays its log passes through every earlier policy."""
-        return 0 in self._shards.replicas and not self._shards.replicas[0].log.is_caught_up
+        if 0 in self._shards.replicas:
+            return not self._shards.replicas[0].log.is_caught_up
+        return self._shards.policy.revision < min_revision
 
     async def _commit_action(self, caller: Identity, request: AdminRequest) -> AdminOutcome:
+        if isinstance(request.action, PolicyUpdate) and request.action.change.reopen:
+            await self._require_announced_restore()
         command = AdminCommand(request.key, request.action)
         outcome = await self._shards.get_replica(0).commit_command(command, barrier=True)
         return msgspec.msgpack.decode(outcome, type=AdminOutcome)
+
+    async def _require_announced_restore(self) -> None:
+        """Other members learn from the rollout record that the site's former hosts are outdated."""
+        policy, record = (await self._read_state()).policy, self._shards.record
+        if RESTORE_REASON in policy.list_closed_reasons() and (
+            record is None or record.get_closure_revision(self._site_name) < policy.closure_revision
+        ):
+            raise UnavailableError(
+                "no coordinator has announced the restore to the other members yet; "
+                "one must run, with a consortium file that has this site's present addresses"
+            )
 
     async def _read_state(self) -> AccessState:
         replica = self._shards.get_replica(0)

@@ -10,6 +10,7 @@ from typing import Any
 
 import numpy as np
 
+from tenbridge.clock import read_clock
 from tenbridge.config import SiteEntry
 from tenbridge.errors import InvalidRequestError, NotLeaderError, TenbridgeError, UnavailableError
 from tenbridge.index.version_index import VersionIndex
@@ -33,15 +34,28 @@ from tenbridge.transport.network import IncomingCall, Network
 
 logger = logging.getLogger(__name__)
 
+# A gateway that cannot reach this node never reports to it, and has its writes forwarded.
+GATEWAY_REPORT_TIMEOUT_S = 10.0
+
 
 class ShardReplica:
-    __slots__ = ("log", "may_reassign_rows", "members", "shard", "state", "terms", "witnessed_entries")
+    __slots__ = (
+        "_report_deadline",
+        "log",
+        "may_reassign_rows",
+        "members",
+        "shard",
+        "state",
+        "terms",
+        "witnessed_entries",
+    )
 
     terms: ShardTerms  # Set by `LocalShards.attach_terms`.
 
     def __init__(self, shard: int, members: list[str], state: ShardState, log: Replica) -> None:
         self.shard = shard
         self.members = members
+        self._report_deadline = read_clock() + GATEWAY_REPORT_TIMEOUT_S
         self.state = state
         self.log = log
         # If so, the node discards at its start what it has derived from rows beyond those of the database.
@@ -90,6 +104,12 @@ class ShardReplica:
     def require_leadership(self) -> None:
         if not self.log.is_leader:
             raise NotLeaderError(f"this node does not lead shard={self.shard}", leader=self.log.leader)
+
+    def require_witnessed_entries(self, gateway: str, *, may_be_forwarded: bool = True) -> None:
+        """A rolled-back shard looks intact until `gateway` has reported the entry that it knows."""
+        needs_report = not may_be_forwarded or read_clock() < self._report_deadline
+        if (needs_report and gateway not in self.witnessed_entries) or self.lacks_witnessed_entry:
+            raise UnavailableError(f"shard={self.shard} may lack writes that {gateway} has seen")
 
     async def commit_command(self, command: Command, *, barrier: bool = False) -> Any:
         """Return the command's result once it is acknowledged, as `Replica.propose` defines."""

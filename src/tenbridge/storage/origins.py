@@ -1,0 +1,67 @@
+"""Orders a shard's state of an id against a backup's, so that a restore keeps the newer one."""
+
+import msgspec
+
+from tenbridge.protocol.backup import BackupPosition
+from tenbridge.protocol.generations import get_generation
+from tenbridge.storage.document_store import DocumentStore
+
+# A generation, and a sequence number within it.
+Origin = tuple[int, int]
+
+_RESTORED_ROW = b"O"  # row -> Origin
+# A write precedes every backup of its generation that the shard's history does not contain.
+_WRITE_SEQUENCE = -(1 << 63)
+_EARLIER_RELEASE_SEQUENCE = -(1 << 62)
+
+_decode_tombstone = msgspec.msgpack.Decoder(int | Origin).decode
+
+
+def get_backup_origin(backup: BackupPosition) -> Origin:
+    if backup.is_of_earlier_release:
+        return backup.generation, _EARLIER_RELEASE_SEQUENCE + backup.time_ms
+    return backup.generation, backup.log_index
+
+
+def _get_write_origin(store: DocumentStore, generation_index: int) -> Origin:
+    generations = [*(each.generation for each in store.ended_generations), get_generation(store.applied_term)]
+    return generations[generation_index], _WRITE_SEQUENCE
+
+
+def read_row_origin(store: DocumentStore, row: int) -> Origin:
+    if value := store.read_entry(_RESTORED_ROW + row.to_bytes(8)):
+        return msgspec.msgpack.decode(value, type=Origin)
+    return _get_write_origin(store, sum(each.row_count <= row for each in store.ended_generations))
+
+
+def is_restored_row(store: DocumentStore, row: int) -> bool:
+    return read_row_origin(store, row)[1] != _WRITE_SEQUENCE
+
+
+def write_row_origin(store: DocumentStore, row: int, origin: Origin) -> None:
+    store.write_entry(_RESTORED_ROW + row.to_bytes(8), msgspec.msgpack.encode(origin))
+
+
+def read_origin(store: DocumentStore, document_id: bytes) -> Origin | None:
+    """Return the origin of the live row or else the tombstone, or None for an unknown id."""
+    if (row := store.find_row(document_id.decode())) is not None:
+        return read_row_origin(store, row)
+    if (tombstone := store.read_tombstone(document_id)) is None:
+        return None
+    value: int | Origin = _decode_tombstone(tombstone) if tombstone else 0
+    return _get_write_origin(store, value) if isinstance(value, int) else value
+
+
+def is_current_write(store: DocumentStore, origin: Origin | None) -> bool:
+    """Return whether `origin` is that of a put or delete since the last loss, which no backup supersedes."""
+    return origin == _get_write_origin(store, -1)
+
+
+def is_superseded(store: DocumentStore, origin: Origin | None, backup: BackupPosition) -> bool:
+    if origin is None:
+        return True
+    is_in_history = backup.generation == get_generation(store.applied_term) or any(
+        each.generation == backup.generation and each.last_index >= backup.log_index
+        for each in store.ended_generations
+    )
+    return not is_in_history and not is_current_write(store, origin) and origin < get_backup_origin(backup)
