@@ -33,7 +33,8 @@ a leader of every shard. A restore that is meant to undo a mistaken delete needs
 
 **Still open.** If the gateways lose their disks together with the nodes, the site is in the same state with and without the delete, so
 no fix exists short of storing deletes at other banks. A gateway whose file fails still acknowledges deletes, since they have taken
-effect. A delete of a document that is lost at that moment removes no row, so only its shard remembers it.
+effect. A delete of a document that is lost at that moment removes no row, so only its shard remembers it. An erasure empties the
+ids of dead rows, so a gateway that was down or empty until then does not learn those deletes.
 
 **Tests.** `tests/backup/test_deletion_journal.py`. `test_delete_after_the_backup_survives_a_restore_and_reopening` in
 `tests/backup/test_restore_limits.py` has the open cases as expected failures.
