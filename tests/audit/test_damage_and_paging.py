@@ -27,9 +27,30 @@ def fail_sync(descriptor):
     raise OSError(errno.ENOSPC, "No space left on device")
 
 
+def write_durable_and_unsynced_block(directory):
+    audit = open_log(directory)
+    audit.record_event("test", None, None, index=0)
+    asyncio.run(audit.flush())
+    audit.record_event("test", None, None, index=1)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(os, "fdatasync", fail_sync)
+        with pytest.raises(OSError, match="No space"):
+            asyncio.run(audit.flush())
+
+
+def test_restart_rewrites_the_block_whose_fsync_failed(tmp_path):
+    write_durable_and_unsynced_block(tmp_path)
+    (path,) = list_files(tmp_path)
+    content = path.read_bytes()
+    os.utime(path, (0, 0))
+    write_blocks(tmp_path, [9])
+    assert path.stat().st_mtime > 0 and path.read_bytes() == content
+    assert (read_indexes(tmp_path), verify_chain(tmp_path).block_count) == ([0, 1, 9], 3)
+
+
 @pytest.mark.parametrize("persisted_bytes", [0, 10, 60])
 def test_interrupted_write_that_reads_as_zeros_is_detached(tmp_path, persisted_bytes):
-    write_blocks(tmp_path, range(2))
+    write_durable_and_unsynced_block(tmp_path)
     (path,) = list_files(tmp_path)
     content = path.read_bytes()
     path.write_bytes(content[: len(content) // 2 + persisted_bytes].ljust(len(content), b"\0"))
@@ -154,10 +175,22 @@ def test_zeroed_tail_is_reported(tmp_path, intact_bytes):
         assert f"offset={half_bytes}" in run_command("audit", command, tmp_path, expected_exit_code=1).stderr
 
 
-@pytest.mark.parametrize(
-    "intact_bytes",
-    [60, pytest.param(0, marks=pytest.mark.xfail(reason="identical to one interrupted write", strict=True))],
-)
+@pytest.mark.parametrize("is_zero_filled", [False, True])
+@pytest.mark.parametrize("intact_block_count", [0, 3, 7, 7.5])
+def test_lost_durable_blocks_are_reported_after_restarts(tmp_path, intact_block_count, is_zero_filled):
+    write_blocks(tmp_path, [20])
+    write_blocks(tmp_path, range(8))
+    path = list_files(tmp_path)[-1]
+    file_bytes = path.stat().st_size
+    os.truncate(path, int(file_bytes // 8 * intact_block_count))
+    if is_zero_filled:
+        os.truncate(path, file_bytes)
+    for index in (21, 22):
+        write_blocks(tmp_path, [index])
+    assert read_indexes(tmp_path) == [20, *range(int(intact_block_count)), 21, 22] and read_problem(tmp_path)
+
+
+@pytest.mark.parametrize("intact_bytes", [0, 10, 60])
 def test_zeroed_blocks_are_reported_after_a_restart(tmp_path, intact_bytes):
     write_blocks(tmp_path, range(8))
     (path,) = list_files(tmp_path)
@@ -184,12 +217,7 @@ def test_running_process_reports_its_missing_blocks(tmp_path, remaining_fraction
 
 @pytest.mark.parametrize(
     "damaged_indexes",
-    [
-        [0],
-        [2, 3, 4],
-        [6],
-        pytest.param([1, 5], marks=pytest.mark.xfail(reason="only the final run is recovered", strict=True)),
-    ],
+    [[0], [2, 3, 4], [6], [1, 5], [0, 2, 4, 6], [2, 7]],
     ids=str,
 )
 def test_blocks_after_a_damaged_header_are_returned(tmp_path, damaged_indexes):

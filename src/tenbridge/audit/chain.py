@@ -3,6 +3,7 @@
 A file is named after the sequence number of its first block.
 """
 
+import contextlib
 import hashlib
 import logging
 import os
@@ -24,6 +25,9 @@ GENESIS_DIGEST = bytes(_DIGEST_BYTES)
 # Beside a file: the bytes of its interrupted write, and an empty marker that says that it is archived.
 TRUNCATED_SUFFIX = ".truncated"
 ARCHIVED_SUFFIX = ".archived"
+# Beside a file: the digest of each block, added once the block is durable. It is not fsynced, so it may
+# lack entries, but it never lists an interrupted write or a part of a payload.
+DIGESTS_SUFFIX = ".digests"
 # Only a final file can be archived, so a log with few records also starts new files.
 MAX_FILE_AGE_S = 86_400.0
 # The start of a payload: the MessagePack headers of the list and its first record, then that record's time.
@@ -49,6 +53,7 @@ class Block:
     """`payload` is empty if the block was not selected, and so was neither read nor verified."""
 
     sequence: int
+    offset: int
     previous_digest: bytes
     payload: bytes
     digest: bytes
@@ -86,10 +91,11 @@ def read_blocks(path: Path, is_selected: BlockSelector | None = None) -> Iterato
                 payload, digest = b"" if is_skipped else file.read(payload_bytes), file.read(_DIGEST_BYTES)
                 if is_skipped or hashlib.sha256(prefix[: _HEADER.size] + payload).digest() == digest:
                     expected_sequence = sequence + 1
-                    yield Block(sequence, previous_digest, payload, digest)
+                    yield Block(sequence, offset, previous_digest, payload, digest)
                     continue
             tail = os.pread(file.fileno(), file_bytes - offset, offset)
-            next_offset = _find_next_block(tail, _HEADER.size + payload_bytes + _DIGEST_BYTES)
+            declared_offset = _HEADER.size + payload_bytes + _DIGEST_BYTES
+            next_offset = _find_next_block(tail, declared_offset, set(_read_durable_digests(path)))
             if next_offset is None and _is_interrupted_write(tail):
                 detail = f"{path} ends in {len(tail)} unreadable bytes at offset={offset}"
                 yield TruncatedBlockError(detail, offset=offset, is_zero_filled=is_complete)
@@ -100,11 +106,22 @@ def read_blocks(path: Path, is_selected: BlockSelector | None = None) -> Iterato
             file.seek(offset + next_offset)
 
 
-def _find_next_block(tail: bytes, declared_offset: int) -> int | None:
+def _read_durable_digests(path: Path) -> list[bytes]:
+    """Return the digests by block index, up to the last known one. An unknown digest is zeros."""
+    try:
+        content = path.with_suffix(DIGESTS_SUFFIX).read_bytes()
+    except FileNotFoundError:
+        return []
+    offsets = range(0, len(content.rstrip(b"\0")), _DIGEST_BYTES)
+    return [content[offset : offset + _DIGEST_BYTES] for offset in offsets]
+
+
+def _find_next_block(tail: bytes, declared_offset: int, durable_digests: set[bytes]) -> int | None:
     """Return the offset at which reading continues after the invalid block that starts `tail`.
 
     A payload holds other members' bytes, which may imitate a block. So any offset other than
-    `declared_offset` must start a run of valid blocks that ends exactly at the end of `tail`.
+    `declared_offset` must start a block of `durable_digests`, or a run of valid blocks that ends exactly at
+    the end of `tail`.
     """
     if _measure_valid_block(tail, declared_offset):
         return declared_offset
@@ -113,6 +130,8 @@ def _find_next_block(tail: bytes, declared_offset: int) -> int | None:
         start = end = match.start() - _HEADER_PATTERN_OFFSET
         while block_bytes := _measure_valid_block(tail, end):
             end += block_bytes
+            if tail[end - _DIGEST_BYTES : end] in durable_digests:
+                return start
         if end == len(tail):
             return start
     return None
@@ -188,6 +207,9 @@ class ChainWriter:
             file.write(content + digest)
             file.flush()
             os.fdatasync(file.fileno())
+        with contextlib.suppress(OSError), self._path.with_suffix(DIGESTS_SUFFIX).open("r+b") as file:
+            file.seek((self._next_sequence - int(self._path.stem)) * _DIGEST_BYTES)
+            file.write(digest)
         self._file_bytes += len(content) + _DIGEST_BYTES
         self._next_sequence += 1
         self._digest = digest
@@ -200,29 +222,51 @@ class ChainWriter:
     def _recover_chain(self) -> None:
         self._next_sequence = 0
         for path in reversed(list_files(self._directory)):
-            # A crash may have come between the last block's write and its fsync.
-            sync_path(path)
-            for block in read_blocks(path):
-                if isinstance(block, Block):
-                    self._next_sequence, self._digest = block.sequence + 1, block.digest
-                    continue
-                if isinstance(block, TruncatedBlockError):
-                    self._interrupted_offsets[path] = block.fields["offset"]
-                else:
-                    self._next_sequence = max(self._next_sequence, int(path.stem)) + 1
-                logger.warning("continuing the audit log in a new file: %s", block)
+            self._recover_file(path)
             if self._next_sequence:
                 break
         self._is_recovered = True
+
+    def _recover_file(self, path: Path) -> None:
+        durable_digests = _read_durable_digests(path)
+        durable_end_sequence = int(path.stem) + len(durable_digests)
+        last_block = None
+        for block in read_blocks(path):
+            if isinstance(block, Block):
+                self._next_sequence, self._digest, last_block = block.sequence + 1, block.digest, block
+                continue
+            sequence = max(self._next_sequence, int(path.stem))
+            if isinstance(block, TruncatedBlockError) and sequence >= durable_end_sequence:
+                self._interrupted_offsets[path] = block.fields["offset"]
+            else:
+                self._next_sequence = sequence + 1
+            logger.warning("continuing the audit log in a new file: %s", block)
+        if last_block is not None and last_block.sequence >= durable_end_sequence:
+            _rewrite_block(path, last_block)
+        # A crash may have come between the last block's write and its fsync.
+        sync_path(path)
+        if durable_digests and self._next_sequence < durable_end_sequence:
+            self._next_sequence, self._digest = durable_end_sequence, durable_digests[-1]
 
     def _create_file(self) -> Path:
         self._directory.mkdir(mode=0o700, exist_ok=True)
         path = self._directory / f"{self._next_sequence:016}.audit"
         path.with_suffix(ARCHIVED_SUFFIX).unlink(missing_ok=True)
+        path.with_suffix(DIGESTS_SUFFIX).unlink(missing_ok=True)
+        path.with_suffix(DIGESTS_SUFFIX).touch(mode=0o600)
         path.touch(mode=0o600)
         sync_path(self._directory)
         logger.info("audit file=%s continues from digest=%s", path.name, self._digest.hex())
         return path
+
+
+def _rewrite_block(path: Path, block: Block) -> None:
+    """After a failed fsync, Linux marks the unwritten pages as clean, so another fsync would skip them."""
+    with path.open("r+b") as file:
+        file.seek(block.offset)
+        content = file.read(_HEADER.size + len(block.payload) + _DIGEST_BYTES)
+        file.seek(block.offset)
+        file.write(content)
 
 
 def _detach_tail(path: Path, offset: int) -> None:

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from tenbridge.audit.chain import (
     ARCHIVED_SUFFIX,
+    DIGESTS_SUFFIX,
     TRUNCATED_SUFFIX,
     list_files,
     read_first_write_time,
@@ -17,13 +18,15 @@ from tenbridge.files import sync_path, write_atomically
 
 logger = logging.getLogger(__name__)
 
+_CONTENT_SUFFIXES = (".audit", DIGESTS_SUFFIX, TRUNCATED_SUFFIX)
+
 
 def archive_files(directory: Path, destination: Path) -> int:
     """Copy the final files that are not marked as archived, then mark them. Return their count."""
     paths = [path for path, _ in _list_final_files(directory) if not _is_archived(path)]
     for path in paths:
         _create_directory(destination)
-        for source in filter(Path.exists, (path, path.with_suffix(TRUNCATED_SUFFIX))):
+        for source in filter(Path.exists, map(path.with_suffix, _CONTENT_SUFFIXES)):
             content, target = source.read_bytes(), destination / source.name
             if not target.exists():
                 write_atomically(target, content)
@@ -44,7 +47,7 @@ def enforce_retention(directory: Path, config: AuditConfig) -> bool:
             return True
         logger.info("removing the archived audit file=%s", path.name)
         total_bytes -= path.stat().st_size
-        for suffix in (path.suffix, TRUNCATED_SUFFIX, ARCHIVED_SUFFIX):
+        for suffix in (*_CONTENT_SUFFIXES, ARCHIVED_SUFFIX):
             path.with_suffix(suffix).unlink(missing_ok=True)
     return False
 
