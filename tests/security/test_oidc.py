@@ -103,6 +103,12 @@ def test_user_acts_in_the_role_that_the_route_allows(issuer, authenticate):
         {"aud": None},
         {"exp": 1},
         {"exp": None},
+        {"exp": 10**400},
+        {"exp": float("inf")},
+        {"exp": [1]},
+        {"nbf": float("inf")},
+        {"iat": {}},
+        {"sub": False},
         {"sub": None},
         {"nbf": 1e11},
         {"typ": "Refresh"},
@@ -111,6 +117,10 @@ def test_user_acts_in_the_role_that_the_route_allows(issuer, authenticate):
 def test_invalid_claims_are_refused(issuer, authenticate, overrides):
     with pytest.raises(AuthenticationError):
         authenticate(issuer.issue_token(**overrides))
+
+
+def test_integer_subject_names_a_user(issuer, authenticate):
+    assert authenticate(issuer.issue_token(sub=81)).name == "oidc:81"
 
 
 @pytest.mark.parametrize("email", ["", " ", [], ["a"], {}, False, "\ud800"])

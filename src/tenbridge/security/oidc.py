@@ -101,14 +101,15 @@ class OidcVerifier:
         try:
             header = jwt.get_unverified_header(secret)
             claims = self._decode_claims(secret, await self._find_keys(header))
+            expires_at = float(claims["exp"])
         except (jwt.InvalidAudienceError, jwt.InvalidIssuerError) as error:
             expected = f"iss={config.issuer!r} and aud={config.audience!r}"
             raise AuthenticationError(f"the OIDC token is not valid: {error}; expected {expected}") from error
-        except (jwt.PyJWTError, ValueError, RecursionError) as error:
+        except (jwt.PyJWTError, ValueError, TypeError, OverflowError, RecursionError) as error:
             raise AuthenticationError(f"the OIDC token is not valid: {error}") from error
         _check_token_type(header, claims)
         user = _read_user_name(claims, config.name_claim)
-        return _VerifiedToken(user, _map_roles(claims, config, user), float(claims["exp"]))
+        return _VerifiedToken(user, _map_roles(claims, config, user), expires_at)
 
     def _decode_claims(self, secret: str, keys: list[jwt.PyJWK]) -> dict[str, Any]:
         for key in keys:
@@ -120,7 +121,8 @@ class OidcVerifier:
                     audience=self._config.audience,
                     issuer=self._config.issuer,
                     leeway=CLOCK_LEEWAY_S,
-                    options={"require": ["exp", self._config.name_claim]},
+                    # `_read_user_name` checks the name claim, and accepts an integer.
+                    options={"require": ["exp", self._config.name_claim], "verify_sub": False},
                 )
         raise jwt.InvalidSignatureError("its signature matches no key of the issuer")
 
