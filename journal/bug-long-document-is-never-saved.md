@@ -1,4 +1,4 @@
-# A long document cannot be saved under a transformer (open)
+# A long document could not be saved under a transformer
 
 **Found by** an independent test of model versions.
 
@@ -7,7 +7,12 @@ frozen backbone, a retry succeeded after 22 s.
 
 **Cause.** A put has 10 s, or 30 s in bulk, whatever its size and encoder. Each retry embeds the text again.
 
-**Fix.** None was tried, for lack of time. A retry could join the running attempt with its key.
+**Fix.** A node identifies an embedding by its texts and models. A retry joins one that is running, or takes its result for five
+minutes. One that is still queued when its caller leaves is dropped, as before.
 
-**Expected failure.** `test_retried_put_of_a_long_document_succeeds_under_a_slow_encoder` in
-`tests/known_issues/test_encoders.py`. It delays the default encoder instead of loading a transformer.
+**Rejected.** A timeout that grows with the size: the gateway does not know the nodes' speed, and clients have their own timeouts.
+
+**Cost.** One SHA-256 of the texts per put that is embedded in a thread. The first attempts still get 503.
+
+**Test.** `tests/process/test_slow_embedding.py`, which delays the default encoder instead of loading a transformer, and
+`tests/node/test_shared_jobs.py`.

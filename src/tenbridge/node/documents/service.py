@@ -1,9 +1,11 @@
 """Puts, deletes, training pairs and reads by id."""
 
 import asyncio
+import hashlib
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 from typing import TypeVar
 
 import msgspec
@@ -14,6 +16,7 @@ from tenbridge.clock import read_clock
 from tenbridge.encoder.base import Encoder
 from tenbridge.encoder.head import Features
 from tenbridge.errors import ConflictError, OverloadedError, VersionNotReadyError
+from tenbridge.node.documents.shared_jobs import SharedJobs
 from tenbridge.node.state.data_loss import DataLossGuard
 from tenbridge.node.state.rollout import SiteControl
 from tenbridge.node.state.shards import LocalShards, ShardReplica
@@ -94,7 +97,7 @@ class DocumentService:
         self._slots = slots
         self._control = control
         self._loss_guard = loss_guard
-        self._executor = ThreadPoolExecutor(EMBEDDING_THREAD_COUNT, "embed")
+        self._embedding_jobs = SharedJobs[_Embeddings](ThreadPoolExecutor(EMBEDDING_THREAD_COUNT, "embed"))
         self._waiting_character_count = 0
         self._epoch_start_times: dict[int, tuple[int, float]] = {}
         network.register(PUT_DOCUMENTS, self._put_documents)
@@ -150,9 +153,8 @@ class DocumentService:
         if character_count <= MAX_INLINE_CHARACTERS and all(encoder.is_fast for encoder in encoders.values()):
             return _embed_texts(encoders, texts)
         with self._count_waiting_characters(character_count):
-            return await asyncio.get_running_loop().run_in_executor(
-                self._executor, _embed_texts, encoders, texts
-            )
+            key = (hashlib.sha256(_encode(texts)).digest(), *encoders)
+            return await self._embedding_jobs.run_job(key, partial(_embed_texts, encoders, texts))
 
     @contextmanager
     def _count_waiting_characters(self, character_count: int) -> Iterator[None]:
