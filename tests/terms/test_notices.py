@@ -87,6 +87,9 @@ def test_deleted_rows_cause_no_notice(shard):
     ("query", "options", "expected_codes"),
     [
         ("cash or cheque, not NOTED - ORDER 5 * 3, e-mail -5", {}, []),
+        ("???", {}, ["no_words"]),
+        (" ", {}, ["no_words"]),
+        ("?", {"terms": ["cash"]}, []),
         ("cash OR cheque", {}, ["operator_ignored"]),
         ("deposits -mortgage", {}, ["operator_ignored"]),
         ('deposits NOT "mortgage"', {}, ["operator_ignored", "quotes_ignored"]),

@@ -95,6 +95,8 @@ def _describe_other_reading(spelling: str, identifiers: Identifiers, has_hits: b
 
 
 def _explain_syntax(query: str, terms: Sequence[str]) -> Iterator[Notice]:
+    if not terms and not any(map(str.isalnum, query)):
+        yield Notice("no_words", "The query has no letter or digit, so no hit contains a word of it.")
     if operators := find_operators(query):
         yield Notice(
             "operator_ignored",
