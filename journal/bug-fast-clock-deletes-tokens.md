@@ -12,12 +12,15 @@ flag in the log entry keeps the replay of older entries unchanged.
 
 **Rejected.** The leader's clock can be as wrong as a gateway's. A grace period only moves the offset at which the loss starts.
 
-**Still open.** Expiry is a time of day, so each gateway judges it by its own clock, and a token created on a fast clock lives
+**Remainder.** Each gateway judged expiry by its own clock, so a token created on a fast clock or used on a slow one lived
 longer by the offset.
 
 **Cost.** Expired tokens stay in the list. The log entry has a new field.
 
 **Test.** `test_creation_on_a_fast_clock_removes_only_the_tokens_that_it_displaces` in `tests/security/test_access_state.py`.
 
-**Expected failure.** `test_token_from_a_gateway_with_a_fast_clock_expires_after_its_lifetime` in
-`tests/known_issues/test_access.py`. No fix was tried for that case.
+**Second fix.** A gateway reads the clocks of shard 0's nodes with each read of the tokens, and uses the median of those and its
+own. Of two middle clocks, the earlier starts a lifetime and the later ends it. One wrong clock of three or four has no effect, and
+one of two can only shorten a lifetime. Using one replica's clock was rejected: a fast node would end tokens at every gateway. If most
+clocks agree on a wrong time, the site has no evidence of the right one. The cost is one small call per node and second while named
+tokens are in use, and one read before a creation. The test is `tests/security/test_token_clocks.py`.

@@ -90,7 +90,7 @@ NODE_METHODS = {
         put_documents delete_documents delete_cases add_pairs get_document search_site ping_search
         find_chunk_ids list_case_documents read_documents search_site_bulk read_rows await_retirement
         get_search_counters get_site_status gateway_heartbeat adopt_record read_model
-        read_policy describe_policy commit_admin_action read_tokens verify_site_id read_audit
+        read_policy describe_policy commit_admin_action read_tokens read_wall_time verify_site_id read_audit
         review_access_request decide_access_request list_access_requests ping_node forward_call
         open_export read_export close_export restore_entries erase_dead_rows find_padded_ids
         await_positions exchange_policy_copy read_loaded_rows read_deletions repeat_deletions

@@ -2,12 +2,12 @@
 
 import asyncio
 import math
-import time
 from collections.abc import Collection
 
 from tenbridge.clock import read_clock
 from tenbridge.config import GatewayConfig, Principal
 from tenbridge.errors import AuthenticationError, TenbridgeError, UnavailableError
+from tenbridge.gateway.site_clock import SiteClock
 from tenbridge.protocol.policy import READ_TOKENS, StoredToken
 from tenbridge.security.tokens import NAMED_PREFIX, Authenticator, TokenVerifier, hash_token
 from tenbridge.service import TaskSet
@@ -17,6 +17,8 @@ from tenbridge.transport.network import SiteClient
 TOKEN_REFRESH_S = 1.0
 MAX_REVOCATION_DELAY_S = 3.0
 READ_TIMEOUT_S = 2.0
+# How long a read waits for the other replicas' clocks after one replica has answered.
+CLOCK_WAIT_S = 0.02
 
 
 class NamedTokens:
@@ -25,6 +27,7 @@ class NamedTokens:
     def __init__(self, site: SiteClient, tasks: TaskSet) -> None:
         self._site = site
         self._tasks = tasks
+        self.clock = SiteClock(site)
         self._tokens: dict[str, StoredToken] = {}
         self._revision = 0
         # The copy holds every change that was acknowledged before this time.
@@ -43,7 +46,7 @@ class NamedTokens:
         token = self._tokens.get(sha256)
         if token is None:
             raise AuthenticationError("the bearer token is not valid at this site")
-        if token.is_revoked or token.expires_at <= time.time():
+        if token.is_revoked or token.expires_at <= self.clock.read_latest_time():
             raise AuthenticationError(
                 f"token={token.name!r} is {'revoked' if token.is_revoked else 'expired'}"
             )
@@ -70,10 +73,12 @@ class NamedTokens:
 
     async def _refresh_copy(self) -> bool:
         send_time = read_clock()
+        measurement = self._tasks.spawn(self.clock.measure_offsets(), "read the nodes' clocks")
         try:
             reply = await self._site.call_any(READ_TOKENS, self._revision, READ_TIMEOUT_S, 0)
         except TenbridgeError:
             return False
+        await asyncio.wait([measurement], timeout=CLOCK_WAIT_S)
         if reply.tokens is not None:
             self._tokens = {token.sha256: token for token in reply.tokens}
         self._revision, self._read_time = reply.token_revision, send_time

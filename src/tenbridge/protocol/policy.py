@@ -90,6 +90,8 @@ ANNOUNCE_POLICY = Method("announce_policy", SitePolicy, Empty, Caller.OWN_NODE)
 # The queries that the sender has answered since its last report, by member with a quota.
 REPORT_QUOTA_USAGE = Method("report_quota_usage", dict[str, int], Empty, Caller.OWN_NODE)
 READ_CONFIGURED_TRAINING = Method("read_configured_training", Empty, TrainingSettings, Caller.OWN_NODE)
+# Returns the node's time of day, in seconds since the epoch.
+READ_WALL_TIME = Method("read_wall_time", Empty, float, Caller.OWN_GATEWAY)
 
 # Served by the replicas of shard 0. `READ_TOKENS` takes the caller's token revision.
 READ_POLICY = Method("read_policy", Empty, SitePolicy, Caller.OWN_NODE | Caller.OWN_GATEWAY)

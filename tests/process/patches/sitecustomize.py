@@ -139,5 +139,11 @@ def advance_wall_clock():
     time.time = lambda: read_time() + 3_600
 
 
+def set_back_wall_clock():
+    """`time.time` is one hour behind."""
+    read_time = time.time
+    time.time = lambda: read_time() - 3_600
+
+
 for patch_name in os.environ.get("TEST_PATCHES", "").split():
     globals()[patch_name]()

@@ -1,7 +1,6 @@
 """The routes that read and change the site's policy and its named tokens."""
 
 import asyncio
-import time
 from collections.abc import Awaitable, Callable
 from datetime import UTC, datetime
 from functools import partial
@@ -48,17 +47,17 @@ MAX_BODY_BYTES = 1024 * 1024
 COMMIT_TIMEOUT_LEASES = 4
 
 
-def _get_token_state(token: StoredToken) -> TokenState:
+def _get_token_state(token: StoredToken, now: float) -> TokenState:
     if token.is_revoked:
         return "revoked"
-    return "expired" if token.expires_at <= time.time() else "suspended" if token.is_suspended else "valid"
+    return "expired" if token.expires_at <= now else "suspended" if token.is_suspended else "valid"
 
 
-def _describe_token(token: StoredToken) -> TokenSummary:
+def _describe_token(token: StoredToken, now: float) -> TokenSummary:
     return TokenSummary(
         name=token.name,
         role=token.role,
-        state=_get_token_state(token),
+        state=_get_token_state(token, now),
         created_at=datetime.fromtimestamp(token.created_at, UTC),
         expires_at=datetime.fromtimestamp(token.expires_at, UTC),
         created_by=token.created_by,
@@ -144,14 +143,17 @@ class AdminRoutes:
         return create_json_response(outcome.policy)
 
     async def _list_tokens(self, request: web.Request) -> web.Response:
-        return create_json_response(TokenList(list(map(_describe_token, await self._tokens.read_tokens()))))
+        tokens, now = await self._tokens.read_tokens(), self._tokens.clock.read_latest_time()
+        return create_json_response(TokenList([_describe_token(token, now) for token in tokens]))
 
     async def _create_token(self, request: web.Request) -> web.Response:
         write = await self._read_write(request)
         body = decode_json(write.body, TokenRequest)
         if body.name in self._bootstrap_names:
             raise ConflictError(f"name={body.name!r} belongs to a token of the configuration file")
-        secret, now = create_secret(NAMED_PREFIX), time.time()
+        # The read also measures the nodes' clocks.
+        await self._tokens.read_tokens()
+        secret, now = create_secret(NAMED_PREFIX), self._tokens.clock.read_earliest_time()
         token = StoredToken(
             name=body.name,
             role=body.role,
@@ -170,7 +172,7 @@ class AdminRoutes:
             )
         # The commit may have waited for an election. A caller that was revoked meanwhile gets no secret.
         await confirm_authorization(request)
-        response = TokenResponse(**msgspec.structs.asdict(_describe_token(token)), secret=secret)
+        response = TokenResponse(**msgspec.structs.asdict(_describe_token(token, now)), secret=secret)
         return create_json_response(response, 201)
 
     async def _revoke_token(self, request: web.Request) -> web.Response:
@@ -181,7 +183,8 @@ class AdminRoutes:
         await self._record_change("token_revocation", request, is_deferrable=True, name=name)
         outcome = await self._commit_action(write, TokenRevocation(name))
         await self._expire_tokens()
-        return create_json_response(outcome.token and _describe_token(outcome.token))
+        now = self._tokens.clock.read_latest_time()
+        return create_json_response(outcome.token and _describe_token(outcome.token, now))
 
     async def _read_write(self, request: web.Request) -> WriteRequest:
         async with self._admission.read_request(request, request.path, MAX_BODY_BYTES) as write:

@@ -5,6 +5,7 @@ scans for it must hold that same revision, and one of them is a replica of shard
 is a barrier in shard 0, so no search that starts after its acknowledgement completes under an older revision.
 """
 
+import time
 from functools import partial
 from pathlib import Path
 
@@ -26,6 +27,7 @@ from tenbridge.protocol.policy import (
     ANNOUNCE_POLICY,
     READ_POLICY,
     READ_TOKENS,
+    READ_WALL_TIME,
     REPORT_QUOTA_USAGE,
     RESTORE_REASON,
     SitePolicy,
@@ -60,6 +62,7 @@ class PolicyService:
         network.register(READ_TOKENS, self._read_tokens)
         network.register(DESCRIBE_POLICY, self._describe_policy)
         network.register(COMMIT_ADMIN_ACTION, self._commit_action)
+        network.register_callback(READ_WALL_TIME, lambda call, _: call.reply(time.time()))
         network.register_callback(ANNOUNCE_POLICY, lambda _, policy: shards.learn_policy(policy))
         network.register_callback(REPORT_QUOTA_USAGE, self._add_peer_usage)
         tasks.run_periodically(
