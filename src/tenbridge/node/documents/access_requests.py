@@ -99,6 +99,26 @@ class ForeignAccessService:
 
     async def _serve_request(self, caller: Identity, query: OwnRequestQuery) -> bytes:
         await self._require_service(caller, query.min_policy_revision)
+        request, reply = await self._read_permitted_request(caller, query)
+        if request.content is None:
+            return reply
+        self._record_event("access_content_served", query.audit_id, request)
+        is_served = False
+        try:
+            await self._audit.persist_records()
+            # The approval or the member's service may have ended during that wait.
+            request, reply = await self._read_permitted_request(caller, query)
+            is_served = request.content is not None
+            return reply
+        finally:
+            if not is_served:
+                # The first record cannot be withdrawn, since its write may still succeed.
+                self._record_event("access_content_withheld", query.audit_id, request)
+
+    async def _read_permitted_request(
+        self, caller: Identity, query: OwnRequestQuery
+    ) -> tuple[AccessRequest, bytes]:
+        """Return what `caller` may see of the request now, and its JSON encoding."""
         _, shard = parse_request_id(query.request_id)
         if shard >= self._site.entry.shard_count:
             raise create_unknown_request_error(query.request_id)
@@ -109,18 +129,12 @@ class ForeignAccessService:
         if request.requester_site != caller.site or query.requester not in (None, request.requester):
             raise create_unknown_request_error(query.request_id)
         if query.requester is None:
-            return msgspec.json.encode(msgspec.structs.replace(request, content=None))
+            request = msgspec.structs.replace(request, content=None)
+            return request, msgspec.json.encode(request)
         if request.content is not None:
             # The read may have waited for a shard whose recovery closed the site.
             await self._require_service(caller)
-            self._record_event("access_content_served", query.audit_id, request)
-            try:
-                await self._audit.persist_records()
-            except (TenbridgeError, asyncio.CancelledError):
-                # The first record cannot be withdrawn, since its write may still succeed.
-                self._record_event("access_content_withheld", query.audit_id, request)
-                raise
-        return reply
+        return request, reply
 
     async def _list_requests(self, caller: Identity, query: OwnPageQuery) -> list[AccessRequest]:
         await self._require_service(caller)
