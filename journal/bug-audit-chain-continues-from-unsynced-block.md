@@ -11,7 +11,8 @@ then failed as for tampering.
 
 **Cost.** One fsync per start.
 
-**Still open.** After a failed fsync, Linux may mark the unwritten pages as clean. A running process rewrites that block; a
-restarted one does not. This was not tested.
+**Second case, from reading the code.** After a failed fsync, Linux may mark the unwritten pages as clean, so the restart's
+fsync skips them. Recovery now writes the last block again, unchanged, unless the file's list of digests shows it as durable.
 
-**Test.** `test_restart_syncs_the_block_that_it_continues` in `tests/audit/test_damage_and_paging.py`.
+**Test.** `test_restart_syncs_the_block_that_it_continues` and `test_restart_rewrites_the_block_whose_fsync_failed` in
+`tests/audit/test_damage_and_paging.py`. The second checks the write; no failing device was used.

@@ -15,5 +15,6 @@ imitation is followed by the rest of its enclosing block, so its run does not re
 
 **Test.** `test_blocks_after_a_damaged_header_are_returned` and the next test in `tests/audit/test_damage_and_paging.py`.
 
-**Open.** Blocks between a damaged header and a second invalid block stay unread, since this rule cannot tell them from
-imitations. The damage is reported.
+**Second fix.** That rule left the blocks between two damaged ones unread. Reading now also continues at a block whose digest is
+in the file's [list of durable digests](bug-zeroed-audit-tail.md), to which no other member can add. Files of earlier releases
+have no list. There such a run has lost both its links, and can equal an imitation byte for byte, so it stays unread and reported.

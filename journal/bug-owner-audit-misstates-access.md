@@ -13,8 +13,9 @@ first. Shedding preceded the recording.
 admitted by the log, and record `access_read_refused` and `access_content_withheld`. A shed search is recorded as not admitted. A
 batch that cannot be recorded no longer uses quota.
 
-**Still open.** A search that the transport drops before decoding it, because it was cancelled or its connection is congested, has
-no record. No hits leave for it.
+**Second fix.** A search that the transport dropped, because it was cancelled or its connection was congested, had no record. It is
+now decoded and recorded as not admitted, as are an invalid batch and a held backup copy that was cancelled. A node with a backlog
+pays for that decoding.
 
 **Cost.** One in-memory record per shed batch.
 
@@ -23,5 +24,4 @@ no record. No hits leave for it.
 `tests/audit/test_write_failures.py`; `test_backlog_beyond_one_turn_is_refused_and_the_rest_is_answered` in
 `tests/search/test_node_search.py`.
 
-**Expected failure.** `test_owner_records_a_search_that_was_cancelled_before_its_dispatch` in `tests/known_issues/test_access.py`.
-No fix was tried for that case.
+The second fix has `test_owner_records_a_search_that_was_cancelled_before_its_dispatch` in `tests/audit/test_durable_records.py`.

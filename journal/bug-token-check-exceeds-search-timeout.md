@@ -16,5 +16,9 @@ answer is ready at most 50 ms before its deadline, so a healthy read of the toke
 
 **Test.** `test_token_check_ends_at_the_search_deadline` in `tests/web/test_ended_tokens.py`.
 
-**Open.** The checks that precede the decoding of the body do not know `timeout_ms`. Bounding them means reading bodies before
-authentication, which would let anyone use the gateway's memory. That was not tried.
+**Second fix.** The two checks that precede the decoding of the body did not know `timeout_ms`, and the timeout started only after
+the first. It now starts on arrival. A check that has taken 100 ms decodes the timeout from the bytes that aiohttp has already
+buffered. Reading the body before authentication was rejected, since anyone could then use the gateway's memory.
+
+**Open.** A body that awaits `100 Continue`, or exceeds that buffer, has not arrived, so its timeout cannot be known. The expected
+failure is in `test_first_token_check_finds_the_timeout_of_any_body`.

@@ -18,6 +18,12 @@ that an intact header declares are damage, also after a restart.
 
 **Test.** `test_zeroed_tail_is_reported` and the two tests after it in `tests/audit/test_damage_and_paging.py`.
 
-**Open.** If the zeros begin at or within a header and the process restarts, the file is identical to one with a single long
-interrupted write. Telling them apart needs a second durable record of the end, such as a stored `--head`. `verify` counts a
-crash.
+**Second fix.** If the zeros begin at a header and the process restarts, the file is identical to one with a single long
+interrupted write. So each block's digest is added to a `.digests` file once the block is durable. A restart treats a listed block
+that is missing as damage, and continues from the last listed digest, so the gap stays visible. That also covers a cut file.
+
+The list is not fsynced, which would double each request's wait. It is thus a lower bound: it cannot report a crash as damage, but
+a power loss can remove its last entries. It costs 32 bytes and one buffered write per block.
+
+`test_interrupted_write_that_reads_as_zeros_is_detached` had zeroed a durable block, which is damage. It now fails that block's
+fsync first. The new test is `test_lost_durable_blocks_are_reported_after_restarts`.

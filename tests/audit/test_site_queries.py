@@ -54,7 +54,7 @@ def test_crash_loses_no_record_of_a_document_read(cluster):
             loader.get_document("a")
         cluster.kill(GATEWAY)
     records = read_records(Path(cluster.get_process(GATEWAY).data_directory, "audit"), user="loader")
-    assert sum(record.fields["status"] == 200 for record in records) >= 21
+    assert sum(record.fields.get("status") == 200 for record in records) >= 21
 
 
 def test_export_continues_without_the_first_gateway(cluster):

@@ -119,6 +119,7 @@ def test_access_is_not_granted_when_its_record_is_the_first_failed_write(cluster
 
 def test_nodes_refuse_other_sites_but_serve_their_own_gateway(cluster):
     with fail_audit_writes(cluster, "site-01", *cluster.list_names("node", "site-01")):
+        wait_until(lambda: not cluster.create_client().get_status().healthy)
         with pytest.raises(InsufficientCoverageError):
             cluster.create_client(read_retry_timeout_s=0).search("invoice")
         with pytest.raises(UnavailableError, match="cannot write its audit log"):

@@ -127,6 +127,9 @@ class FakeNetwork:
 
     register_callback = register
 
+    def watch_dropped_calls(self, method, callback):
+        """This network drops no call."""
+
     def start_incoming_call(self, method, request, caller_site, timeout_s=30):
         """Return the call; its `future` gets the reply."""
         future = asyncio.get_running_loop().create_future()
@@ -149,8 +152,8 @@ class FakeCall:
     def discard(self):
         self.future.cancel()
 
-    def run_handler(self, handler):
-        handler()
+    def run_handler(self, handler, *arguments):
+        handler(*arguments)
 
     def cancel(self):
         self.discard()

@@ -71,6 +71,7 @@ class FakeReplica:
 class Node:
     """One real search service. Its two peers search the same data, or return `peer_failure`."""
 
+    is_writable = True
     get_snapshot = LocalShards.get_snapshot
     discard_snapshot = LocalShards._discard_snapshot
 
@@ -90,6 +91,11 @@ class Node:
             self.network.consortium, settings=Settings(max_hedges=max_hedges)
         )
         SearchService(self.network, consortium, self, None, self, self, BackgroundBudget())
+
+    def start_flush(self):
+        flush = asyncio.get_running_loop().create_future()
+        flush.set_result(None)
+        return flush
 
     def admit_queries(self, site, query_count, min_revision):
         return self.policy.is_serving(site)

@@ -1,6 +1,7 @@
 """A token that ends while its request is in progress."""
 
 import asyncio
+import itertools
 from unittest.mock import AsyncMock, Mock
 
 import msgspec
@@ -84,7 +85,7 @@ def test_revocation_withholds_a_read_but_not_the_outcome_of_a_write(authenticato
 
 
 def test_revocation_during_the_audit_write_withholds_a_read(authenticator, tmp_path, monkeypatch):
-    async def revoke_token():
+    async def revoke_token(timeout_s):
         authenticator.is_revoked = True
 
     async def handle_read(request):
@@ -97,23 +98,50 @@ def test_revocation_during_the_audit_write_withholds_a_read(authenticator, tmp_p
     assert len(read_records(tmp_path, kind="response_withheld")) == 1
 
 
-@pytest.mark.parametrize(
-    "is_stalled_on_arrival",
-    [False, pytest.param(True, marks=pytest.mark.xfail(reason="the first check precedes the body"))],
-)
+@pytest.mark.parametrize("stalled_check_index", [0, 1, 2], ids=["arrival", "after_body", "before_response"])
 @pytest.mark.parametrize(
     ("route_index", "body"),
     [(0, b'{"query":"a","timeout_ms":1}'), (1, b'{"searches":[{"query":"a","timeout_ms":1}]}')],
     ids=["single", "batch"],
 )
-def test_token_check_ends_at_the_search_deadline(route_index, body, is_stalled_on_arrival):
+def test_token_check_ends_at_the_search_deadline(route_index, body, stalled_check_index):
+    check_indexes = itertools.count()
+
     async def authenticate_token(secret, allowed_roles):
-        if is_stalled_on_arrival != engine.search.called:
+        if next(check_indexes) == stalled_check_index:
             await asyncio.sleep(1)
         return Principal(name="ana", role="loader")
 
     engine, auditor = AsyncMock(), Mock(**{"describe_query.return_value": {}})
     engine.search.return_value = EmptySearchResponse()
-    handler = SearchRoute(engine, Mock(), auditor).list_routes()[route_index].handler
+    route = SearchRoute(engine, Mock(), auditor).list_routes()[route_index]
     authenticator = Mock(authenticate=authenticate_token)
-    assert fetch_status(authenticator, "POST", handler, body=body, is_read_only=True) == 503
+    options = {"is_read_only": True, "decode_timeout": route.decode_timeout}
+    assert fetch_status(authenticator, "POST", route.handler, body=body, **options) == 503
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"compress": "gzip"},
+        {"compress": "deflate"},
+        pytest.param(
+            {"expect100": True},
+            marks=pytest.mark.xfail(reason="the body follows the check", raises=TimeoutError, strict=True),
+        ),
+    ],
+    ids=str,
+)
+def test_first_token_check_finds_the_timeout_of_any_body(options):
+    async def authenticate_token(secret, allowed_roles):
+        await asyncio.Event().wait()
+
+    async def exchange_request():
+        routes = SearchRoute(Mock(), Mock(), Mock()).list_routes()
+        server = TestServer(create_application(routes, Mock(authenticate=authenticate_token), "test"))
+        await server.start_server(auto_decompress=False)
+        async with TestClient(server, headers={"Authorization": "Bearer a"}) as client:
+            request = client.post("/v1/search", json={"query": "a", "timeout_ms": 1}, **options)
+            return (await asyncio.wait_for(request, 5)).status
+
+    assert asyncio.run(exchange_request()) == 503

@@ -1,4 +1,4 @@
-"""A process's audit log. Recording is one in-memory append; a thread writes a block once a second.
+"""A process's audit log. Recording is one in-memory append; a thread writes the records in blocks.
 
 No record is dropped. Instead, while records cannot be written, the process refuses the work that needs them.
 """
@@ -7,10 +7,12 @@ import asyncio
 import contextlib
 import fcntl
 import logging
+import math
 import os
 import time
 from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import msgspec
@@ -28,6 +30,8 @@ from tenbridge.service import TaskSet
 logger = logging.getLogger(__name__)
 
 FLUSH_INTERVAL_S = 1.0
+# The time from a block with several records to the next block. It bounds the fsync rate under load.
+GROUP_COMMIT_INTERVAL_S = 0.005
 RETENTION_INTERVAL_S = 60.0
 # A write that takes longer counts as failed until it ends.
 WRITE_TIMEOUT_S = 30.0
@@ -93,17 +97,17 @@ class AuditRecorder(ABC):
         self._pending_count += record_count
         self._refused_count += refused_count
 
-    async def persist_records(self, is_deferrable: bool = False) -> None:
-        """Return once every earlier record is durable, or raise UnavailableError.
+    async def persist_records(self, is_deferrable: bool = False, timeout_s: float = math.inf) -> None:
+        """Return once every earlier record is durable, or raise UnavailableError within `timeout_s`.
 
         With `is_deferrable`, nothing is raised, and after `DEFERRABLE_TIMEOUT_S` the records stay in memory.
         """
         cause = self.write_failure
         if cause is None:
+            timeout_s = min(timeout_s, DEFERRABLE_TIMEOUT_S if is_deferrable else WRITE_TIMEOUT_S)
             try:
-                await asyncio.wait_for(
-                    self.flush(), DEFERRABLE_TIMEOUT_S if is_deferrable else WRITE_TIMEOUT_S
-                )
+                async with asyncio.timeout(timeout_s):
+                    await self.flush()
             except OSError as error:
                 cause = self.write_failure or error.strerror or type(error).__name__
         if cause is not None and not is_deferrable:
@@ -126,13 +130,24 @@ class AuditLog(AuditRecorder):
         self._writer = ChainWriter(self.directory, config.audit.max_file_bytes)
         self._config = config.audit
         self.is_archive_overdue = False
-        self._written_count = 0
+        # Searches wait for the writes, which therefore must not queue behind other threads' work.
+        self._executor = ThreadPoolExecutor(1, "audit")
+        self._next_write: asyncio.Task[None] | None = None
+        self._next_write_time = 0.0
         self._write_lock = asyncio.Lock()
         self._read_lock = asyncio.Lock()
 
     async def flush(self) -> None:
         """A cancelled call still completes its write."""
-        await asyncio.shield(self._write_block(self._written_count + self._pending_count))
+        await asyncio.shield(self.start_flush())
+
+    def start_flush(self) -> "asyncio.Future[None]":
+        """Return the result of `flush` as a future. Callers share it, so they must not cancel it."""
+        if self._next_write is None or self._next_write.done():
+            self._next_write = asyncio.create_task(self._write_block(), name="write audit block")
+            # `_report_failure` logs the error, also if no caller waits any more.
+            self._next_write.add_done_callback(lambda task: task.cancelled() or task.exception())
+        return self._next_write
 
     async def read_chunk(self, query: AuditQuery) -> AuditChunk:
         """Return this log's part of a page. Reads run one at a time, to limit their effect on searches."""
@@ -194,19 +209,24 @@ class AuditLog(AuditRecorder):
             logger.error("refusing requests until the audit log can be written: %s", cause)
         self.write_failure = cause
 
-    async def _write_block(self, min_written_count: int) -> None:
+    async def _write_block(self) -> None:
         async with self._write_lock:
-            # Concurrent callers share one write.
-            if self._written_count >= min_written_count:
-                return
+            if (delay_s := self._next_write_time - read_clock()) > 0:
+                await asyncio.sleep(delay_s)
+            self._next_write = None
             record_count, byte_count = self._pending_count, len(self._pending)
+            if not record_count:
+                return
+            if record_count > 1:
+                self._next_write_time = read_clock() + GROUP_COMMIT_INTERVAL_S
             # A MessagePack array32 header, followed by the encoded records.
             payload = b"\xdd" + record_count.to_bytes(4) + self._pending
-            timer = asyncio.get_running_loop().call_later(
+            loop = asyncio.get_running_loop()
+            timer = loop.call_later(
                 WRITE_TIMEOUT_S, self._report_failure, f"a write has taken over {WRITE_TIMEOUT_S:g} s"
             )
             try:
-                await asyncio.to_thread(self._writer.append_block, payload, time.time())
+                await loop.run_in_executor(self._executor, self._writer.append_block, payload, time.time())
             except OSError as error:
                 self._report_failure(error.strerror or type(error).__name__)
                 raise
@@ -215,7 +235,6 @@ class AuditLog(AuditRecorder):
             self.write_failure = None
             del self._pending[:byte_count]
             self._pending_count -= record_count
-            self._written_count += record_count
             if self._refused_count:
                 self.record_event("requests_refused", None, None, request_count=self._refused_count)
                 self._refused_count = 0

@@ -71,12 +71,7 @@ class GatewayProcess(ABC):
         auditor = SearchAuditor(msgspec.structs.replace(config, pseudonym_key=pseudonym_key))
         search_routes = SearchRoute(engine, metrics, auditor).list_routes()
         routes = [
-            *(
-                replace(
-                    route, count_refusal=count_search_error, is_read_only=True, is_audit_asynchronous=True
-                )
-                for route in search_routes
-            ),
+            *(replace(route, count_refusal=count_search_error, is_read_only=True) for route in search_routes),
             *AdminRoutes(
                 config, network, site, self.named_tokens, self.expire_tokens, audit, journal
             ).list_routes(),

@@ -126,6 +126,12 @@ class Network:
         """Serve each call without a task. The handler must end the call, now or later."""
         self._dispatcher.add_callback(method, handler)
 
+    def watch_dropped_calls(
+        self, method: Method[RequestT, Any], callback: Callable[[IncomingCall, RequestT], None]
+    ) -> None:
+        """Call `callback` for each request that a cancellation or congestion keeps from its handler."""
+        self._dispatcher.drop_handlers[method.code] = callback
+
     def watch_sender_clocks(self, callback: Callable[[str, float], None]) -> None:
         """Call `callback(sender, clock)` before each incoming request is handled."""
         self._dispatcher.on_sender_clock = callback

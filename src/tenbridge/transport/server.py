@@ -4,6 +4,7 @@ import asyncio
 import logging
 import ssl
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from functools import partial
 from typing import Any
 
@@ -109,6 +110,7 @@ class Dispatcher:
         self.flusher = flusher
         self.identity = identity
         self.handlers: dict[int, tuple[Method[Any, Any], CallHandler]] = {}
+        self.drop_handlers: dict[int, CallHandler] = {}
         self.connections: set[ServerConnection] = set()
         self.on_sender_clock: Callable[[str, float], None] | None = None
 
@@ -187,12 +189,21 @@ class ServerConnection(Connection):
         for call, call_id, method_code, body in self.unhandled_frames:
             if self.is_open and (call_id is None or call_id in self.calls):
                 self._dispatch_call(call, method_code, body)
+            else:
+                self._report_dropped_call(call, method_code, body)
         self.unhandled_frames.clear()
+
+    def _report_dropped_call(self, call: IncomingCall, method_code: int, body: bytes) -> None:
+        if (handler := self._dispatcher.drop_handlers.get(method_code)) is not None:
+            with suppress(TenbridgeError, ValueError, RecursionError):
+                method, _ = self._permitted.get(method_code) or self._authorize_method(method_code)
+                handler(call, method.decode_request(body))
 
     def _dispatch_call(self, call: IncomingCall, method_code: int, body: bytes) -> None:
         try:
             method, handler = self._permitted.get(method_code) or self._authorize_method(method_code)
             if self.is_congested or len(self.calls) > MAX_CALLS_PER_CONNECTION:
+                self._report_dropped_call(call, method_code, body)
                 raise OverloadedError(f"the connection has call_count={len(self.calls)} or unread replies")
             request = method.decode_request(body)
         except TenbridgeError as error:

@@ -73,7 +73,7 @@ async def read_body(
                 buffer.write(chunk)
                 await asyncio.sleep(0)
             body = buffer.getvalue()
-    await confirm_authorization(request)
+    await confirm_authorization(request, body)
     return body
 
 

@@ -21,7 +21,7 @@ class Route:
     Empty `roles` make the route public. The types only document the route: `handler` decodes and encodes.
     A route with `is_audit_deferrable` stays available while the audit log cannot be written.
     The response of a GET, or of a route with `is_read_only`, is withheld if the token has ended meanwhile.
-    It also waits until its audit record is durable, unless the route has `is_audit_asynchronous`.
+    `decode_timeout` returns the timeout in seconds that a body states, or raises InvalidRequestError.
     `count_refusal` receives the errors that precede `handler`: those of the audit log and of authorization.
     """
 
@@ -40,7 +40,7 @@ class Route:
     is_audit_deferrable: bool = False
     count_refusal: Callable[[TenbridgeError], None] | None = None
     is_read_only: bool = False
-    is_audit_asynchronous: bool = False
+    decode_timeout: Callable[[bytes], float] | None = None
 
     @property
     def template(self) -> str:

@@ -14,7 +14,7 @@ from tenbridge.audit.log import AuditRecorder
 from tenbridge.config import Principal
 from tenbridge.errors import InvalidRequestError, PermissionDeniedError, TenbridgeError
 from tenbridge.security.tokens import Authenticator, MissingRoleError, parse_authorization
-from tenbridge.web.authorization import confirm_authorization, set_authorization_check
+from tenbridge.web.authorization import compute_remaining_time, confirm_authorization, start_authorization
 from tenbridge.web.bodies import defer_continue, read_body
 from tenbridge.web.json import create_json_response
 from tenbridge.web.openapi import create_openapi_document
@@ -31,6 +31,10 @@ __all__ = [
     "get_token",
     "read_body",
 ]
+
+# The wait for a record that a response does not depend on, and the minimum for one that it depends on: a
+# partial answer is ready only at its deadline.
+RECORD_TIMEOUT_S = 0.5
 
 _TOKEN_KEY = web.RequestKey("token", Principal)
 _AUDIT_FIELDS_KEY: web.RequestKey[dict[str, Any]] = web.RequestKey("audit_fields", dict)
@@ -95,8 +99,7 @@ def _require_role(route: Route, authenticator: Authenticator, audit: AuditRecord
             is_admitted = True
             secret = parse_authorization(request.headers.get("Authorization"))
             authorize = partial(authenticator.authenticate, secret, route.roles)
-            set_authorization_check(request, authorize)
-            token = request[_TOKEN_KEY] = await authorize()
+            token = request[_TOKEN_KEY] = await start_authorization(request, authorize, route.decode_timeout)
             if token.role not in route.roles:
                 raise PermissionDeniedError(
                     f"role={token.role!r} may not call {route_name}; "
@@ -105,6 +108,18 @@ def _require_role(route: Route, authenticator: Authenticator, audit: AuditRecord
             is_authorized = True
             if route.query_type is None and request.query_string:
                 raise InvalidRequestError(f"{route_name} takes no query parameters; a '?' in an id is %3F")
+            if audit is not None and not (is_read_only or route.is_audit_deferrable):
+                # A write can commit although the gateway crashes before it knows the outcome.
+                audit.record_event(
+                    "write_attempt",
+                    token,
+                    get_request_id(request),
+                    address=request.remote,
+                    route=route_name,
+                    **_describe_path(request),
+                )
+                await audit.persist_records()
+                await confirm_authorization(request)
             response = await route.handler(request)
             if is_read_only:
                 await confirm_authorization(request)
@@ -119,8 +134,8 @@ def _require_role(route: Route, authenticator: Authenticator, audit: AuditRecord
             raise
         finally:
             if audit is not None and is_admitted:
-                if token is not None and request.match_info:
-                    fields["path"] = request.rel_url.raw_path.encode(errors="replace").decode()
+                if token is not None:
+                    fields.update(_describe_path(request))
                 audit.record_event(
                     "request",
                     token or refused_user,
@@ -129,16 +144,30 @@ def _require_role(route: Route, authenticator: Authenticator, audit: AuditRecord
                     **fields,
                 )
 
-    if audit is None or not is_read_only or route.is_audit_deferrable or route.is_audit_asynchronous:
+    if audit is None:
         return handle_request
-    return _require_durable_record(handle_request, audit)
+    return _require_durable_record(handle_request, audit, is_read_only and not route.is_audit_deferrable)
 
 
-def _require_durable_record(handler: Handler, audit: AuditRecorder) -> Handler:
+def _describe_path(request: web.Request) -> dict[str, str]:
+    return {"path": request.rel_url.raw_path.encode(errors="replace").decode()} if request.match_info else {}
+
+
+def _require_durable_record(handler: Handler, audit: AuditRecorder, withholds_response: bool) -> Handler:
+    """Every response waits for its record. With `withholds_response`, a success is never sent without it."""
+
     async def handle_request(request: web.Request) -> web.StreamResponse:
-        response = await handler(request)
         try:
-            await audit.persist_records()
+            response = await handler(request)
+        except TenbridgeError:
+            timeout_s = min(compute_remaining_time(request), RECORD_TIMEOUT_S)
+            await audit.persist_records(is_deferrable=True, timeout_s=timeout_s)
+            raise
+        if not withholds_response:
+            await audit.persist_records(is_deferrable=True, timeout_s=RECORD_TIMEOUT_S)
+            return response
+        try:
+            await audit.persist_records(timeout_s=max(compute_remaining_time(request), RECORD_TIMEOUT_S))
             await confirm_authorization(request)
         except TenbridgeError:
             # The first record cannot be withdrawn, since its write may still succeed.

@@ -5,7 +5,6 @@ import asyncio
 from aiohttp import web
 
 from tenbridge.audit.origins import SearchAuditor
-from tenbridge.clock import read_clock
 from tenbridge.errors import LimitExceededError, TenbridgeError
 from tenbridge.gateway.parsing import check_query
 from tenbridge.gateway.search.bodies import SearchBodyBudget
@@ -23,7 +22,7 @@ from tenbridge.protocol.api import (
     SearchResponse,
 )
 from tenbridge.protocol.audit import QueryOrigin
-from tenbridge.web.authorization import set_authorization_deadline
+from tenbridge.web.authorization import get_arrival_time, set_authorization_deadline
 from tenbridge.web.json import create_json_response, decode_json
 from tenbridge.web.routes import Route, annotate_request, get_request_id, get_token, read_body
 
@@ -41,7 +40,14 @@ class SearchRoute:
         roles = ("analyst",)
         return [
             Route(
-                "POST", "/v1/search", self._search, "Search all sites", roles, SearchRequest, SearchResponse
+                "POST",
+                "/v1/search",
+                self._search,
+                "Search all sites",
+                roles,
+                SearchRequest,
+                SearchResponse,
+                decode_timeout=_decode_search_timeout,
             ),
             Route(
                 "POST",
@@ -51,11 +57,12 @@ class SearchRoute:
                 roles,
                 BatchSearchRequest,
                 BatchSearchResponse,
+                decode_timeout=_decode_batch_timeout,
             ),
         ]
 
     async def _search(self, request: web.Request) -> web.Response:
-        arrival_time = read_clock()
+        arrival_time = get_arrival_time(request)
         try:
             with self._body_budget.open_reservation(get_token(request).name) as reserve_memory:
                 search = decode_json(
@@ -63,6 +70,7 @@ class SearchRoute:
                     SearchRequest,
                     MAX_JSON_VALUES,
                 )
+                set_authorization_deadline(request, arrival_time + get_timeout(search))
                 check_query(search.query)
                 origin = self._create_origin(request, search)
                 annotate_request(request, **self._auditor.describe_query(origin, search.query))
@@ -70,12 +78,11 @@ class SearchRoute:
         except TenbridgeError as error:
             self._metrics.errors.labels(error.code).inc()
             raise
-        set_authorization_deadline(request, arrival_time + get_timeout(search))
         annotate_request(request, **_describe_response(response))
         return create_json_response(response)
 
     async def _search_batch(self, request: web.Request) -> web.Response:
-        arrival_time = read_clock()
+        arrival_time = get_arrival_time(request)
         with self._body_budget.open_reservation(get_token(request).name) as reserve_memory:
             batch = decode_json(
                 await read_body(request, MAX_BATCH_BODY_BYTES, reserve_memory),
@@ -122,6 +129,14 @@ class SearchRoute:
         self._metrics.latency.observe(response.took_ms / 1000)
         self._metrics.coverage.observe(response.coverage.fraction)
         return response
+
+
+def _decode_search_timeout(body: bytes) -> float:
+    return get_timeout(decode_json(body, SearchRequest, MAX_JSON_VALUES))
+
+
+def _decode_batch_timeout(body: bytes) -> float:
+    return max(map(get_timeout, decode_json(body, BatchSearchRequest, MAX_JSON_VALUES).searches), default=0)
 
 
 def _describe_response(response: SearchResponse) -> dict[str, object]:

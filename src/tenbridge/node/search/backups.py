@@ -23,8 +23,15 @@ class BackupRequests:
         self._recent_ties: OrderedDict[_Key, IncomingCall | None] = OrderedDict()
         network.register_callback(CANCEL_BACKUP, self._discard_backup)
 
-    def hold_backup(self, call: IncomingCall, tie: Tie, delay_s: float, start: Callable[[], None]) -> None:
-        """Call `start`, unless the partner has answered within `delay_s`."""
+    def hold_backup(
+        self,
+        call: IncomingCall,
+        tie: Tie,
+        delay_s: float,
+        start: Callable[[], None],
+        on_drop: Callable[[], None],
+    ) -> None:
+        """Unless the partner answers within `delay_s`, call `start`, or `on_drop` if `call` has ended."""
         key = (call.caller.name, tie.id)
         if key in self._held or tie.partner not in self._peers:
             raise InvalidRequestError(f"tie={tie} is in use, or names no node of this site")
@@ -34,7 +41,7 @@ class BackupRequests:
         delay_s += self._peers[tie.partner].round_trip_s
         self._held[key] = (
             call,
-            asyncio.get_running_loop().call_later(delay_s, self._start_backup, key, start),
+            asyncio.get_running_loop().call_later(delay_s, self._start_backup, key, start, on_drop),
         )
 
     def cancel_backup(self, call: IncomingCall, tie: Tie) -> None:
@@ -42,11 +49,13 @@ class BackupRequests:
         if peer := self._peers.get(tie.partner):
             peer.notify(CANCEL_BACKUP, (call.caller.name, tie.id))
 
-    def _start_backup(self, key: _Key, start: Callable[[], None]) -> None:
+    def _start_backup(self, key: _Key, start: Callable[[], None], on_drop: Callable[[], None]) -> None:
         call, _ = self._held.pop(key)
         if call.is_open:
             self._remember_tie(key, call)
             call.run_handler(start)
+        else:
+            call.run_handler(on_drop)
 
     def _discard_backup(self, _: IncomingCall, key: _Key) -> None:
         if held := self._held.pop(key, None):

@@ -10,7 +10,7 @@ from tenbridge.audit.log import AuditLog
 from tenbridge.background_budget import BackgroundBudget
 from tenbridge.clock import read_clock
 from tenbridge.config import Consortium
-from tenbridge.errors import InvalidRequestError, OverloadedError
+from tenbridge.errors import InvalidRequestError, OverloadedError, UnavailableError
 from tenbridge.executor import Job
 from tenbridge.fanout.routing import MIN_SHARD_HEDGE_DELAY_S, create_hedge_policy
 from tenbridge.index.hits import clear_hit_rows
@@ -80,8 +80,9 @@ class SearchService:
             )
             for each in CostClass
         ]
-        network.register_callback(SEARCH_SITE, self._receive_site_request)
-        network.register_callback(SEARCH_SITE_BULK, self._receive_site_request)
+        for method in (SEARCH_SITE, SEARCH_SITE_BULK):
+            network.register_callback(method, self._receive_site_request)
+            network.watch_dropped_calls(method, self._record_dropped_request)
         network.register_callback(SEARCH_SHARDS, self._search_shards)
         network.register_callback(SEARCH_SHARDS_BULK, self._search_shards)
         network.register_callback(
@@ -104,14 +105,14 @@ class SearchService:
         try:
             self._count_request()
         except OverloadedError:
-            if request.batch.limits and call.caller.site != self._site_name:
-                self._record_foreign_batch(call.caller, request, is_admitted=False)
+            self._record_dropped_request(call, request)
             raise
         batch = request.batch
         query_count = len(batch.limits)
         if {len(batch.identifiers), len(batch.scored_terms)} - {0, query_count} or len(batch.vectors) % (
             query_count or 1
         ):
+            self._record_dropped_request(call, request)
             raise InvalidRequestError(
                 f"vectors, identifiers or scored_terms does not fit query_count={query_count}"
             )
@@ -120,7 +121,8 @@ class SearchService:
         routes = self._routes[batch.classify_cost()]
         if request.tie is not None and request.tie.is_backup:
             start = partial(self._search_site, call, request, routes)
-            self._backups.hold_backup(call, request.tie, routes.estimate_hedge_time(), start)
+            on_drop = partial(self._record_dropped_request, call, request)
+            self._backups.hold_backup(call, request.tie, routes.estimate_hedge_time(), start, on_drop)
         else:
             self._search_site(call, request, routes)
 
@@ -128,16 +130,21 @@ class SearchService:
         # Text never leaves the site (P9). The certificate decides this, not the request.
         # A refused member's version probes are still answered, because its P5 depends on them.
         is_foreign = bool(request.batch.limits) and call.caller.site != self._site_name
-        if is_foreign and not self._admit_foreign_batch(call.caller, request):
-            is_replaying = self._site_policy.may_be_outdated(request.min_policy_revision)
-            self._send_reply(call, request, ShardReply(failure="incomplete" if is_replaying else "refused"))
-            return
+        send_reply = partial(self._send_reply, call, request)
+        if is_foreign:
+            is_admitted = self._admit_foreign_batch(call.caller, request)
+            # The record is written while the shards are searched.
+            send_reply = partial(self._send_recorded_reply, call, request, self._audit.start_flush())
+            if not is_admitted:
+                is_replaying = self._site_policy.may_be_outdated(request.min_policy_revision)
+                send_reply(ShardReply(failure="incomplete" if is_replaying else "refused"))
+                return
         policy_revision = self._shards.policy.revision if is_foreign else None
         is_backup = request.tie is not None and request.tie.is_backup
         shard_request = ShardRequest(request.batch, (), call.caller.site, policy_revision, is_backup)
         now = read_clock()
         deadline = now + DEADLINE_FRACTION * (call.deadline - now)
-        search = SiteSearch(routes, shard_request, deadline, partial(self._send_reply, call, request))
+        search = SiteSearch(routes, shard_request, deadline, send_reply)
         call.on_cancel = search.stop_fanout
         search.start_fanout(now)
 
@@ -149,6 +156,10 @@ class SearchService:
         )
         self._record_foreign_batch(caller, request, is_admitted)
         return is_admitted
+
+    def _record_dropped_request(self, call: IncomingCall, request: SiteRequest) -> None:
+        if request.batch.limits and call.caller.site != self._site_name:
+            self._record_foreign_batch(call.caller, request, is_admitted=False)
 
     def _record_foreign_batch(self, caller: Identity, request: SiteRequest, is_admitted: bool) -> None:
         query_count = len(request.batch.limits)
@@ -184,12 +195,31 @@ class SearchService:
         policy = self._shards.policy
         return policy.closed_reason is not None if site == self._site_name else not policy.is_serving(site)
 
+    def _send_recorded_reply(
+        self, call: IncomingCall, request: SiteRequest, flush: "asyncio.Future[None]", result: ShardReply
+    ) -> None:
+        """Reply once `flush` has made the request's audit record durable."""
+
+        def finish_call(_: object) -> None:
+            if flush.cancelled() or flush.exception() is not None:
+                call.fail(UnavailableError(f"{self._audit.process_name} cannot write its audit log"))
+            else:
+                call.run_handler(self._send_reply, call, request, result)
+
+        if flush.done():
+            finish_call(flush)
+        else:
+            flush.add_done_callback(finish_call)
+            call.on_cancel = partial(flush.remove_done_callback, finish_call)
+
     def _send_reply(self, call: IncomingCall, request: SiteRequest, result: ShardReply) -> None:
         checks_readiness = request.batch.options.checks_readiness
+        is_foreign = call.caller.site != self._site_name
         if result.hits.has_lost_data or (checks_readiness and self._is_refusing(call.caller.site)):
             result = ShardReply(queue_delay_s=result.queue_delay_s, failure="refused")
+        elif checks_readiness and is_foreign and not self._audit.is_writable:
+            result = ShardReply(queue_delay_s=result.queue_delay_s, failure="incomplete")
         hits, record = result.hits, self._shards.record
-        is_foreign = call.caller.site != self._site_name
         if hits.block and is_foreign:
             withholds_terms = not self._shards.policy.release_matched_terms
             hits = replace(
