@@ -11,7 +11,8 @@ The gateway counts texts and metadata only.
 
 **Result.** The three reproductions and their controls pass.
 
-**Cost and limits.** A reply with identifier hits can be twice as large. By reading, a grouped search is still refused if one node's best chunks exceed
+**Cost and limits.** A reply with identifier hits can be twice as large. A grouped search is still refused if one node's best chunks exceed
 17 MiB while smaller chunks of the same cases on another node win.
 
-**Test.** `tests/search/test_response_limit.py`.
+**Test.** `tests/search/test_response_limit.py`, where `test_large_chunks_that_lose_to_another_node_do_not_count` is an expected failure.
+A fix would have to fetch grouped hits' documents after the merge; it was not tried.

@@ -15,10 +15,13 @@ already, it repeats the scan at that site only, with the documents in the reply,
 | Never defer the documents | Every search would read k documents, of which few survive the merge |
 | Restart the whole batch early | Takes time from a slow site that the search needs |
 
-**Cost.** A batch slower than 250 ms reads up to k documents per query. A search still times out if a hit changes during its own site's
-scan and `timeout_ms` has no room for a second one, or if its own hits exceed one reply's 4 MiB.
+**Second fix.** The prefetch continues beyond one reply's 4 MiB, up to the response limit. A node whose scan took more than 250 ms sends the
+documents from its snapshot. Starting a second scan whenever the own site is slow was rejected, because it doubles an overload.
 
-**Test.** `test_own_hit_that_changes_during_the_wait_for_a_site_repeats_no_query` in `tests/search/test_engine.py`.
+**Cost.** A batch slower than 250 ms reads up to k documents per query.
 
-**Expected failure.** `test_search_that_waits_for_a_slow_site_survives_an_overwritten_hit` in
-`tests/known_issues/test_searches.py`. No fix was tried for those two cases.
+**Test.** `test_own_hit_that_changes_during_the_wait_for_a_site_repeats_no_query`, `test_slow_scan_does_not_defer_its_documents` and
+`test_documents_beyond_one_reply_are_fetched_during_the_wait_for_a_slow_site`.
+
+**Expected failure.** `test_search_that_waits_for_a_slow_site_survives_an_overwritten_hit`: the hits of a fast node have no documents
+while their site waits for a slow node. If one changes then, `timeout_ms` may have no room for a second scan.

@@ -1,17 +1,19 @@
-# Legal phrases and groups exceed the read limit (open)
+# Legal phrases and groups exceed the read limit (open for phrases)
 
 Found by the review of known limits.
 
-**Symptom.** A rare phrase of common words, or `group_by` over a case of 30,000 documents, gets 400 `limit_exceeded`.
+**Symptom.** A rare phrase of common words, or `group_by` over a case of 30,000 documents, got 400 `limit_exceeded`.
 
-**Cause.** Both are decided by reading documents, up to 20,000 per search.
+**Cause.** Both were decided by reading documents, up to 20,000 per search.
 
-**Fix.** None was implemented. The term index has no positions for phrases. Excluding a known case's rows through that index was rejected: it stores
-`"case_id": ["a"]` like `"case_id": "a"`, although the first belongs to no case, so a clear refusal would become a silently missing hit.
-Both need a new format of term segments.
+**Fix.** After 16 reads of one case, the term index excludes its other rows, so 1,000 cases need at most 16,000 reads.
+The index stored `"case_id": ["a"]` like `"case_id": "a"`, although the first belongs to no case. So a field with an array now has a further
+key, and those rows stay.
 
-**Result.** The reproduction still shows both cases.
+**Result.** The reproduction's grouped search succeeds. Its phrase still fails: the index has no positions, and adding them was not tried.
 
-**Cost and limits.** The refusal names the remedies: a rarer term, a filter, or `exact`.
+**Cost and limits.** One posting per array. A case whose id is a date, or an integer that no float holds exactly, shares its key with other cases,
+so its rows are still read. The refusal names the remedies.
 
-**Test.** `test_search_beyond_the_read_limit_is_answered`, an expected failure.
+**Test.** `test_exclusion_of_large_cases_keeps_their_best_rows` and `test_exclusion_of_a_case_keeps_the_rows_of_all_other_cases`.
+`test_search_beyond_the_read_limit_is_answered` and `test_case_with_an_ambiguous_key_is_excluded` are expected failures.

@@ -10,7 +10,7 @@ so this is a regression.
 **Fix.** A number of up to three digits has another key where it is a fraction or a thousands group. An amount looks up only the plain
 key, and a number without a currency both. An additional key for every separate number would also work, but would enlarge the index.
 
-**Cost.** Term segments have version 3, so nodes build them again after the upgrade. A term such as `50` now reads its hits, as a phrase does.
+**Cost.** Term segments have version 3, so nodes build them again after the upgrade.
 
 **Tests:** `test_short_amount_is_found_among_many_equal_fractions` in `tests/terms/test_spelling_searches.py`, and
 `test_index_selects_no_group_of_a_longer_amount` in `tests/terms/test_spellings.py`.

@@ -10,9 +10,11 @@ Found by the independent tests of the core, of the console and of topologies.
 
 **Result.** Both reproductions and their controls pass; the median wait is 106 to 111 ms. The console was not tried again.
 
-**Cost and limits.** More pings. A short search still stops waiting for a dispensable site that has answered none for 600 ms, whatever its timeout.
+**Second fix.** A site that had answered no search for 600 ms was still dropped, whatever `timeout_ms`. The gateway now keeps the longest
+unanswered wait of any one search, and a search stops waiting only once that is three quarters of its own timeout.
+The time since the site's last answer was rejected as the measure: short searches would make a merely slow site look dead to long ones.
+The whole timeout was rejected too, because a site reports a silent shard at 90%, so every search would wait for that.
+
+**Cost.** More pings. The first searches after a site's pause wait for 75% of their timeout, and abandoned calls stay open as long.
 
 **Test.** `tests/search/test_slow_sites.py`.
-
-**Expected failure.** `test_slow_site_is_searched_within_a_long_timeout` in `tests/known_issues/test_searches.py`. No fix was
-tried for short searches.

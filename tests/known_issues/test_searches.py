@@ -4,7 +4,7 @@ import asyncio
 import random
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from itertools import accumulate, chain, count
+from itertools import accumulate, chain
 
 import msgspec
 import pytest
@@ -28,18 +28,17 @@ def indexed_shards(tmp_path):
 
 
 @pytest.mark.xfail(
-    reason="no time is left to repeat the scan",
+    reason="the hits of a fast node wait without documents for a slow one",
     raises=(DeadlineExceededError, InsufficientCoverageError),
     strict=False,
 )
-@pytest.mark.parametrize("cause", ["slow_scan", "truncated_prefetch"])
-def test_search_that_waits_for_a_slow_site_survives_an_overwritten_hit(indexed_shards, cause):
+def test_search_that_waits_for_a_slow_site_survives_an_overwritten_hit(indexed_shards):
     shards, timeout_s = indexed_shards, 6
     documents = dict.fromkeys(chain(*shards.ids.values()), msgspec.msgpack.encode(Document("", "new text")))
 
     async def run_search():
         gateway = ScriptedGateway(shards)
-        create_reply, read_rows, read_indexes = gateway.answer, gateway.read_rows, count()
+        create_reply = gateway.answer
 
         def create_reply_with_documents(site, request):
             reply = create_reply(site, request)
@@ -48,13 +47,10 @@ def test_search_that_waits_for_a_slow_site_survives_an_overwritten_hit(indexed_s
             return replace(reply, hits=replace(reply.hits, documents=documents))
 
         def read_overwritten_rows(shard_rows):
-            if cause == "truncated_prefetch" and next(read_indexes) == 0:
-                return read_rows(shard_rows[:1])
             return [None] * len(shard_rows)
 
         def handle_request(peer, handler, request):
-            scan_s = timeout_s * (0.6 if cause == "slow_scan" else 0.3)
-            peer.latency_s = 0 if isinstance(request, list) else scan_s
+            peer.latency_s = 0 if isinstance(request, list) else 0.6 * timeout_s
             return handler(request)
 
         gateway.answer, gateway.read_rows = create_reply_with_documents, read_overwritten_rows
@@ -89,22 +85,6 @@ def test_default_searches_succeed_during_a_bulk_load_of_prose(start_cluster):
         list(executor.map(load_documents, range(4)))
     with detect_known_issue():
         assert not any(codes), codes
-
-
-@pytest.mark.xfail(reason="600 ms without an answer count as an outage", raises=KnownIssueError, strict=False)
-def test_slow_site_is_searched_within_a_long_timeout(indexed_shards):
-    async def run_searches():
-        gateway, tasks = ScriptedGateway(indexed_shards), []
-        for peer in gateway.network.sites["site-03"]:
-            peer.latency_s = 3
-        for _ in range(10):
-            tasks.append(asyncio.create_task(gateway.search(timeout_ms=10_000)))
-            await asyncio.sleep(0.2)
-        return await asyncio.gather(*tasks)
-
-    responses = asyncio.run(run_searches())
-    with detect_known_issue():
-        assert [missing for response in responses for missing in response.missing_sites] == []
 
 
 @pytest.mark.xfail(reason="`9 500` may be two numbers", raises=AssertionError, strict=True)

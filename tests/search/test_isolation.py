@@ -65,15 +65,25 @@ def test_large_texts_are_returned_whole_up_to_the_response_limit(cluster):
     assert len(results[2].response.hits) == 1
 
 
-def test_giant_case_fails_only_the_search_that_matches_it(cluster):
+def test_read_limit_fails_only_the_search_that_exceeds_it(cluster):
     documents = [
-        {"id": f"giant-{index}", "text": "mule ring", "metadata": {"case_id": "giant"}}
+        {
+            "id": f"giant-{index}",
+            "text": "mule ring at branch 500, sort code 20-45-77",
+            "metadata": {"case_id": "giant"},
+        }
         for index in range(2 * MAX_READ_COUNT + 2_000)
     ]
     put_documents(cluster, "site-00", [*documents, {"id": "small", "text": "ring forged payslip"}])
     options = {"group_by": "case_id", "terms": ["ring"], "timeout_ms": TIMEOUT_MS}
-    result, failed = cluster.create_client().search_batch(
-        [{"query": "ring forged payslip", "k": 1, **options}, {"query": "mule ring", "k": 3, **options}]
-    )
+    searches = [
+        {"query": "ring forged payslip", "k": 1},
+        {"query": "mule ring", "k": 3},
+        {"query": "mule ring", "k": 3, "terms": ["ring mule"]},
+    ]
+    result, grouped, failed = cluster.create_client().search_batch(searches, **options)
+    assert [hit.metadata.get("case_id") for hit in grouped.response.hits] == ["giant", None]
     assert [hit.id for hit in result.response.hits] == ["small"]
     assert failed.error.code == "limit_exceeded" and "group_by" in failed.error.detail
+    response = cluster.create_client().search("20-45-77", terms=["500"], timeout_ms=TIMEOUT_MS)
+    assert response.identifier_sites == [IdentifierSite("site-00", len(documents))]

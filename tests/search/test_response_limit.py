@@ -93,3 +93,17 @@ def test_grouped_identifier_hits_beyond_the_reply_limit_keep_their_documents(clu
     assert len(response.hits) == len(response.identifier_hits) == case_count
     hits = response.hits + response.identifier_hits
     assert [hit.id for hit in hits if (hit.text, hit.metadata) != documents[hit.id]] == []
+
+
+@pytest.mark.xfail(reason="a node cannot tell which of its hits lose", raises=LimitExceededError, strict=True)
+def test_large_chunks_that_lose_to_another_node_do_not_count(cluster):
+    texts, documents = ["layering appendix ".ljust(250_000, "."), "layering"], []
+    for case in range(80):
+        ids = {compute_shard(each, 2): each for each in (f"layer-{case:02}-{index}" for index in range(32))}
+        metadata = {"case_id": f"layer-{case}"}
+        documents += [{"id": each, "text": texts[shard], "metadata": metadata} for shard, each in ids.items()]
+    assert not cluster.create_client(role="loader").put_documents(documents).errors
+    response = cluster.create_client().search(
+        "layering", terms=["layering"], k=100, group_by="case_id", ranking="dense", timeout_ms=TIMEOUT_MS
+    )
+    assert [hit.text for hit in response.hits] == ["layering"] * 80

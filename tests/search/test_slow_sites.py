@@ -52,3 +52,32 @@ def test_site_that_answers_only_version_probes_stays_unresponsive(indexed_shards
         assert gateway.engine.routes.is_unresponsive("site-03")
 
     asyncio.run(run_scenario())
+
+
+def test_slow_site_is_searched_within_a_long_timeout(indexed_shards):
+    async def run_searches():
+        gateway, tasks = Gateway(indexed_shards), []
+        for peer in gateway.network.sites["site-03"]:
+            peer.latency_s = 5
+        # Searches with a short timeout make the site unresponsive meanwhile.
+        for timeout_ms in [2_000, 20_000] * 5:
+            tasks.append(asyncio.create_task(gateway.search(timeout_ms=timeout_ms)))
+            await asyncio.sleep(0.2)
+        return await asyncio.gather(*tasks, return_exceptions=True)
+
+    assert [response.missing_sites for response in asyncio.run(run_searches())[1::2]] == [[]] * 5
+
+
+def test_documents_beyond_one_reply_are_fetched_during_the_wait_for_a_slow_site(indexed_shards):
+    async def run_search():
+        gateway, overwrite_time = Gateway(indexed_shards), read_clock() + 6
+        read_rows = gateway.read_rows
+        gateway.read_rows = lambda rows: read_rows(rows[:1]) if read_clock() < overwrite_time else [None]
+        for peer in gateway.network.sites["site-03"]:
+            peer.latency_s = 6
+        return await gateway.search(min_coverage=1, trace=True)
+
+    response = asyncio.run(run_search())
+    own_hits = [hit for hit in response.hits if hit.site == "site-00"]
+    assert len(own_hits) > 1 and all(hit.text == f"text of {hit.id}" for hit in own_hits)
+    assert not response.trace.rerun_count

@@ -5,6 +5,7 @@ import msgspec
 from tenbridge._native import terms as native
 from tenbridge.encoder.folding import get_folding_table
 from tenbridge.protocol.documents import Document
+from tenbridge.protocol.search import is_single_key
 from tenbridge.storage.document_store import DocumentStore
 from tenbridge.terms.conditions import encode_word_ranges, select_rows
 from tenbridge.terms.shard_terms import ShardTerms
@@ -24,7 +25,9 @@ def matches_query(query, text):
 
 def matches_term(term, text):
     terms = [hash_term(term)]
-    return has_keys(text, list_required_keys(terms)) and (len(terms[0]) == 1 or contains_phrases(text, terms))
+    return has_keys(text, list_required_keys(terms)) and (
+        is_single_key(terms[0]) or contains_phrases(text, terms)
+    )
 
 
 class TermShard:

@@ -12,6 +12,7 @@ from tenbridge.protocol.api import SearchRequest
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.search import QueryBatch, SearchOptions
 from tenbridge.terms import scan
+from tenbridge.terms.conditions import exclude_case, get_case_id
 from tenbridge.terms.filters import create_selection
 from tests.index.support import create_vectors
 from tests.search.support import run_steps
@@ -88,8 +89,41 @@ def test_a_phrase_that_needs_too_many_reads_fails_instead_of_omitting_hits(searc
         search(terms=["a b"])
 
 
-@pytest.mark.xfail(reason="phrases and groups need documents", raises=LimitExceededError, strict=True)
-@pytest.mark.parametrize("options", [{"terms": ["a b"]}, {"group_by": "case_id", "filter": {"case_id": 1}}])
-def test_search_beyond_the_read_limit_is_answered(search, monkeypatch, options):
+@pytest.mark.xfail(reason="phrases need documents", raises=LimitExceededError, strict=True)
+def test_search_beyond_the_read_limit_is_answered(search, monkeypatch):
     monkeypatch.setattr(scan, "MAX_READ_COUNT", 100)
-    assert all(search(**options))
+    assert all(search(terms=["a b"]))
+
+
+@pytest.mark.parametrize("reads_per_case", [1, 2, 16])
+def test_exclusion_of_large_cases_keeps_their_best_rows(search, monkeypatch, reads_per_case):
+    monkeypatch.setattr(scan, "MAX_READS_PER_CASE", reads_per_case)
+    monkeypatch.setattr(scan, "MAX_READ_COUNT", 5 * reads_per_case)
+    results = search(group_by="case_id", filter={"case_id": {"lt": 5}})
+    for rows, scores in zip(results, SCORES, strict=True):
+        best_scores = np.sort(scores.reshape(-1, 20).max(axis=0)[:5])[::-1]
+        assert scores[rows] == pytest.approx(best_scores, abs=1e-5)
+
+
+@pytest.mark.xfail(reason="other cases can have the same key", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("case_id", ["2024-01-31", 2**53 + 1])
+def test_case_with_an_ambiguous_key_is_excluded(tmp_path, case_id):
+    shard = TermShard(tmp_path)
+    shard.put_text("", {"case_id": case_id})
+    assert not exclude_case(shard.terms.get_view(), shard.rows, str(case_id)).live_count
+
+
+def test_exclusion_of_a_case_keeps_the_rows_of_all_other_cases(tmp_path):
+    values = ["a", "A", " a", ["a"], [["a"]], {"case_id": "a"}, 81, 81.0, "81", "081", [81], True, 1, "-0", 0]
+    ambiguous_values = ["2024-01-31", "2024-01-31T00:00Z", "2024-01-31T10:00Z", 1e23, 10**23]
+    shard, case_ids = TermShard(tmp_path), []
+    for row, value in enumerate(values + ambiguous_values):
+        metadata = {"tags": ["a"], "case_id": value, "notes": [81]}
+        shard.put_text("", metadata, str(row))
+        case_ids.append(get_case_id(msgspec.json.encode(metadata)))
+    for case_id in filter(None, case_ids):
+        rows = exclude_case(shard.terms.get_view(), shard.rows, case_id)
+        remaining_ids = [case_ids[row] for row in rows.find_live_rows()]
+        assert len(remaining_ids) == rows.live_count
+        assert rows.live_count - remaining_ids.count(case_id) == len(case_ids) - case_ids.count(case_id)
+        assert case_id not in remaining_ids or case_id in case_ids[len(values) :]

@@ -20,6 +20,9 @@ MAX_SHORT_IDENTIFIERS = 64
 
 Failure = Literal[MissingReason, "limit_exceeded"]
 
+# The marker of `_native/terms_source/queries.h`.
+_ALTERNATIVE = 4
+
 _Row = Annotated[int, Meta(ge=0, lt=2**32)]
 _Hashes = Annotated[tuple[Annotated[int, Meta(ge=0)], ...], Meta(max_length=MAX_QUERY_BYTES)]
 _MAX_BATCH_LENGTH = Meta(max_length=MAX_BATCH_QUERIES)
@@ -31,6 +34,11 @@ class CostClass(enum.IntEnum):
     SHORT = 0
     LONG = 1
     EXACT = 2
+
+
+def is_single_key(phrase: tuple[int, ...]) -> bool:
+    """Return whether `phrase` is one hash and its alternatives, which the term index decides alone."""
+    return all(value == _ALTERNATIVE for value in phrase[1::2])
 
 
 class Selection(Struct, frozen=True, array_like=True, gc=False):
@@ -45,7 +53,7 @@ class Selection(Struct, frozen=True, array_like=True, gc=False):
 
     @property
     def needs_documents(self) -> bool:
-        return self.group_by_case or any(len(phrase) > 1 for phrase in self.phrases)
+        return self.group_by_case or not all(map(is_single_key, self.phrases))
 
 
 class SearchOptions(Struct, frozen=True, array_like=True, gc=False):

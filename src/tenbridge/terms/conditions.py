@@ -1,8 +1,10 @@
 """Conditions on words and metadata as key ranges, and the rows that satisfy them."""
 
+import re
 import reprlib
 import struct
 from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import replace
 from enum import IntFlag
 from functools import lru_cache
 from itertools import compress, groupby, pairwise
@@ -21,9 +23,10 @@ CASE_FIELD = "case_id"
 
 # The key layout of keys.h and metadata_keys.c.
 _WORD_FIELD = 0
-_STRING_KIND, _NUMBER_KIND, _DATE_KIND, _BOOLEAN_KIND, _NULL_KIND, _DIGITS_KIND = range(1, 7)
+_STRING_KIND, _NUMBER_KIND, _DATE_KIND, _BOOLEAN_KIND, _NULL_KIND, _DIGITS_KIND, _ARRAY_KIND = range(1, 8)
 _KIND_MASK, _DIGITS_MASK, _SPELLING_MASK = 0x7, 0x7FF, 0xFFFFFF
 _MAX_VALUE = 2**64 - 1
+_CANONICAL_INTEGER = re.compile(r"0|-?[1-9][0-9]{0,18}")
 
 _RANGE = struct.Struct("=QQQ")
 _pack_range = _RANGE.pack
@@ -123,6 +126,29 @@ def encode_case_ranges(case_ids: Iterable[str]) -> bytes:
         is_integer = case_id.isascii() and case_id.removeprefix("-").isdigit()
         values += [case_id, int(case_id)] if is_integer else [case_id]
     return encode_value_ranges(CASE_FIELD, values)
+
+
+def exclude_case(view: TermView, rows: RowSnapshot, case_id: str) -> RowSnapshot:
+    """Return `rows` without those whose keys prove that `get_case_id` returns `case_id`.
+
+    The keys cannot tell the spellings of a date apart, nor a large integer from a rounded float.
+    """
+    values: list[Scalar] = []
+    if _list_keys(CASE_FIELD, case_id)[0][0] & _KIND_MASK == _STRING_KIND:
+        values.append(case_id)
+    if _CANONICAL_INTEGER.fullmatch(case_id) and float(case_id) == int(case_id):
+        values.append(int(case_id))
+    if not values or (case_rows := select_rows(view, rows, encode_value_ranges(CASE_FIELD, values))) is None:
+        return rows
+    array_field = _list_keys(CASE_FIELD, None)[0][0] & ~_KIND_MASK | _ARRAY_KIND
+    liveness, live_count = rows.liveness.copy(), rows.live_count - case_rows.live_count
+    byte_count = (rows.row_count + 7) // 8
+    liveness[:byte_count] ^= case_rows.liveness[:byte_count]
+    # An array's elements have the same keys as scalars, but name no case.
+    if (array_rows := select_rows(view, case_rows, _pack_range(array_field, 0, 0))) is not None:
+        liveness[:byte_count] |= array_rows.liveness[:byte_count]
+        live_count += array_rows.live_count
+    return replace(rows, live_count=live_count, liveness=liveness)
 
 
 def encode_padded_case_ranges(case_ids: Sequence[str]) -> bytes:

@@ -4,6 +4,7 @@ A scan is a generator, which yields wherever it may be suspended or stopped.
 """
 
 import operator
+from collections import Counter
 from collections.abc import Generator, Iterable, Iterator, Mapping
 from dataclasses import dataclass, replace
 from functools import reduce
@@ -15,10 +16,16 @@ from tenbridge.errors import LimitExceededError
 from tenbridge.index.hits import NO_HITS, join_hit_blocks, list_hit_rows, merge_hit_blocks
 from tenbridge.index.version_index import PreparedScan, VersionIndex
 from tenbridge.protocol.documents import Document
-from tenbridge.protocol.search import BatchHits, QueryBatch, Selection
+from tenbridge.protocol.search import BatchHits, QueryBatch, Selection, is_single_key
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.rows import RowSnapshot
-from tenbridge.terms.conditions import encode_word_ranges, find_field_kinds, get_case_id, select_rows
+from tenbridge.terms.conditions import (
+    encode_word_ranges,
+    exclude_case,
+    find_field_kinds,
+    get_case_id,
+    select_rows,
+)
 from tenbridge.terms.hybrid import plan_lexical_search
 from tenbridge.terms.release import NO_ROWS
 from tenbridge.terms.shard_terms import TermView
@@ -34,6 +41,8 @@ MAX_EXACT_ROWS = 50_000
 # Phrases and groups need the stored documents, best first. One list reads at most this many.
 MAX_READ_COUNT = 20_000
 MAX_EXACT_READ_COUNT = 2_000_000
+# After this many reads of one case, the term index excludes its other rows. So MAX_K cases fit in the limit.
+MAX_READS_PER_CASE = 16
 _MIN_DEPTH, _MAX_DEPTH = 32, 8_192
 
 
@@ -147,20 +156,28 @@ class ShardScan:
         """Keep the best rows that contain the phrases and, when grouping, are the first of their case."""
         phrases, (limit,) = self._list_phrases(), query.limits
         accepted: dict[object, ShardRow] = {}
+        case_read_counts: Counter[str] = Counter()
         unread, depth, read_count = dict(snapshots), max(2 * limit, _MIN_DEPTH), 0
         while len(accepted) < limit and (
             ranking := list_hit_rows((yield from self._search_index(unread, query, (depth,))))
         ):
-            for shard_row, document in self._read_documents(ranking, read_count):
+            for shard_row, document in self._read_documents(_filter_live_rows(unread, ranking), read_count):
+                read_count += 1
                 if not phrases or contains_phrases(document.text, phrases):
                     case_id = get_case_id(document.metadata) if selection.group_by_case else None
                     accepted.setdefault(shard_row if case_id is None else case_id, shard_row)
                     if len(accepted) == limit:
                         break
+                    if case_id is not None:
+                        case_read_counts[case_id] += 1
+                        if case_read_counts[case_id] == MAX_READS_PER_CASE:
+                            for shard, rows in unread.items():
+                                unread[shard] = exclude_case(self.views[shard], rows, case_id)
+                                yield
                 yield
             else:
-                unread, depth = _toggle_rows(unread, ranking, -1), min(4 * depth, _MAX_DEPTH)
-                read_count += len(ranking)
+                unread = _toggle_rows(unread, _filter_live_rows(unread, ranking), -1)
+                depth = min(4 * depth, _MAX_DEPTH)
         empty = {
             shard: replace(rows, live_count=0, liveness=np.zeros_like(rows.liveness))
             for shard, rows in snapshots.items()
@@ -169,7 +186,11 @@ class ShardScan:
 
     def _list_phrases(self) -> list[tuple[int, ...]]:
         """Return the phrases that the term index cannot decide."""
-        return [phrase for phrase in self.selection.phrases if len(phrase) > 1] if self.selection else []
+        return (
+            [phrase for phrase in self.selection.phrases if not is_single_key(phrase)]
+            if self.selection
+            else []
+        )
 
     def _read_documents(
         self, rows: Iterable[ShardRow], earlier_count: int = 0
@@ -179,6 +200,11 @@ class ShardScan:
             if read_count >= max_read_count:
                 raise LimitExceededError(f"a phrase or grouping needs more than {max_read_count} documents")
             yield (shard, row), self.readers[shard].read_documents([row])[0]
+
+
+def _filter_live_rows(snapshots: Snapshots, rows: Iterable[ShardRow]) -> Iterator[ShardRow]:
+    """Each row is checked when it is reached, so later changes of `snapshots` apply."""
+    return ((shard, row) for shard, row in rows if snapshots[shard].is_live(row))
 
 
 def _toggle_rows(snapshots: Snapshots, rows: Iterable[ShardRow], count_change: int) -> dict[int, RowSnapshot]:

@@ -15,7 +15,7 @@ typedef struct {
 
 /* The low KIND_BITS of `field`. Words have field 0; the others add the hash of a metadata field's name.
  * `terms/conditions.py` repeats the kinds, and `metadata_keys.c` describes their values. */
-enum { WORD_KIND, STRING_KIND, NUMBER_KIND, DATE_KIND, BOOLEAN_KIND, NULL_KIND, DIGITS_KIND };
+enum { WORD_KIND, STRING_KIND, NUMBER_KIND, DATE_KIND, BOOLEAN_KIND, NULL_KIND, DIGITS_KIND, ARRAY_KIND };
 enum { KIND_BITS = 3 };
 
 /* The value of a key of WORD_KIND that stands for the words [start, stop) of a text. */
@@ -36,5 +36,6 @@ static inline int compare_keys(Key left, Key right) {
 void emit_text_keys(const Text *text, WordKeyConsumer consume, void *context);
 
 /* Emits the scalars of a compact JSON object that are values of its fields or elements of such arrays.
- * Each is indexed under `low`, and equals the values up to `high`: a date without a time is its whole day. */
+ * Each is indexed under `low`, and equals the values up to `high`: a date without a time is its whole day.
+ * A field that holds an array also emits the value 0 of ARRAY_KIND. */
 void emit_metadata_keys(const char *json, size_t length, KeyConsumer consume, void *context);

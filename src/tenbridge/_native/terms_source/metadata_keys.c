@@ -193,7 +193,9 @@ void emit_metadata_keys(const char *json, size_t length, KeyConsumer consume, vo
             object_depth++;
         } else if (skip_any(&cursor, "}")) {
             object_depth--;
-        } else if (!skip_any(&cursor, "[],: ")) {
+        } else if (skip_any(&cursor, "[")) {
+            if (object_depth == 1) consume(context, create_point(field | ARRAY_KIND, 0));
+        } else if (!skip_any(&cursor, "],: ")) {
             Cursor literal = {cursor.next++, NULL};
             while (cursor.next < cursor.end && !strchr(",]}", *cursor.next)) cursor.next++;
             literal.end = cursor.next;

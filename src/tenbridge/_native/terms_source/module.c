@@ -284,7 +284,10 @@ static PyObject *probe_ranges(PyObject *Py_UNUSED(module), PyObject *arguments) 
     return finish_read(contents, segments, result);
 }
 
-static void append_range(void *context, KeyRange range) { append_bytes(context, &range, sizeof range); }
+/* An array in a condition lists alternatives, so it must not match every stored array. */
+static void append_range(void *context, KeyRange range) {
+    if (range.field % (1 << KIND_BITS) != ARRAY_KIND) append_bytes(context, &range, sizeof range);
+}
 
 /* A number's last key identifies it, and so replaces the previous one. */
 static void append_last_range(void *context, KeyRange range) {

@@ -13,6 +13,7 @@ from tenbridge.fanout.state import Attempt, Subrequest
 from tenbridge.gateway.search.outcome import Outcome
 from tenbridge.gateway.search.scatter import Scatter
 from tenbridge.index.hits import list_hit_rows, select_hits, split_hit_block
+from tenbridge.limits import MAX_RESPONSE_DOCUMENT_BYTES
 from tenbridge.protocol.search import READ_ROWS, CostClass
 from tenbridge.transport.network import Network
 
@@ -64,15 +65,21 @@ class DocumentFetcher:
                 rows.update(zip([hit[1] for hit in hits], list_hit_rows(block), strict=False))
         if not rows:
             return
-        documents: dict[str, bytes] = {}
+        documents = reply.hits.documents or {}
         scatter.set_reply(site, replace(reply, hits=replace(reply.hits, documents=documents)))
-        fetch = self._fetch_rows(rows, documents, scatter.deadline)
-        try:
-            await fetch.finished.wait()
-        finally:
-            fetch.stop_fanout()
-        if fetch.has_dead_rows:
-            await scatter.repeat_with_documents(site)
+        # One reply may have room for only a part of the documents.
+        while rows := {key: row for key, row in rows.items() if key not in documents}:
+            fetch = self._fetch_rows(rows, documents, scatter.deadline)
+            try:
+                await fetch.finished.wait()
+            finally:
+                fetch.stop_fanout()
+            if fetch.has_dead_rows:
+                await scatter.repeat_with_documents(site)
+                return
+            is_full = sum(map(len, documents.values())) > MAX_RESPONSE_DOCUMENT_BYTES
+            if is_full or documents.keys().isdisjoint(rows):
+                return
 
     def _fetch_rows(self, rows: _Rows, documents: dict[str, bytes], deadline: float) -> "DocumentFetch":
         subrequests = [

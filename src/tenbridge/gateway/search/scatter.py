@@ -34,6 +34,9 @@ logger = logging.getLogger(__name__)
 OVERDUE_FACTOR = 2
 # The share of its timeout that a batch spends on unresponsive sites, if they cannot change its success.
 UNRESPONSIVE_TIMEOUT_FRACTION = 0.1
+# That applies only once some search has waited for the site for this share of the batch's timeout.
+# It is below the share after which a site's router reports a silent shard.
+OVERDUE_TIMEOUT_FRACTION = 0.75
 
 # A random start keeps the ids of a restarted gateway apart from its earlier ones.
 _tie_ids = itertools.count(secrets.randbits(62))
@@ -91,6 +94,7 @@ class Scatter(FanoutDriver[str, SiteReply]):
         self._unresponsive_deadline = self._start_time + UNRESPONSIVE_TIMEOUT_FRACTION * (
             deadline - self._start_time
         )
+        self._overdue_wait_s = OVERDUE_TIMEOUT_FRACTION * (deadline - self._start_time)
 
     def send_requests(self) -> "asyncio.Future[Outcome | None]":
         """The result is what has arrived when every site is settled, or at the deadline.
@@ -208,7 +212,7 @@ class Scatter(FanoutDriver[str, SiteReply]):
         for subrequest in self.pending:
             subrequest.failure, subrequest.end_time = combine_failures("timeout", subrequest.failure), now
         self.report_result()
-        return elapsed_s >= 2 * overdue_s
+        return elapsed_s >= max(2 * overdue_s, self._overdue_wait_s if self._request.batch.limits else 0.0)
 
     def _is_searched(self, site: str) -> bool:
         return bool(self._request.batch.limits) and (
@@ -217,7 +221,9 @@ class Scatter(FanoutDriver[str, SiteReply]):
 
     def _is_unresponsive(self, site: str) -> bool:
         routes = self._context.routes
-        return routes.is_unresponsive(site) if self._is_searched(site) else routes.is_ignoring_probes(site)
+        if not self._is_searched(site):
+            return routes.is_ignoring_probes(site)
+        return routes.is_unresponsive(site) and routes.overdue_waits_s[site] >= self._overdue_wait_s
 
     def _record_responsiveness(self, subrequest: Subrequest[str], now: float) -> None:
         """A long search may be slow by itself. Only silent nodes and overdue short searches then count."""
@@ -228,13 +234,16 @@ class Scatter(FanoutDriver[str, SiteReply]):
                 routes.probe_overdue_times[site] = now
         elif routes is short_routes:
             if routes.responsive_times.get(site, 0.0) < self._start_time:
-                routes.overdue_times[site] = now
+                routes.record_overdue_search(site, now - self._start_time, now)
         else:
             silence_s = now - max([target.link.last_receive_time for target in route.targets])
             is_overdue = silence_s > route.policy.receive_timeout_s or (
                 short_routes.is_unresponsive(site) and short_routes.overdue_times[site] > self._start_time
             )
-            (routes.overdue_times if is_overdue else routes.responsive_times)[site] = now
+            if is_overdue:
+                routes.record_overdue_search(site, now - self._start_time, now)
+            else:
+                routes.responsive_times[site] = now
 
     def _depends_on_pending(self) -> bool:
         pending_sites, answered_sites = {subrequest.unit for subrequest in self.pending}, set(self._replies)

@@ -37,6 +37,8 @@ class SiteRoutes:
         # The latest times at which each site left a search unanswered for long, and was seen serving one.
         self.overdue_times: dict[str, float] = {}
         self.responsive_times: dict[str, float] = {}
+        # The longest time that one search has waited for each site since it became unresponsive.
+        self.overdue_waits_s: dict[str, float] = {}
         # A version probe needs only shard 0, so its success says nothing about searches.
         self.probe_overdue_times: dict[str, float] = {}
         self._routes: dict[str, Route] = {}
@@ -65,6 +67,10 @@ class SiteRoutes:
 
     def is_unresponsive(self, site: str) -> bool:
         return self.overdue_times.get(site, 0.0) > self.responsive_times.get(site, 0.0)
+
+    def record_overdue_search(self, site: str, wait_s: float, now: float) -> None:
+        earlier_wait_s = self.overdue_waits_s[site] if self.is_unresponsive(site) else 0.0
+        self.overdue_times[site], self.overdue_waits_s[site] = now, max(wait_s, earlier_wait_s)
 
     def is_ignoring_probes(self, site: str) -> bool:
         """Whether the site has answered no request of any kind since one was overdue."""

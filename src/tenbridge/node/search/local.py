@@ -10,6 +10,7 @@ from itertools import pairwise
 
 from msgspec.structs import replace
 
+from tenbridge.clock import read_clock
 from tenbridge.errors import TenbridgeError
 from tenbridge.executor import TIME_SLICE_S, Job, ScanExecutor
 from tenbridge.fanout.state import classify_error
@@ -38,6 +39,8 @@ MAX_SCAN_THREADS = 16
 MAX_READING_THREADS = 2
 # A part's native scan cannot be interrupted, so this bounds the work that outlives a cancellation.
 MAX_PART_QUERIES = 8
+# A slower scan sends its snapshot's documents, since a changed hit may leave no time for a repetition.
+MAX_DEFERRING_SCAN_S = 0.25
 
 
 class LocalSearcher:
@@ -127,7 +130,7 @@ class _LocalSearch:
         executor = self._searcher.select_executor(batch)
         self._operations = []
         for index, part in enumerate(_divide_batch(batch, scan, executor.thread_count)):
-            steps = _scan_shards(part, scan, plan.released_fields)
+            steps = _scan_shards(part, scan, plan.released_fields, read_clock())
             callback = partial(self._collect_part, plan, index)
             job = Job(steps, request.calling_site, self._deadline, callback, user=batch.user)
             self._operations.append(job)
@@ -188,10 +191,11 @@ def _divide_batch(batch: QueryBatch, scan: ShardScan, thread_count: int) -> list
 
 
 def _scan_shards(
-    batch: QueryBatch, scan: ShardScan, released_fields: frozenset[str] | None
+    batch: QueryBatch, scan: ShardScan, released_fields: frozenset[str] | None, snapshot_time: float
 ) -> Steps[BatchHits]:
     hits = yield from scan.find_hits(batch)
-    if batch.options.defers_documents if released_fields is None else not released_fields:
+    defers_documents = batch.options.defers_documents and read_clock() - snapshot_time < MAX_DEFERRING_SCAN_S
+    if defers_documents if released_fields is None else not released_fields:
         return hits
     read_documents = partial(read_hit_documents, scan, released_fields)
     return replace(hits, documents=select_documents(batch, hits, read_documents))

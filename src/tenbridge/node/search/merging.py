@@ -74,6 +74,6 @@ def _strip_repeated_cases(records: Iterable[tuple[str, bytes]]) -> Iterator[tupl
 
 
 def _collect_documents(parts: Sequence[BatchHits]) -> dict[str, bytes] | None:
-    if parts[0].documents is None:
+    if all(part.documents is None for part in parts):
         return None
     return dict(chain(*[part.documents.items() for part in parts if part.documents]))
