@@ -1,7 +1,6 @@
 """A site in memory, which can fail after any write and hold the first release's documents."""
 
 import threading
-import zlib
 from contextlib import suppress
 from itertools import count
 
@@ -17,6 +16,9 @@ from tenbridge.protocol.api import BulkResponse, DeletionResponse, StoredDocumen
 from tenbridge.protocol.chunk_ids import get_chunk_id, get_parent_id
 from tenbridge.protocol.documents import CaseDocument
 from tenbridge.protocol.padding import remove_id_padding
+
+# As on a shard, every put has a new revision, also an unchanged one.
+_REVISIONS = count(1)
 
 
 class MemorySite:
@@ -34,12 +36,12 @@ class MemorySite:
                 old = self.documents.get(line.id)
                 if line.if_exists not in (None, old is not None):
                     raise ConflictError("if_exists has failed")
-                if line.if_revision and (old is None or line.if_revision != compute_revision(old)):
+                if line.if_revision and (old is None or line.if_revision != old.revision):
                     raise ConflictError("if_revision has failed")
                 private = bool(old and old.private) if line.private is None else line.private
                 if not private:
                     self.shared_texts.add(line.text)
-                self.documents[line.id] = StoredDocument(
+                self._store_revision(
                     line.id, line.text, line.metadata or {}, private, line.is_chunk, line.source
                 )
         return BulkResponse(len(lines), [])
@@ -57,8 +59,7 @@ class MemorySite:
 
     def read_documents(self, ids):
         with self._lock:
-            documents = [self.documents[each] for each in ids if each in self.documents]
-        return [replace(each, revision=compute_revision(each)) for each in documents]
+            return [self.documents[each] for each in ids if each in self.documents]
 
     def find_chunk_ids(self, ids):
         ids = set(ids)
@@ -82,12 +83,12 @@ class MemorySite:
             ]
 
     def store_document(self, document_id, text, metadata=None, private=False):
-        self.documents[document_id] = StoredDocument(document_id, text, metadata or {}, private, False)
+        self._store_revision(document_id, text, metadata or {}, private, False)
 
     def store_unmarked_row(self, row_id, chunks, metadata, private=False):
         for index, chunk in enumerate(chunks):
             chunk_id = get_chunk_id(row_id, index)
-            self.documents[chunk_id] = StoredDocument(chunk_id, chunk, metadata, private, None)
+            self._store_revision(chunk_id, chunk, metadata, private, None)
 
     def load_rows(self, *rows, **options):
         """Return the rejections."""
@@ -119,18 +120,19 @@ class MemorySite:
         self.summary = Loader(self, options, rejections.append).load_rows(rows)
         return rejections
 
+    def get_unversioned_documents(self):
+        return {key: replace(each, revision=0) for key, each in self.documents.items()}
+
     def list_contents(self):
         return sorted((document.text, document.private) for document in self.documents.values())
+
+    def _store_revision(self, document_id, *fields):
+        self.documents[document_id] = StoredDocument(document_id, *fields, revision=next(_REVISIONS))
 
     def _count_write(self):
         if self.remaining_write_count == 0:
             raise UnavailableError("the site is down")
         self.remaining_write_count -= 1
-
-
-def compute_revision(document):
-    """Unlike a counter, this lets the documents of sites with different histories be compared."""
-    return zlib.crc32(ascii(document).encode()) + 1
 
 
 def create_chunks(name, chunk_count):

@@ -8,12 +8,17 @@ import pytest
 from tenbridge.errors import ConflictError
 from tenbridge.protocol.documents import compute_shard
 from tests.loading.memory_site import create_text
+from tests.process.support import Gateway
 from tests.support.commands import run_command
 from tests.support.waiting import wait_until
 
 
 def list_stored_ids(client, *case_ids):
     return sorted(each.id for each in client.list_case_documents(case_ids))
+
+
+def post_deletion(cluster, **body):
+    return Gateway(cluster).send("POST", "/v1/deletions", "loader", body).status_code
 
 
 @pytest.fixture
@@ -52,6 +57,35 @@ def test_case_deletion_names_the_row_with_its_id(cluster, client, load_caseless_
     load_caseless_row("9")
     assert "row:9" in run_command("delete", "--case", 9, "--directory", cluster.directory).stderr
     assert list_stored_ids(client, "9", "row:9") == ["9", "9#2"]
+
+
+def test_refused_deletion_does_not_empty_the_case(cluster, client, load_caseless_row):
+    load_caseless_row("10")
+    client.put_document("note-10", "other", {"case_id": "10"})
+    with pytest.raises(ConflictError):
+        client.delete_cases(["10"], dry_run=True)
+    for _ in range(2):
+        run_command("delete", "note-10", "--case", 10, "--directory", cluster.directory, expected_exit_code=1)
+        assert post_deletion(cluster, ids=["note-10"], case_ids=["10"]) == 409
+    assert list_stored_ids(client, "10") == ["10", "10#2", "note-10"]
+    assert post_deletion(cluster, ids=["10"], case_ids=["10"]) == 200
+    assert list_stored_ids(client, "10") == []
+
+
+def test_loaded_row_that_is_named_like_a_chunk_makes_the_case_ambiguous(client, load_caseless_row, load_csv):
+    load_caseless_row("11")
+    load_csv("id,case_id,text\n11#5,11,other\n")
+    with pytest.raises(ConflictError, match="id='11#5'"):
+        client.delete_cases(["11"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an emptied case equals the row's own case")
+def test_deletion_of_an_emptied_case_keeps_the_row_with_its_id(client, load_caseless_row):
+    load_caseless_row("12")
+    client.put_document("note-12", "other", {"case_id": "12"})
+    client.delete_documents(["note-12"])
+    client.delete_cases(["12"])
+    assert client.read_documents(["12"])
 
 
 def find_id(template, shard):

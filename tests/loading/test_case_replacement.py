@@ -13,8 +13,19 @@ def create_row(row_id, case_id, **values):
     return {"id": row_id, "case_id": case_id, "text": "note", **values}
 
 
-@pytest.mark.parametrize("step", [1, -1])
+@pytest.mark.parametrize(
+    "step",
+    [pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="a row's case is decided at its load")), -1],
+)
 def test_row_without_a_case_is_not_in_the_case_with_its_id(step):
+    site = MemorySite()
+    for row in [create_row("81", None), create_row("9001", "81")][::step]:
+        assert site.load_rows(row, replace_cases=True) == []
+    assert [site.documents[each].metadata["case_id"] for each in ("81", "9001")] == ["row:81", "81"]
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_row_without_a_case_is_kept_and_leaves_the_case_at_its_next_load(step):
     site = MemorySite()
     for row in [create_row("81", None), create_row("9001", "81")][::step]:
         assert site.load_rows(row, replace_cases=True) == []
@@ -171,3 +182,25 @@ def test_edited_chunk_beside_a_real_case_is_replaced_with_its_row(reload_count):
     site.load_rows(create_row("note", "9"), *[row] * reload_count)
     assert site.load_rows({"id": "9", "text": "withdrawn", "private": True}, replace_cases=True) == []
     assert site.list_contents() == [("note", False), ("withdrawn", True)]
+
+
+@pytest.mark.parametrize("other_ids", [[], ["INV"], ["note"], ["INV", "note"]])
+@pytest.mark.parametrize("is_stored", [False, True])
+def test_row_without_a_case_keeps_a_loaded_row_that_is_named_like_its_chunk(other_ids, is_stored):
+    site, row = MemorySite(), create_row("INV", None)
+    site.load_rows(*[row] * is_stored)
+    site.load_rows(*(create_row(each, "INV") for each in ("INV#2", *other_ids)))
+    for _ in range(2):
+        assert site.load_rows(row, replace_cases=True) == []
+        assert site.documents.keys() == {"INV", "INV#2", *other_ids}
+        assert site.documents["INV"].metadata == {"case_id": "row:INV"}
+
+
+def test_row_without_a_case_keeps_the_put_documents_of_a_real_case():
+    site = MemorySite()
+    for document_id in ("INV", "INV#2", "note"):
+        site.store_document(document_id, "text", {"case_id": "INV"})
+    for _ in range(2):
+        assert site.load_rows(create_row("INV", None), replace_cases=True) == []
+        assert "INV#2" in site.documents
+        site.delete_documents(["note"])

@@ -304,7 +304,17 @@ def test_fragment_before_a_line_that_starts_with_a_number_is_not_shared(tmp_path
 
 
 @pytest.mark.parametrize("values", ["Text,Private", "Text,ID"])
-@pytest.mark.parametrize("start", ["n,a,no", "7,a,", "n,The customer asked for a call,"])
+@pytest.mark.parametrize(
+    "start",
+    [
+        "n,a,no",
+        "7,a,",
+        pytest.param(
+            "n,The customer asked for a call,",
+            marks=pytest.mark.xfail(strict=True, reason="a column name may be a sentence too"),
+        ),
+    ],
+)
 def test_line_with_the_values_of_a_row_is_no_header(tmp_path, start, values):
     rows, lines = read_table(
         tmp_path, f"id,text,private,channel,kind\n{start},{values}\nm,b,,Mail,Business\n"
@@ -315,3 +325,12 @@ def test_line_with_the_values_of_a_row_is_no_header(tmp_path, start, values):
 def test_second_header_with_a_long_column_name_is_recognised_by_its_flags(tmp_path):
     with pytest.raises(InvalidRequestError, match="line=3 is a second header"):
         read_table(tmp_path, "id,text,kind\n1,a,aml\nid,What did the customer say,private\n2,b,true\n")
+
+
+@pytest.mark.parametrize("name", ["Customer was contacted by phone", "2024", "No"])
+@pytest.mark.parametrize("last_names", [("private", "private"), ("branch", "PRIVATE_FLG")])
+def test_reordered_second_header_is_refused(tmp_path, name, last_names):
+    columns = ("id", "text", name, last_names[0])
+    for second_columns in set(permutations((*columns[:3], last_names[1]))) - {columns}:
+        with pytest.raises(InvalidRequestError, match="line=3 is a second header"):
+            read_table(tmp_path, f"{','.join(columns)}\n1,a,b,no\n{','.join(second_columns)}\n")

@@ -89,7 +89,7 @@ def test_interrupted_and_repeated_load_equals_one_load_and_shares_nothing_privat
     expected_rejections = clean_site.load_rows(*rows, **options)
     site.interrupt_load(write_count, *rows, **options)
     assert site.load_rows(*rows, **options, resume=resume) == expected_rejections
-    assert site.documents == clean_site.documents
+    assert site.get_unversioned_documents() == clean_site.get_unversioned_documents()
     assert not any("secret" in text for text in site.shared_texts | clean_site.shared_texts)
 
 

@@ -11,6 +11,8 @@ from tenbridge.errors import ConflictError
 from tenbridge.loading.documents import decode_line
 from tenbridge.protocol.chunk_ids import get_chunk_id
 from tests.loading.memory_site import MemorySite, create_chunks, create_text
+from tests.loading.support import write_file
+from tests.support.commands import run_command
 
 ROWS = st.tuples(
     st.sampled_from(["a", "a#2", "a#02", "a#3", "a#2#2", "b"]), st.integers(1, 4), st.none() | st.booleans()
@@ -266,3 +268,32 @@ def test_move_of_a_chunk_keeps_a_concurrent_put_to_its_new_id():
         site.load_rows({"id": "INV#2", "text": "real"})
     assert site.load_rows({"id": "INV#2", "text": "real"}) == []
     assert [text for text, _ in site.list_contents()] == [*create_chunks("old", 2), "other", "real"]
+
+
+@pytest.mark.parametrize("is_stored_private", [False, True])
+@pytest.mark.parametrize("stored_text", [None, "last", "other"])
+def test_row_whose_flag_may_be_truncated_is_saved_and_shares_nothing_new(
+    tmp_path, stored_text, is_stored_private
+):
+    site = MemorySite()
+    if stored_text:
+        site.store_document("b", stored_text, private=is_stored_private)
+    assert site.load_paths(write_file(tmp_path / "a.csv", "id,text,private\r\na,first,\r\nb,last,")) == []
+    assert site.list_contents() == [("first", False), ("last", is_stored_private or stored_text != "last")]
+
+
+def test_row_whose_flag_may_be_truncated_is_named_in_a_warning(cluster, client, tmp_path):
+    path = write_file(tmp_path / "a.csv", "id,text,private\nlast,text,")
+    assert "id='last' is private" in run_command("load", path, "--directory", cluster.directory).stderr
+    assert client.read_documents(["last"])[0].private
+
+
+def test_hiding_of_a_detached_chunk_notices_an_unchanged_put():
+    site, row = MemorySite(), {"id": "a", "text": create_text("a", 2)}
+    site.load_rows(row)
+    site.store_document("a#2", text := site.documents["a#2"].text)
+    site.run_before_write(lambda: site.store_document("a#2", text))
+    with pytest.raises(ConflictError):
+        site.load_rows({**row, "private": True})
+    assert site.load_rows({**row, "private": True}) == []
+    assert all(private for _, private in site.list_contents())

@@ -87,6 +87,9 @@ def delete_documents(
     with connection.open_gateway("loader") as client:
         # A case deletion needs all shards too, so this lookup waits as long.
         spellings += _find_case_spellings(client, case_ids or [])
+        if all_ids and case_ids:
+            # The gateway refuses an ambiguous case only while that still holds its other documents.
+            client.delete_cases(set(case_ids).difference(all_ids), dry_run=True)
         document_count, case_count = client.delete_documents(all_ids).acknowledged, len(case_ids or ())
         client.delete_cases(case_ids or [])
     if lookup_error:

@@ -140,7 +140,8 @@ def load_files(
         if pending_writes:
             pending_writes.cancel_abandoned_writes(client)
         record_rejection = stack.enter_context(_collect_rejections(errors, rejects))
-        loader = Loader(client, options, record_rejection, stack.enter_context(_show_progress(reader)))
+        on_progress = stack.enter_context(_show_progress(reader))
+        loader = Loader(client, options, record_rejection, on_progress, _print_warning)
         try:
             summary = loader.load_rows(reader if is_repeatable(paths) else reader.read_rows())
         except BaseException:
@@ -151,13 +152,17 @@ def load_files(
                 )
             raise
     if not (summary.acknowledged or errors):
-        print_diagnostic("warning: the input has no rows")
+        _print_warning("the input has no rows")
     if as_json:
         print_json({**dataclasses.asdict(summary), "dry_run": dry_run, "errors": errors})
     else:
         _print_summary(summary, errors, options, rejects)
     if errors:
         raise typer.Exit(1)
+
+
+def _print_warning(detail: str) -> None:
+    print_diagnostic(f"warning: {detail}")
 
 
 def _normalize_names(columns: list[str] | None) -> tuple[str, ...]:

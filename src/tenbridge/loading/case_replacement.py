@@ -5,8 +5,8 @@ from dataclasses import dataclass
 
 from tenbridge.client import Client
 from tenbridge.errors import ConflictError
-from tenbridge.loading.documents import EXPLICIT_CASE_SOURCE
 from tenbridge.loading.inventory import Inventory
+from tenbridge.loading.own_cases import has_explicit_case
 from tenbridge.loading.rows import Rejection
 from tenbridge.loading.stored_rows import list_row_ids
 from tenbridge.protocol.documents import CaseDocument
@@ -60,8 +60,7 @@ def plan_replacements(client: Client, inventory: Inventory) -> Iterator[CaseRepl
 
 def _may_be_own_case(document: CaseDocument) -> bool:
     """A text file or a split row without a case has its id as its case."""
-    has_explicit_case = (document.source or "").startswith(EXPLICIT_CASE_SOURCE)
-    return document.case_id in list_row_ids(document) and not has_explicit_case
+    return document.case_id in list_row_ids(document) and not has_explicit_case(document)
 
 
 def _reject_deletion(case_id: str) -> Rejection:

@@ -24,7 +24,6 @@ from tenbridge.loading.values import BOOLEANS
 DELIMITERS = ",;\t|"
 MAX_HEADER_LINE = 50
 _MAX_NAME_LENGTH = 1_000
-_MAX_NAME_WORDS = 4
 # It would join the next name or number. In a Windows path, a small letter follows.
 _LINE_BREAK_ESCAPE = re.compile(r"(?<!\\)\\n[A-Z\d]")
 
@@ -68,6 +67,7 @@ def read_csv(file: InputFile, lines: Iterator[str], options: LoadOptions) -> Ite
                 values,
                 defect=defect,
                 padded_id=_get_padded_cell(record, header.id_index),
+                may_be_truncated=record.may_be_truncated,
             )
         previous = record
 
@@ -114,7 +114,7 @@ def _skip_repeated_headers(records: Iterator[Record], header: Header, private_na
             if all(left == right for left, right in zip_longest(columns, header.columns, fillvalue="")):
                 continue
             if header.key_columns.issubset(columns) or _resembles_header(columns, header):
-                if not _has_row_values(record.cells, header):
+                if not _has_row_values(record.cells, columns, header):
                     raise _create_header_error(record.line)
                 if private_name in columns:
                     lines_by_flag_index[columns.index(private_name)] = record.line
@@ -127,12 +127,14 @@ def _create_header_error(line: int) -> InvalidRequestError:
     )
 
 
-def _has_row_values(cells: list[str], header: Header) -> bool:
-    """No column is named like a flag, an integer or a sentence."""
-    return header.min_width <= len(cells) <= len(header.columns) and (
+def _has_row_values(cells: list[str], columns: list[str], header: Header) -> bool:
+    """A column may be named `No` or `2024`, so the id and the text must not be column names as well."""
+    if not header.min_width <= len(cells) <= len(header.columns):
+        return False
+    key_cells = {columns[index] for index in (header.id_index, header.text_index) if index is not None}
+    return key_cells.isdisjoint({*header.columns, *header.known_columns} - {""}) and (
         get_flag_cell(cells, header) in BOOLEANS
         or (header.id_index is not None and cells[header.id_index].isdecimal())
-        or len(cells[header.text_index].split(maxsplit=_MAX_NAME_WORDS)) > _MAX_NAME_WORDS
     )
 
 

@@ -15,10 +15,10 @@ from tenbridge.loading.inventory import Deferral, Inventory
 from tenbridge.loading.options import CASE_FIELD, DEFAULT_CHUNK_SIZE, LoadOptions
 from tenbridge.loading.rows import Rejection, Row
 from tenbridge.protocol.api import DocumentLine
-from tenbridge.protocol.chunk_ids import OWN_CASE_SOURCE, get_chunk_id
+from tenbridge.protocol.chunk_ids import OWN_CASE_SOURCE, get_chunk_id, get_parent_id
 from tenbridge.protocol.document_limits import create_document
 
-# Starts the `source` of a row whose case equals its id because the input says so.
+# Starts the `source` of a row `ID` or `ID#N` whose case is `ID` because the input says so.
 EXPLICIT_CASE_SOURCE = "case:"
 # Keeps the former numbers apart from those of rows without an id.
 _FORMER_NUMBERING_PREFIX = "\x1f"
@@ -42,6 +42,7 @@ class Item(msgspec.Struct, gc=False):
     own case. `replaces_case` says that no unmarked `ID#N` in the row's case can be a row that must stay.
     `is_new` says that the id is derived, and was unused when it was checked.
     `respelled_id` is a numbered row's id in another spelling of its case, which may be another case.
+    `is_flag_assumed` says that the row is private only because its file may be truncated.
     """
 
     file: str
@@ -58,6 +59,7 @@ class Item(msgspec.Struct, gc=False):
     replaces_case: bool = False
     is_new: bool = False
     respelled_id: str | None = None
+    is_flag_assumed: bool = False
 
     def change_document(self, document_id: str, private: bool | None, **fields: object) -> "Item":
         """Return the item with these fields of its `DocumentLine` replaced."""
@@ -120,7 +122,7 @@ class DocumentFactory:
         elif metadata.get(CASE_FIELD) is not None:
             del metadata[CASE_FIELD]
         chunks = split_text(text, chunk_size) if chunk_size else [text]
-        source = EXPLICIT_CASE_SOURCE if case_id == row_id else None
+        source = EXPLICIT_CASE_SOURCE if case_id and case_id in (row_id, get_parent_id(row_id)) else None
         if row.is_text_file:
             source = (source or "") + _hash_content(os.fsencode(os.path.abspath(row.file)))
         elif id_source is IdSource.POSITION:

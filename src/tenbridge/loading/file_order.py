@@ -1,20 +1,35 @@
-"""The order of a directory's files, which decides between rows with one id only where it is certain."""
+"""The order of a directory's files. It may select a row's text, but never shares a private row."""
 
 import re
 from pathlib import Path
 
 _NUMBER = re.compile(r"([0-9]+)")
-_NUMBER_EXCEPT_TIME = re.compile(r"(?<![0-9])(?<![0-9]T)[0-9]+")
+_TOKEN = re.compile(r"([0-9A-Za-z]+)")
+# The unnamed alternatives are identifiers of fixed width: a UUID, a ULID, and long hexadecimal numbers.
+_SORTED_PART = re.compile(
+    r"[0-9A-Fa-f]{8}(-[0-9A-Fa-f]{4}){4}[0-9A-Fa-f]{8}|0[0-9A-Za-z]{25}|[0-9A-Fa-f]{24,}"
+    r"|(?<=[0-9]T)(?P<time>[0-9]+)|(?P<number>[0-9]+)"
+)
 _YEAR_AND_MONTH = re.compile(r"(19|20)[0-9]{2}(0[1-9]|1[0-2])")
 
 
 def get_sort_key(path: Path) -> tuple[str, str]:
-    """Numbers compare by value. Timestamps compare as text, because their precision may vary."""
-    return _NUMBER_EXCEPT_TIME.sub(lambda match: match[0].zfill(len("YYYYMM")), path.name), path.name
+    """Numbers compare by value. Identifiers compare as text, as do timestamps, whose precision may vary."""
+    return _SORTED_PART.sub(_pad_number, path.name), path.name
+
+
+def _pad_number(match: re.Match[str]) -> str:
+    if match["time"]:
+        return "0" * (len(match[0]) in (1, 3, 5)) + match[0]
+    return match[0].zfill(len("YYYYMM")) if match["number"] else match[0]
 
 
 def is_order_certain(path: str, later_path: str) -> bool:
-    """Return False if the first numbers that differ have one order as counters, and another as times."""
+    """Return False if the first differing parts have one order as counters, and another as times or text."""
+    token_pairs = zip(_TOKEN.split(path), _TOKEN.split(later_path), strict=False)
+    token, later_token = next((pair for pair in token_pairs if pair[0] != pair[1]), ("", ""))
+    if len(token) == len(later_token) and token.isalnum():
+        return token < later_token
     parts, later_parts = _NUMBER.split(path), _NUMBER.split(later_path)
     for index, (part, later_part) in enumerate(zip(parts, later_parts, strict=False)):
         if part == later_part:

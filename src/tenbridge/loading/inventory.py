@@ -16,6 +16,7 @@ CREATE TABLE rejected_rows (id TEXT PRIMARY KEY, may_be_private INTEGER NOT NULL
 CREATE TABLE deferred_rows (id TEXT NOT NULL, case_id TEXT, id_source INTEGER, reason INTEGER, content BLOB);
 CREATE INDEX deferred_rows_by_id ON deferred_rows (id);
 CREATE TABLE private_rows (id TEXT PRIMARY KEY, last_index INTEGER NOT NULL) WITHOUT ROWID;
+CREATE TABLE private_files (id TEXT, directory INTEGER, file TEXT, PRIMARY KEY (id, directory, file));
 CREATE TABLE input_cases (case_id TEXT PRIMARY KEY) WITHOUT ROWID;
 CREATE TABLE derived_cases (case_id TEXT PRIMARY KEY) WITHOUT ROWID;
 CREATE TABLE private_texts (prefix TEXT, id TEXT PRIMARY KEY, case_id TEXT, is_numbered INTEGER);
@@ -104,6 +105,19 @@ class Inventory:
     def has_later_private_row(self, row_id: str, index: int) -> bool:
         statement = "SELECT 1 FROM private_rows WHERE id = ? AND last_index > ?"
         return self._database.execute(statement, [row_id, index]).fetchone() is not None
+
+    def add_private_file(self, row_id: str, directory: int, file: str) -> None:
+        statement = "INSERT OR IGNORE INTO private_files VALUES (?, ?, ?)"
+        self._database.execute(statement, [row_id, directory, file])
+
+    def remove_private_file(self, row_id: str, directory: int, file: str) -> None:
+        statement = "DELETE FROM private_files WHERE id = ? AND directory = ? AND file = ?"
+        self._database.execute(statement, [row_id, directory, file])
+
+    def find_private_file(self, row_id: str, directory: int) -> str | None:
+        """Return a file of the directory whose last flag for `row_id` may be true."""
+        statement = "SELECT file FROM private_files WHERE id = ? AND directory = ? LIMIT 1"
+        return next(map(itemgetter(0), self._database.execute(statement, [row_id, directory])), None)
 
     def add_row_version(self, row_id: str, directory: int, file: str, digest: bytes) -> None:
         self._database.execute(

@@ -75,12 +75,14 @@ class Loader:
         options: LoadOptions,
         on_rejection: Callable[[Rejection], None],
         on_progress: Callable[[LoadSummary], None] = lambda _: None,
+        on_warning: Callable[[str], None] = lambda _: None,
     ) -> None:
         self.summary = LoadSummary()
         self._client = client
         self._options = options
         self._on_rejection = on_rejection
         self._on_progress = on_progress
+        self._on_warning = on_warning
         self._inventory = Inventory()
 
     def load_rows(self, rows: Iterable[Row | UnreadableRow]) -> LoadSummary:
@@ -168,6 +170,11 @@ class Loader:
             elif (conflict := outcome.conflicts.get(first.id)) is None:
                 self.summary.acknowledged += len(items)
                 self.summary.resumed_count += len(items) if first.id in outcome.unchanged_ids else 0
+                if first.is_flag_assumed:
+                    self._on_warning(
+                        f"{first.file}:{first.line}: the file may be truncated before the last flag, so "
+                        f"id={first.id!r} is private unless it was stored unchanged; to share it, write false"
+                    )
             elif isinstance(conflict, UnmarkedChunkError) and not is_final:
                 defer_row(self._inventory, items, Deferral.UNMARKED_CHUNK)
             else:

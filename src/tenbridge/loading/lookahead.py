@@ -40,7 +40,7 @@ def hide_superseded_rows(
                 for row in rows:
                     if is_copied:
                         copy.write(_serialize_row(row))
-                    has_flag = isinstance(row, Row) and may_be_true(row.values.get(options.private_name))
+                    has_flag = isinstance(row, Row) and _may_be_private(row, options)
                     if has_flag and (row_id := _find_row_id(row, options)):
                         inventory.add_private_row(row_id, row_count)
                     if isinstance(row, Row):
@@ -54,16 +54,44 @@ def hide_superseded_rows(
         with gzip.open(file) as copy:
             for index, row in enumerate((pickle.load(copy) for _ in range(row_count)) if is_copied else rows):
                 row_id = _find_row_id(row, options) if inventory.has_private_rows else None
+                flag_conflict = _check_flag_conflict(row, row_id, options, inventory)
                 if isinstance(row, Row) and (defect := _find_order_conflict(row, options, inventory)):
                     yield replace(row, defect=defect)
                 elif isinstance(row, Row) and row_id and inventory.has_later_private_row(row_id, index):
                     yield replace(row, flag_override=FlagOverride.PRIVATE)
+                elif isinstance(row, Row) and flag_conflict:
+                    yield replace(row, defect=flag_conflict)
                 elif isinstance(row, Row) and read_error:
                     yield replace(row, flag_override=FlagOverride.KEEP_PRIVATE)
                 else:
                     yield row
     if read_error:
         raise read_error
+
+
+def _may_be_private(row: Row, options: LoadOptions) -> bool:
+    return row.may_be_truncated or may_be_true(row.values.get(options.private_name))
+
+
+def _check_flag_conflict(
+    row: Row | UnreadableRow, row_id: str | None, options: LoadOptions, inventory: Inventory
+) -> str | None:
+    """Record the flag. Return a defect if it shares a row that another file of the directory makes private.
+
+    No name proves which file is newer: `01-04-2024` sorts before `15-03-2024`, and `feb` before `jan`.
+    """
+    if not isinstance(row, Row) or not row_id or row.directory_index is None:
+        return None
+    if _may_be_private(row, options):
+        inventory.add_private_file(row_id, row.directory_index, row.file)
+    elif row.values.get(options.private_name) not in (None, ""):
+        inventory.remove_private_file(row_id, row.directory_index, row.file)
+        if file := inventory.find_private_file(row_id, row.directory_index):
+            return (
+                f"id={row_id!r} is not shared in {file}, and file names do not prove which row is newer; "
+                "to share it, load this file alone, or list the files from the oldest to the newest"
+            )
+    return None
 
 
 def _serialize_row(row: Row | UnreadableRow) -> bytes:

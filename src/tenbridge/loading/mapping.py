@@ -72,7 +72,12 @@ class RowMapper:
                 private = private or row.flag_override is FlagOverride.PRIVATE or None
             if row.values.get("is_chunk") is True and get_parent_id(row_id):
                 raise ValueError("is_chunk=true marks a part of a row; load the whole row, or use the API")
-            return self._factory.create_items(row, row_id, case_id, text, metadata, private)
+            is_flag_assumed = row.may_be_truncated and private is None
+            items = self._factory.create_items(
+                row, row_id, case_id, text, metadata, is_flag_assumed or private
+            )
+            items[0].is_flag_assumed = is_flag_assumed
+            return items
         except (InvalidRequestError, ValueError, TypeError, RecursionError) as error:
             self._record_rejection(row, row_id, case_id)
             code = error.code if isinstance(error, InvalidRequestError) else InvalidRequestError.code

@@ -4,29 +4,35 @@ from itertools import islice
 
 from tenbridge.client import Client
 from tenbridge.limits import MAX_LOOKUP_IDS
-from tenbridge.loading.documents import Item, decode_line
+from tenbridge.loading.documents import EXPLICIT_CASE_SOURCE, Item, decode_line
 from tenbridge.loading.identifiers import is_within_id_limit
 from tenbridge.loading.inventory import Inventory
 from tenbridge.loading.options import CASE_FIELD, OWN_CASE_PREFIX
-from tenbridge.protocol.chunk_ids import get_parent_id
+from tenbridge.protocol.chunk_ids import OWN_CASE_SOURCE, get_parent_id
+from tenbridge.protocol.documents import CaseDocument
 
 
 def find_colliding_ids(client: Client, inventory: Inventory, row_ids: set[str]) -> set[str]:
     """Return the `row_ids` that are cases of the input, or of other stored rows.
 
-    A row stays in the case `ID` while that holds an `ID#N` that may be its edited chunk.
+    A row stays in its own case `ID` while that holds an `ID#N` that may be its edited chunk.
     """
     documents = client.list_case_documents(row_ids)
-    real_case_ids = {
-        each.case_id for each in documents if each.case_id not in (each.id, get_parent_id(each.id))
-    }
-    stored_ids = {each.id for each in documents if each.id == each.case_id}
-    edited_ids = {
-        each.case_id
-        for each in documents
-        if each.is_chunk is False and each.case_id == get_parent_id(each.id)
-    }
-    return (inventory.select_input_cases(row_ids) | real_case_ids) - (stored_ids & edited_ids)
+    first_chunks = {each.id: each for each in documents if each.id == each.case_id}
+    real_case_ids, edited_ids = inventory.select_input_cases(row_ids), set()
+    for each in documents:
+        first, has_chunk_id = first_chunks.get(each.case_id), each.case_id == get_parent_id(each.id)
+        if each is first or (has_chunk_id and each.is_chunk is not False):
+            continue
+        if not has_chunk_id or first is None or has_explicit_case(first) or has_explicit_case(each):
+            real_case_ids.add(each.case_id)
+        elif first.source == OWN_CASE_SOURCE:
+            edited_ids.add(each.case_id)
+    return real_case_ids - edited_ids
+
+
+def has_explicit_case(document: CaseDocument) -> bool:
+    return (document.source or "").startswith(EXPLICIT_CASE_SOURCE)
 
 
 def prefix_own_case(items: list[Item]) -> list[Item]:
@@ -47,6 +53,7 @@ def delete_detached_chunks(client: Client, inventory: Inventory, *, dry_run: boo
             each.id
             for each in documents
             if each.is_chunk is False
+            and not has_explicit_case(each)
             and each.case_id in own_cases
             and get_parent_id(each.id) == ids_by_case[each.case_id]
         }

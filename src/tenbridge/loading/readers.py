@@ -99,8 +99,9 @@ class InputReader:
                     continue
                 try:
                     for row in self._read_file(path, file, name, input_format or InputFormat.JSONL):
-                        if not is_ordered and isinstance(row, Row):
-                            row.unordered_directory = root_index
+                        if is_directory and isinstance(row, Row):
+                            row.directory_index = root_index
+                            row.unordered_directory = None if is_ordered else root_index
                         yield row
                 except InvalidRequestError as error:
                     if input_format != InputFormat.TEXT:

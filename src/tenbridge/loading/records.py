@@ -42,6 +42,7 @@ class Record(Struct, gc=False):
     """`defect` says why the line has no usable cells. `raw_cells` keep their trailing whitespace.
 
     `has_spaced_delimiter` says that a space follows the first delimiter, as in prose.
+    `may_be_truncated` says that the file ends where the flag's value would start.
     """
 
     line: int
@@ -49,6 +50,7 @@ class Record(Struct, gc=False):
     defect: str | None = None
     raw_cells: list[str] = []
     has_spaced_delimiter: bool = False
+    may_be_truncated: bool = False
 
 
 def create_reader(lines: Iterable[str], delimiter: str, quoting: Quoting | None) -> "Reader":
@@ -97,20 +99,13 @@ def read_records(lines: Iterator[str], header: Header, quoting: Quoting | None) 
         is_spaced = quoting != Quoting.STANDARD and record_lines[0].partition(header.delimiter)[2][:1] == " "
         for line_number, raw_cells in enumerate(rows, first_line):
             if any(cells := [_clean_cell(cell) for cell in raw_cells]):
-                defect = (
-                    _describe_truncation(record_lines[-1], cells, header) if raw_cells is rows[-1] else None
-                )
-                yield Record(line_number, cells, defect, raw_cells, is_spaced)
+                may_be_truncated = raw_cells is rows[-1] and _ends_before_flag(record_lines, cells, header)
+                yield Record(line_number, cells, None, raw_cells, is_spaced, may_be_truncated)
 
 
-def _describe_truncation(line: str, cells: list[str], header: Header) -> str | None:
+def _ends_before_flag(lines: list[str], cells: list[str], header: Header) -> bool:
     """Only the last line of a file can end with a delimiter instead of a line break."""
-    if len(cells) - 1 != header.private_index or not line.rstrip(" ").endswith(header.delimiter):
-        return None
-    return (
-        f"the file ends where the value of column={header.columns[len(cells) - 1]!r} would start, so it may "
-        "be truncated; end it with a line break if it is complete"
-    )
+    return len(cells) - 1 == header.private_index and lines[-1].rstrip(" ").endswith(header.delimiter)
 
 
 def _absorbs_rows(quoted_cells: list[str], lines: list[str], header: Header) -> bool:

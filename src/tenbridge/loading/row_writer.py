@@ -37,6 +37,7 @@ def write_rows(client: Client, rows: list[list[Item]], *, dry_run: bool, resume:
     A first chunk, also under a former id, is replaced last, because it holds the row's flag. So a repetition
     completes an interrupted write. With `resume`, the rows that the site holds are not sent.
     """
+    rows = [_resolve_assumed_flag(client, items) if items[0].is_flag_assumed else items for items in rows]
     rows_by_id, outcome = _merge_duplicates(rows), WriteOutcome()
     stored = _fetch_stored_rows(client, rows_by_id, reads_all=resume)
     outcome.conflicts = _find_conflicts(stored, rows_by_id)
@@ -102,6 +103,14 @@ def _copy_chunks(client: Client, chunks: dict[str, StoredDocument]) -> None:
                 raise ConflictError(f"another request has changed id={new_id!r}; repeat the load")
             copies.append(replace(original, id=new_id, is_chunk=True, revision=copy.revision))
     update_documents(client, copies)
+
+
+def _resolve_assumed_flag(client: Client, items: list[Item]) -> list[Item]:
+    """A row that is stored unchanged keeps its flag, because that shares nothing new."""
+    stored, row_id = StoredRows(client), items[0].id
+    stored.fetch_rows([row_id], [row_id])
+    unflagged_items = [item.change_document(item.id, None) for item in items]
+    return unflagged_items if _has_chunks(unflagged_items, stored.list_documents(row_id)) else items
 
 
 def _merge_duplicates(rows: list[list[Item]]) -> dict[str, list[Item]]:

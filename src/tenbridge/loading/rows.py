@@ -31,7 +31,8 @@ class Row(Struct, gc=False):
     None is an empty cell of a table, or, with `has_explicit_nulls`, a null that is stored as metadata.
     A row with a `defect` may have values in the wrong columns, and is rejected with that reason.
     `padded_id` is the CSV cell before its padding was dropped. Other formats keep it.
-    `unordered_directory` is the index of the row's directory, if the order of its files is uncertain.
+    `directory_index` is that of the directory argument that holds the row. `unordered_directory` equals it if
+    the order of its files is uncertain. `may_be_truncated` says that the file ends in the row's empty flag.
     """
 
     file: str
@@ -42,7 +43,9 @@ class Row(Struct, gc=False):
     defect: str | None = None
     flag_override: FlagOverride | None = None
     padded_id: str | None = None
+    directory_index: int | None = None
     unordered_directory: int | None = None
+    may_be_truncated: bool = False
 
 
 class Rejection(Struct, frozen=True):

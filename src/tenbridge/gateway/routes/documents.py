@@ -1,7 +1,7 @@
 """The routes that read and write the own site's documents."""
 
 from collections.abc import Awaitable, Callable
-from itertools import islice
+from itertools import chain, islice
 
 import msgspec
 from aiohttp import web
@@ -173,6 +173,8 @@ class DocumentRoutes:
             case_ids=case_ids[:MAX_AUDITED_IDS],
             dry_run=dry_run,
         )
+        if case_ids:
+            await self._writer.check_case_deletion(case_ids, chain(deletion.ids, deletion.except_ids))
         shards = await self._writer.delete_documents(write, deletion.ids)
         document_count = 0
         if case_ids:

@@ -44,10 +44,11 @@ async def check_own_cases(call_leader: LeaderCaller, shard_count: int, case_ids:
             )
             start_row = page.next_row
             for each in page.documents:
-                if each.case_id not in (each.id, get_parent_id(each.id)):
+                is_other_row = not each.is_chunk and each.source not in (None, OWN_CASE_SOURCE)
+                if is_other_row or each.case_id not in (each.id, get_parent_id(each.id)):
                     raise ConflictError(
-                        f"no case is deleted: case_id={each.case_id!r} holds id={each.id!r}, and the row "
-                        f"id={each.case_id!r}, which was loaded without a case. To delete both, also pass "
+                        f"the request deletes nothing: case_id={each.case_id!r} holds id={each.id!r}, and "
+                        f"the row id={each.case_id!r}, loaded without a case. To delete both, also pass "
                         "that row's id. To keep the row, load it again, or list its chunks in except_ids"
                     )
 

@@ -108,6 +108,19 @@ class DocumentWriter:
         await self._send_ids(ids, send_chunk)
         return shards
 
+    async def check_case_deletion(self, case_ids: list[str], listed_ids: Iterable[str]) -> None:
+        """Raise ConflictError if a row without a case shares one of `case_ids`, and is not in `listed_ids`.
+
+        This precedes the deletion of any id, which could leave that row alone in the case.
+        """
+        possible_row_ids = set(case_ids)
+
+        async def exclude_ids(chunk: Chunk[str]) -> None:
+            possible_row_ids.difference_update(chunk.items)
+
+        await self._send_ids(listed_ids, exclude_ids)
+        await check_own_cases(self._call_leader, self._shard_count, possible_row_ids)
+
     async def delete_cases(
         self, write: WriteRequest, case_ids: list[str], except_ids: Iterable[str], *, dry_run: bool
     ) -> int:
@@ -116,16 +129,13 @@ class DocumentWriter:
             DeleteCasesRequest(shard, write.derive_key(shard, CASE_CHUNK_NUMBER), case_ids, [], dry_run)
             for shard in range(self._shard_count)
         ]
-        possible_row_ids = set(case_ids)
 
         async def add_slice(chunk: Chunk[str]) -> None:
-            possible_row_ids.difference_update(chunk.items)
             requests[chunk.shard].except_id_slices.append(msgspec.msgpack.encode(chunk.items))
 
         await self._send_ids(except_ids, add_slice)
         if dry_run:
             return await self._send_case_deletions(requests)
-        await check_own_cases(self._call_leader, self._shard_count, possible_row_ids)
         document_count = await self._send_case_deletions(requests)
         second_requests = [
             replace(each, key=write.derive_key(each.shard, MOVED_CHUNK_NUMBER), moved_chunks_only=True)
