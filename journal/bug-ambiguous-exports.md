@@ -14,5 +14,9 @@ takes its id from one directory; and `-HH:MM` directly after a date, if that is 
 **Options.** Rejecting every last line without a line break would refuse most files that editors save. Refusing `id=VALUE`
 would refuse datasets that are partitioned by id. Reading the offset as a zone would be the opposite guess.
 
-**Cost:** a complete file whose last cell is an empty flag needs a final line break. **Test:** `test_delimited.py`, which truncates a
+**Later.** An independent test showed that editors save such files, so the first rejection refused valid exports. The row is now saved as
+private, with a warning and exit code 0. If it is stored unchanged, it keeps its flag, so that a reload hides nothing
+(`test_row_replacement.py`).
+
+**Cost:** that row of a complete file is hidden from other banks until it is loaded with `false`. **Test:** `test_delimited.py`, which truncates a
 row at every character, `test_directories.py` and `test_reading.py` in `tests/loading`.

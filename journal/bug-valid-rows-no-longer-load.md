@@ -16,5 +16,5 @@ digits that has the values `Text` and `Private` still stops the load, so the scr
 **Cost:** the hidden row may be another one, which then needs `private=false`. **Test:** `test_delimited.py`,
 `test_reading.py` and `test_numbered_rows.py` in `tests/loading`.
 
-**Later.** Such a line is a row if it has a valid flag, an integer id, or five words of text. A flag below its `Private` cell still
+**Later.** Such a line is a row if it has a valid flag or an integer id. Five words of text [were no proof](bug-second-header-is-loaded-as-row.md). A flag below its `Private` cell still
 stops the load. The rest, such as `n,a,Text,Private`, is byte for byte a header too, and stays an expected failure.
