@@ -14,6 +14,10 @@ answered 74 instead of 81 of a possible 100 at three times the capacity, and 6 i
 
 **Result.** 13.8 and 14.8 answers per second in two runs, with 3% and 6% of 503. The control passes. Why this exceeds the capacity that closed-loop clients measured was not examined.
 
+**Second fix.** With [queues per user](bug-batch-fails-other-users.md), two runs had 33% and 16% of 503, and the first only 14 of 429. A node's refusal comes
+within 50 ms, so admission counted it as a batch that met the target. It now halves the limit of long searches, at most once per 250 ms.
+Three runs then had 0%, 5% and 2% of 503, and 12.5, 9.5 and 12.3 answers per second.
+
 **Cost and limits.** The limit recovers more slowly. In simulation, a node that gets six times its capacity still answers almost nothing.
 That needs so many gateways that their lowest limits add up to it. A node's refusal gives 503, not 429.
 

@@ -3,6 +3,7 @@
 import asyncio
 import threading
 import time
+from functools import partial
 
 import numpy as np
 import pytest
@@ -11,10 +12,10 @@ from msgspec.structs import replace
 from tenbridge import executor
 from tenbridge.clock import read_clock
 from tenbridge.encoder.process import CONCURRENT_CALL_COUNT
-from tenbridge.errors import DeadlineExceededError, OverloadedError
+from tenbridge.errors import DeadlineExceededError, InsufficientCoverageError, OverloadedError
 from tenbridge.executor import Job, ScanExecutor
 from tenbridge.gateway.search import queries
-from tenbridge.gateway.search.admission import MIN_BURST_LIMIT, MIN_LIMIT, AdmissionController
+from tenbridge.gateway.search.admission import MIN_BURST_LIMIT, MIN_LIMIT, MIN_LONG_LIMIT, AdmissionController
 from tenbridge.gateway.search.encoding import QueryEncoding
 from tests.search.test_engine import FakeEncoder, Gateway
 from tests.support.async_waiting import wait_until
@@ -119,6 +120,27 @@ def test_queue_at_a_filtered_site_refuses_only_the_searches_of_that_site(indexed
                 await asyncio.sleep(0.15)
         assert not await count_refusals("site-02")
         await asyncio.gather(*bursts)
+
+    asyncio.run(run_scenario())
+
+
+def test_immediate_refusals_by_the_sites_lower_the_limit_of_long_searches(indexed_shards):
+    async def run_scenario():
+        gateway = Gateway(indexed_shards)
+        gateway.scripted_replies["site-01"] = None
+        search = partial(gateway.search, terms=["cash deposit"], min_coverage=1)
+        running_search = asyncio.create_task(search())
+        await wait_until(lambda: gateway.list_requests("site-01"))
+        await asyncio.sleep(0.1)
+        answer = gateway.answer
+        gateway.answer = lambda site, request: (
+            OverloadedError("queue") if request.batch.limits == (1,) else answer(site, request)
+        )
+        with pytest.raises(InsufficientCoverageError):
+            await search(k=1)
+        results = await asyncio.gather(*(search(k=1) for _ in range(10)), return_exceptions=True)
+        assert sum(isinstance(result, OverloadedError) for result in results) == 10 - (MIN_LONG_LIMIT - 1)
+        running_search.cancel()
 
     asyncio.run(run_scenario())
 

@@ -37,7 +37,7 @@ class AdmissionController:
         self._limit = float(max_limit)
         self._in_flight_count = self._burst_count = self._proven_count = 0
         self._burst_limit = MIN_BURST_LIMIT
-        self._burst_start_time = -math.inf
+        self._burst_start_time = self._halving_time = -math.inf
         self._reduction_time = self._reset_time = math.inf
 
     def admit_query(self, now: float, user: bytes = b"") -> None:
@@ -76,8 +76,7 @@ class AdmissionController:
             self._reduction_time, self._proven_count = math.inf, self._in_flight_count
             self._limit = min(self._limit + GROWTH_PER_QUERY * query_count, self._max_limit)
             return
-        if self._arrival_time - self._busy_start_time < self._target_delay_s:
-            # All queries in flight arrived in one burst, so their queue drains by itself.
+        if self._is_single_burst():
             return
         self._reset_time = now + RESET_INTERVAL_COUNT * self._interval_s
         if now >= self._reduction_time:
@@ -88,6 +87,19 @@ class AdmissionController:
             self._reduction_time = now + max(latency_s, self._interval_s)
         elif self._reduction_time == math.inf:
             self._reduction_time = now + self._interval_s
+
+    def record_overload(self, now: float) -> None:
+        """A site has refused a batch, which proves a standing queue however soon the refusal came."""
+        if self._is_single_burst():
+            return
+        self._reset_time = now + RESET_INTERVAL_COUNT * self._interval_s
+        if now - self._halving_time >= self._interval_s:
+            self._halving_time = now
+            self._limit = max(min(self._in_flight_count, self._limit) / 2, self._min_limit)
+
+    def _is_single_burst(self) -> bool:
+        """Whether all queries in flight arrived together, so that their queue drains by itself."""
+        return self._arrival_time - self._busy_start_time < self._target_delay_s
 
     def _relax_limit(self, now: float) -> None:
         reset_interval_s = RESET_INTERVAL_COUNT * self._interval_s

@@ -1,6 +1,7 @@
 """A query's path through the gateway: admit, batch, encode, scatter, merge, fetch."""
 
 import asyncio
+import math
 import time
 from collections.abc import Awaitable, Callable, Container
 from contextlib import ExitStack
@@ -277,7 +278,12 @@ class SearchEngine:
         if site_delay_s is not None and (
             cost_class is CostClass.SHORT or cost_class is classify_request(first.request)
         ):
-            first.admission.record_batch(len(queries), queue_delay_s, latency_s, now)
+            # With a shorter timeout, a node refuses a scan after a wait that is no standing queue.
+            is_shed = site_delay_s == math.inf and get_timeout(first.request) >= DEFAULT_TIMEOUT_MS / 1000
+            if is_shed and cost_class is CostClass.LONG:
+                first.admission.record_overload(now)
+            else:
+                first.admission.record_batch(len(queries), queue_delay_s, latency_s, now)
             if cost_class is CostClass.SHORT and first.scope.sites is None:
                 self.batcher.record_batch(send_cpu_s, queue_delay_s)
 
