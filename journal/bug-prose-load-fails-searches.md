@@ -1,13 +1,20 @@
-# A bulk load of prose fails default searches (open)
+# A bulk load of prose failed default searches
 
 **Found by** an independent test of overload.
 
 **Symptom.** During four concurrent loads of 54 MB, 6 of 18 and 3 of 21 searches got 503. With dense ranking, all 47 succeeded.
 
-**Cause.** By reading: a search first indexes the pending rows of all shards in one thread. The backlog limit is per shard, and
-only the leader checks it, before embedding, so all entries in flight pass together.
+**Cause.** A search first indexes the pending rows of all shards in one thread. The backlog limit was per shard, and
+only the leader checked it, before embedding, so all entries in flight passed together.
 
-**Fix.** None was tried, for lack of time.
+**Fix.** A node admits bulk puts in order while its admitted puts and the unindexed rows of all its replicas are below 3 MiB. Builds then
+start without their delay; that alone still failed 3 of 9 searches. Single puts bypass the queue, and no put waits for more than 15 s.
 
-**Expected failure.** `test_default_searches_succeed_during_a_bulk_load_of_prose` in `tests/known_issues/test_searches.py`. It can
-pass on a fast machine.
+**Result.** 46, 40 and 37 searches of three runs all succeeded, with medians of 76 to 80 ms (before: 11 of 17, and 407 ms).
+The script took 14 to 19 s (before: 18 s).
+
+**Cost and limits.** One shard's long merge now delays bulk puts to the node's other shards. The load rate of a large site was not measured again.
+Restores are limited per shard only. Text of numbers gives 15 times the index, so searches that need its keys can still time out;
+weighting the limit by the index size was not tried.
+
+**Test.** `tests/node/test_put_backpressure.py`. `test_term_searches_succeed_during_a_bulk_load_of_numbers` is an expected failure.

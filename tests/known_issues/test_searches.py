@@ -4,7 +4,7 @@ import asyncio
 import random
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from itertools import accumulate, chain
+from itertools import chain
 
 import msgspec
 import pytest
@@ -64,14 +64,9 @@ def test_search_that_waits_for_a_slow_site_survives_an_overwritten_hit(indexed_s
 
 
 @pytest.mark.xfail(reason="a search first indexes all pending rows", raises=KnownIssueError, strict=False)
-def test_default_searches_succeed_during_a_bulk_load_of_prose(start_cluster):
+def test_term_searches_succeed_during_a_bulk_load_of_numbers(start_cluster):
     generator = random.Random(1)
-    words = [
-        "".join(generator.choices("bcdfghklmnprtvwaeiou", k=generator.randint(3, 9))) for _ in range(30_000)
-    ]
-    weights = list(accumulate(1 / (rank + 10) for rank in range(len(words))))
-    words[::8] = map(str.title, words[::8])
-    texts = [" ".join(generator.choices(words, cum_weights=weights, k=1_000)) for _ in range(1_000)]
+    texts = [" ".join(map(str, generator.sample(range(100_000), 250))) for _ in range(1_000)]
     cluster = start_cluster(settings=SETTINGS, sites=1, **SINGLE_NODE | {"shards": 32})
     gateway, codes = Gateway(cluster), []
 
@@ -79,7 +74,7 @@ def test_default_searches_succeed_during_a_bulk_load_of_prose(start_cluster):
         put_texts(cluster, {f"{prefix}-{index}": text for index, text in enumerate(texts * 4)})
 
     def search_once():
-        codes.append(gateway.search(" ".join(words[100:103]), timeout_ms=DEFAULT_TIMEOUT_MS).get("code"))
+        codes.append(gateway.search("cash", terms=["cash"], timeout_ms=DEFAULT_TIMEOUT_MS).get("code"))
 
     with repeat_in_background(search_once, interval_s=0.1), ThreadPoolExecutor(4) as executor:
         list(executor.map(load_documents, range(4)))

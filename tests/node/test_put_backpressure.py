@@ -1,12 +1,14 @@
 import asyncio
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from tenbridge.errors import OverloadedError
 from tenbridge.node.documents import service as document_service
+from tenbridge.node.state import backlog
 from tenbridge.protocol.documents import Document
+from tests.support.async_waiting import wait_until
 
 
 def test_puts_wait_for_the_term_index_up_to_a_size_limit(monkeypatch):
@@ -30,5 +32,57 @@ def test_puts_wait_for_the_term_index_up_to_a_size_limit(monkeypatch):
         assert not first.done() and not fourth.done()
         is_falling_behind.return_value = False
         await asyncio.wait_for(asyncio.gather(first, fourth), 10)
+
+    asyncio.run(run_puts())
+
+
+def test_backlog_limit_covers_all_shards_and_the_puts_in_flight(monkeypatch):
+    monkeypatch.setattr(backlog, "MAX_NODE_BACKLOG_BYTES", 100)
+    monkeypatch.setattr(backlog, "MAX_BACKLOG_WAIT_S", 600)
+    replica, admitted_indexes = Mock(), []
+    replica.terms.count_backlog_bytes.return_value = 25
+    limiter = backlog.BacklogLimiter(Mock(replicas=dict.fromkeys(range(4), replica)))
+
+    async def run_put(index):
+        async with limiter.reserve_bytes(60):
+            admitted_indexes.append(index)
+            await asyncio.Event().wait()
+
+    async def check_admissions(expected_count):
+        await wait_until(lambda: len(admitted_indexes) >= expected_count)
+        await asyncio.sleep(10 * backlog.POLL_INTERVAL_S)
+        assert admitted_indexes == list(range(expected_count))
+
+    async def run_puts():
+        tasks = [asyncio.create_task(run_put(index)) for index in range(3)]
+        await check_admissions(0)
+        replica.terms.count_backlog_bytes.return_value = 0
+        await check_admissions(2)
+        tasks[0].cancel()
+        await check_admissions(3)
+        monkeypatch.setattr(backlog, "MAX_BACKLOG_WAIT_S", 0.01)
+        tasks.append(asyncio.create_task(run_put(3)))
+        await check_admissions(4)
+
+    asyncio.run(run_puts())
+
+
+def test_only_bulk_puts_wait_for_the_backlog_of_another_shard(monkeypatch):
+    monkeypatch.setattr(backlog, "MAX_BACKLOG_WAIT_S", 600)
+    replica, other_replica = Mock(commit_command=AsyncMock()), Mock()
+    replica.terms.is_falling_behind.return_value = False
+    other_replica.terms.count_backlog_bytes.return_value = backlog.MAX_NODE_BACKLOG_BYTES
+    shards = Mock(replicas={1: other_replica}, get_replica=lambda _: replica)
+    service = document_service.DocumentService(Mock(), shards, Mock(), Mock(), Mock(), Mock())
+    service.create_put_command = AsyncMock()
+
+    async def run_puts():
+        documents = [Document("a", "text"), Document("b", "text")]
+        bulk_put = asyncio.create_task(service._put_documents(Mock(), Mock(documents=documents)))
+        await asyncio.sleep(10 * backlog.POLL_INTERVAL_S)
+        await asyncio.wait_for(service._put_documents(Mock(), Mock(documents=documents[:1])), 60)
+        assert replica.commit_command.await_count == 1
+        other_replica.terms.count_backlog_bytes.return_value = 0
+        await asyncio.wait_for(bulk_put, 60)
 
     asyncio.run(run_puts())

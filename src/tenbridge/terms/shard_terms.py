@@ -159,6 +159,10 @@ class ShardTerms:
             return self._view.is_searchable
         return row_count * self._index_bytes_per_row > MAX_BACKLOG_BYTES and self.is_build_due()
 
+    def count_backlog_bytes(self) -> int:
+        """Return the size of the new rows that await a job, unless this replica rebuilds its index."""
+        return self._held_bytes if self._view.is_searchable and self.is_build_due() else 0
+
     def is_build_due(self) -> bool:
         pending = self._view.pending_parts
         return len(pending) >= MIN_JOB_PARTS or sum(part.byte_count for part in pending) >= MIN_JOB_BYTES

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from tenbridge.clock import read_clock
 from tenbridge.encoder.folding import get_folding_table
+from tenbridge.node.state.backlog import MAX_NODE_BACKLOG_BYTES, count_backlog_bytes
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.service import TaskSet
 from tenbridge.storage.rows import RowSnapshot
@@ -16,6 +17,8 @@ from tenbridge.terms.shard_terms import ShardTerms
 THREAD_COUNT = 3
 # Each job has a fixed cost, so fewer pending rows than this wait for more.
 MIN_URGENT_ROWS = 4_096
+# So does a node's backlog below this, which delays no put.
+MIN_URGENT_BYTES = MAX_NODE_BACKLOG_BYTES // 4
 BUILD_DELAY_S = 0.2
 COMPACTION_INTERVAL_S = 30.0
 
@@ -25,6 +28,7 @@ class TermMaintenance:
         self._replicas = shards.replicas
         self._shards = shards
         self._directory = directory
+        self._has_opened_shards = False
         self._executor = ThreadPoolExecutor(THREAD_COUNT, "terms")
         self._locks = {shard: asyncio.Lock() for shard in shards.replicas}
         self._next_compaction_times = dict.fromkeys(shards.replicas, 0.0)
@@ -33,6 +37,7 @@ class TermMaintenance:
         """Sets each replica's `terms`. Call it before the log is replayed."""
         get_folding_table()  # Fills the cache, so that no search has to.
         await asyncio.gather(*(self._open_shard(replica, tasks) for replica in self._replicas.values()))
+        self._has_opened_shards = True
 
     async def purge_dead_rows(self) -> None:
         """Return once memory and files hold no posting of a row that was dead at the call."""
@@ -61,7 +66,8 @@ class TermMaintenance:
         tasks.run_periodically(maintain_shard, COMPACTION_INTERVAL_S, "maintain a term index", wake_event)
 
     async def _maintain_shard(self, replica: ShardReplica, wake_event: asyncio.Event) -> None:
-        await asyncio.sleep(BUILD_DELAY_S)
+        if not self._has_opened_shards or count_backlog_bytes(self._shards) < MIN_URGENT_BYTES:
+            await asyncio.sleep(BUILD_DELAY_S)
         while await self._run_job(replica):
             if not replica.terms.is_build_due():
                 # The search for stale segments counts the bits of the whole shard.

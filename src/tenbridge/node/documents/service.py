@@ -4,7 +4,7 @@ import asyncio
 import hashlib
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import AsyncExitStack, contextmanager
 from functools import partial
 from typing import TypeVar
 
@@ -17,6 +17,7 @@ from tenbridge.encoder.base import Encoder
 from tenbridge.encoder.head import Features
 from tenbridge.errors import ConflictError, OverloadedError, VersionNotReadyError
 from tenbridge.node.documents.shared_jobs import SharedJobs
+from tenbridge.node.state.backlog import BacklogLimiter
 from tenbridge.node.state.data_loss import DataLossGuard
 from tenbridge.node.state.rollout import SiteControl
 from tenbridge.node.state.shards import LocalShards, ShardReplica
@@ -76,6 +77,10 @@ def _embed_texts(encoders: dict[str, Encoder], texts: list[str]) -> _Embeddings:
     return vectors, {backbone_id: each.tobytes() for backbone_id, each in features.items()}
 
 
+def _count_characters(documents: list[Document]) -> int:
+    return sum(len(each.text) + len(each.metadata) for each in documents)
+
+
 def _require_result(result: T | None) -> T:
     """A cancellation uses up the key of a write with an empty deletion, whose result is None."""
     if result is None:
@@ -99,6 +104,7 @@ class DocumentService:
         self._loss_guard = loss_guard
         self._embedding_jobs = SharedJobs[_Embeddings](ThreadPoolExecutor(EMBEDDING_THREAD_COUNT, "embed"))
         self._waiting_character_count = 0
+        self._backlog_limiter = BacklogLimiter(shards)
         self._epoch_start_times: dict[int, tuple[int, float]] = {}
         network.register(PUT_DOCUMENTS, self._put_documents)
         network.register(DELETE_DOCUMENTS, self._delete_documents)
@@ -112,18 +118,24 @@ class DocumentService:
         # A restore takes a write that precedes the detection of a rollback for one that precedes the backup.
         replica.require_witnessed_entries(caller.name)
         await self.wait_for_term_index(replica, request.documents)
-        command = await self.create_put_command(replica, request.key, request.documents)
-        command.if_exists = request.if_exists
-        # A private document may replace a shared one, which must disappear as if it were deleted.
-        # An absent flag needs no barrier, because it never hides a shared document.
-        first_row = await replica.commit_command(command, barrier=bool(command.private_indexes))
+        async with AsyncExitStack() as stack:
+            # The put of a single document does not queue behind bulk loads.
+            if len(request.documents) > 1:
+                character_count = _count_characters(request.documents)
+                with self._count_waiting_characters(character_count):
+                    await stack.enter_async_context(self._backlog_limiter.reserve_bytes(character_count))
+            command = await self.create_put_command(replica, request.key, request.documents)
+            command.if_exists = request.if_exists
+            # A private document may replace a shared one, which must disappear as if it were deleted.
+            # An absent flag needs no barrier, because it never hides a shared document.
+            first_row = await replica.commit_command(command, barrier=bool(command.private_indexes))
         return PutReply(replica.state.store.get_revision(_require_result(first_row)))
 
     async def wait_for_term_index(self, replica: ShardReplica, documents: list[Document]) -> None:
         """A refused request would be sent and decoded again and again, which slows the builds too."""
         if not replica.terms.is_falling_behind():
             return
-        with self._count_waiting_characters(sum(len(each.text) + len(each.metadata) for each in documents)):
+        with self._count_waiting_characters(_count_characters(documents)):
             while replica.terms.is_falling_behind():
                 replica.require_leadership()
                 await asyncio.sleep(BACKPRESSURE_DELAY_S)

@@ -1,0 +1,38 @@
+"""Paces bulk puts by a node's unindexed rows, which each search must index before it can scan."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+
+from tenbridge.node.state.shards import LocalShards
+
+MAX_NODE_BACKLOG_BYTES = 3 * 1024 * 1024
+# Half of a bulk write's timeout, so that one shard's stuck build fails no write to another shard.
+MAX_BACKLOG_WAIT_S = 15.0
+POLL_INTERVAL_S = 0.005
+
+
+def count_backlog_bytes(shards: LocalShards) -> int:
+    """Followers count too, so a node that cannot keep up with other leaders adds no rows of its own."""
+    return sum(replica.terms.count_backlog_bytes() for replica in shards.replicas.values())
+
+
+class BacklogLimiter:
+    """Admitted puts count until they are applied, so that concurrent ones do not pass together."""
+
+    def __init__(self, shards: LocalShards) -> None:
+        self._shards = shards
+        self._turn_lock = asyncio.Lock()
+        self._reserved_bytes = 0
+
+    @asynccontextmanager
+    async def reserve_bytes(self, byte_count: int) -> AsyncIterator[None]:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(MAX_BACKLOG_WAIT_S), self._turn_lock:
+                while self._reserved_bytes + count_backlog_bytes(self._shards) >= MAX_NODE_BACKLOG_BYTES:
+                    await asyncio.sleep(POLL_INTERVAL_S)
+        self._reserved_bytes += byte_count
+        try:
+            yield
+        finally:
+            self._reserved_bytes -= byte_count
