@@ -1,4 +1,4 @@
-# Erasure left training queries, and leaves ids (open for ids)
+# Erasure left training queries, and leaves ids in audit logs and access requests
 
 **Found by** an independent test of the known limits.
 
@@ -13,10 +13,10 @@ logs of earlier releases lack the flag `removes_pairs`, so replicas agree after 
 
 **Cost.** Users load a document's pairs again after they edit its text. Saving a pair reads its document once.
 
-**Ids.** A pass now empties the ids of dead rows. Tombstones still hold them. Keying a tombstone by `hash_document_id` was tried,
-with an index from digests to live ids for restores: no file of a node but the audit log then held a deleted id. It was not merged,
-because the gateways' journal of deletes, written at the same time, needs the same conversion. Audit logs and access requests keep ids
+**Ids.** A pass now empties the ids of dead rows. Tombstones and the gateways' journal hold `hash_document_id`, whose first four
+bytes give the shard. Stored tombstones are converted at open. To apply a backup's tombstones, the leader builds an index from digests to
+live rows, which costs 16 bytes for each row until it restarts. Audit logs and access requests keep ids
 on purpose: they record who asked for which document, and a hash chain protects the logs against edits.
 
-**Test.** `tests/storage/test_training_pairs.py` and `tests/erasure/test_dead_rows.py`. The expected failure is
+**Test.** `tests/storage/test_training_pairs.py`, `tests/erasure/test_dead_rows.py` and `test_deleted_ids.py`. The expected failure is
 `test_erasure_removes_the_id_of_a_deleted_document` in `tests/known_issues/test_storage.py`.

@@ -4,6 +4,7 @@ import pytest
 
 from tenbridge.errors import CorruptionError
 from tenbridge.protocol.backup import SECTIONS, Page, ShardEntries, SiteHeader, encode_frame, verify_backup
+from tenbridge.protocol.documents import hash_document_id
 from tenbridge.storage import export
 from tenbridge.storage.document_store import DocumentStore
 
@@ -76,5 +77,5 @@ def test_export_is_one_state_and_holds_each_key_once(tmp_path, monkeypatch):
             start_key = page.next_key
 
     assert [value for _, value in entries["documents"]] == [b"1", b"2", b"3"]
-    assert entries["tombstones"] == [(b"td", b"\x00")]
+    assert entries["tombstones"] == [(b"u" + hash_document_id(b"d"), b"\x00")]
     assert sorted(value for each in entries.values() for _, value in each) == expected_values

@@ -5,9 +5,9 @@ import pytest
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.process.support import create_texts, get_data_directory
 from tests.storage.test_shard_state import create_state, put_documents
+from tests.support.commands import run_command
 
-NODE = "site-00-node-0"
-# It has no repetitions, so block compression keeps it as a literal.
+GATEWAY = "site-00-gateway-0"
 MARKER = "Qz7Xk2Wv9Jm4Rp8Yt3Hb6Nf"
 
 
@@ -18,19 +18,19 @@ def cluster(start_cluster):
 
 def find_marker_after_erasure(cluster):
     cluster.create_client(role="admin").erase_deleted_documents()
-    cluster.kill(NODE)
-    paths = (get_data_directory(cluster, NODE) / "documents").rglob("*")
-    return [path.name for path in paths if path.is_file() and MARKER.encode() in path.read_bytes()]
+    cluster.terminate(GATEWAY)
+    lines = run_command("audit", "export", get_data_directory(cluster, GATEWAY)).stdout.splitlines()
+    return [line for line in lines if MARKER in line]
 
 
-@pytest.mark.xfail(reason="tombstones and the row table keep ids", raises=KnownIssueError, strict=True)
+@pytest.mark.xfail(reason="audit logs keep ids", raises=KnownIssueError, strict=True)
 def test_erasure_removes_the_id_of_a_deleted_document(cluster):
     loader = cluster.create_client(role="loader")
     loader.put_document(MARKER, "forged payslips")
     loader.delete_document(MARKER)
-    paths = find_marker_after_erasure(cluster)
+    records = find_marker_after_erasure(cluster)
     with detect_known_issue():
-        assert paths == []
+        assert records == []
 
 
 @pytest.mark.xfail(reason="row numbers are never reused", raises=KnownIssueError, strict=True)

@@ -1,7 +1,8 @@
 """A gateway's copy of its site's deletes, which it repeats in every shard that has lost data.
 
 An entry states that an id was deleted as of a log position. The shard compares that position with the origin
-of its own state, as for a backup's tombstone, so a document that was saved again stays.
+of its own state, as for a backup's tombstone, so a document that was saved again stays. It holds only the
+id's digest, so an erasure need not reach this file.
 """
 
 import asyncio
@@ -25,7 +26,7 @@ from tenbridge.protocol.backup import (
     DeletionQuery,
     RepeatDeletionsRequest,
 )
-from tenbridge.protocol.documents import compute_shard
+from tenbridge.protocol.documents import compute_digest_shard
 from tenbridge.service import TaskSet
 from tenbridge.transport.network import SiteClient
 
@@ -101,7 +102,9 @@ class DeletionJournal:
         while entries := await self._run_transaction(partial(_read_entries, last_id)):
             last_id = max(entries)
             if own := {
-                key: each for key, each in entries.items() if compute_shard(key, shard_count) == shard
+                key: each
+                for key, each in entries.items()
+                if compute_digest_shard(bytes.fromhex(key), shard_count) == shard
             }:
                 request = RepeatDeletionsRequest(shard, own)
                 await self._site.call_leader(shard, REPEAT_DELETIONS, request, CALL_TIMEOUT_S)
@@ -136,6 +139,6 @@ def _write_page(shard: int, page: DeletionPage, connection: sqlite3.Connection) 
         """INSERT INTO deletions VALUES (?, ?, ?) ON CONFLICT (id) DO UPDATE
         SET (generation, log_index) = (excluded.generation, excluded.log_index)
         WHERE (excluded.generation, excluded.log_index) > (generation, log_index)""",
-        [(each, position.generation, position.log_index) for each in page.ids],
+        [(each, position.generation, position.log_index) for each in page.digests],
     )
     connection.execute("REPLACE INTO cursors VALUES (?, ?, ?)", [shard, position.generation, page.next_index])

@@ -29,6 +29,9 @@ CONTROL_KEY, POSITION_KEY = b"mcontrol", b"mposition"
 # The index and term of a log entry.
 LogPosition = tuple[int, int]
 
+# Earlier releases keyed a tombstone by its id, not by the digest.
+PLAIN_TOMBSTONE_PREFIX = b"t"
+
 _MAGIC = b"TBK1"
 _FRAME_HEADER = struct.Struct(">4sI32s")  # magic, payload size, SHA-256 of the payload
 
@@ -225,7 +228,8 @@ class RestoreRequest(Struct, frozen=True):
     backup: BackupPosition
     documents: list[Document] = []
     pairs: list[StoredPair] = []
-    deleted_ids: list[str] = []
+    # The `hash_document_id` of each deleted id.
+    deleted_digests: list[bytes] = []
     private_chunk_ids: list[str] = []
 
 
@@ -253,16 +257,16 @@ class DeletionQuery(Struct, frozen=True):
 
 
 class DeletionPage(Struct, frozen=True):
-    """Entries before `next_index` have deleted `ids`, and they are still deleted at `position`."""
+    """Entries before `next_index` have deleted the ids of `digests`, still deleted at `position`."""
 
-    ids: list[str]
+    digests: list[str]
     position: BackupPosition
     next_index: int
     is_last: bool
 
 
 class RepeatDeletionsRequest(Struct, frozen=True):
-    """`positions` has, by id, a position at which that id was deleted."""
+    """`positions` has, by the hexadecimal digest of an id, a position at which that id was deleted."""
 
     shard: int
     positions: dict[str, BackupPosition]

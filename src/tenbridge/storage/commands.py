@@ -195,17 +195,28 @@ class RestoreDocumentsCommand(BaseCommand, tag=32):
 
 
 class RestoreOriginsCommand(BaseCommand, tag=34):
-    """Deletes those `deleted_ids`, and confirms those `unchanged_rows`, that are older than `backup`."""
+    """Deletes those `deleted_ids`, and confirms those `unchanged_rows`, that are older than `backup`.
+
+    `deleted_digests` are the backup's tombstones. Those of their ids that had a live row below `row_count`
+    must be in `deleted_ids`.
+    """
 
     backup: BackupPosition
     deleted_ids: list[bytes]
     unchanged_rows: list[int]
+    deleted_digests: list[bytes] = []
+    row_count: int = 0
 
 
 class RepeatDeletionsCommand(BaseCommand, tag=35):
-    """Deletes each id whose state is older than its position."""
+    """Deletes each id whose state is older than its position. The keys are hexadecimal digests.
+
+    `live_ids` are those of their ids that had a live row below `row_count`.
+    """
 
     positions: dict[str, BackupPosition]
+    live_ids: list[bytes]
+    row_count: int
 
 
 class RestoreReferencesCommand(BaseCommand, tag=33):

@@ -16,8 +16,8 @@ import msgspec
 from rocksdict import Rdict, WriteBatch
 
 from tenbridge.errors import ConfigurationError
-from tenbridge.protocol.backup import POSITION_KEY
-from tenbridge.protocol.documents import Document, StoredPair, TrainingPair, decode_document
+from tenbridge.protocol.backup import PLAIN_TOMBSTONE_PREFIX, POSITION_KEY
+from tenbridge.protocol.documents import Document, StoredPair, TrainingPair, decode_document, hash_document_id
 from tenbridge.protocol.generations import get_first_term, get_generation
 from tenbridge.storage.compaction import Compaction
 from tenbridge.storage.database import (
@@ -48,7 +48,7 @@ _VALUE = b"m"  # name -> small value
 _PAIR = b"p"  # hash of id, hash of query -> StoredPair
 _REMOVED_PAIRS = b"q"  # hash of an id whose pairs without a text hash a put has removed -> nothing
 _RECORD = b"r"  # live row -> Document
-_TOMBSTONE = b"t"  # id that a delete has named, known or not -> its origin, see `origins.py`
+_TOMBSTONE = b"u"  # digest of an id that a delete has named, known or not -> its origin, see `origins.py`
 _PRIVATE_ROWS = b"v"  # first row of a put -> its private rows
 _DEAD_ROWS = b"x"  # log index -> rows that the entry removed
 
@@ -78,6 +78,17 @@ def _hash_text(record: bytes) -> bytes:
 
 def _get_pair_key(pair: TrainingPair) -> bytes:
     return _PAIR + _hash_key(pair.document_id.encode()) + _hash_key(pair.query.encode())
+
+
+def _get_tombstone_key(document_id: bytes) -> bytes:
+    return _TOMBSTONE + hash_document_id(document_id)
+
+
+def _convert_plain_tombstones(database: Rdict) -> None:
+    """A flush keeps the order of writes, so an interrupted conversion loses no tombstone."""
+    for document_id, origin in scan_prefix(database, PLAIN_TOMBSTONE_PREFIX):
+        database.put(_get_tombstone_key(document_id), origin)
+        database.delete(PLAIN_TOMBSTONE_PREFIX + document_id)
 
 
 def _get_feature_prefix(backbone_id: str) -> bytes:
@@ -164,6 +175,7 @@ class DocumentStore:
             # The marker must be on disk before the log holds an entry that an earlier release would misread.
             self._database.put(_VALUE + b"format", _encode(FORMAT_VERSION))
             self._database.flush()
+        _convert_plain_tombstones(self._database)
         self.applied_index, self.applied_term = _read_position(self._database)
         # The generation that followed the shard's last loss of data, or 0.
         self.loss_generation = self.read_value("loss_generation", int, 0)
@@ -247,7 +259,7 @@ class DocumentStore:
         ids = list(dict.fromkeys(ids))
         self._pair_filter.read_stored_keys(len(ids))
         for document_id, row in zip(ids, self._table.find_live_rows(ids), strict=True):
-            self._batch.put(_TOMBSTONE + document_id, origin)
+            self._batch.put(_get_tombstone_key(document_id), origin)
             if row is not None:
                 self._remove_row(row)
                 for pair in self._read_pairs(document_id):
@@ -288,15 +300,20 @@ class DocumentStore:
     def has_pair(self, pair: TrainingPair) -> bool:
         return self.read_entry(_get_pair_key(pair)) is not None
 
-    def read_tombstone(self, document_id: bytes) -> bytes | None:
-        return self.read_entry(_TOMBSTONE + document_id)
+    def read_tombstone(self, digest: bytes) -> bytes | None:
+        return self.read_entry(_TOMBSTONE + digest)
+
+    def write_tombstone(self, digest: bytes, origin: bytes) -> None:
+        self._batch.put(_TOMBSTONE + digest, origin)
 
     def restore_references(self, pairs: Sequence[TrainingPair], deleted_ids: Sequence[str]) -> None:
         """A pair whose id was ever deleted is left out: the live document may be another one."""
-        tombstones = _get_values(self._database, [_TOMBSTONE + pair.document_id.encode() for pair in pairs])
+        tombstones = _get_values(
+            self._database, [_get_tombstone_key(pair.document_id.encode()) for pair in pairs]
+        )
         self.add_pairs([pair for pair, tombstone in zip(pairs, tombstones, strict=True) if tombstone is None])
         for document_id in deleted_ids:
-            self._batch.put(_TOMBSTONE + document_id.encode(), b"")
+            self._batch.put(_get_tombstone_key(document_id.encode()), b"")
 
     def find_row(self, document_id: str) -> int | None:
         return self._find_row(document_id.encode())

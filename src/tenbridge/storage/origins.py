@@ -3,6 +3,7 @@
 import msgspec
 
 from tenbridge.protocol.backup import BackupPosition
+from tenbridge.protocol.documents import hash_document_id
 from tenbridge.protocol.generations import get_generation
 from tenbridge.storage.document_store import DocumentStore
 
@@ -46,7 +47,11 @@ def read_origin(store: DocumentStore, document_id: bytes) -> Origin | None:
     """Return the origin of the live row or else the tombstone, or None for an unknown id."""
     if (row := store.find_row(document_id.decode())) is not None:
         return read_row_origin(store, row)
-    if (tombstone := store.read_tombstone(document_id)) is None:
+    return read_tombstone_origin(store, hash_document_id(document_id))
+
+
+def read_tombstone_origin(store: DocumentStore, digest: bytes) -> Origin | None:
+    if (tombstone := store.read_tombstone(digest)) is None:
         return None
     value: int | Origin = _decode_tombstone(tombstone) if tombstone else 0
     return _get_write_origin(store, value) if isinstance(value, int) else value

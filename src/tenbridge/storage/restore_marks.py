@@ -10,6 +10,7 @@ import hashlib
 import msgspec
 
 from tenbridge.protocol.backup import BackupPosition
+from tenbridge.protocol.documents import hash_document_id
 from tenbridge.storage.commands import (
     MarkDeletedCasesCommand,
     PutKeepingFlagsCommand,
@@ -27,6 +28,7 @@ from tenbridge.storage.origins import (
     is_superseded,
     read_origin,
     read_row_origin,
+    read_tombstone_origin,
     write_row_origin,
 )
 
@@ -113,16 +115,35 @@ def restore_origins(command: RestoreOriginsCommand, store: DocumentStore) -> lis
     for row in command.unchanged_rows:
         if is_superseded(store, read_row_origin(store, row), backup):
             write_row_origin(store, row, origin)
-    return _delete_older_documents(store, command.deleted_ids, backup)
+    if not command.deleted_digests:
+        return _delete_older_documents(store, command.deleted_ids, backup)
+    positions = dict.fromkeys(command.deleted_digests, backup)
+    return _delete_by_digest(store, positions, command.deleted_ids, command.row_count)
 
 
 def repeat_deletions(command: RepeatDeletionsCommand, store: DocumentStore) -> list[bytes]:
     """Return the ids that were deleted."""
     min_generation = int.from_bytes(store.read_entry(UNDONE_DELETES_KEY) or b"")
+    positions = {
+        bytes.fromhex(digest): position
+        for digest, position in command.positions.items()
+        if position.generation >= min_generation
+    }
+    return _delete_by_digest(store, positions, command.live_ids, command.row_count)
+
+
+def _delete_by_digest(
+    store: DocumentStore, positions: dict[bytes, BackupPosition], live_ids: list[bytes], row_count: int
+) -> list[bytes]:
+    """The leader has found `live_ids` below `row_count`, so only later rows are hashed here."""
+    new_ids = map(store.rows.get_id, store.rows.find_live_rows(row_count).tolist())
+    ids = {hash_document_id(each): each for each in (*live_ids, *new_ids)}
     deleted_ids = []
-    for document_id, position in command.positions.items():
-        if position.generation >= min_generation:
-            deleted_ids += _delete_older_documents(store, [document_id.encode()], position)
+    for digest, position in positions.items():
+        if digest in ids:
+            deleted_ids += _delete_older_documents(store, [ids[digest]], position)
+        elif is_superseded(store, read_tombstone_origin(store, digest), position):
+            store.write_tombstone(digest, msgspec.msgpack.encode(get_backup_origin(position)))
     return deleted_ids
 
 

@@ -33,7 +33,7 @@ from tenbridge.protocol.backup import (
 )
 from tenbridge.protocol.data_loss import EXCHANGE_POLICY_COPY, PolicyCopy
 from tenbridge.protocol.document_limits import check_id, check_metadata_size, create_document
-from tenbridge.protocol.documents import Document, StoredPair
+from tenbridge.protocol.documents import Document, StoredPair, compute_digest_shard, hash_document_id
 from tenbridge.protocol.generations import get_generation
 from tenbridge.protocol.versions import READ_MODEL, ReadModelRequest
 from tenbridge.storage.shard_state import ControlState
@@ -210,7 +210,7 @@ class BackupRoutes:
                 await self._send_entries(
                     content,
                     _parse_tombstone,
-                    lambda chunk: RestoreRequest(chunk.shard, position, deleted_ids=chunk.items),
+                    lambda chunk: RestoreRequest(chunk.shard, position, deleted_digests=chunk.items),
                 )
             case ShardEntries(section="state", shard=0):
                 if copies := [
@@ -238,10 +238,13 @@ class BackupRoutes:
                 )
             )
 
-        async with WritePipeline(self._site.entry.shard_count, send_chunk, MAX_CHUNKS_IN_FLIGHT) as pipeline:
+        shard_count = self._site.entry.shard_count
+        async with WritePipeline(shard_count, send_chunk, MAX_CHUNKS_IN_FLIGHT) as pipeline:
             for position, (key, value) in enumerate(content.entries, 1):
                 try:
-                    pipeline.add_item(position, *parse_entry(key, value), len(key) + len(value))
+                    document_id, item = parse_entry(key, value)
+                    shard = compute_digest_shard(item, shard_count) if isinstance(item, bytes) else None
+                    pipeline.add_item(position, document_id, item, len(key) + len(value), shard)
                 except (ValueError, RecursionError) as error:
                     raise InvalidRequestError(
                         f"entry={position} of section={content.section} is invalid"
@@ -283,7 +286,11 @@ def _parse_pair(key: bytes, value: bytes) -> tuple[str, StoredPair]:
     return pair.document_id, pair
 
 
-def _parse_tombstone(key: bytes, value: bytes) -> tuple[str, str]:
-    document_id = key[1:].decode()
-    check_id(document_id)
-    return document_id, document_id
+def _parse_tombstone(key: bytes, value: bytes) -> tuple[str, bytes]:
+    digest = key[1:]
+    if key.startswith(backup.PLAIN_TOMBSTONE_PREFIX):
+        check_id(key[1:].decode())
+        digest = hash_document_id(key[1:])
+    elif len(digest) != len(hash_document_id(b"")):
+        raise ValueError(f"the digest has size={len(digest)}")
+    return digest.hex(), digest

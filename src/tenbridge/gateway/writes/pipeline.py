@@ -63,9 +63,12 @@ class WritePipeline(Generic[ItemT]):
                 task.cancel()
             await asyncio.gather(*remaining, return_exceptions=True)
 
-    def add_item(self, position: int, document_id: str, item: ItemT, size: int) -> None:
-        """The chunks depend on the items alone, never on timing."""
-        shard = compute_shard(document_id, len(self._open_chunks))
+    def add_item(
+        self, position: int, document_id: str, item: ItemT, size: int, shard: int | None = None
+    ) -> None:
+        """The chunks depend on the items alone, never on timing. `shard` defaults to that of the id."""
+        if shard is None:
+            shard = compute_shard(document_id, len(self._open_chunks))
         chunk = self._open_chunks[shard]
         if len(chunk.items) >= self._max_items or (chunk.size + size > MAX_ENTRY_BYTES and chunk.items):
             self._full_chunks.append(chunk)

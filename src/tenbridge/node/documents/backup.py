@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from tenbridge.clock import read_clock
 from tenbridge.errors import ConflictError, OverloadedError, UnavailableError
 from tenbridge.limits import MAX_ENTRY_BYTES
+from tenbridge.node.documents.digests import DigestLookup
 from tenbridge.node.documents.service import DocumentService
 from tenbridge.node.state.data_loss import DataLossGuard
 from tenbridge.node.state.shards import LocalShards, ShardReplica
@@ -65,6 +66,7 @@ class BackupService:
         self._loss_guard = loss_guard
         # Each export with the time of its last use.
         self._exports: dict[bytes, tuple[DatabaseExport, float]] = {}
+        self._digests = DigestLookup()
         network.register(OPEN_EXPORT, self._open_export)
         network.register(READ_EXPORT, self._read_export)
         network.register_callback(CLOSE_EXPORT, lambda _, export_id: self._close_export(export_id))
@@ -140,7 +142,8 @@ class BackupService:
         replica.require_witnessed_entries(caller.name)
         if request.pairs:
             await replica.commit_command(RestoreReferencesCommand(request.pairs, []))
-        await _restore_origins(replica, backup, request.deleted_ids, [])
+        if request.deleted_digests:
+            await self._restore_tombstones(replica, backup, request.deleted_digests)
         await self._documents.wait_for_term_index(replica, request.documents)
         await self._make_private(replica, request.private_chunk_ids, lambda each: bool(each.is_chunk))
         restored_count = await self._restore_documents(replica, backup, request.documents)
@@ -151,6 +154,13 @@ class BackupService:
             lambda each: has_assumed_flag(replica.state.store, each.id.encode(), backup),
         )
         return restored_count
+
+    async def _restore_tombstones(
+        self, replica: ShardReplica, backup: BackupPosition, digests: list[bytes]
+    ) -> None:
+        ids, row_count = await self._digests.find_live_ids(replica.state.store, list(map(bytes.hex, digests)))
+        command = RestoreOriginsCommand(backup, ids, [], digests, row_count)
+        await replica.commit_command(command, barrier=bool(ids))
 
     async def _restore_documents(
         self, replica: ShardReplica, backup: BackupPosition, documents: list[Document]

@@ -1,6 +1,7 @@
 """Tells the gateways of a shard's deletes, and takes back those that it has lost."""
 
 from tenbridge.limits import MAX_ENTRY_ITEMS
+from tenbridge.node.documents.digests import DigestLookup
 from tenbridge.node.state.shards import LocalShards
 from tenbridge.protocol.backup import (
     READ_DELETIONS,
@@ -10,6 +11,7 @@ from tenbridge.protocol.backup import (
     DeletionQuery,
     RepeatDeletionsRequest,
 )
+from tenbridge.protocol.documents import hash_document_id
 from tenbridge.protocol.generations import get_generation
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.storage.commands import RepeatDeletionsCommand
@@ -22,6 +24,7 @@ PAGE_ROWS = 4 * MAX_ENTRY_ITEMS
 class DeletionHistoryService:
     def __init__(self, network: Network, shards: LocalShards) -> None:
         self._shards = shards
+        self._digests = DigestLookup()
         network.register(READ_DELETIONS, self._read_deletions)
         network.register(REPEAT_DELETIONS, self._repeat_deletions)
 
@@ -42,15 +45,16 @@ class DeletionHistoryService:
         # An erasure empties the ids of dead rows.
         ids = [each.decode() for each in map(store.rows.get_id, rows) if each]
         # A delete that a restore has repeated must not override a newer backup.
-        deleted_ids = [
-            each
+        digests = [
+            hash_document_id(each.encode()).hex()
             for each in set(ids) - store.find_rows(ids).keys()
             if is_current_write(store, read_origin(store, each.encode()))
         ]
-        return DeletionPage(deleted_ids, position, next_index, len(rows) < PAGE_ROWS)
+        return DeletionPage(digests, position, next_index, len(rows) < PAGE_ROWS)
 
     async def _repeat_deletions(self, caller: Identity, request: RepeatDeletionsRequest) -> Empty:
         replica = self._shards.get_replica(request.shard)
-        has_live_row = bool(replica.state.store.find_rows(list(request.positions)))
-        await replica.commit_command(RepeatDeletionsCommand(request.positions), barrier=has_live_row)
+        ids, row_count = await self._digests.find_live_ids(replica.state.store, list(request.positions))
+        command = RepeatDeletionsCommand(request.positions, ids, row_count)
+        await replica.commit_command(command, barrier=bool(ids))
         return Empty()

@@ -1,0 +1,63 @@
+"""A shard keeps only a digest of a deleted id."""
+
+import pytest
+
+from tenbridge.protocol.backup import BackupPosition
+from tenbridge.protocol.documents import compute_digest_shard, compute_shard, hash_document_id
+from tenbridge.protocol.generations import get_first_term
+from tenbridge.storage.chunk_index import DigestIndex
+from tenbridge.storage.commands import DeleteCommand, RestoreOriginsCommand, encode_command
+from tenbridge.storage.database import open_database
+from tenbridge.storage.document_store import DocumentStore
+from tests.erasure.test_erasure import create_canary, find_files
+from tests.storage.support import apply_command
+from tests.storage.test_shard_state import create_state, put_documents, read_all_documents
+
+
+def test_erasure_removes_deleted_ids_from_all_but_the_audit_logs(start_cluster):
+    cluster = start_cluster(settings={"encoder_buckets": 4096}, sites=1, shards=2)
+    loader, admin = cluster.create_client(role="loader"), cluster.create_client(role="admin")
+    ids = deleted_id, case_member_id, unknown_id = [create_canary() for _ in range(3)]
+    loader.put_documents({"id": each, "text": "first"} for each in ("kept", deleted_id, case_member_id))
+    loader.put_document(case_member_id, "second", {"case_id": "case"})
+    loader.put_training_pairs([{"query": "query", "document_id": deleted_id}])
+    admin.erase_deleted_documents()
+    assert ".sst" in {path.suffix for path in find_files(cluster, deleted_id)}
+    loader.delete_documents([deleted_id, unknown_id])
+    loader.delete_cases(["case"])
+
+    admin.erase_deleted_documents()
+
+    admin.create_backup(cluster.directory / "site.backup")
+    assert [path for each in ids for path in find_files(cluster, each) if path.suffix != ".audit"] == []
+    cluster.restart(*cluster.list_names("node"))
+    cluster.wait_until_healthy()
+    assert loader.get_document("kept").text == "first"
+
+
+def test_tombstones_of_an_earlier_release_are_converted(tmp_path):
+    database = open_database(tmp_path)
+    database.put(b"tdeleted", b"")
+    database.close()
+    store = DocumentStore(tmp_path)
+    assert (store.read_tombstone(hash_document_id(b"deleted")), store.read_entry(b"tdeleted")) == (b"", None)
+
+
+@pytest.mark.parametrize("shard_count", [1, 3, 8])
+def test_digest_leads_to_the_shard_of_its_id(shard_count):
+    for document_id in (f"ä-{number}" for number in range(100)):
+        digest = hash_document_id(document_id.encode())
+        assert compute_digest_shard(digest, shard_count) == compute_shard(document_id, shard_count)
+
+
+def test_restored_tombstone_deletes_rows_from_before_and_after_the_lookup(tmp_path):
+    state, digests = create_state(tmp_path), list(map(hash_document_id, [b"a", b"b", b"c"]))
+    put_documents(state, b"1", [("a", "text"), ("b", "text"), ("kept", "text")])
+    apply_command(state, DeleteCommand(b"2", [b"b"]))
+    rows = state.store.rows
+    assert DigestIndex().find_ids(rows, [digest.hex() for digest in digests]) == ["a"]
+    put_documents(state, b"3", [("c", "text")])
+    command = RestoreOriginsCommand(BackupPosition(0, 1_000, 0, False), [b"a"], [], digests, rows.row_count)
+    for payload in (b"", encode_command(command)):
+        state.apply_entry(state.applied_index + 1, get_first_term(5), payload)
+    assert read_all_documents(state) == [("kept", "text")]
