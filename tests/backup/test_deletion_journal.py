@@ -82,6 +82,51 @@ def test_emptied_gateway_copies_earlier_deletes_and_repeats_them_after_a_rollbac
         assert read_texts(loader, "first", "second", "kept") == [None, None, "text"]
 
 
+def test_rolled_back_node_that_reuses_log_indexes_gets_its_deletes_and_documents_back(tmp_path):
+    with create_cluster(tmp_path / "cluster", shards=1, **SINGLE_NODE) as cluster:
+        admin, loader = create_clients(cluster)
+        loader.put_documents({"id": each, "text": "old"} for each in ("deleted", "edited", "recreated"))
+        loader.delete_document("recreated")
+        loader.put_document("recreated", "new")
+        stale_disk = copy_disk(cluster, NODE)
+        cluster.start()
+        loader.put_document("edited", "new")
+        admin.create_backup(tmp_path / "backup")
+        loader.delete_document("deleted")
+        wait_for_saved_position(cluster)
+        cluster.kill(GATEWAY)
+        install_disk(cluster, NODE, stale_disk)
+        # An emptied gateway lets the node write beyond the positions of the backup and of the delete.
+        gateway_disk = copy_disk(cluster, GATEWAY)
+        cluster.wipe(GATEWAY)
+        cluster.start()
+        for index in range(20):
+            loader.put_document(f"later-{index}", "text")
+        install_disk(cluster, GATEWAY, gateway_disk)
+        cluster.restart(GATEWAY)
+        reopen_closed_site(cluster, "may have lost")
+        assert read_texts(loader, "deleted", "recreated") == [None, "new"]
+        admin.restore_backup(tmp_path / "backup")
+        assert read_texts(loader, "deleted", "edited", "later-0") == [None, "new", "text"]
+
+
+def test_emptied_gateway_copies_the_deletes_of_erased_rows(cluster, tmp_path):
+    admin, loader = create_clients(cluster)
+    loader.put_documents({"id": each, "text": "first"} for each in ("erased", "recreated"))
+    loader.delete_document("recreated")
+    loader.put_document("recreated", "second")
+    admin.create_backup(tmp_path / "backup")
+    loader.delete_document("erased")
+    admin.erase_deleted_documents()
+    cluster.kill(NODE)
+    cluster.wipe(GATEWAY)
+    cluster.start()
+    # A case deletion updates the journal from every shard.
+    loader.delete_cases(["unknown"])
+    restore_from_nothing(cluster, tmp_path / "backup")
+    assert read_texts(loader, "erased", "recreated") == [None, "second"]
+
+
 def test_corrupt_journal_stops_no_delete(cluster):
     _, loader = create_clients(cluster)
     loader.put_document("report", "text")

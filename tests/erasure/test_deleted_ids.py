@@ -1,5 +1,6 @@
 """A shard keeps only a digest of a deleted id."""
 
+import msgspec
 import pytest
 
 from tenbridge.protocol.backup import BackupPosition
@@ -37,10 +38,18 @@ def test_erasure_removes_deleted_ids_from_all_but_the_audit_logs(start_cluster):
 
 def test_tombstones_of_an_earlier_release_are_converted(tmp_path):
     database = open_database(tmp_path)
+    ids = [b"deleted", b"recreated", b"overwritten", b"recreated", b"overwritten"]
+    database.put(b"c" + bytes(8), msgspec.msgpack.encode(ids))
+    database.put(b"x" + (5).to_bytes(8), msgspec.msgpack.encode([0, 1]))
+    database.put(b"x" + (6).to_bytes(8), msgspec.msgpack.encode([2]))
     database.put(b"tdeleted", b"")
+    database.put(b"trecreated", b"")
     database.close()
     store = DocumentStore(tmp_path)
     assert (store.read_tombstone(hash_document_id(b"deleted")), store.read_entry(b"tdeleted")) == (b"", None)
+    digests = list(map(hash_document_id, ids[:2]))
+    assert list(store.scan_deletions(0)) == [(5, digests)]
+    assert list(map(store.is_recreated, digests)) == [False, True]
 
 
 @pytest.mark.parametrize("shard_count", [1, 3, 8])

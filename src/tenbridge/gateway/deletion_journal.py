@@ -26,7 +26,9 @@ from tenbridge.protocol.backup import (
     DeletionQuery,
     RepeatDeletionsRequest,
 )
+from tenbridge.protocol.data_loss import EntryId
 from tenbridge.protocol.documents import compute_digest_shard
+from tenbridge.protocol.generations import get_generation
 from tenbridge.service import TaskSet
 from tenbridge.transport.network import SiteClient
 
@@ -42,7 +44,7 @@ DISK_TIMEOUT_S = 5.0
 
 _SCHEMA = """
 PRAGMA synchronous = EXTRA;
-CREATE TABLE IF NOT EXISTS deletions (id PRIMARY KEY, generation, log_index) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS deletions (id PRIMARY KEY, generation, term, log_index, leader_id) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS cursors (shard PRIMARY KEY, generation, next_index);
 """
 
@@ -89,9 +91,9 @@ class DeletionJournal:
         query = await self._run_transaction(partial(_read_cursor, shard))
         while True:
             page = await self._site.call_leader(shard, READ_DELETIONS, query, CALL_TIMEOUT_S)
-            if page.position.generation != query.generation:
+            if (generation := get_generation(page.position.term)) != query.generation:
                 await self._repeat_deletions(shard)
-            if (following := DeletionQuery(shard, page.position.generation, page.next_index)) != query:
+            if (following := DeletionQuery(shard, generation, page.next_index)) != query:
                 await self._run_transaction(partial(_write_page, shard, page))
             if page.is_last:
                 return
@@ -130,15 +132,19 @@ def _read_entries(last_id: str, connection: sqlite3.Connection) -> dict[str, Bac
     rows = connection.execute(
         "SELECT * FROM deletions WHERE id > ? ORDER BY id LIMIT ?", [last_id, MAX_ENTRY_ITEMS]
     )
-    return {key: BackupPosition(*position) for key, *position in rows}
+    return {
+        key: BackupPosition(generation, log_index, entry=EntryId(term, log_index, leader_id))
+        for key, generation, term, log_index, leader_id in rows
+    }
 
 
 def _write_page(shard: int, page: DeletionPage, connection: sqlite3.Connection) -> None:
-    position = page.position
+    generation = get_generation(page.position.term)
     connection.executemany(
-        """INSERT INTO deletions VALUES (?, ?, ?) ON CONFLICT (id) DO UPDATE
-        SET (generation, log_index) = (excluded.generation, excluded.log_index)
+        """INSERT INTO deletions VALUES (?, ?, ?, ?, ?) ON CONFLICT (id) DO UPDATE
+        SET (generation, term, log_index, leader_id)
+            = (excluded.generation, excluded.term, excluded.log_index, excluded.leader_id)
         WHERE (excluded.generation, excluded.log_index) > (generation, log_index)""",
-        [(each, position.generation, position.log_index) for each in page.digests],
+        [(each, generation, *page.position) for each in page.digests],
     )
-    connection.execute("REPLACE INTO cursors VALUES (?, ?, ?)", [shard, position.generation, page.next_index])
+    connection.execute("REPLACE INTO cursors VALUES (?, ?, ?)", [shard, generation, page.next_index])

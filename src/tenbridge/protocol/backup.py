@@ -13,6 +13,7 @@ from msgspec import Meta, Struct
 
 from tenbridge.errors import CorruptionError
 from tenbridge.protocol.api import RequestBody
+from tenbridge.protocol.data_loss import EntryId
 from tenbridge.protocol.documents import Document, StoredPair
 from tenbridge.protocol.method import Caller, Empty, Method
 from tenbridge.protocol.versions import Reservation, Signed
@@ -194,6 +195,7 @@ class ExportHandle(Struct, frozen=True, array_like=True):
     model_digests: list[str]
     # None in the cursors of backups by earlier releases.
     position: LogPosition | None = None
+    leader_id: int = 0
 
 
 class ExportRequest(Struct, frozen=True):
@@ -213,12 +215,14 @@ class BackupPosition(Struct, frozen=True, array_like=True):
     """The state of a shard that a backup or a deletion journal holds. It is part of the log format.
 
     Earlier releases reused log indexes after a loss, so only `time_ms` orders their backups.
+    `entry` tells the position from the same index on disks that were rolled back.
     """
 
     generation: int
     log_index: int
     time_ms: int = 0
     is_of_earlier_release: bool = False
+    entry: EntryId | None = None
 
 
 class RestoreRequest(Struct, frozen=True):
@@ -260,7 +264,7 @@ class DeletionPage(Struct, frozen=True):
     """Entries before `next_index` have deleted the ids of `digests`, still deleted at `position`."""
 
     digests: list[str]
-    position: BackupPosition
+    position: EntryId
     next_index: int
     is_last: bool
 

@@ -17,6 +17,7 @@ from rocksdict import Rdict, WriteBatch
 
 from tenbridge.errors import ConfigurationError
 from tenbridge.protocol.backup import PLAIN_TOMBSTONE_PREFIX, POSITION_KEY
+from tenbridge.protocol.data_loss import EntryId
 from tenbridge.protocol.documents import Document, StoredPair, TrainingPair, decode_document, hash_document_id
 from tenbridge.protocol.generations import get_first_term, get_generation
 from tenbridge.storage.compaction import Compaction
@@ -41,6 +42,7 @@ FORMAT_VERSION = 2
 # One for each index slot. The features of a further backbone replace those that were written longest ago.
 MAX_BACKBONE_COUNT = 2
 
+LAST_ENTRY_PREFIX = b"L"  # past term -> its last EntryId
 _IDS = b"c"  # first row of a put -> ids of its rows, empty once erased
 _FEATURES = b"f"  # backbone id, live row -> int8 features of its text
 _RESULT = b"k"  # key epoch, idempotency key -> result, or {epoch of the write: result}
@@ -50,7 +52,9 @@ _REMOVED_PAIRS = b"q"  # hash of an id whose pairs without a text hash a put has
 _RECORD = b"r"  # live row -> Document
 _TOMBSTONE = b"u"  # digest of an id that a delete has named, known or not -> its origin, see `origins.py`
 _PRIVATE_ROWS = b"v"  # first row of a put -> its private rows
+_RECREATED = b"w"  # digest of a live id that has a tombstone -> nothing
 _DEAD_ROWS = b"x"  # log index -> rows that the entry removed
+_DELETIONS = b"y"  # log index -> digests of the ids that the entry deleted
 
 # More rows than a shard can assign in the duration of one generation number. Revisions stay below 2**53.
 _REVISIONS_PER_GENERATION = 100_000
@@ -84,10 +88,20 @@ def _get_tombstone_key(document_id: bytes) -> bytes:
     return _TOMBSTONE + hash_document_id(document_id)
 
 
-def _convert_plain_tombstones(database: Rdict) -> None:
-    """A flush keeps the order of writes, so an interrupted conversion loses no tombstone."""
+def _convert_plain_tombstones(database: Rdict, table: RowTable) -> None:
+    """A flush keeps the order of writes, so an interrupted conversion loses nothing."""
+    if next(scan_prefix(database, PLAIN_TOMBSTONE_PREFIX), None) is None:
+        return
+    rows = table.create_snapshot()
+    for index, dead_rows in scan_prefix(database, _DEAD_ROWS):
+        ids = map(rows.get_id, msgspec.msgpack.decode(dead_rows))
+        deleted_ids = [each for each in ids if database.get(PLAIN_TOMBSTONE_PREFIX + each) is not None]
+        if deleted_ids and database.get(_DELETIONS + index) is None:
+            database.put(_DELETIONS + index, _encode(list(map(hash_document_id, deleted_ids))))
     for document_id, origin in scan_prefix(database, PLAIN_TOMBSTONE_PREFIX):
         database.put(_get_tombstone_key(document_id), origin)
+        if table.find_live_rows([document_id]) != [None]:
+            database.put(_RECREATED + hash_document_id(document_id), b"")
         database.delete(PLAIN_TOMBSTONE_PREFIX + document_id)
 
 
@@ -133,6 +147,8 @@ def start_restored_generation(database: Rdict, min_generation: int) -> int:
     row_count = sum(len(msgspec.msgpack.decode(ids)) for _, ids in scan_prefix(database, _IDS))
     ended = _read_value(database, "ended_generations", list[EndedGeneration], [])
     database.put(_VALUE + b"ended_generations", _encode([*ended, (get_generation(term), index, row_count)]))
+    last_entry = EntryId(term, index, _read_value(database, "leader_id", int, 0))
+    database.put(LAST_ENTRY_PREFIX + _pack_number(term), _encode(last_entry))
     database.put(POSITION_KEY, _encode((index, get_first_term(generation))))
     database.put(_VALUE + b"loss_generation", _encode(generation))
     return get_first_term(generation)
@@ -175,7 +191,6 @@ class DocumentStore:
             # The marker must be on disk before the log holds an entry that an earlier release would misread.
             self._database.put(_VALUE + b"format", _encode(FORMAT_VERSION))
             self._database.flush()
-        _convert_plain_tombstones(self._database)
         self.applied_index, self.applied_term = _read_position(self._database)
         # The generation that followed the shard's last loss of data, or 0.
         self.loss_generation = self.read_value("loss_generation", int, 0)
@@ -191,15 +206,20 @@ class DocumentStore:
         for _, private_rows in scan_prefix(self._database, _PRIVATE_ROWS):
             self._table.mark_private(msgspec.msgpack.decode(private_rows))
         self._table.remove_rows([row for _, rows in self.scan_dead_rows(0) for row in rows])
+        _convert_plain_tombstones(self._database, self._table)
         # `shared_rows` are those that other sites and training may see.
         self.rows, self.shared_rows = self._table.create_snapshots()
         self._private_rows: list[int] = []
         self._new_ids: list[bytes] = []
         self._dead_rows: list[int] = []
+        self._deleted_digests: list[bytes] = []
 
     def commit(self, index: int, term: int) -> None:
         if self._dead_rows:
             self._batch.put(_DEAD_ROWS + _pack_number(index), _encode(self._dead_rows))
+        if self._deleted_digests:
+            self._batch.put(_DELETIONS + _pack_number(index), _encode(self._deleted_digests))
+            self._deleted_digests = []
         self.write_value("position", (index, term))
         self._database.write(self._batch)
         self._batch = WriteBatch(raw_mode=True)
@@ -238,6 +258,8 @@ class DocumentStore:
         for row, (document_id, record) in enumerate(zip(ids, records, strict=True), first_row):
             if (old_row := live_rows[document_id]) is not None:
                 self._remove_row(old_row)
+            elif self._database.get(_get_tombstone_key(document_id)) is not None:
+                put(_RECREATED + hash_document_id(document_id), b"")
             live_rows[document_id] = row
             put(_RECORD + _pack_number(row), record)
         put(_IDS + _pack_number(first_row), _encode(ids))
@@ -259,8 +281,12 @@ class DocumentStore:
         ids = list(dict.fromkeys(ids))
         self._pair_filter.read_stored_keys(len(ids))
         for document_id, row in zip(ids, self._table.find_live_rows(ids), strict=True):
-            self._batch.put(_get_tombstone_key(document_id), origin)
+            self.write_tombstone(digest := hash_document_id(document_id), origin)
+            # After a loss, an unknown id may name a document of a backup.
+            if row is not None or self.loss_generation:
+                self._deleted_digests.append(digest)
             if row is not None:
+                self._batch.delete(_RECREATED + digest)
                 self._remove_row(row)
                 for pair in self._read_pairs(document_id):
                     self._batch.delete(_get_pair_key(pair))
@@ -305,6 +331,16 @@ class DocumentStore:
 
     def write_tombstone(self, digest: bytes, origin: bytes) -> None:
         self._batch.put(_TOMBSTONE + digest, origin)
+
+    def is_recreated(self, digest: bytes) -> bool:
+        """Return whether the id was saved again after its last delete."""
+        with translate_errors(self._directory):
+            return self._database.get(_RECREATED + digest) is not None
+
+    def scan_deletions(self, start_index: int) -> Iterator[tuple[int, list[bytes]]]:
+        """Yield each log index from `start_index` on that deleted ids, with their digests."""
+        for key, digests in scan_prefix(self._database, _DELETIONS, _pack_number(start_index)):
+            yield int.from_bytes(key), msgspec.msgpack.decode(digests)
 
     def restore_references(self, pairs: Sequence[TrainingPair], deleted_ids: Sequence[str]) -> None:
         """A pair whose id was ever deleted is left out: the live document may be another one."""

@@ -6,6 +6,7 @@ from tenbridge.protocol.backup import BackupPosition
 from tenbridge.protocol.documents import hash_document_id
 from tenbridge.protocol.generations import get_generation
 from tenbridge.storage.document_store import DocumentStore
+from tenbridge.storage.term_history import read_last_entry
 
 # A generation, and a sequence number within it.
 Origin = tuple[int, int]
@@ -65,8 +66,17 @@ def is_current_write(store: DocumentStore, origin: Origin | None) -> bool:
 def is_superseded(store: DocumentStore, origin: Origin | None, backup: BackupPosition) -> bool:
     if origin is None:
         return True
-    is_in_history = backup.generation == get_generation(store.applied_term) or any(
+    is_older = origin < get_backup_origin(backup) and not is_current_write(store, origin)
+    return is_older and not _is_in_history(store, backup)
+
+
+def _is_in_history(store: DocumentStore, backup: BackupPosition) -> bool:
+    if backup.generation == get_generation(store.applied_term):
+        return True
+    if backup.entry is not None:
+        last_entry = read_last_entry(store, backup.entry.term)
+        return last_entry is not None and last_entry.extends(backup.entry)
+    return any(
         each.generation == backup.generation and each.last_index >= backup.log_index
         for each in store.ended_generations
     )
-    return not is_in_history and not is_current_write(store, origin) and origin < get_backup_origin(backup)

@@ -3,9 +3,12 @@
 import msgspec
 
 from tenbridge.protocol.data_loss import EntryId
-from tenbridge.storage.document_store import DocumentStore
+from tenbridge.storage.document_store import LAST_ENTRY_PREFIX, DocumentStore
 
-_LAST_ENTRY = b"L"  # past term -> its last EntryId
+
+def read_last_entry(store: DocumentStore, past_term: int) -> EntryId | None:
+    value = store.read_entry(LAST_ENTRY_PREFIX + past_term.to_bytes(8))
+    return None if value is None else msgspec.msgpack.decode(value, type=EntryId)
 
 
 class TermHistory:
@@ -20,15 +23,12 @@ class TermHistory:
     def start_term(self, leader_id: int) -> None:
         """Call it before the store commits the term's first entry."""
         entry = self.last_entry
-        self._store.write_entry(_LAST_ENTRY + entry.term.to_bytes(8), msgspec.msgpack.encode(entry))
+        self._store.write_entry(LAST_ENTRY_PREFIX + entry.term.to_bytes(8), msgspec.msgpack.encode(entry))
         self._store.write_value("leader_id", leader_id)
         self._leader_id = leader_id
 
     def find_last_entry(self, term: int) -> EntryId | None:
-        if term == self._store.applied_term:
-            return self.last_entry
-        value = self._store.read_entry(_LAST_ENTRY + term.to_bytes(8))
-        return None if value is None else msgspec.msgpack.decode(value, type=EntryId)
+        return self.last_entry if term == self._store.applied_term else read_last_entry(self._store, term)
 
     def excludes_entry(self, entry: EntryId) -> bool:
         """Return whether the applied entries prove that `entry` is of another history."""

@@ -31,7 +31,7 @@ from tenbridge.protocol.backup import (
     ShardEntries,
     SiteHeader,
 )
-from tenbridge.protocol.data_loss import EXCHANGE_POLICY_COPY, PolicyCopy
+from tenbridge.protocol.data_loss import EXCHANGE_POLICY_COPY, EntryId, PolicyCopy
 from tenbridge.protocol.document_limits import check_id, check_metadata_size, create_document
 from tenbridge.protocol.documents import Document, StoredPair, compute_digest_shard, hash_document_id
 from tenbridge.protocol.generations import get_generation
@@ -71,11 +71,13 @@ def _parse_cursor(encoded: str) -> _Cursor:
 
 def _get_backup_position(content: ShardEntries, next_cursor: str | None) -> BackupPosition:
     """An unchanged frame has its position in the cursor, unless an earlier release wrote it."""
-    position = None
+    position, leader_id = None, 0
     with suppress(ValueError, RecursionError):
-        position = export.position if (export := _parse_cursor(next_cursor or "").export) else None
+        if export := _parse_cursor(next_cursor or "").export:
+            position, leader_id = export.position, export.leader_id
     log_index, term = position or content.position or (0, 0)
-    return BackupPosition(get_generation(term), log_index, int(content.time * 1_000), position is None)
+    entry = EntryId(term, log_index, leader_id) if leader_id else None
+    return BackupPosition(get_generation(term), log_index, int(content.time * 1_000), position is None, entry)
 
 
 class BackupRoutes:

@@ -91,8 +91,10 @@ class BackupService:
         export_id = secrets.token_bytes(16)
         self._exports[export_id] = (replica.state.store.open_export(), read_clock())
         digests = [model.sha256 for model in replica.record.models] if replica.record else []
-        position = (replica.state.applied_index, replica.state.applied_term)
-        return ExportHandle(self._name, export_id, start_time, list(dict.fromkeys(digests)), position)
+        term, log_index, leader_id = replica.state.term_history.last_entry
+        return ExportHandle(
+            self._name, export_id, start_time, list(dict.fromkeys(digests)), (log_index, term), leader_id
+        )
 
     async def _read_export(self, caller: Identity, request: ExportRequest) -> ExportReply:
         if request.export_id not in self._exports:

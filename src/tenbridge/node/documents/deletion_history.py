@@ -6,19 +6,17 @@ from tenbridge.node.state.shards import LocalShards
 from tenbridge.protocol.backup import (
     READ_DELETIONS,
     REPEAT_DELETIONS,
-    BackupPosition,
     DeletionPage,
     DeletionQuery,
     RepeatDeletionsRequest,
 )
-from tenbridge.protocol.documents import hash_document_id
 from tenbridge.protocol.generations import get_generation
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.storage.commands import RepeatDeletionsCommand
-from tenbridge.storage.origins import is_current_write, read_origin
+from tenbridge.storage.origins import is_current_write, read_tombstone_origin
 from tenbridge.transport.network import Network
 
-PAGE_ROWS = 4 * MAX_ENTRY_ITEMS
+PAGE_DIGESTS = 4 * MAX_ENTRY_ITEMS
 
 
 class DeletionHistoryService:
@@ -34,23 +32,21 @@ class DeletionHistoryService:
         await replica.log.confirm_read()
         replica.require_witnessed_entries(caller.name)
         store, next_index = replica.state.store, query.start_index
-        position = BackupPosition(get_generation(store.applied_term), store.applied_index)
-        if query.generation != position.generation:
+        if query.generation != get_generation(store.applied_term):
             next_index = store.ended_generations[-1].last_index + 1 if store.ended_generations else 0
-        rows: list[int] = []
-        for index, dead_rows in store.scan_dead_rows(next_index):
-            rows, next_index = rows + dead_rows, index + 1
-            if len(rows) >= PAGE_ROWS:
+        digests: list[bytes] = []
+        for index, entry_digests in store.scan_deletions(next_index):
+            digests, next_index = digests + entry_digests, index + 1
+            if len(digests) >= PAGE_DIGESTS:
                 break
-        # An erasure empties the ids of dead rows.
-        ids = [each.decode() for each in map(store.rows.get_id, rows) if each]
         # A delete that a restore has repeated must not override a newer backup.
-        digests = [
-            hash_document_id(each.encode()).hex()
-            for each in set(ids) - store.find_rows(ids).keys()
-            if is_current_write(store, read_origin(store, each.encode()))
+        hex_digests = [
+            each.hex()
+            for each in set(digests)
+            if not store.is_recreated(each) and is_current_write(store, read_tombstone_origin(store, each))
         ]
-        return DeletionPage(digests, position, next_index, len(rows) < PAGE_ROWS)
+        position = replica.state.term_history.last_entry
+        return DeletionPage(hex_digests, position, next_index, len(digests) < PAGE_DIGESTS)
 
     async def _repeat_deletions(self, caller: Identity, request: RepeatDeletionsRequest) -> Empty:
         replica = self._shards.get_replica(request.shard)
