@@ -22,7 +22,7 @@ SETTINGS = {"encoder_buckets": 4096}
 @pytest.fixture
 def cluster(tmp_path):
     with create_cluster(tmp_path / "cluster", sites=1, shards=1, replicas=1, nodes_per_site=1) as cluster:
-        cluster.create_client(role="loader").put_document("report", "case file")
+        cluster.create_client(role="loader").put_document("report", "case file", {"case_id": "case"})
         cluster.create_client(role="admin").create_backup(tmp_path / "backup")
         yield cluster
 
@@ -80,14 +80,22 @@ NO_TRACE = pytest.mark.xfail(reason="no surviving disk holds the delete", strict
 
 
 @pytest.mark.parametrize(
-    "further_loss",
-    [None, pytest.param("gateway", marks=NO_TRACE), pytest.param("before_delete", marks=NO_TRACE)],
+    ("further_loss", "case_id"),
+    [
+        (None, None),
+        ("before_delete", None),
+        pytest.param("gateway", None, marks=NO_TRACE),
+        pytest.param("before_delete", "case", marks=NO_TRACE),
+    ],
 )
-def test_delete_after_the_backup_survives_a_restore_and_reopening(cluster, tmp_path, further_loss):
+def test_delete_after_the_backup_survives_a_restore_and_reopening(cluster, tmp_path, further_loss, case_id):
     if further_loss == "before_delete":
         cluster.wipe(NODE)
         cluster.start()
-    cluster.create_client(role="loader").delete_document("report")
+    if case_id is None:
+        cluster.create_client(role="loader").delete_document("report")
+    else:
+        cluster.create_client(role="loader").delete_cases([case_id])
     cluster.wipe(NODE)
     if further_loss == "gateway":
         cluster.wipe(GATEWAY)

@@ -11,6 +11,7 @@ from tenbridge.storage.commands import DeleteCommand, RestoreOriginsCommand, enc
 from tenbridge.storage.database import open_database
 from tenbridge.storage.document_store import DocumentStore
 from tests.erasure.test_erasure import create_canary, find_files
+from tests.process.support import get_data_directory
 from tests.storage.support import apply_command
 from tests.storage.test_shard_state import create_state, put_documents, read_all_documents
 
@@ -20,6 +21,8 @@ def test_erasure_removes_deleted_ids_from_all_but_the_audit_logs(start_cluster):
     loader, admin = cluster.create_client(role="loader"), cluster.create_client(role="admin")
     ids = deleted_id, case_member_id, unknown_id = [create_canary() for _ in range(3)]
     loader.put_documents({"id": each, "text": "first"} for each in ("kept", deleted_id, case_member_id))
+    for _ in range(2):
+        loader.put_documents({"id": f"overwritten-{index}", "text": "text"} for index in range(20))
     loader.put_document(case_member_id, "second", {"case_id": "case"})
     loader.put_training_pairs([{"query": "query", "document_id": deleted_id}])
     admin.erase_deleted_documents()
@@ -31,6 +34,9 @@ def test_erasure_removes_deleted_ids_from_all_but_the_audit_logs(start_cluster):
 
     admin.create_backup(cluster.directory / "site.backup")
     assert [path for each in ids for path in find_files(cluster, each) if path.suffix != ".audit"] == []
+    # Without this file, a node checks that its stored ids belong to their shards.
+    for name in cluster.list_names("node"):
+        (get_data_directory(cluster, name) / "placement.json").unlink()
     cluster.restart(*cluster.list_names("node"))
     cluster.wait_until_healthy()
     assert loader.get_document("kept").text == "first"

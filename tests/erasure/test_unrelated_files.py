@@ -12,12 +12,15 @@ FILE_NAMES = (
     "0.tar",
     "corrupt-0.tar",
     "._1.safetensors",
+    "._000009.sst",
+    "2027-01.tar",
 )
 DIRECTORY_NAMES = ("lost+found", "0.bak", "old.tmp", "old.segment")
 DANGLING_LINK_NAMES = (".#0000000001.log", ".#weights.safetensors")
 PARENT_PATTERNS = (
     "*/",
     "documents/shard-*/",
+    "documents/shard-*/*/",
     "indexes/*/",
     "log/shard-*/",
     "log/shard-*/*/",
@@ -64,3 +67,4 @@ def test_unrelated_entries_block_no_cutover_erasure_or_start(start_cluster, node
     response = cluster.create_client().search(texts[kept_id], k=1, timeout_ms=30_000)
     assert (response.model_version, response.hits[0].id) == (version, kept_id)
     assert (get_data_directory(cluster, names[0]) / "indexes" / "lost+found").is_dir()
+    assert (get_data_directory(cluster, names[0]) / "terms" / "shard-0" / "2027-01.tar").is_file()

@@ -5,9 +5,11 @@ import hashlib
 import msgspec
 import pytest
 
+from tenbridge.protocol.backup import SECTIONS
 from tenbridge.protocol.documents import Document, TrainingPair
 from tenbridge.storage.commands import (
     AddPairsCommand,
+    DeleteCommand,
     DeleteRowsCommand,
     PutKeepingFlagsCommand,
     RestoreReferencesCommand,
@@ -45,6 +47,46 @@ def test_new_text_removes_the_pairs_and_a_restore_skips_them(state):
     assert list_queries(state) == []
     apply_command(state, RestoreReferencesCommand(backup, []))
     assert list_queries(state) == []
+
+
+def test_only_the_last_record_of_an_id_counts(state):
+    records = [msgspec.msgpack.encode(Document("a", text)) for text in ("draft", "old text")]
+    apply_command(
+        state, PutKeepingFlagsCommand(b"key", [b"a"] * 2, records, {"digest-1": b""}, removes_pairs=True)
+    )
+    state.store.erase_outdated_pairs()
+    assert list_queries(state) == ["old query"]
+
+
+def test_each_text_gets_its_own_pairs_back(state):
+    put_document(state, Document("a", "draft"))
+    apply_command(
+        state, AddPairsCommand(b"key", [TrainingPair(each, "a") for each in ("old query", "other")])
+    )
+    put_document(state, Document("a", "old text"))
+    assert list_queries(state) == ["old query"]
+    put_document(state, Document("a", "draft"))
+    assert sorted(list_queries(state)) == ["old query", "other"]
+
+
+@pytest.mark.parametrize("removal", ["erasure", "delete"])
+def test_removed_pairs_do_not_return_with_their_text(state, removal):
+    put_document(state, Document("a", "redacted"))
+    if removal == "erasure":
+        state.store.erase_outdated_pairs()
+    else:
+        apply_command(state, DeleteCommand(b"delete", [b"a"]))
+        put_document(state, Document("a", "other text"))
+    put_document(state, Document("a", "old text"))
+    assert list_queries(state) == []
+
+
+def test_backup_omits_outdated_pairs(state):
+    put_document(state, Document("a", "redacted"))
+    export = state.store.open_export()
+    assert not any(
+        b"old query" in value for each in SECTIONS for _, value in export.read_page(each, b"").entries
+    )
 
 
 def test_put_of_the_same_text_keeps_the_pairs(state):

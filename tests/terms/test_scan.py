@@ -11,8 +11,9 @@ from tenbridge.index.version_index import VersionIndex
 from tenbridge.protocol.api import SearchRequest
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.search import QueryBatch, SearchOptions
+from tenbridge.storage.cases import get_case_id
 from tenbridge.terms import scan
-from tenbridge.terms.conditions import exclude_case, get_case_id
+from tenbridge.terms.conditions import exclude_case
 from tenbridge.terms.filters import create_selection
 from tests.index.support import create_vectors
 from tests.search.support import run_steps

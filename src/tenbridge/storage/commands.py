@@ -89,15 +89,17 @@ class StoreManifestCommand(BaseCommand, tag=8):
 class DeleteRowsCommand(BaseCommand, tag=15):
     """Deletes the documents of those `rows` that are still live.
 
-    An overwritten one counts as deleted before its put, so it loses its access requests and earlier pairs.
-    `ids` has the id of each row, and is empty in logs of earlier releases. Nothing is deleted once
-    `request_key` is applied, which means that the request is complete or cancelled.
+    An overwritten one is deleted if it is still in one of `case_ids`. Otherwise it counts as deleted before
+    its put, so it loses its access requests and earlier pairs. `ids` has the id of each row. In logs of
+    earlier releases it is empty, or says whether those access requests end. Nothing is deleted once
+    `request_key` is applied, which means that the request is complete or cancelled. That yields None.
     """
 
     key: bytes
     rows: list[int]
-    ids: list[bytes] = []
+    ids: list[bytes] | bool = []
     request_key: bytes | None = None
+    case_ids: list[str] = []
 
 
 class SetPolicyCommand(BaseCommand, tag=20):

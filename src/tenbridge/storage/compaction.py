@@ -4,6 +4,7 @@ from pathlib import Path
 
 from rocksdict import BottommostLevelCompaction, CompactOptions, Rdict
 
+from tenbridge.files import list_matching_paths
 from tenbridge.storage.database import translate_errors
 
 KeyRange = tuple[bytes | None, bytes | None]
@@ -30,7 +31,7 @@ class Compaction:
 
     def compact_range(self, key_range: KeyRange) -> None:
         """Blocks. The bottom level is rewritten too: it can hold a value together with its tombstone."""
-        self._input_names |= {path.name for path in self._directory.glob("*.sst")}
+        self._input_names |= {path.name for path in list_matching_paths(self._directory, r"\d{6,}\.sst")}
         options = CompactOptions()
         options.set_exclusive_manual_compaction(False)
         options.set_bottommost_level_compaction(BottommostLevelCompaction.force_optimized())

@@ -13,6 +13,7 @@ from typing import Any, NamedTuple, TypeVar, cast
 from weakref import WeakSet
 
 import msgspec
+from msgspec.structs import replace
 from rocksdict import Rdict, WriteBatch
 
 from tenbridge.errors import ConfigurationError
@@ -47,6 +48,7 @@ _IDS = b"c"  # first row of a put -> ids of its rows, empty once erased
 _FEATURES = b"f"  # backbone id, live row -> int8 features of its text
 _RESULT = b"k"  # key epoch, idempotency key -> result, or {epoch of the write: result}
 _VALUE = b"m"  # name -> small value
+_OUTDATED_PAIR = b"o"  # hash of id, hash of query, hash of an overwritten text -> StoredPair
 _PAIR = b"p"  # hash of id, hash of query -> StoredPair
 _REMOVED_PAIRS = b"q"  # hash of an id whose pairs without a text hash a put has removed -> nothing
 _RECORD = b"r"  # live row -> Document
@@ -130,14 +132,14 @@ def read_applied_index(directory: Path) -> int:
 
 
 def scan_row_ids(shard_directory: Path) -> Iterator[bytes]:
-    """Yield the id of every readable row, live or not. Opening the shard reports or repairs any damage."""
+    """Yield the unerased id of every readable row. Opening the shard reports or repairs any damage."""
     if shard_directory.is_dir():
         # rocksdict raises plain Exception.
         with suppress(Exception):
             path = DatabaseDirectory(shard_directory).current_path
             if (path / "CURRENT").exists():
                 for _, ids in scan_prefix(open_database(path, read_only=True), _IDS):
-                    yield from msgspec.msgpack.decode(ids)
+                    yield from filter(None, msgspec.msgpack.decode(ids))
 
 
 def start_restored_generation(database: Rdict, min_generation: int) -> int:
@@ -198,7 +200,10 @@ class DocumentStore:
         self._result_epoch = self.read_value("result_epoch", int, 0)
         self.ended_generations = self.read_value("ended_generations", list[EndedGeneration], [])
         # A seek reads a block of every level, so a write seeks only if its document may have pairs.
-        self._pair_filter = HashFilter(partial(scan_prefix, self._database, _PAIR))
+        self._pair_filters = {
+            prefix: HashFilter(partial(scan_prefix, self._database, prefix))
+            for prefix in (_PAIR, _OUTDATED_PAIR)
+        }
         self._feature_prefixes: list[bytes] = self.read_value("feature_prefixes", list[bytes], [])
         self._table = RowTable()
         for _, ids in scan_prefix(self._database, _IDS):
@@ -279,7 +284,7 @@ class DocumentStore:
         """Also deletes the documents' training pairs. A restore passes the encoded `origin`."""
         origin = origin or _encode(len(self.ended_generations))
         ids = list(dict.fromkeys(ids))
-        self._pair_filter.read_stored_keys(len(ids))
+        self._read_pair_keys(len(ids))
         for document_id, row in zip(ids, self._table.find_live_rows(ids), strict=True):
             self.write_tombstone(digest := hash_document_id(document_id), origin)
             # After a loss, an unknown id may name a document of a backup.
@@ -288,23 +293,41 @@ class DocumentStore:
             if row is not None:
                 self._batch.delete(_RECREATED + digest)
                 self._remove_row(row)
-                for pair in self._read_pairs(document_id):
-                    self._batch.delete(_get_pair_key(pair))
+                for key in self._read_pairs(document_id):
+                    self._batch.delete(key)
 
-    def remove_outdated_pairs(self, ids: list[bytes], records: Sequence[bytes]) -> None:
-        """Remove the training pairs of the live documents whose text differs from that in `records`."""
-        self._pair_filter.read_stored_keys(len(ids))
-        for document_id, record, row in zip(ids, records, self._table.find_live_rows(ids), strict=True):
-            if row is not None and (pairs := self._read_pairs(document_id)):
-                text_hash = pairs[0].text_hash or self._read_text_hash(row)
-                if text_hash != _hash_text(record):
-                    self.remove_overwritten_pairs(document_id, row)
+    def update_pairs(self, ids: list[bytes], records: Sequence[bytes]) -> None:
+        """Make current only the training pairs that were saved for the text of each id's last record.
+
+        The others stay until an erasure, because a repeated load may save an id's superseded text first.
+        """
+        self._read_pair_keys(len(ids))
+        for document_id, record in dict(zip(ids, records, strict=True)).items():
+            if (row := self._find_row(document_id)) is None or not (pairs := self._read_pairs(document_id)):
+                continue
+            text_hash, read_text_hash = _hash_text(record), cache(self._read_text_hash)
+            for key, pair in pairs.items():
+                if not pair.text_hash and read_text_hash(row) != text_hash:
+                    pair = replace(pair, text_hash=read_text_hash(row))
+                    self._batch.put(_REMOVED_PAIRS + _hash_key(document_id), b"")
+                new_key = _get_pair_key(pair)
+                if pair.text_hash not in (b"", text_hash):
+                    new_key = _OUTDATED_PAIR + new_key[1:] + pair.text_hash
+                if new_key != key:
+                    self._batch.delete(key)
+                    self._write_pair(new_key, pair)
+
+    def erase_outdated_pairs(self) -> None:
+        """Replicas erase at different times, so a returning text may get its pairs back at only some."""
+        with translate_errors(self._directory):
+            if next(scan_prefix(self._database, _OUTDATED_PAIR), None) is not None:
+                self._database.delete_range(_OUTDATED_PAIR, _PAIR)
 
     def remove_overwritten_pairs(self, document_id: bytes, row: int) -> None:
         """Remove the id's training pairs that were saved for `row` or an earlier one."""
-        for pair in self._read_pairs(document_id):
+        for key, pair in self._read_pairs(document_id).items():
             if pair.row <= row:
-                self._batch.delete(_get_pair_key(pair))
+                self._batch.delete(key)
                 if not pair.text_hash:
                     self._batch.put(_REMOVED_PAIRS + _hash_key(document_id), b"")
 
@@ -318,9 +341,8 @@ class DocumentStore:
             if (row := self.find_row(pair.document_id)) is None:
                 unknown_indexes.append(index)
             elif not (isinstance(pair, StoredPair) and self._is_pair_outdated(pair, read_text_hash(row))):
-                self._pair_filter.add_hash(_hash_key(pair.document_id.encode()))
                 stored_pair = StoredPair(pair.query, pair.document_id, read_text_hash(row), row)
-                self._batch.put(_get_pair_key(pair), _encode(stored_pair))
+                self._write_pair(_get_pair_key(pair), stored_pair)
         return unknown_indexes
 
     def has_pair(self, pair: TrainingPair) -> bool:
@@ -459,7 +481,9 @@ class DocumentStore:
 
     def open_export(self) -> DatabaseExport:
         export = DatabaseExport(
-            self._database, {"documents": _RECORD, "pairs": _PAIR, "tombstones": _TOMBSTONE}, self.rows
+            self._database,
+            {"documents": _RECORD, "pairs": _PAIR, "tombstones": _TOMBSTONE, None: _OUTDATED_PAIR},
+            self.rows,
         )
         self.exports.add(export)
         return export
@@ -481,10 +505,23 @@ class DocumentStore:
     def _find_row(self, document_id: bytes) -> int | None:
         return self._table.find_live_rows([document_id])[0]
 
-    def _read_pairs(self, document_id: bytes) -> list[StoredPair]:
-        if not self._pair_filter.may_contain(id_hash := _hash_key(document_id)):
-            return []
-        return [_decode_pair(value) for _, value in scan_prefix(self._database, _PAIR + id_hash)]
+    def _read_pair_keys(self, key_count: int) -> None:
+        for pair_filter in self._pair_filters.values():
+            pair_filter.read_stored_keys(key_count)
+
+    def _read_pairs(self, document_id: bytes) -> dict[bytes, StoredPair]:
+        """Return the id's pairs by key, the current ones first."""
+        id_hash = _hash_key(document_id)
+        return {
+            prefix + id_hash + key: _decode_pair(value)
+            for prefix, pair_filter in self._pair_filters.items()
+            if pair_filter.may_contain(id_hash)
+            for key, value in scan_prefix(self._database, prefix + id_hash)
+        }
+
+    def _write_pair(self, key: bytes, pair: StoredPair) -> None:
+        self._pair_filters[key[:1]].add_hash(key[1:])
+        self._batch.put(key, _encode(pair))
 
     def _read_text_hash(self, row: int) -> bytes:
         return _hash_text(cast(bytes, self._database[_RECORD + _pack_number(row)]))

@@ -21,14 +21,15 @@ ROWS_PER_SEEK = 4_096
 class DatabaseExport:
     """The database at the moment of construction. `prefixes` holds the one-byte key prefix of each section.
 
+    The keys of the section None are left out.
     This keeps iterators and no snapshot, because rocksdict's iterators ignore the snapshot they come from.
     """
 
-    def __init__(self, database: Rdict, prefixes: Mapping[Section, bytes], rows: RowSnapshot) -> None:
+    def __init__(self, database: Rdict, prefixes: Mapping[Section | None, bytes], rows: RowSnapshot) -> None:
         sections = {prefix: section for section, prefix in prefixes.items()}
         # rocksdict does not copy a bound, so this list must outlive the iterators.
         self._bounds = sorted({b"", b"\xff", *sections, *(bytes([prefix[0] + 1]) for prefix in sections)})
-        self._ranges: list[tuple[Section, bytes, RdictIter]] = []
+        self._ranges: list[tuple[Section | None, bytes, RdictIter]] = []
         for start_key, stop_key in pairwise(self._bounds):
             options = ReadOptions()
             options.fill_cache(False)  # type: ignore[call-arg]

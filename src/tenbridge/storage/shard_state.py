@@ -11,12 +11,14 @@ from msgspec.structs import replace
 
 from tenbridge.errors import ConflictError, CorruptionError, TenbridgeError, VersionNotReadyError
 from tenbridge.protocol.data_loss import DataLoss
+from tenbridge.protocol.documents import decode_document
 from tenbridge.protocol.generations import GENERATION_DURATION_MS, get_generation
 from tenbridge.protocol.versions import Manifest, RolloutRecord, Signed
 from tenbridge.rollout.signing import decode_signed
 from tenbridge.rollout.witness import WitnessState
 from tenbridge.storage.access_requests import AccessRequestStore
 from tenbridge.storage.access_state import AccessState
+from tenbridge.storage.cases import get_case_id
 from tenbridge.storage.commands import (
     AddAccessRequestCommand,
     AddPairsCommand,
@@ -254,7 +256,7 @@ class ShardState:
             if isinstance(command, PutKeepingFlagsCommand):
                 mark_assumed_flags(command, self.store)
                 if command.removes_pairs:
-                    self.store.remove_outdated_pairs(command.ids, command.records)
+                    self.store.update_pairs(command.ids, command.records)
                 features, command = command.features, resolve_private_flags(command, self.store)
             result = self.store.put_documents(command.ids, command.records, command.private_indexes, features)
             self.access_requests.handle_puts(command, compares_records=compares_records)
@@ -265,6 +267,7 @@ class ShardState:
         elif isinstance(command, DeleteRowsCommand):
             if command.request_key is None or not self.is_key_applied(command.request_key):
                 self._delete_rows(command)
+                result = len(command.rows) if command.request_key else None
         elif isinstance(command, AdminCommand):
             result = msgspec.msgpack.encode(self.control.access.apply_action(command.action))
         else:
@@ -287,11 +290,23 @@ class ShardState:
 
     def _delete_rows(self, command: DeleteRowsCommand) -> None:
         rows = self.store.rows
-        self._delete_documents([rows.get_id(row) for row in command.rows if rows.is_live(row)])
-        self.access_requests.end_requests(command.ids, "document_deleted")
-        for encoded_id, row in zip(command.ids, command.rows, strict=False):
-            if not rows.is_live(row):
-                self.store.remove_overwritten_pairs(encoded_id, row)
+        deleted_ids = [rows.get_id(row) for row in command.rows if rows.is_live(row)]
+        if isinstance(command.ids, bool):
+            selected_ids = list(map(rows.get_id, command.rows)) if command.ids else []
+        else:
+            selected_ids = command.ids
+            for encoded_id, row in zip(command.ids, command.rows, strict=False):
+                if not rows.is_live(row):
+                    self.store.remove_overwritten_pairs(encoded_id, row)
+                    if self._read_case_id(encoded_id) in command.case_ids:
+                        deleted_ids.append(encoded_id)
+        self._delete_documents(deleted_ids)
+        self.access_requests.end_requests(selected_ids, "document_deleted")
+
+    def _read_case_id(self, encoded_id: bytes) -> str | None:
+        row = self.store.find_row(encoded_id.decode())
+        record = None if row is None else self.store.read_live_records([row])[0]
+        return None if record is None else get_case_id(decode_document(record).metadata)
 
     def _restore_rows(self, put: PutCommand, origins: list[Origin]) -> object:
         if isinstance(result := self._apply_once(put), int):

@@ -14,12 +14,11 @@ import numpy as np
 
 from tenbridge._native import terms as native
 from tenbridge.errors import InvalidRequestError
+from tenbridge.storage.cases import CASE_FIELD
 from tenbridge.storage.rows import RowSnapshot
 from tenbridge.terms.shard_terms import TermView
 
 Scalar = str | int | float | bool | None
-
-CASE_FIELD = "case_id"
 
 # The key layout of keys.h and metadata_keys.c.
 _WORD_FIELD = 0
@@ -30,7 +29,6 @@ _CANONICAL_INTEGER = re.compile(r"0|-?[1-9][0-9]{0,18}")
 
 _RANGE = struct.Struct("=QQQ")
 _pack_range = _RANGE.pack
-_decode_metadata = msgspec.json.Decoder(dict).decode
 _FIELD_KINDS_LIMIT = 1 << 8
 
 _KeyRange = tuple[int, int, int]
@@ -158,14 +156,6 @@ def encode_padded_case_ranges(case_ids: Sequence[str]) -> bytes:
     keys = (_list_keys(CASE_FIELD, padded)[0] for each in stripped_ids for padded in (f" {each}", f"{each} "))
     ranges = {(field, value & ~_SPELLING_MASK, value | _SPELLING_MASK) for field, value, _ in keys}
     return encode_case_ranges({*case_ids, *stripped_ids}) + _pack_ranges(ranges)
-
-
-def get_case_id(metadata: bytes) -> str | None:
-    """The numbers 81 and 81.0 and the string "81" name the same case."""
-    case_id = _decode_metadata(metadata).get(CASE_FIELD)
-    if type(case_id) is float and case_id.is_integer():
-        case_id = int(case_id)
-    return str(case_id) if type(case_id) in (str, int) and case_id != "" else None
 
 
 def _pack_ranges(ranges: Iterable[_KeyRange]) -> bytes:

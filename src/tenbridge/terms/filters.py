@@ -10,7 +10,8 @@ from tenbridge.errors import InvalidRequestError, LimitExceededError
 from tenbridge.limits import MAX_FILTER_FIELDS, MAX_FILTER_VALUES, MAX_QUERY_BYTES, MAX_TERM_WORDS
 from tenbridge.protocol.api import SearchRequest
 from tenbridge.protocol.search import Selection
-from tenbridge.terms.conditions import CASE_FIELD, Scalar, encode_bound_range, encode_value_ranges
+from tenbridge.storage.cases import CASE_FIELD
+from tenbridge.terms.conditions import Scalar, encode_bound_range, encode_value_ranges
 from tenbridge.terms.syntax import check_phrase_operators
 from tenbridge.terms.text import count_term_words, hash_term
 

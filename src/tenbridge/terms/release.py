@@ -4,7 +4,8 @@ import msgspec
 
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.search import Selection
-from tenbridge.terms.conditions import CASE_FIELD, is_clause_within
+from tenbridge.storage.cases import CASE_FIELD
+from tenbridge.terms.conditions import is_clause_within
 
 _decode_fields = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
 

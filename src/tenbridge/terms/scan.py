@@ -17,15 +17,10 @@ from tenbridge.index.hits import NO_HITS, join_hit_blocks, list_hit_rows, merge_
 from tenbridge.index.version_index import PreparedScan, VersionIndex
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.search import BatchHits, QueryBatch, Selection, is_single_key
+from tenbridge.storage.cases import get_case_id
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.rows import RowSnapshot
-from tenbridge.terms.conditions import (
-    encode_word_ranges,
-    exclude_case,
-    find_field_kinds,
-    get_case_id,
-    select_rows,
-)
+from tenbridge.terms.conditions import encode_word_ranges, exclude_case, find_field_kinds, select_rows
 from tenbridge.terms.hybrid import plan_lexical_search
 from tenbridge.terms.release import NO_ROWS
 from tenbridge.terms.shard_terms import TermView

@@ -280,7 +280,7 @@ def _is_stale(segment: Segment, rows: RowSnapshot, purged_rows: RowSnapshot | No
 def _load_segments(directory: Path, on_damage: Callable[[], object]) -> list[Segment]:
     remove_temporary_files(directory)
     segments = []
-    for path in filter(Path.is_file, list_matching_paths(directory, r"\d+-\d+\..+")):
+    for path in filter(Path.is_file, list_matching_paths(directory, r"\d+-\d+\.terms\d+")):
         try:
             segments.append(load_segment(path, on_damage))
         except CorruptionError as error:

@@ -12,7 +12,7 @@ from tenbridge.index.hits import DetailedHit
 from tenbridge.limits import MAX_RESPONSE_DOCUMENT_BYTES
 from tenbridge.protocol.api import Hit, IdentifierSite, Notice, SearchResponse
 from tenbridge.protocol.documents import decode_document
-from tenbridge.terms.conditions import get_case_id
+from tenbridge.storage.cases import get_case_id
 from tenbridge.terms.notices import explain_identifiers, explain_search
 
 _decode_metadata = msgspec.json.Decoder(dict).decode

@@ -15,7 +15,7 @@ from tenbridge.protocol.documents import (
     compute_shard,
 )
 from tenbridge.protocol.method import Method, ReplyT, RequestT
-from tenbridge.terms.conditions import get_case_id
+from tenbridge.storage.cases import get_case_id
 
 
 class LeaderCaller(Protocol):

@@ -33,6 +33,7 @@ from tenbridge.protocol.documents import Document
 from tenbridge.protocol.generations import GENERATION_DURATION_MS, get_generation
 from tenbridge.protocol.method import Identity
 from tenbridge.service import TaskSet
+from tenbridge.storage.cases import get_case_id
 from tenbridge.storage.commands import (
     RestoreDocumentsCommand,
     RestoreOriginsCommand,
@@ -42,7 +43,6 @@ from tenbridge.storage.commands import (
 from tenbridge.storage.export import DatabaseExport
 from tenbridge.storage.origins import is_current_write, read_row_origin
 from tenbridge.storage.restore_marks import has_assumed_flag, is_deleted_with_case, is_outdated
-from tenbridge.terms.conditions import get_case_id
 from tenbridge.transport.network import Network
 
 # An open export keeps replaced table files on disk, and so delays an erasure.

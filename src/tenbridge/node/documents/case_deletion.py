@@ -22,12 +22,13 @@ from tenbridge.protocol.documents import (
     DeleteCasesRequest,
 )
 from tenbridge.protocol.method import Identity
+from tenbridge.storage.cases import get_case_id
 from tenbridge.storage.commands import DeleteRowsCommand, MarkDeletedCasesCommand
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.origins import is_current_write, read_origin
 from tenbridge.storage.rows import RowSnapshot
 from tenbridge.storage.shard_state import create_expired_key_error
-from tenbridge.terms.conditions import encode_case_ranges, encode_padded_case_ranges, get_case_id, select_rows
+from tenbridge.terms.conditions import encode_case_ranges, encode_padded_case_ranges, select_rows
 from tenbridge.terms.shard_terms import TermView
 from tenbridge.transport.network import Network
 
@@ -39,7 +40,7 @@ _decode_ids = msgspec.msgpack.Decoder(list[str]).decode
 
 
 class CaseDeletionService:
-    """The leader finds the rows and the log names them, so a concurrent overwrite is never deleted."""
+    """The leader finds the rows and the log names them, so a document that has left the case stays."""
 
     def __init__(self, network: Network, shards: LocalShards, control: SiteControl) -> None:
         self._control = control
@@ -114,18 +115,46 @@ async def _delete_candidates(replica: ShardReplica, request: DeleteCasesRequest)
     reader = replica.open_reader()
     candidates = await _find_candidates(replica, request)
     case_ids, document_count = set(request.case_ids), 0
-    commands: list[DeleteRowsCommand] = []
+    slices: list[dict[int, CaseDocument]] = []
     for start in range(0, len(candidates), MAX_ENTRY_ITEMS):
         rows = candidates[start : start + MAX_ENTRY_ITEMS].tolist()
         documents = await asyncio.to_thread(_verify_rows, reader, rows, case_ids)
-        rows = [row for row, each in documents.items() if each.is_chunk or not request.moved_chunks_only]
-        document_count += len(rows)
-        if rows and not request.dry_run:
-            ids = [documents[row].id.encode() for row in rows]
-            commands.append(DeleteRowsCommand(secrets.token_bytes(16), rows, ids, request.key))
-        if len(commands) == MAX_ENTRIES_IN_FLIGHT or start + MAX_ENTRY_ITEMS >= len(candidates):
-            await asyncio.gather(*map(replica.commit_command, commands))
-            commands = []
+        if request.moved_chunks_only:
+            documents = {row: each for row, each in documents.items() if each.is_chunk}
+        if request.dry_run:
+            document_count += len(documents)
+        elif documents:
+            slices.append(documents)
+        if len(slices) == MAX_ENTRIES_IN_FLIGHT or start + MAX_ENTRY_ITEMS >= len(candidates):
+            deletions = (_delete_slice(replica, request, case_ids, each) for each in slices)
+            document_count += sum(await asyncio.gather(*deletions))
+            slices = []
+    return document_count
+
+
+async def _delete_slice(
+    replica: ShardReplica, request: DeleteCasesRequest, case_ids: set[str], documents: dict[int, CaseDocument]
+) -> int:
+    """Return the number of `documents`, or 0 if the request was cancelled first."""
+    document_count = 0
+    while documents:
+        ids = [each.id for each in documents.values()]
+        command = DeleteRowsCommand(
+            secrets.token_bytes(16),
+            list(documents),
+            [each.encode() for each in ids],
+            request.key,
+            [] if request.moved_chunks_only else list({each.case_id for each in documents.values()}),
+        )
+        if await replica.commit_command(command) is None:
+            break
+        document_count = document_count or len(documents)
+        if request.moved_chunks_only or not (rows := replica.state.store.find_rows(ids)):
+            break
+        # A concurrent put may have moved these documents to another case of the request.
+        documents = await asyncio.to_thread(
+            _verify_rows, replica.open_reader(), list(rows.values()), case_ids
+        )
     return document_count
 
 

@@ -125,6 +125,7 @@ class Eraser:
         await asyncio.gather(*(target.replica.log.truncate_log() for target in targets))
         if changed := [target for target in targets if target.has_dead_rows()]:
             for target in changed:
+                target.store.erase_outdated_pairs()
                 await self._erase_ids(target)
             changed = [replace(target, compaction=target.store.create_compaction()) for target in changed]
             self.step = "purging the term indexes"

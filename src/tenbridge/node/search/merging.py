@@ -12,7 +12,7 @@ from tenbridge.index.hits import join_hit_blocks, merge_hit_blocks, select_hits
 from tenbridge.node.search.documents import select_documents
 from tenbridge.protocol.documents import Document, decode_document
 from tenbridge.protocol.search import BatchHits, QueryBatch
-from tenbridge.terms.conditions import CASE_FIELD, get_case_id
+from tenbridge.storage.cases import CASE_FIELD, get_case_id
 
 
 def join_queries(parts: Sequence[BatchHits]) -> BatchHits:
