@@ -9,7 +9,8 @@ that answer were then deleted.
 keys, and the cancellation used up only the request's key.
 
 **Fix.** Each slice, and each mark for a later restore, names the request's key, and the state machine skips it once that key is
-applied. A check at the leader would not do, because up to eight slices are in flight.
+applied. A check at the leader would not do, because up to eight slices are in flight. A skipped slice yields None, so the
+node's reply leaves it out of the count.
 
 **Cost.** One key lookup for each slice.
 

@@ -8,15 +8,18 @@ document.
 **Cause.** Tombstones, the row table, access requests and audit logs held ids. Pairs belonged to an id, so only a delete removed them.
 
 **Fix for queries.** A stored pair has the hash of its document's text and the row that it was saved for. A put with another text
-removes the pairs, and a restore skips them. A case deletion that a put overtook removes the pairs up to the selected row. Puts in the
+[sets the pairs aside](bug-unchanged-reload-removes-pairs.md) for the next pass, and a restore skips them. A case deletion that a put overtook removes the pairs up to the selected row. Puts in the
 logs of earlier releases lack the flag `removes_pairs`, so replicas agree after an upgrade.
 
 **Cost.** Users load a document's pairs again after they edit its text. Saving a pair reads its document once.
+
+**Still open for queries.** An independent test found that the pairs of a text that an earlier release overwrote survive. Those pairs
+record neither text nor row, so the stored data is the same whether they came before or after the overwrite. Removing them would lose valid pairs.
 
 **Ids.** A pass now empties the ids of dead rows. Tombstones and the gateways' journal hold `hash_document_id`, whose first four
 bytes give the shard. Stored tombstones are converted at open. To apply a backup's tombstones, the leader builds an index from digests to
 live rows, which costs 16 bytes for each row until it restarts. Audit logs and access requests keep ids
 on purpose: they record who asked for which document, and a hash chain protects the logs against edits.
 
-**Test.** `tests/storage/test_training_pairs.py`, `tests/erasure/test_dead_rows.py` and `test_deleted_ids.py`. The expected failure is
-`test_erasure_removes_the_id_of_a_deleted_document` in `tests/known_issues/test_storage.py`.
+**Test.** `tests/storage/test_training_pairs.py`, `tests/erasure/test_dead_rows.py` and `test_deleted_ids.py`. The expected failures are
+in `tests/known_issues/test_storage.py`.

@@ -24,7 +24,7 @@ Unless the administrator repeated the deletes, the documents were served again.
   a repeated delete could remove a document that was saved again.
 - A journal of the requests would exist at one gateway only, and the retry of a case deletion no longer finds the ids.
 
-**Fix.** Every gateway follows each shard's dead rows into an SQLite file: an id, and a position at which it was deleted. The gateway
+**Fix.** Every gateway follows each shard's deletes into an SQLite file: an id's digest, and a position at which it was deleted. The gateway
 that serves a delete updates its file before it answers. When a shard has a new generation, the gateway sends the entries back, and the log
 treats them like the tombstones of a [newer backup](bug-restore-keeps-state-older-than-backup.md). A reopening waits for that.
 
@@ -33,8 +33,12 @@ a leader of every shard. A restore that is meant to undo a mistaken delete needs
 
 **Still open.** If the gateways lose their disks together with the nodes, the site is in the same state with and without the delete, so
 no fix exists short of storing deletes at other banks. A gateway whose file fails still acknowledges deletes, since they have taken
-effect. A delete of a document that is lost at that moment removes no row, so only its shard remembers it. An erasure empties the
-ids of dead rows, so a gateway that was down or empty until then does not learn those deletes.
+effect. A case deletion cannot name the documents that are lost at that moment, so only its shard remembers it.
+
+**Deletes by log index.** The first version read the ids of dead rows. An erasure empties those, so a gateway that was down or empty
+until then missed the deletes, and the delete of a lost document had no row at all. A shard now stores the digests that each entry
+deletes, and marks a digest whose id is saved again. Looking digests up among the live rows instead would have hashed every id at the first
+delete. The cost is about 20 bytes for each delete, and one lookup for each new id. An upgrade builds the list from the old tombstones.
 
 **Tests.** `tests/backup/test_deletion_journal.py`. `test_delete_after_the_backup_survives_a_restore_and_reopening` in
 `tests/backup/test_restore_limits.py` has the open cases as expected failures.

@@ -1,5 +1,7 @@
 """The gateways repeat the deletes that a shard has lost."""
 
+from contextlib import contextmanager
+
 import pytest
 
 from tenbridge.gateway.deletion_journal import JOURNAL_FILE
@@ -23,6 +25,20 @@ def restore_from_nothing(cluster, backup, *options):
     cluster.wipe(NODE)
     run_command("cluster", "restore", backup, "--directory", cluster.directory, *options)
     reopen_closed_site(cluster, "restored from nothing")
+
+
+@contextmanager
+def hide_rollback(cluster, stale_disk):
+    """Roll the node back. An emptied gateway accepts writes until its disk returns at the end."""
+    wait_for_saved_position(cluster)
+    gateway_disk = copy_disk(cluster, GATEWAY)
+    cluster.wipe(GATEWAY)
+    install_disk(cluster, NODE, stale_disk)
+    cluster.start()
+    yield
+    install_disk(cluster, GATEWAY, gateway_disk)
+    cluster.restart(GATEWAY)
+    reopen_closed_site(cluster, "may have lost")
 
 
 def test_deletes_after_the_backup_survive_both_kinds_of_restore(cluster, tmp_path):
@@ -93,18 +109,9 @@ def test_rolled_back_node_that_reuses_log_indexes_gets_its_deletes_and_documents
         loader.put_document("edited", "new")
         admin.create_backup(tmp_path / "backup")
         loader.delete_document("deleted")
-        wait_for_saved_position(cluster)
-        cluster.kill(GATEWAY)
-        install_disk(cluster, NODE, stale_disk)
-        # An emptied gateway lets the node write beyond the positions of the backup and of the delete.
-        gateway_disk = copy_disk(cluster, GATEWAY)
-        cluster.wipe(GATEWAY)
-        cluster.start()
-        for index in range(20):
-            loader.put_document(f"later-{index}", "text")
-        install_disk(cluster, GATEWAY, gateway_disk)
-        cluster.restart(GATEWAY)
-        reopen_closed_site(cluster, "may have lost")
+        with hide_rollback(cluster, stale_disk):
+            for index in range(20):
+                loader.put_document(f"later-{index}", "text")
         assert read_texts(loader, "deleted", "recreated") == [None, "new"]
         admin.restore_backup(tmp_path / "backup")
         assert read_texts(loader, "deleted", "edited", "later-0") == [None, "new", "text"]

@@ -28,6 +28,14 @@ def list_queries(state):
     return [pair.query for _, pair in state.store.scan_pairs(b"")]
 
 
+def add_pair_of_earlier_release(state, pair):
+    hashes = [
+        hashlib.blake2b(each.encode(), digest_size=16).digest() for each in (pair.document_id, pair.query)
+    ]
+    state.store.write_entry(b"".join([b"p", *hashes]), msgspec.msgpack.encode(pair))
+    state.apply_entry(state.applied_index + 1, 1, b"")
+
+
 @pytest.fixture(params=["current_release", "earlier_release"])
 def state(request, tmp_path):
     state, pair = create_state(tmp_path), TrainingPair("old query", "a")
@@ -35,9 +43,7 @@ def state(request, tmp_path):
     if request.param == "current_release":
         apply_command(state, AddPairsCommand(b"pairs", [pair]))
     else:
-        hashes = [hashlib.blake2b(each, digest_size=16).digest() for each in (b"a", b"old query")]
-        state.store.write_entry(b"".join([b"p", *hashes]), msgspec.msgpack.encode(pair))
-        state.apply_entry(state.applied_index + 1, 1, b"")
+        add_pair_of_earlier_release(state, pair)
     return state
 
 
