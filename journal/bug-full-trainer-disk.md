@@ -7,6 +7,7 @@
 **Cause.** Another node could take over only in `train`.
 
 **Fix.** A step that fails twice now starts [another attempt](bug-node-restart-fails-round.md), on another node of that site.
+In `evaluate`, [another node takes over](bug-round-unmasks-two-sets.md) within the attempt.
 
 **Cost.** Each round trains twice until the disk is repaired. A step that fails on every node ends the round only after four attempts.
 

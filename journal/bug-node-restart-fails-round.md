@@ -12,6 +12,6 @@ its number, in the time that remains. Every site samples and trains again with n
 **Rejected.** A threshold of two: each site could subtract its own update and get the other's. Storing the secrets: it risks a reused mask.
 A new round: `tenbridge round --wait` would still fail.
 
-**Cost.** The repeated training, and one field in a step. An attempt gives the coordinator nothing that another round would not.
+**Cost.** The repeated training, and one field in a step. At first an attempt could also follow an unmasking, which [was a leak](bug-round-unmasks-two-sets.md).
 
 **Test.** `test_round_of_three_sites_survives_the_loss_of_one_node` in `tests/training/test_round_driver.py`, for each phase.

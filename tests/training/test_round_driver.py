@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from tenbridge import files
 from tenbridge.encoder.hashed import HashedEncoder
 from tenbridge.encoder.hashed_training import MAX_STEP_NORM
 from tenbridge.encoder.lexical import LexicalModel
@@ -42,6 +43,19 @@ def run_in_event_loop(test):
 @pytest.fixture(autouse=True)
 def shorten_reply_timeout(monkeypatch):
     monkeypatch.setattr(coordinator_round, "MAX_REPLY_TIMEOUT_S", REPLY_TIMEOUT_S)
+
+
+@pytest.fixture
+def unmasked_sums(monkeypatch):
+    """The kind and the contributors of each sum that the coordinator computes."""
+    sums, compute_aggregate = [], coordinator_round.CoordinatorRound.compute_aggregate
+
+    def record_sum(state):
+        sums.append((state.kind, state.contributors))
+        return compute_aggregate(state)
+
+    monkeypatch.setattr(coordinator_round.CoordinatorRound, "compute_aggregate", record_sum)
+    return sums
 
 
 async def restart_node(node, **config_changes):
@@ -369,3 +383,59 @@ async def test_another_node_replaces_one_whose_disk_is_full(tmp_path, job_type):
         consortium.nodes[0][0].job_hook = fail_job
         outcome = await consortium.run_round()
         assert outcome.contributors == outcome.statistics_contributors == SITES[:3]
+
+
+@pytest.mark.parametrize("phase", ["unmask", "evaluate"])
+@run_in_event_loop
+async def test_round_unmasks_the_sums_of_one_set_of_sites(tmp_path, unmasked_sums, phase):
+    async def interrupt_two_sites(name):
+        if name == phase and consortium.recorded_phases.count(name) == 1:
+            await restart_node(consortium.nodes[2][0])
+            consortium.nodes[3][0].network.close()
+
+    async with start_consortium(tmp_path, 4) as consortium:
+        outcome = await consortium.run_round(1, interrupt_two_sites)
+        assert sorted(unmasked_sums) == sorted((kind, outcome.contributors) for kind in SumKind)
+
+
+@run_in_event_loop
+async def test_failed_evaluation_starts_no_further_attempt(tmp_path):
+    async def fail_evaluation(job):
+        if isinstance(job, EvaluateJob):
+            raise MemoryError
+
+    async with start_consortium(tmp_path, 3) as consortium:
+        consortium.nodes[0][0].job_hook = fail_evaluation
+        with pytest.raises(RoundFailedError, match="EvaluateStep failed"):
+            await consortium.run_round()
+        assert consortium.recorded_phases.count("unmask") == 1
+
+
+@run_in_event_loop
+async def test_site_that_has_opted_out_takes_no_new_sample_for_the_evaluation(tmp_path):
+    async def opt_out(phase):
+        if phase == "evaluate":
+            await restart_node(consortium.nodes[0][0], train=False)
+
+    async with start_consortium(tmp_path, 4) as consortium:
+        assert (await consortium.run_round(1, opt_out)).evaluation["evaluating_site_count"] == 3
+        assert consortium.nodes[0][0].job_types == JOBS_OF_ONE_ROUND[:-1]
+
+
+@pytest.mark.parametrize(
+    ("job_type", "is_stall_reported", "round_timeout_s"),
+    [(TrainJob, True, 1800), (EvaluateJob, True, 1800), (EvaluateJob, False, 40)],
+)
+@run_in_event_loop
+async def test_another_node_replaces_one_whose_disk_hangs(
+    tmp_path, monkeypatch, job_type, is_stall_reported, round_timeout_s
+):
+    async def block_job(job):
+        if isinstance(job, job_type):
+            monkeypatch.setattr(files, "_write_start_times", {"write": 0.0} if is_stall_reported else {})
+            await asyncio.Event().wait()
+
+    async with start_consortium(tmp_path, 1, node_count=2, round_timeout_s=round_timeout_s) as consortium:
+        consortium.nodes[0][0].job_hook = block_job
+        outcome = await asyncio.wait_for(consortium.run_round(), 60)
+        assert (outcome.contributors, outcome.training_skip_reason) == (SITES[:1], None)

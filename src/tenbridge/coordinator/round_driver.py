@@ -42,7 +42,9 @@ logger = logging.getLogger(__name__)
 
 # Leaves the caller time to record the outcome within `round_timeout_s`.
 _TIMEOUT_SHARE = 0.95
-# A node that answers may still be stalled. After this share of the train phase, a second one trains too.
+# Any node of a site can run these. The other phases need the secrets of the node that advertised keys.
+_FAILOVER_PHASES = (Phase.TRAIN, Phase.EVALUATE)
+# A node that answers may still be stalled. After this share of such a phase, a second one runs the step too.
 _TRAIN_HEDGE_SHARE = 1 / 3
 # Each download holds one payload in memory.
 _MAX_DOWNLOADS = 12
@@ -66,7 +68,10 @@ class RoundOutcome(Struct, frozen=True, kw_only=True):
 
 
 class _Attempt(Struct):
-    """One pass through the phases. `lost_nodes` maps each node that interrupted it to its site."""
+    """One pass through the phases. `lost_nodes` maps each node that interrupted it to its site.
+
+    No attempt follows one that `can_unmask`: the difference of their sums could be one site's contribution.
+    """
 
     round_number: int
     index: int
@@ -75,6 +80,7 @@ class _Attempt(Struct):
     running_sums: list[CoordinatorRound]
     avoided_nodes: frozenset[str] = frozenset()
     lost_nodes: dict[str, str] = {}
+    can_unmask: bool = False
 
     async def can_replace_node(self, network: Network) -> bool:
         """Whether a site that lost its secrets has a node that can take part in another attempt."""
@@ -122,7 +128,8 @@ async def execute_round(
                         attempt, plan, members, network, models, settings, record_phase
                     )
                 except RoundFailedError as error:
-                    if attempt.index + 1 == MAX_ATTEMPTS or not await attempt.can_replace_node(network):
+                    is_last_attempt = attempt.can_unmask or attempt.index + 1 == MAX_ATTEMPTS
+                    if is_last_attempt or not await attempt.can_replace_node(network):
                         raise
                     logger.warning("round=%d starts again, because: %s", round_number, error.detail)
                     attempt = attempt.create_successor()
@@ -168,6 +175,8 @@ async def _execute_attempt(
     weights_driver = next(driver for driver in drivers if driver.state.kind is SumKind.WEIGHTS)
     for phase in list(Phase)[:-1]:
         drivers = await _run_phase(drivers, phase, record_phase)
+    # An unmask phase fails only with fewer shares than the threshold, which unmask nothing.
+    attempt.can_unmask = True
     while True:
         sums = {driver.state.kind: driver.state for driver in drivers}
         candidate = await asyncio.to_thread(
@@ -268,6 +277,7 @@ class _PhaseDriver:
         state = self.state
         start_time = read_clock()
         state.start_phase(phase, start_time)
+        self._first_trainers.clear()
         tasks = {site: asyncio.create_task(self._collect_result(site)) for site in state.awaited_sites}
         self._attempt.running_sums.append(state)
         try:
@@ -301,8 +311,11 @@ class _PhaseDriver:
         start_time, peers = read_clock(), self._peers[site]
         hedge_time = start_time + _TRAIN_HEDGE_SHARE * (state.get_deadline(phase) - start_time)
         try:
-            while (result := (await self._call_site(site, RUN_ROUND_STEP, request)).result) is None:
-                if phase is Phase.TRAIN and read_clock() > hedge_time:
+            while True:
+                reply = await self._call_site(site, RUN_ROUND_STEP, request)
+                if (result := reply.result) is not None:
+                    break
+                if phase in _FAILOVER_PHASES and (reply.is_disk_stalled or read_clock() > hedge_time):
                     self._first_trainers.setdefault(site, peers[0].name)
                     peers[:2] = reversed(peers[:2])
             if phase is Phase.MASK and isinstance(result, SignedStatement):
@@ -330,9 +343,8 @@ class _PhaseDriver:
             await asyncio.to_thread(state.masked_sum.add_update, site, header, payload)
 
     async def _call_site(self, site: str, method: Method[RequestT, ReplyT], request: RequestT) -> ReplyT:
-        """Any node may train. From its advertisement on, only that node holds the site's secrets."""
         state, peers = self.state, self._peers[site]
-        may_fail_over = state.phase is Phase.TRAIN
+        may_fail_over = state.phase in _FAILOVER_PHASES
         timeout_s = state.reply_timeout_s / (3 if may_fail_over else 1)
         while True:
             try:

@@ -103,12 +103,14 @@ class EvaluateStep(Struct, frozen=True, tag=True):
 
     The candidate is scored under each of `lexical_weights`, and the reference under the first.
     The identifier probes also compare it with `origin_sha256`, the model from which training began.
+    It needs no secrets, so any node of a site can run it: one that lacks a sample runs `train_step` first.
     """
 
     candidate_sha256: str
     reference_sha256: str
     lexical_weights: tuple[float, ...]
     origin_sha256: str | None = None
+    train_step: TrainStep | None = None
 
 
 class EncryptedShares(Struct, frozen=True, tag=True):
@@ -168,6 +170,7 @@ class StepReply(Struct, frozen=True):
     """`result` is None while the step is running."""
 
     result: StepResult | None
+    is_disk_stalled: bool = False
 
 
 class ReadUpdateRequest(Struct, frozen=True):

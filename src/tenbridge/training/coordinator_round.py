@@ -148,7 +148,7 @@ class CoordinatorRound:
             case Phase.UNMASK:
                 return UnmaskStep(list(self._get_results(Phase.CONFIRM, SignedStatement).values()))
             case Phase.EVALUATE:
-                return self.evaluate_step
+                return replace(self.evaluate_step, train_step=self._train_step)
 
     def record_progress(self, site: str, now: float) -> None:
         """The site is still working on its step, so it gets time until the phase's deadline."""

@@ -12,6 +12,7 @@ import msgspec
 
 from tenbridge.config import Consortium, NodeConfig
 from tenbridge.errors import NotFoundError, TenbridgeError
+from tenbridge.files import is_disk_stalled
 from tenbridge.limits import TRANSFER_CHUNK_BYTES
 from tenbridge.node.builds.samples import SiteSampler
 from tenbridge.node.builds.training_policy import TrainingPolicy
@@ -53,6 +54,7 @@ logger = logging.getLogger(__name__)
 MAX_SAMPLE_PAIRS = 16_384
 MAX_SAMPLE_TEXTS = 2_048
 _REMOVAL_RETRY_S = 1.0
+_OPTED_OUT: AbstentionReason = "opted out of training"
 
 
 class _ActiveRound(msgspec.Struct):
@@ -106,8 +108,9 @@ class TrainingService:
 
     async def _handle_step(self, caller: Identity, request: StepRequest) -> StepReply:
         step = request.step
-        if isinstance(step, TrainStep) and (request.round, request.attempt) > self._newest_attempt:
-            self._start_round(request.round, request.attempt, step)
+        train_step = step.train_step if isinstance(step, EvaluateStep) else step
+        if isinstance(train_step, TrainStep) and (request.round, request.attempt) > self._newest_attempt:
+            self._start_round(request.round, request.attempt, train_step)
         active = self._get_round(request.round)
         if (request.round, request.attempt) != self._newest_attempt:
             raise NotFoundError(f"{self._config.name} does not run attempt={request.attempt} of the round")
@@ -121,7 +124,7 @@ class TrainingService:
             )
         await asyncio.wait([task], timeout=request.wait_s)
         if not task.done() or task.cancelled():
-            return StepReply(None)
+            return StepReply(None, is_disk_stalled())
         if task.exception() is not None:
             active.step_tasks.pop(key, None)
         return StepReply(task.result())
@@ -179,9 +182,7 @@ class TrainingService:
         try:
             match step:
                 case TrainStep():
-                    if active.training_task is None:
-                        active.training_task = asyncio.create_task(self._compute_contributions(active, step))
-                    reason = (await active.training_task).get(kind)
+                    reason = (await self._join_training(active, step)).get(kind)
                     if reason is None and kind is SumKind.WEIGHTS and active.update_job is not None:
                         result = await self._worker.run_isolated(active.update_job, jobs.TrainResult)
                         reason = result.abstention_reasons.get(kind)
@@ -206,6 +207,11 @@ class TrainingService:
             logger.warning("%s: %s", cause, error, exc_info=not isinstance(error, TenbridgeError))
             raise StepFailedError(cause) from error
 
+    async def _join_training(self, active: _ActiveRound, step: TrainStep) -> dict[SumKind, AbstentionReason]:
+        if active.training_task is None:
+            active.training_task = asyncio.create_task(self._compute_contributions(active, step))
+        return await active.training_task
+
     async def _compute_contributions(
         self, active: _ActiveRound, step: TrainStep
     ) -> dict[SumKind, AbstentionReason]:
@@ -213,7 +219,7 @@ class TrainingService:
         try:
             settings = await self._training_policy.read_settings()
             if not settings.train:
-                return dict.fromkeys(SumKind, "opted out of training")
+                return dict.fromkeys(SumKind, _OPTED_OUT)
             pairs = await self._sampler.collect_pairs(MAX_SAMPLE_PAIRS)
             sample = SiteSample(pairs, await self._sampler.collect_texts(MAX_SAMPLE_TEXTS))
             await asyncio.to_thread(jobs.write_sample, active.directory, sample)
@@ -237,6 +243,8 @@ class TrainingService:
         self, active: _ActiveRound, state: SiteRound, step: EvaluateStep
     ) -> EvaluationReport:
         self._models.round_digests |= {step.reference_sha256, step.origin_sha256 or state.base_sha256}
+        if step.train_step and _OPTED_OUT in (await self._join_training(active, step.train_step)).values():
+            raise RoundProtocolError(_OPTED_OUT)
         base_path = await self._models.fetch(state.base_sha256)
         reference_path = await self._models.fetch(step.reference_sha256)
         candidate_path = await self._models.fetch(step.candidate_sha256)
