@@ -8,8 +8,8 @@
 **Cause.** Probes compare consecutive versions. Held-out documents share their cases with trained ones, and descendants of weights
 that 0.1.0 trained keep its split by query.
 
-**Fix for the probes.** They also compare with the *origin*: version 1, or the last upload or rollback. That bounds the total decline.
-A model that is already below the bound is replaced only by one whose probes did not fall further, and a rollback to it sets a new origin.
+**Fix for the probes.** They also compare with the *origin*: version 1, or the upload from which the weights descend. That bounds the total decline.
+A model that is already below the bound is replaced only by one whose probes did not fall further. At first a rollback set a new origin, which [stalled training](bug-rollback-resets-gate-origin.md).
 Single runs of ten rounds over four sites, with the default encoder:
 
 | Data | Probe MRR: origin, after round 1, lowest later | Rounds rejected against the best probes so far |

@@ -3,14 +3,17 @@
 import asyncio
 import errno
 from copy import deepcopy
-from unittest.mock import patch
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, patch
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
-from tenbridge.errors import ConflictError, UnavailableError
-from tenbridge.protocol.versions import Reservation, Signed
+from tenbridge.config import NodeEntry
+from tenbridge.errors import ConflictError, UnavailableError, UnreachableError
+from tenbridge.protocol.versions import READ_MODEL, Reservation, Signed
+from tenbridge.storage.models import ModelStore
 from tests.coordinator.test_coordinator import in_consortium
 from tests.simulation.rollout_consortium import read_time, run_in_virtual_time, start_consortium
 
@@ -342,3 +345,61 @@ async def test_site_that_was_down_receives_the_key_of_a_round(world):
     world.sites["site-2"].is_reachable = True
     await asyncio.sleep(20)
     assert world.sites["site-2"].witness.round_keys == {round_number: "key"}
+
+
+@in_consortium()
+async def test_rounds_after_a_rollback_keep_the_origin_of_its_target(world):
+    await activate_round(world)
+    await world.wait_for_active_version(await (await world.get_leader()).roll_back(2))
+    with patch("tenbridge.coordinator.rounds.execute_round", wraps=world.execute_round) as execute_round:
+        for _ in range(2):
+            await activate_round(world)
+    plans = [call.kwargs["plan"] for call in execute_round.call_args_list]
+    assert [(plan.base.model.version, plan.origin.model.version) for plan in plans] == [(3, 1), (4, 1)]
+
+
+@pytest.mark.parametrize(("outage_s", "expected_versions"), [(0.001, [1, 2]), (1_000, [1])])
+def test_takeover_commits_no_version_without_the_weights_of_its_only_holder(
+    tmp_path, outage_s, expected_versions
+):
+    async def run_scenario():
+        async with start_consortium() as world:
+            await world.wait_for_active_version(1)
+            await asyncio.sleep(5)
+            backups = [back_up_site(site) for site in world.sites.values()]
+            await activate_round(world)
+            holder, handle_call = world.sites["site-2"], world.handle_call
+            signed = backups[2]["witness"].manifests[2] = holder.witness.manifests[2]
+            held_sha256 = (await world.get_leader()).history.manifests[2].model.sha256
+            await restore_sites(world, backups)
+            timers, weight_flags = [], []
+            node, consortium = (
+                NodeEntry(name="node", address="host:1", shards=(0,)),
+                world.describe_consortium(),
+            )
+            sites = (*consortium.sites[:2], replace(consortium.sites[2], nodes=(node,)))
+            world.describe_consortium = lambda: replace(consortium, sites=sites)
+            silent_peer = SimpleNamespace(name=node.name, call=AsyncMock(side_effect=UnreachableError("")))
+
+            async def fetch_weights(sha256, *_):
+                if sha256 == held_sha256 and not timers:
+                    holder.is_reachable = False
+                    loop = asyncio.get_running_loop()
+                    timers.append(loop.call_later(outage_s, setattr, holder, "is_reachable", True))
+                if sha256 == held_sha256 and not holder.is_reachable:
+                    await asyncio.sleep(0.01)
+                    await ModelStore(tmp_path).fetch(sha256, [(silent_peer, READ_MODEL)])
+
+            def record_call(site, method_name, request):
+                if method_name == "store_model" and request.manifest == signed:
+                    weight_flags.append(request.has_weights)
+                return handle_call(site, method_name, request)
+
+            world.models.fetch, world.handle_call = fetch_weights, record_call
+            await world.restart_coordinator()
+            await asyncio.sleep(60)
+            assert sorted((await world.get_leader()).history.manifests) == expected_versions
+            assert timers
+            assert all(weight_flags)
+
+    run_in_virtual_time(run_scenario())

@@ -8,7 +8,7 @@ from tenbridge.protocol.training import EvaluationReport, RankingTotals, ScoreTo
 from tenbridge.protocol.versions import Manifest, ModelReference
 from tenbridge.rollout.state import select_newest_model
 from tenbridge.training.evaluation import evaluate_candidate
-from tenbridge.training.release_gate import RoundPlan, decide_release, plan_round
+from tenbridge.training.release_gate import RoundPlan, decide_release, find_origin, plan_round
 from tenbridge.training.samples import SiteSample, split_pairs
 from tests.training.consortium import create_sample
 
@@ -204,3 +204,32 @@ def test_gradual_decline_of_identifier_search_is_rejected():
     assert evaluate_round(reference, base).startswith("identifier_mrr fell")
     assert reasons[0] is None
     assert any(reason and reason.startswith("origin_identifier_mrr fell") for reason in reasons)
+
+
+@pytest.mark.parametrize(
+    ("digests", "expected_version"),
+    [
+        ("A", None),
+        ("Abc", 1),
+        ("AbC", None),
+        ("AbCd", 3),
+        ("AbB", 1),
+        ("AbBc", 1),
+        ("AbBcCBd", 1),
+        ("AbCdBe", 1),
+        ("AbCdBDe", 3),
+        ("AbA", None),
+        ("AbAc", 1),
+    ],
+)
+def test_origin_is_the_first_version_of_the_untrained_weights(digests, expected_version):
+    """Each letter is a version's digest: in lower case for a round, else for an upload or rollback."""
+    manifests = {
+        version: Manifest(
+            model=ModelReference(version, digest.lower(), 8),
+            encoder={},
+            round=version if digest.islower() else None,
+        )
+        for version, digest in enumerate(digests, 1)
+    }
+    assert find_origin(manifests, manifests[len(digests)]) == manifests.get(expected_version)

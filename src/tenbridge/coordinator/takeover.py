@@ -10,7 +10,7 @@ from tenbridge.coordinator.history import ClockReading, History
 from tenbridge.coordinator.rounds import describe_committed_round, describe_failed_round
 from tenbridge.coordinator.witnesses import Witnesses
 from tenbridge.encoder.loading import create_initial_model, load_encoder
-from tenbridge.errors import ConfigurationError
+from tenbridge.errors import ConfigurationError, UnavailableError
 from tenbridge.protocol.coordinator_api import RoundInfo
 from tenbridge.protocol.versions import (
     AbandonedVersions,
@@ -134,8 +134,8 @@ async def _recover_manifests(
         holders = [site for site in reports if version in site_manifests[site]]
         # Storing one replaces any list of abandoned versions that only a minority or a lost registry has.
         if version == versions[-1] or not witnesses.is_quorum(holders):
-            has_weights = not witnesses.is_quorum(holders) and await witnesses.can_fetch_weights(
-                manifest.model.sha256
+            has_weights = not witnesses.is_quorum(holders) and await _recover_weights(
+                context, witnesses, manifest.model.sha256, holders
             )
             await witnesses.store_at_quorum(signed_by_version[version], has_weights)
     for start in range(0, len(versions), MAX_WRITES_PER_TRANSACTION):
@@ -143,6 +143,25 @@ async def _recover_manifests(
         await history.commit(manifests=[signed_by_version[version] for version in batch])
     if versions:
         logger.info("recovered %d versions from the sites, up to version=%d", len(versions), versions[-1])
+
+
+async def _recover_weights(
+    context: CoordinatorContext, witnesses: Witnesses, sha256: str, holders: list[str]
+) -> bool:
+    """Return False if the weights are lost. Raises UnavailableError if one of `holders` may still have them.
+
+    A site stores weights at a majority of shard 0's nodes before it holds their manifest.
+    """
+    try:
+        await witnesses.fetch_weights(sha256)
+    except UnavailableError as error:
+        silent_names = error.fields.get("silent_sources", ())
+        for site in holders:
+            nodes = context.consortium.get_site(site).get_replica_nodes(0)
+            if 2 * sum(node.name in silent_names for node in nodes) > len(nodes):
+                raise
+        return False
+    return True
 
 
 async def _publish_initial_model(context: CoordinatorContext, history: History, witnesses: Witnesses) -> None:

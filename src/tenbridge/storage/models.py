@@ -145,14 +145,19 @@ class ModelStore:
     async def _obtain_file(self, sha256: str, sources: Sequence[ModelSource]) -> None:
         if await asyncio.to_thread(self._verify_file, sha256):
             return
-        failures = []
+        failures, silent_names = [], []
         for source in sources:
             try:
                 await self._download_file(sha256, source)
                 return
             except TenbridgeError as error:
                 failures.append(f"{source[0].name}: {error.code}")
-        raise UnavailableError(f"no source delivered the weights with sha256={sha256}: {sorted(failures)}")
+                if isinstance(error, UnavailableError):
+                    silent_names.append(source[0].name)
+        raise UnavailableError(
+            f"no source delivered the weights with sha256={sha256}: {sorted(failures)}",
+            silent_sources=silent_names,
+        )
 
     async def _download_file(self, sha256: str, source: ModelSource) -> None:
         """Hash and write the chunks as they arrive, so that their buffers are reused."""

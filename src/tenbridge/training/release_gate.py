@@ -58,13 +58,19 @@ def plan_round(manifests: Mapping[int, Manifest], newest: Manifest) -> RoundPlan
 
 
 def find_origin(manifests: Mapping[int, Manifest], base: Manifest) -> Manifest | None:
-    """Return the initial model, upload or rollback from which rounds have derived `base`."""
-    if base.round is None:
-        return None
-    versions = [
-        version for version, each in manifests.items() if each.round is None and version < base.model.version
-    ]
-    return manifests[max(versions)] if versions else None
+    """Return the initial model or upload from which rounds have derived the weights of `base`.
+
+    Weights that are published again keep their origin. The probes peak after the first rounds, so useful
+    training would not pass a comparison with such a version.
+    """
+    first_versions = {each.model.sha256: version for version, each in sorted(manifests.items(), reverse=True)}
+    max_version = base.model.version
+    for version, manifest in sorted(manifests.items(), reverse=True):
+        if version <= max_version and manifest.round is None:
+            max_version = first_versions[manifest.model.sha256]
+            if max_version == version:
+                return None if manifest.model.sha256 == base.model.sha256 else manifest
+    return None
 
 
 def _find_query_split_versions(manifests: Mapping[int, Manifest]) -> set[int]:
