@@ -96,5 +96,5 @@ def test_idle_encoder_process_is_replaced_after_its_exit(model_path):
     """The encoder of a building version is idle at a gateway until the cutover."""
     isolated = ProcessEncoder(model_path)
     os.kill(killed_pid := isolated.pid, signal.SIGKILL)
-    wait_until(lambda: isolated.pid != killed_pid)
+    wait_until(lambda: isolated.pid != killed_pid, 5, "the replacement of the child")
     assert len(isolated.encode_queries(["mule"])) == 1

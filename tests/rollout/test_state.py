@@ -286,6 +286,18 @@ def test_overdue_cutover_waits_only_if_a_ready_site_would_lose_its_coverage(bloc
     assert advance_state(state, TIMEOUT_S)[0] == expected_version
 
 
+def test_remaining_members_cannot_rule_out_an_activation_at_a_removed_site():
+    earlier = create_state(4, 0.9)
+    publish_version(earlier, 2)
+    sites = earlier.sites[1:]
+    stored = change_membership(msgspec.structs.replace(earlier.record, majority_confirms=False), sites, 0.9)
+    checkpoint = recover_checkpoint(None, stored, earlier.manifests, sites, 0.9, 0)
+    state = RolloutState(2, sites, earlier.settings, earlier.manifests, checkpoint)
+    state.observe_inherited_fences(dict.fromkeys(sites, 1))
+    advance_state(state, 0)
+    assert state.record.confirmation_count == 4
+
+
 @pytest.mark.parametrize(("site_versions", "expected_count"), [([1, 1, 1], 2), ([1, 1], 3), ([1, 1, 2], 3)])
 def test_majority_confirms_once_every_member_rules_out_an_earlier_activation(site_versions, expected_count):
     earlier = create_state(3, 0.9)

@@ -57,8 +57,8 @@ class LocalNode:
 
     async def start(self):
         self.network = Network(self.config, self._consortium)
-        models = NodeModels(self.network, self._consortium, self.config.data_directory / "models")
-        TrainingService(self.network, self.config, self._consortium, self, self, self, models)
+        self.models = NodeModels(self.network, self._consortium, self.config.data_directory / "models")
+        TrainingService(self.network, self.config, self._consortium, self, self, self, self.models)
         await self.network.listen(self.config.listen_address)
 
     async def read_settings(self):
