@@ -12,6 +12,6 @@ Its own status keeps the exact progress.
 
 **Rejected.** Rounding at the coordinator: it must not learn the count either.
 
-**Cost.** Coarser estimates. With `reembed_rate_limit`, a build's duration still gives an approximate count.
+**Cost.** Coarser estimates. With `reembed_rate_limit`, [a build's duration](bug-build-duration-reveals-size.md) still gives an approximate count.
 
 **Test.** `test_coordinator_learns_only_rounded_progress` in `tests/process/test_rollout_recovery.py`.
