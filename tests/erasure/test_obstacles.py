@@ -182,6 +182,22 @@ def test_backup_that_would_make_an_erasure_overdue_is_ended(start_cluster):
     assert find_files(cluster, text) == []
 
 
+def test_erasure_waits_for_disk_space_while_the_node_serves(start_cluster):
+    with apply_patches("simulate_low_disk"):
+        cluster = start_cluster(settings=SETTINGS, sites=1, shards=1, replicas=1, nodes_per_site=1)
+    loader, admin = (cluster.create_client(SITE, role) for role in ("loader", "admin"))
+    loader.put_document("a", text := create_canary())
+    loader.delete_document("a")
+    marker = get_data_directory(cluster, NODE) / "documents" / "shard-0" / "0" / "low-disk"
+    marker.touch()
+    with pytest.raises(TenbridgeError, match="free disk space"):
+        admin.erase_deleted_documents(timeout_s=15)
+    loader.put_document("b", "text")
+    marker.unlink()
+    admin.erase_deleted_documents(timeout_s=60)
+    assert find_files(cluster, text) == []
+
+
 def test_overdue_erasure_is_a_problem_and_a_metric_until_the_pass_ends(start_cluster):
     settings = SETTINGS | {"erasure_deadline_s": 4}
     cluster = start_cluster(settings=settings, sites=1, shards=1, replicas=1, nodes_per_site=1)

@@ -182,18 +182,17 @@ class VersionIndex:
         The new segment leaves out any shard that is absent from `snapshots` or incomplete; the rows that it
         replaces return to that shard's tail. The caller must install the job, or remove its `output_path`.
         """
-        snapshots = {
-            shard: snapshot for shard, snapshot in snapshots.items() if self.is_complete(shard, snapshot)
-        }
+        complete = {shard: rows for shard, rows in snapshots.items() if self.is_complete(shard, rows)}
+        snapshots = snapshots if purge else complete
         if any(snapshot.row_count < self._chain.stops[shard] for shard, snapshot in snapshots.items()):
             return None  # After a restart, the shard is still replaying entries that the segments cover.
         usage = [_measure_usage(segment, snapshots) for segment in self._chain.segments]
-        level = choose_rebuild_level(usage, self._count_tail_rows(snapshots), purge)
+        level = choose_rebuild_level(usage, self._count_tail_rows(complete), purge)
         if level is None:
             return None
         ranges = []
         for shard, start in self._get_starts(level).items():
-            if (snapshot := snapshots.get(shard)) is None:
+            if (snapshot := complete.get(shard)) is None:
                 ranges.append(ShardRange(shard, start, start, b""))
             else:
                 liveness = snapshot.liveness[start >> 3 : (snapshot.row_count + 7) >> 3].tobytes()

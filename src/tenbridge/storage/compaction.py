@@ -5,7 +5,10 @@ from pathlib import Path
 from rocksdict import BottommostLevelCompaction, CompactOptions, Rdict
 
 from tenbridge.files import list_matching_paths
-from tenbridge.storage.database import translate_errors
+from tenbridge.storage.database import WRITE_BUFFER_BYTES, translate_errors
+
+# Eight files of level 0, and those that they overlap below.
+_MAX_RANGE_BYTES = 16 * WRITE_BUFFER_BYTES
 
 KeyRange = tuple[bytes | None, bytes | None]
 
@@ -21,6 +24,10 @@ class Compaction:
         self._directory = Path(database.path())
         self.sequence = database.latest_sequence_number()
         self._input_names: set[str] = set()
+
+    def estimate_output_bytes(self) -> int:
+        """Return the space that `compact_range` needs before it removes its input files."""
+        return min(sum(int(file["size"]) for file in self._database.live_files()), _MAX_RANGE_BYTES)
 
     def split_key_space(self) -> list[KeyRange]:
         """Return inclusive ranges that cover all keys, about one per table file. Blocks."""

@@ -74,7 +74,7 @@ class IndexMaintenance:
                     return
                 if await self._run_next_job(sha256, purge=True):
                     return
-                # A backfill can take hours, and nothing searches the index until it ends.
+                # A backfill can take hours, and nothing searches a shard until it ends.
                 if not self._is_complete(index):
                     index.discard_segments()
                     return
@@ -83,6 +83,10 @@ class IndexMaintenance:
     def _is_complete(self, index: VersionIndex) -> bool:
         return all(index.is_complete(shard, rows) for shard, rows in self._get_snapshots().items())
 
+    def _has_complete_shard(self, index: VersionIndex) -> bool:
+        snapshots = self._get_snapshots().items()
+        return any(rows.live_count and index.is_complete(shard, rows) for shard, rows in snapshots)
+
     def _get_snapshots(self) -> dict[int, RowSnapshot]:
         return {shard: replica.rows for shard, replica in self._shards.replicas.items()}
 
@@ -90,7 +94,7 @@ class IndexMaintenance:
         """Return whether a job ran. An index waits for its backfill, so that it is built only once."""
         index = self._shards.get_index(sha256)
         snapshots = self._get_snapshots()
-        if index is None or not self._is_complete(index):
+        if index is None or not (self._is_complete(index) or (purge and self._has_complete_shard(index))):
             return False
         job = index.plan_job(snapshots, purge)
         if job is None:

@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import math
+import shutil
+from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterable, Mapping
 from dataclasses import dataclass, replace
 from itertools import islice
@@ -34,6 +36,8 @@ ROWS_PER_TURN = 256
 ROW_TABLE_PAUSE_S = 0.005
 # Each scattered row costs a seek and a rewrite of up to 256 ids.
 IDS_PER_TURN = 32
+# For the log and the flushes during a pass.
+RESERVED_DISK_BYTES = 64 * 1024 * 1024
 
 
 class ErasureMark(Struct, frozen=True):
@@ -124,6 +128,7 @@ class Eraser:
         self.step = "truncating the shard logs, which waits for lagging replicas"
         await asyncio.gather(*(target.replica.log.truncate_log() for target in targets))
         if changed := [target for target in targets if target.has_dead_rows()]:
+            await self._wait_for_disk_space(changed)
             for target in changed:
                 target.store.erase_outdated_pairs()
                 await self._erase_ids(target)
@@ -152,6 +157,26 @@ class Eraser:
     def _list_snapshots(self) -> list[Path]:
         patterns = ("log/shard-*/snapshots/upload-*/", "log/shard-*/snapshots/download-*/")
         return [path for pattern in patterns for path in self._directory.glob(pattern)]
+
+    async def _wait_for_disk_space(self, targets: list[_Target]) -> None:
+        """A pass writes copies of files, and a node exits if that leaves no room for its log."""
+        segment_bytes = await asyncio.to_thread(self._measure_largest_index)
+        for target in targets:
+            required_bytes = RESERVED_DISK_BYTES + max(
+                segment_bytes, target.compaction.estimate_output_bytes()
+            )
+            while shutil.disk_usage(target.replica.state.directory.current_path).free < required_bytes:
+                self.step = f"waiting for {math.ceil(required_bytes / 2**20)} MiB of free disk space"
+                await asyncio.sleep(POLL_INTERVAL_S)
+
+    def _measure_largest_index(self) -> int:
+        """Return the size of the segments that one rebuild can replace."""
+        sizes: Counter[Path] = Counter()
+        for pattern in ("indexes/*/*.segment", "terms/shard-*/*.terms*"):
+            for path in self._directory.glob(pattern):
+                with contextlib.suppress(FileNotFoundError):
+                    sizes[path.parent] += path.stat().st_size
+        return max(sizes.values(), default=0)
 
     async def _erase_ids(self, target: _Target) -> None:
         self.step = f"erasing the ids of shard {target.replica.shard}"
