@@ -2,7 +2,7 @@
 
 import msgspec
 
-from tenbridge.protocol.data_loss import PolicyCopy, ShardPositions
+from tenbridge.protocol.data_loss import PolicyCopy, PositionReport
 from tests.process.support import get_data_directory
 from tests.support import wait_until
 
@@ -21,4 +21,6 @@ def wait_for_saved_position(cluster):
     """The site has one shard."""
     nodes = cluster.create_client().get_status().nodes
     index = max(replica.applied_index for node in nodes for replica in node.replicas)
-    wait_until(lambda: read_gateway_file(cluster, "positions", ShardPositions).get(0, (0, 0))[1] >= index)
+    wait_until(
+        lambda: read_gateway_file(cluster, "positions", PositionReport).positions.get(0, (0, 0))[1] >= index
+    )

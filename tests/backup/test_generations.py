@@ -4,9 +4,13 @@ import os
 import shutil
 from pathlib import Path
 
+import msgspec
 import pytest
 
+from tenbridge.cluster.organisation import CONFIG_FILE
+from tenbridge.cluster.state import load_cluster_state
 from tenbridge.errors import ConflictError
+from tenbridge.storage.generation import read_clock_generation
 from tests.backup.support import wait_for_saved_position
 from tests.process.support import (
     Gateway,
@@ -146,6 +150,22 @@ def test_rolled_back_peer_blocks_a_replacement(cluster):
     wait_for_reachable_nodes(cluster, 2)
     replace_node(cluster, dead_node, "--accept-data-loss")
     reopen_closed_site(cluster, "shard 0 may have lost acknowledged writes")
+
+
+def test_harmless_replacement_ignores_an_earlier_accepted_loss(cluster):
+    put_texts(cluster, texts := create_texts("kept", 5))
+    # The state after `replace --accept-data-loss`, if the node's original disk has returned instead.
+    process = next(each for each in load_cluster_state(cluster.directory).processes if each.name == NODES[0])
+    path = Path(process.kit_directory) / CONFIG_FILE
+    config = msgspec.toml.decode(path.read_text()) | {"min_generation": read_clock_generation() + 1}
+    path.write_bytes(msgspec.toml.encode(config))
+    cluster.kill(NODES[0])
+    wait_for_reachable_nodes(cluster, 2)
+    replace_node(cluster, NODES[0])
+    admin = cluster.create_client(role="admin", read_retry_timeout_s=60)
+    wait_until(lambda: admin.get_status().replicas_healthy)
+    assert admin.get_policy().closed_reason is None
+    assert admin.get_status().document_count == len(texts)
 
 
 def test_rollback_of_every_disk_closes_the_site(cluster):

@@ -38,6 +38,8 @@ class Node:
         self.shards = shards_module.LocalShards(network, site, directory, 1.0)
         self.replica = self.shards.replicas[0]
         self.replica.log.lease.expiry = math.inf
+        self.replica.log.generation, self.replica.log.lacks_entry.return_value = 0, False
+        self.replica.witnessed_entries["gateway"] = self.replica.state.term_history.last_entry
         self.attach_terms()
         self.index = self.add_index(DIGEST)
         self.adopt_record(1)

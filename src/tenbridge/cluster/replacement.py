@@ -87,8 +87,9 @@ def replace_deployed_node(
 
 
 def _update_config(kit: Path, changes: Mapping[str, int | str]) -> None:
-    """Manual edits of the other fields stay."""
+    """Manual edits of the other fields stay. An earlier replacement's `min_generation` does not."""
     config = msgspec.toml.decode((kit / CONFIG_FILE).read_text(encoding="utf-8-sig"))
+    config.pop("min_generation", None)
     write_atomically(kit / CONFIG_FILE, msgspec.toml.encode({**config, **changes}))
 
 
@@ -104,7 +105,7 @@ def _holds_earlier_generation(status: StatusResponse, name: str) -> bool:
 
 def _is_site_closed(status: StatusResponse) -> bool:
     """The policy cannot be read while shard 0 waits for the replacement."""
-    return any("`tenbridge policy reopen`" in problem for problem in status.problems)
+    return any(node.closed_reason is not None for node in status.nodes)
 
 
 def _plan_replacement(client: Client, site: SiteEntry, name: str, accept_data_loss: bool) -> dict[str, int]:

@@ -73,7 +73,14 @@ class GatewayProcess(ABC):
         routes = [
             *(replace(route, count_refusal=count_search_error, is_read_only=True) for route in search_routes),
             *AdminRoutes(
-                config, network, site, self.named_tokens, self.expire_tokens, audit, journal
+                config,
+                network,
+                site,
+                self.named_tokens,
+                self.expire_tokens,
+                self.save_policy_copy,
+                audit,
+                journal,
             ).list_routes(),
             *ConsoleRoutes(network, consortium).list_routes(),
             *AuditRoutes(config.name, self.query_audit, site).list_routes(),
@@ -105,6 +112,10 @@ class GatewayProcess(ABC):
     @abstractmethod
     async def expire_tokens(self) -> None:
         """Return once no process trusts its present copy of the named tokens."""
+
+    @abstractmethod
+    async def save_policy_copy(self) -> None:
+        """Return once the gateway's copy has every committed change of the policy."""
 
     @abstractmethod
     async def query_audit(self, query: AuditQuery) -> AuditChunk:

@@ -3,19 +3,22 @@
 import asyncio
 import logging
 import zlib
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Generic, TypeVar
 
 import msgspec
 
+from tenbridge.clock import read_clock
 from tenbridge.files import write_atomically
 from tenbridge.protocol.data_loss import (
     AWAIT_POSITIONS,
-    EXCHANGE_POLICY_COPY,
     POSITION_WAIT_S,
+    UPDATE_POLICY_COPY,
     PolicyCopy,
-    ShardPositions,
+    PositionReport,
 )
 from tenbridge.protocol.method import Empty
 from tenbridge.protocol.policy import READ_POLICY
@@ -32,6 +35,9 @@ SAVE_INTERVAL_S = 1.0
 POLICY_INTERVAL_S = 1.0
 RETRY_INTERVAL_S = 0.25
 CALL_TIMEOUT_S = 2.0
+# Outlasts an election in shard 0.
+COPY_TIMEOUT_S = 10.0
+DISK_TIMEOUT_S = 2.0
 _CHECKSUM_BYTES = 4
 
 
@@ -41,17 +47,20 @@ class _ChecksummedFile(Generic[T]):
     def __init__(self, path: Path, value_type: type[T]) -> None:
         self.value: T | None = None
         self._path = path
+        # One thread keeps the writes in order, also after a caller's timeout.
+        self._executor = ThreadPoolExecutor(1, path.name)
         if path.exists():
             content = path.read_bytes()
             if _add_checksum(payload := content[_CHECKSUM_BYTES:]) == content and payload:
-                self.value = msgspec.msgpack.decode(payload, type=value_type)
-            else:
+                with suppress(msgspec.ValidationError):
+                    self.value = msgspec.msgpack.decode(payload, type=value_type)
+            if self.value is None:
                 logger.warning("ignoring the corrupt file %s", path)
 
     async def save_value(self, value: T) -> None:
         if value != self.value:
-            await asyncio.to_thread(
-                write_atomically, self._path, _add_checksum(msgspec.msgpack.encode(value))
+            await asyncio.get_running_loop().run_in_executor(
+                self._executor, write_atomically, self._path, _add_checksum(msgspec.msgpack.encode(value))
             )
             self.value = value
 
@@ -64,8 +73,9 @@ class PositionWitness:
     """Follows the highest committed position of each shard. See `node/state/positions.py`."""
 
     def __init__(self, directory: Path, site: SiteClient, tasks: TaskSet) -> None:
-        file = _ChecksummedFile(directory / "positions", ShardPositions)
-        self._positions = dict(file.value or {})
+        file = _ChecksummedFile(directory / "positions", PositionReport)
+        report = file.value or PositionReport()
+        self._positions, self._restore_time_ms = dict(report.positions), report.restore_time_ms
         for peer in site.peers:
             tasks.run_periodically(
                 partial(self._await_positions, peer),
@@ -74,16 +84,23 @@ class PositionWitness:
                 retry_s=RETRY_INTERVAL_S,
             )
         tasks.run_periodically(
-            lambda: file.save_value(dict(self._positions)), SAVE_INTERVAL_S, "save the log positions"
+            lambda: file.save_value(self._create_report()), SAVE_INTERVAL_S, "save the log positions"
         )
 
+    def _create_report(self) -> PositionReport:
+        return PositionReport(dict(self._positions), self._restore_time_ms)
+
     async def _await_positions(self, peer: Peer) -> None:
-        sent_positions = dict(self._positions)
-        positions = await peer.call(AWAIT_POSITIONS, sent_positions, POSITION_WAIT_S + CALL_TIMEOUT_S)
-        for shard, position in positions.items():
+        report = self._create_report()
+        reply = await peer.call(AWAIT_POSITIONS, report, POSITION_WAIT_S + CALL_TIMEOUT_S)
+        if reply.restore_time_ms < self._restore_time_ms:
+            return
+        if reply.restore_time_ms > self._restore_time_ms:
+            self._positions, self._restore_time_ms = {}, reply.restore_time_ms
+        for shard, position in reply.positions.items():
             known = self._positions.get(shard, position)
             # The node has compared its history only with the position that it was sent.
-            if known == sent_positions.get(shard) or known.leader_id == position.leader_id:
+            if known == report.positions.get(shard) or known.leader_id == position.leader_id:
                 self._positions[shard] = max(position, known)
 
 
@@ -93,13 +110,33 @@ class PolicyWitness:
     def __init__(self, directory: Path, site: SiteClient, tasks: TaskSet) -> None:
         self._site = site
         self._file = _ChecksummedFile(directory / "policy", PolicyCopy)
+        self._copies = [self._file.value] if self._file.value else []
+        self._lock = asyncio.Lock()
         tasks.run_periodically(
             self._update_copy, POLICY_INTERVAL_S, "copy the policy", retry_s=RETRY_INTERVAL_S
         )
 
+    async def save_copy(self) -> None:
+        """Return once the copy has every change that was committed before the call."""
+        await self._exchange_copies(COPY_TIMEOUT_S)
+        try:
+            await asyncio.wait_for(self._write_copy(), DISK_TIMEOUT_S)
+        except OSError as error:
+            # A failed or stalled disk must not prevent a block. `_update_copy` repeats the write.
+            logger.error("the copy of the policy is only in memory: %r", error)
+
     async def _update_copy(self) -> None:
         policy = await self._site.call_any(READ_POLICY, Empty(), CALL_TIMEOUT_S, 0)
-        if (copy := self._file.value) is None or copy.policy != policy:
-            await self._file.save_value(
-                await self._site.call_leader(0, EXCHANGE_POLICY_COPY, [copy] if copy else [], CALL_TIMEOUT_S)
-            )
+        if [copy.policy for copy in self._copies] != [policy]:
+            await self._exchange_copies(CALL_TIMEOUT_S)
+        await self._write_copy()
+
+    async def _exchange_copies(self, timeout_s: float) -> None:
+        deadline = read_clock() + timeout_s
+        async with self._lock:
+            remaining_s = max(deadline - read_clock(), RETRY_INTERVAL_S)
+            self._copies = await self._site.call_leader(0, UPDATE_POLICY_COPY, self._copies, remaining_s)
+
+    async def _write_copy(self) -> None:
+        if self._copies:
+            await self._file.save_value(self._copies[0])

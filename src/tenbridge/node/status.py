@@ -120,6 +120,7 @@ class StatusService:
                 name: each.disk_failure for name, each in heartbeats.items() if each.disk_failure
             },
             problems=self._list_problems(),
+            closed_reason=shards.policy.closed_reason,
             embedded_row_count=self._embedder.embedded_row_count,
             backbone_row_count=self._embedder.features.computed_row_count,
             lease_lapse_count=sum(replica.log.lease_lapse_count for replica in shards.replicas.values()),
@@ -161,7 +162,7 @@ class StatusService:
         return ReplicaStatus(
             shard=replica.shard,
             is_leader=status.is_leader,
-            caught_up=status.caught_up,
+            caught_up=status.caught_up and replica.verify_history(),
             awaited_peers=list(status.awaited_peers),
             applied_index=status.applied_index,
             has_history=replica.log.has_history

@@ -332,6 +332,7 @@ class NodeSummary(Struct, frozen=True, kw_only=True):
 
     `embedded_row_count` counts the rows that the node has embedded for backfills since its start, and
     `backbone_row_count` those of them on which it ran a frozen backbone, for lack of stored features.
+    `closed_reason` is that of the node's copy of the policy.
     """
 
     name: str
@@ -339,6 +340,7 @@ class NodeSummary(Struct, frozen=True, kw_only=True):
     replicas: list[ReplicaStatus]
     embedded_row_count: int = 0
     backbone_row_count: int = 0
+    closed_reason: str | None = None
 
 
 class StatusResponse(Struct, frozen=True, kw_only=True):

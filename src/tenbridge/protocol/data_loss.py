@@ -28,6 +28,13 @@ class EntryId(NamedTuple):
 ShardPositions = dict[int, EntryId]
 
 
+class PositionReport(Struct, frozen=True):
+    """`restore_time_ms` names the last restore by an earlier release, which used log positions again."""
+
+    positions: ShardPositions = {}
+    restore_time_ms: int = 0
+
+
 def create_random_id() -> str:
     return secrets.token_hex(8)
 
@@ -70,12 +77,14 @@ READ_NODE_HISTORY = Method("read_node_history", Empty, NodeHistory, Caller.OWN_N
 # Takes the time of the sender's last restore from nothing, in milliseconds since the epoch.
 ANNOUNCE_RESTORE = Method("announce_restore", int, Empty, Caller.OWN_NODE)
 # Takes the committed positions that the caller knows. Returns newer ones, or none after `POSITION_WAIT_S`.
-AWAIT_POSITIONS = Method("await_positions", ShardPositions, ShardPositions, Caller.OWN_GATEWAY)
+AWAIT_POSITIONS = Method("await_positions", PositionReport, PositionReport, Caller.OWN_GATEWAY)
 POSITION_WAIT_S = 5.0
 
 # Served by the leader of shard 0.
 CLOSE_SITE = Method("close_site", DataLoss, Empty, Caller.OWN_NODE)
 # Takes the caller's copies, which may replace a lost policy, and returns the present policy.
 EXCHANGE_POLICY_COPY = Method("exchange_policy_copy", list[PolicyCopy], PolicyCopy, Caller.OWN_GATEWAY)
+# The same exchange, except that a shard 0 without a rollout record returns the caller's copies.
+UPDATE_POLICY_COPY = Method("update_policy_copy", list[PolicyCopy], list[PolicyCopy], Caller.OWN_GATEWAY)
 # Takes the site id that the caller has stored, and returns the present one. "" stands for none.
 VERIFY_SITE_ID = Method("verify_site_id", str, str, Caller.OWN_GATEWAY | Caller.OWN_NODE)

@@ -93,6 +93,7 @@ class NodeStatus(Struct, frozen=True, kw_only=True):
     figures: ProcessFigures | None = None
     # Live gateways that cannot store a model, with the cause.
     gateway_failures: dict[str, str] = {}
+    closed_reason: str | None = None
 
 
 class SiteStatus(Struct, frozen=True, kw_only=True):

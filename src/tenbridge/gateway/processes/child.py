@@ -21,6 +21,7 @@ from tenbridge.gateway.processes import messages
 from tenbridge.gateway.processes.channel import Channel
 from tenbridge.gateway.processes.metrics import export_metrics
 from tenbridge.gateway.routes.status import CONNECT_WAIT_S
+from tenbridge.gateway.witnesses import COPY_TIMEOUT_S
 from tenbridge.logs import configure_logging
 from tenbridge.protocol.admin_api import AuditQuery
 from tenbridge.protocol.audit import AuditChunk
@@ -135,6 +136,13 @@ class ChildGateway(GatewayProcess):
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(MAX_REVOCATION_DELAY_S):
                 await self._channel.call(messages.EXPIRE_TOKENS, Empty())
+
+    async def save_policy_copy(self) -> None:
+        try:
+            async with asyncio.timeout(COPY_TIMEOUT_S + PARENT_TIMEOUT_S):
+                await self._channel.call(messages.SAVE_POLICY_COPY, Empty())
+        except TimeoutError:
+            raise UnavailableError("the gateway's parent process did not copy the changed policy") from None
 
     async def query_audit(self, query: AuditQuery) -> AuditChunk:
         return await self._channel.call(messages.QUERY_AUDIT, query)

@@ -69,6 +69,7 @@ RELEASE_BYTES = Method("release_bytes", int, Empty, _CALLER)
 FETCH_MODEL = Method("fetch_model", str, str, _CALLER)
 READ_FIGURES = Method("read_figures", Empty, ProcessFigures, _CALLER)
 RENDER_METRICS = Method("render_metrics", Empty, bytes, _CALLER)
+SAVE_POLICY_COPY = Method("save_policy_copy", Empty, Empty, _CALLER)
 # Served by a child.
 EXCHANGE_STATE = Method("exchange_state", ParentState, ChildState, _CALLER)
 RELEASE_CONNECTIONS = Method("release_connections", Empty, Empty, _CALLER)

@@ -63,8 +63,12 @@ class ParentGateway(GatewayProcess):
         )
         self._slots.start(self.tasks)
         self.deletion_journal.start_updates(self.tasks)
-        for witness_type in (SiteIdWitness, PositionWitness, PolicyWitness):
+        for witness_type in (SiteIdWitness, PositionWitness):
             witness_type(config.data_directory, self.site, self.tasks)
+        self._policy_witness = PolicyWitness(config.data_directory, self.site, self.tasks)
+
+    async def save_policy_copy(self) -> None:
+        await self._policy_witness.save_copy()
 
     async def expire_tokens(self) -> None:
         self.named_tokens.expire_copy()
@@ -125,6 +129,7 @@ class ParentGateway(GatewayProcess):
         channel.register(messages.FETCH_MODEL, self._slots.fetch_model)
         channel.register(messages.READ_FIGURES, lambda _: self.read_figures())
         channel.register(messages.RENDER_METRICS, lambda _: self.render_metrics())
+        channel.register(messages.SAVE_POLICY_COPY, lambda _: self.save_policy_copy())
         channel.register(messages.EXPIRE_TOKENS, lambda _: self.expire_tokens())
         tasks.run_periodically(
             partial(self._exchange_state, child), SAMPLE_INTERVAL_S, "exchange state with a child"

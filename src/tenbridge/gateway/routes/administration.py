@@ -72,6 +72,7 @@ class AdminRoutes:
         site: SiteClient,
         tokens: NamedTokens,
         expire_tokens: Callable[[], Awaitable[None]],
+        save_policy_copy: Callable[[], Awaitable[None]],
         audit: AuditRecorder,
         journal: DeletionJournal,
     ) -> None:
@@ -79,6 +80,7 @@ class AdminRoutes:
         self._site = site
         self._tokens = tokens
         self._expire_tokens = expire_tokens
+        self._save_policy_copy = save_policy_copy
         self._audit = audit
         self._bootstrap_names = {entry.name for entry in config.tokens}
         self._network = network
@@ -138,6 +140,7 @@ class AdminRoutes:
             recorded["excluded_term_count"] = len(recorded.pop("excluded_terms"))
         await self._record_change("policy_change", request, is_deferrable=is_deferrable, change=recorded)
         outcome = await self._commit_action(write, PolicyUpdate(change, self._network.list_foreign_sites()))
+        await self._save_policy_copy()
         if change.send_terms is not msgspec.UNSET:
             await asyncio.sleep(PROPAGATION_DELAY_S)
         return create_json_response(outcome.policy)

@@ -47,6 +47,7 @@ def _summarize_node(name: str, status: NodeStatus | None) -> NodeSummary:
         replicas=status.replicas,
         embedded_row_count=status.embedded_row_count,
         backbone_row_count=status.backbone_row_count,
+        closed_reason=status.closed_reason,
     )
 
 

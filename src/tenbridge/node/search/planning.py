@@ -97,6 +97,8 @@ def _check_replica(node: NodeSnapshot, shard: int, batch: QueryBatch) -> Failure
         or not index.is_complete(shard, replica.rows)
     ):
         return "version_not_ready"
+    if not replica.verify_history():
+        return "incomplete"
     return "incomplete" if _needs_terms(batch) and not replica.term_view.is_searchable else None
 
 

@@ -32,7 +32,7 @@ class ReadinessMonitor:
         for replica in replicas:
             if now >= replica.log.lease.granted_expiry or not index.is_complete(replica.shard, replica.rows):
                 return False
-            if not replica.terms.get_view().is_searchable:
+            if not replica.terms.get_view().is_searchable or not replica.verify_history():
                 return False
         unindexed_count = sum(replica.rows.live_count for replica in replicas) - index.indexed_row_count
         return unindexed_count <= max(MIN_UNINDEXED_ROWS, index.indexed_row_count)

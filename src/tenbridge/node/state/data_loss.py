@@ -19,6 +19,7 @@ from tenbridge.protocol.data_loss import (
     CLOSE_SITE,
     EXCHANGE_POLICY_COPY,
     READ_NODE_HISTORY,
+    UPDATE_POLICY_COPY,
     VERIFY_SITE_ID,
     DataLoss,
     NodeHistory,
@@ -53,6 +54,7 @@ class DataLossGuard:
         network.register(VERIFY_SITE_ID, self._verify_site_id)
         network.register(READ_NODE_HISTORY, self._read_history)
         network.register(EXCHANGE_POLICY_COPY, self._exchange_policy_copy)
+        network.register(UPDATE_POLICY_COPY, self._update_policy_copy)
         tasks.run_periodically(
             shards.generation.announce_restore,
             lambda: RETRY_INTERVAL_S if shards.generation.number else FALLBACK_INTERVAL_S,
@@ -74,6 +76,8 @@ class DataLossGuard:
 
     async def read_closed_reason(self, replica: ShardReplica) -> str | None:
         """A shard that never lost data holds no deleted document, so its reads need not ask shard 0."""
+        if not replica.verify_history():
+            raise UnavailableError(f"shard={replica.shard} may lack writes that a gateway has seen")
         may_be_closed = replica.state.store.loss_generation or self._shards.policy.closed_reason
         return (await self._read_policy()).closed_reason if may_be_closed else None
 
@@ -83,6 +87,15 @@ class DataLossGuard:
                 f"the site may hold deleted documents, because {reason}; "
                 "only the role loader can read until `tenbridge policy reopen`"
             )
+
+    async def record_legacy_loss(self, replica: ShardReplica) -> None:
+        """An earlier release closed the site without marking the shards. A later restore needs that mark."""
+        is_unmarked = not replica.log.generation and not replica.state.store.loss_generation
+        if is_unmarked and self._shards.policy.closed_reason:
+            # A replica that replays its log passes through earlier closures.
+            await replica.log.confirm_read()
+            if (await self._read_policy()).closed_reason and not replica.state.store.loss_generation:
+                await replica.commit_command(RecordLossCommand())
 
     async def detect_shard_loss(self, replica: ShardReplica, record: RolloutRecord) -> None:
         """Close the site if the shard has lost data. Call it before the shard adopts `record`."""
@@ -190,6 +203,13 @@ class DataLossGuard:
             raise UnavailableError("shard 0 may not yet know that it has lost the policy")
         access = replica.state.control.access
         return PolicyCopy(access.policy, access.training)
+
+    async def _update_policy_copy(self, caller: Identity, copies: list[PolicyCopy]) -> list[PolicyCopy]:
+        """A policy change must succeed before shard 0 has a record, so the caller then keeps `copies`."""
+        replica = self._shards.get_replica(0)
+        replica.require_leadership()
+        await replica.log.confirm_read()
+        return copies if replica.record is None else [await self._exchange_policy_copy(caller, copies)]
 
     async def _reinstate_policy(self, replica: ShardReplica, copies: Iterable[PolicyCopy]) -> None:
         for copy in copies:

@@ -34,6 +34,11 @@ class SiteGeneration:
         self._replicas: Collection[Replica] = host.replicas.values()
         network.register_callback(ANNOUNCE_RESTORE, self._handle_announcement)
 
+    def get_legacy_restore_time(self) -> int:
+        """Return `number` if that restore started no generation, as in earlier releases, or else 0."""
+        is_legacy = any(each.last_position.log_index and not each.generation for each in self._replicas)
+        return self.number if is_legacy else 0
+
     def admit_peer(self, name: str, number: int) -> bool:
         """A node joins a later restore unless it holds older entries. It never discards those by itself."""
         if number > self.number:

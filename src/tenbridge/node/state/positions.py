@@ -9,7 +9,13 @@ import contextlib
 import logging
 
 from tenbridge.node.state.shards import LocalShards, ShardReplica
-from tenbridge.protocol.data_loss import AWAIT_POSITIONS, POSITION_WAIT_S, EntryId, ShardPositions
+from tenbridge.protocol.data_loss import (
+    AWAIT_POSITIONS,
+    POSITION_WAIT_S,
+    EntryId,
+    PositionReport,
+    ShardPositions,
+)
 from tenbridge.protocol.generations import get_generation
 from tenbridge.protocol.method import Identity
 from tenbridge.service import TaskSet
@@ -26,10 +32,16 @@ class PositionService:
     def __init__(self, network: Network, shards: LocalShards, tasks: TaskSet) -> None:
         self._shards = shards
         self._check_event = asyncio.Event()
+        for replica in shards.replicas.values():
+            replica.start_report_timeout()
         network.register(AWAIT_POSITIONS, self._await_positions)
         tasks.run_periodically(self._check_logs, self._get_interval, "check log positions", self._check_event)
 
-    async def _await_positions(self, caller: Identity, known_positions: ShardPositions) -> ShardPositions:
+    async def _await_positions(self, caller: Identity, report: PositionReport) -> PositionReport:
+        restore_time_ms = self._shards.generation.get_legacy_restore_time()
+        if report.restore_time_ms < restore_time_ms:
+            return PositionReport({}, restore_time_ms)
+        known_positions = report.positions
         for shard, replica in self._shards.replicas.items():
             if shard in known_positions:
                 replica.witnessed_entries[caller.name] = known_positions[shard]
@@ -40,7 +52,7 @@ class PositionService:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(POSITION_WAIT_S):
                     await self._shards.apply_event.wait()
-        return self._find_newer_positions(known_positions)
+        return PositionReport(self._find_newer_positions(known_positions), report.restore_time_ms)
 
     def _find_newer_positions(self, known_positions: ShardPositions) -> ShardPositions:
         """A position that continues a loss must not replace the one that reveals it."""

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from tenbridge.errors import TenbridgeError, UnavailableError
+from tenbridge.errors import TenbridgeError, UnavailableError, VersionNotReadyError
 from tenbridge.node.state.data_loss import DataLossGuard
 from tenbridge.node.state.models import NodeModels
 from tenbridge.node.state.shards import LocalShards, ShardReplica
@@ -94,12 +94,30 @@ class SiteControl:
     def offer_record(self, signed: Signed) -> None:
         """Adopt, in the background, a record that arrived with a search. Raises CorruptionError if forged."""
         record = self._verifier.open_record(signed)
+        if self._shards.record is None and self._site.entry.name not in record.list_initialized_sites():
+            # The sender may have missed the record that lists this site. Only a coordinator knows it is new.
+            return
         offered_record = self._verifier.open_record(self._offered_record) if self._offered_record else None
         if record.supersedes(self._shards.record) and record.supersedes(offered_record):
             self._offered_record = signed
             self._offer_event.set()
 
+    def _require_initialized_site(self, replica: ShardReplica) -> None:
+        """A shard's first put waits until the record would reveal a loss of all of the site's disks."""
+        if replica.rows.row_count:
+            return
+        if (record := self._shards.record) is None:
+            raise VersionNotReadyError("the site has not yet received its first model")
+        if self._site.entry.name not in record.list_initialized_sites():
+            raise VersionNotReadyError("no coordinator has recorded the site's first start yet")
+
     async def update_shard_record(self, replica: ShardReplica) -> None:
+        """Prepare a shard that this node leads for a write."""
+        self._require_initialized_site(replica)
+        await self._loss_guard.record_legacy_loss(replica)
+        await self._adopt_site_record(replica)
+
+    async def _adopt_site_record(self, replica: ShardReplica) -> None:
         """Bring the slots of a shard that this node leads up to the site's record."""
         record, signed = self._shards.record, self._shards.signed_record
         if record is not None and signed is not None and record.supersedes(replica.record):
@@ -155,7 +173,7 @@ class SiteControl:
         record = self._shards.record
         leaders = [replica for replica in replicas.values() if replica.log.is_leader]
         if outdated := [replica for replica in leaders if record and record.supersedes(replica.record)]:
-            await asyncio.gather(*map(self.update_shard_record, outdated))
+            await asyncio.gather(*map(self._adopt_site_record, outdated))
 
     def _handle_announcement(self, call: IncomingCall, signed: Signed) -> None:
         self._shards.learn_record(signed, self._verifier.open_record(signed))

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import secrets
 from collections.abc import Mapping
 from functools import partial
@@ -40,6 +41,7 @@ GATEWAY_REPORT_TIMEOUT_S = 10.0
 
 class ShardReplica:
     __slots__ = (
+        "_is_history_verified",
         "_report_deadline",
         "log",
         "may_reassign_rows",
@@ -55,7 +57,8 @@ class ShardReplica:
     def __init__(self, shard: int, members: list[str], state: ShardState, log: Replica) -> None:
         self.shard = shard
         self.members = members
-        self._report_deadline = read_clock() + GATEWAY_REPORT_TIMEOUT_S
+        self._report_deadline = math.inf
+        self._is_history_verified = False
         self.state = state
         self.log = log
         # If so, the node discards at its start what it has derived from rows beyond those of the database.
@@ -63,6 +66,23 @@ class ShardReplica:
         # The newest committed entry that each gateway has seen. Gateways may have seen different histories.
         self.witnessed_entries: dict[str, EntryId] = {}
         log.core.first_payload = encode_command(StartTermCommand(1 + secrets.randbits(62)))
+
+    def start_report_timeout(self) -> None:
+        """Call it once the indexes are open, because no gateway can report before the node listens."""
+        self._report_deadline = read_clock() + GATEWAY_REPORT_TIMEOUT_S
+
+    def verify_history(self) -> bool:
+        """Return whether documents may be served, although the disk may have been rolled back.
+
+        That takes a gateway's report or its timeout. The result then stays, because a follower can lag.
+        """
+        if not self._is_history_verified and (
+            self.witnessed_entries or read_clock() >= self._report_deadline
+        ):
+            # A loss takes effect with the first entry of its generation.
+            is_generation_applied = get_generation(self.state.applied_term) == self.log.generation
+            self._is_history_verified = is_generation_applied and not self.lacks_witnessed_entry
+        return self._is_history_verified
 
     @property
     def lacks_witnessed_entry(self) -> bool:
@@ -98,7 +118,14 @@ class ShardReplica:
     def create_snapshot(self) -> ReplicaSnapshot:
         term_view = self.terms.get_view()
         return ReplicaSnapshot(
-            self.log, self.rows, self.shared_rows, self.record, self.fenced_below, term_view, self.open_reader
+            self.log,
+            self.rows,
+            self.shared_rows,
+            self.record,
+            self.fenced_below,
+            term_view,
+            self.open_reader,
+            self.verify_history,
         )
 
     def require_leadership(self) -> None:

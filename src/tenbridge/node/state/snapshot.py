@@ -22,6 +22,7 @@ class ReplicaSnapshot(NamedTuple):
     fenced_below: int
     term_view: TermView
     open_reader: Callable[[], DocumentReader]
+    verify_history: Callable[[], bool]
 
 
 class NodeSnapshot(NamedTuple):
