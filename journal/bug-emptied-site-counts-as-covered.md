@@ -10,6 +10,8 @@
 
 **Options.** `members` alone would close a founding member that starts late. A list in the registry would be lost with it, and records also arrive with searches.
 
-**Cost.** One more record per new site. A site that is emptied in the seconds before the list reaches the other processes still depends on its gateway's site id. That remains open, with an expected failure in `tests/known_issues/test_shard_losses.py`. Refusing writes until a record lists the site would not suffice, because any gateway can still offer it the earlier record.
+**Cost.** One more record per new site.
+
+**The first seconds.** A site could acknowledge writes before a record listed it. A shard's first put now waits for that record. That alone would not suffice, because any gateway can still offer the earlier record, so an empty site takes a record that does not list it only from a coordinator. A new site therefore needs a coordinator to start. Both rules have unit tests in `tests/backup/test_witnesses.py`; the interval is too short to hit on real processes.
 
 **Test.** `test_site_without_any_disk_is_closed_with_the_strictest_policy_until_a_restore` in `tests/backup/test_emptied_site.py`.

@@ -10,6 +10,8 @@
 
 **Options.** The strictest policy alone loses the list of blocked members, and makes the documented restore and reopening end in a site that serves nobody. The backup's policy alone misses later blocks.
 
-**Cost.** A file and one read a second per gateway. A change in the last second before the loss can still be lost, so the site stays closed until an administrator has checked the policy. That remains open, with an expected failure in `tests/known_issues/test_shard_losses.py`. Saving the gateway's copy before the reply could close it, and was not tried.
+**Cost.** A file and one read a second per gateway.
+
+**The last second.** With that fix alone, a change just before the loss was lost. The answering gateway now saves its copy before it replies, at the cost of one call and one fsync. If its disk fails or stalls for 2 s, it replies with the copy in memory, because a block must work then too. Reusing the restore's exchange was rejected: it refuses a shard 0 without a record, where changes must succeed. `test_policy_change_directly_before_a_loss_is_kept` in `tests/backup/test_witnesses.py` also kills the gateway.
 
 **Test.** The first three tests of `tests/backup/test_emptied_site.py`.

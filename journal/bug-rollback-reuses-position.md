@@ -18,8 +18,12 @@ would still hide the entry. A hash chain: checking a compacted index needs a sto
 
 **Cost.** One database key per election, a new log command, and a third number in each position.
 
-**Still open.** Until a gateway that saw the lost entries reaches it, the shard serves other banks. Closing that window means waiting for
-every gateway after each restart of all replicas, so one dead gateway would stop the site. That was not tried. The expected failure is in
+**Before the gateway's report.** The shard served other banks until a gateway reached it. A restarted replica now serves no search and no analyst's read until
+a gateway has reported a position that it holds, or for 10 s. That is the cost of a restart while all gateways are down. Tests are in `tests/backup/test_witnesses.py`.
+
+**Still open.** The shard serves deleted documents if every gateway that saw the delete stays down. The running processes are then in the same state
+as after a power failure without that delete. Any rule that refuses in one case refuses in the other, so a dead gateway would stop the site.
+No other bank can be the witness, because a delete must succeed without them. The expected failure is in
 `tests/known_issues/test_shard_losses.py`.
 
 **Tests.** `tests/backup/test_rolled_back_disks.py` and `tests/storage/test_term_history.py`.

@@ -16,6 +16,7 @@ from tenbridge.node.state.rollout import SiteControl
 from tenbridge.node.state.shards import GATEWAY_REPORT_TIMEOUT_S
 from tenbridge.protocol.data_loss import PositionReport
 from tenbridge.protocol.policy import SitePolicy
+from tenbridge.rollout.state import RolloutState
 from tenbridge.storage.commands import RecordLossCommand
 from tests.backup.support import read_gateway_file, wait_for_policy_copy, wait_for_saved_position
 from tests.backup.test_generations import GATEWAY, NODES, copy_disk, install_disk
@@ -140,3 +141,9 @@ def test_closure_by_an_earlier_release_is_recorded_before_a_write(generation, is
     replica.state.store.loss_generation, replica.log.generation = 0, generation
     asyncio.run(control.update_shard_record(replica))
     assert [call.args[0] for call in replica.commit_command.await_args_list] == expected_commands
+
+
+def test_site_that_has_left_stays_listed_as_initialized():
+    record = replace(create_record(1), initialized_sites=("site-00", "site-01"))
+    state = Mock(reports={}, record=record, sites=("site-00",))
+    assert RolloutState._list_initialized_sites(state, record) == ("site-00", "site-01")

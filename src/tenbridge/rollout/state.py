@@ -262,10 +262,10 @@ class RolloutState:
         self.checkpoint = checkpoint
 
     def _list_initialized_sites(self, record: RolloutRecord) -> tuple[str, ...]:
-        """A site that leaves the consortium is forgotten, so that it can join again as a new one."""
+        """A site that has left stays listed, because it has lost its data if it returns empty."""
         sites = {site for site, report in self.reports.items() if report.record is not None}
         sites.update(self.record.list_initialized_sites(), record.list_initialized_sites())
-        return tuple(sorted(sites.intersection(self.sites)))
+        return tuple(sorted(sites))
 
     def _list_closure_revisions(self, record: RolloutRecord) -> tuple[tuple[str, int], ...]:
         """A revision never decreases, because a report may come from a host that predates a restore."""
