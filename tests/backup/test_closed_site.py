@@ -114,6 +114,8 @@ def test_replacement_closes_the_site_once_and_only_if_data_is_at_risk(replicated
     cluster.kill(first)
     cluster.wipe(second)
     cluster.restart(second)
+    # The intact third node has every write, and rightly serves until its read leases expire.
+    wait_until(lambda: not any(each.caught_up for node in admin.get_status().nodes for each in node.replicas))
     run_command(*replacement)
     check_closure(cluster, "shard 0 may have lost acknowledged writes")
     assert admin.list_tokens()[-1].state == "suspended"

@@ -42,6 +42,7 @@ class FakeReplica:
     granted_expiry = -math.inf
     terms = SimpleNamespace(get_view=lambda: TermView(()))
     create_snapshot = ShardReplica.create_snapshot
+    verify_history = staticmethod(lambda: True)
 
     def __init__(self, shards, shard):
         self.log, self.record, self.fenced_below = self, create_record(1), 0
