@@ -75,3 +75,14 @@ def test_status_names_the_failed_reload_of_a_second_gateway(start_cluster):
         "status", "--site", "site-00", "--directory", cluster.directory, expected_exit_code=1
     )
     assert f"{cluster.state.sites[0].gateway_urls[1]} did not answer" in result.stderr
+
+
+def test_site_is_unhealthy_while_its_only_database_is_marked_corrupt(start_cluster):
+    cluster = start_cluster(settings=SETTINGS, sites=1, **SINGLE_NODE)
+    client = cluster.create_client()
+    wait_until(lambda: client.get_status().healthy)
+    for path in get_data_directory(cluster, "site-00-node-0").rglob("CURRENT"):
+        path.with_name("CORRUPT").touch()
+    problem = "site-00-node-0: the database of shard 0 is corrupt"
+    status = wait_until(lambda: problem in (status := client.get_status()).problems and status)
+    assert (status.healthy, status.replicas_healthy) == (False, True)

@@ -111,7 +111,7 @@ class StatusRoutes:
                 active_version=active_version,
                 index_versions=sorted(build.version for build in builds),
                 document_count=status.document_count if status else None,
-                healthy=replicas_healthy and not search_problems and not cut_off_names,
+                healthy=not problems and not search_problems,
                 replicas_healthy=replicas_healthy,
                 builds=builds,
                 problems=problems + search_problems + await self._list_process_problems(nodes),
