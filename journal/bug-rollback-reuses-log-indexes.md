@@ -11,11 +11,13 @@ keeps its generation until the loss is detected, and meanwhile uses the lost ind
 **Fix.** The journal and a backup's cursor record the entry's term and the random id of its leader, and the shard looks those up in its
 term history. A restore from nothing adds the backup's last entry to that history. Backups without a leader id are still compared by index.
 
-**Cost.** Two more integers in each row of the journal.
+A gateway that does not know the lost entries accepts writes before the detection, and the journal or a backup then replaced those. Rows and
+tombstones now record their term. A write stays if its term is later than the lost entry's, or is the same under another leader.
 
-**Still open.** A put between the rollback and its detection has the same origin as one from before the rollback, so the journal's delete
-or the backup replaces it. Only a gateway that does not know the lost entries accepts such a put. Before this fix, it survived if the node
-had passed the lost index, together with all deleted documents. Terms do not order the two histories, since either may have held more elections.
+**Cost.** Two more integers in each row of the journal, and 10 bytes in each tombstone.
+
+**Still open.** If the lost history held more elections, the write has a lower term, like one from before the rollback. Telling them apart
+needs the lost history's whole list of leaders. Clocks would do too, but a wrong clock would then bring back deleted documents.
 
 **Tests.** `test_rolled_back_node_that_reuses_log_indexes_gets_its_deletes_and_documents_back` in `tests/backup/test_deletion_journal.py`.
 The expected failure is `test_put_after_an_undetected_rollback_survives_a_lost_delete` in `tests/known_issues/test_storage.py`.

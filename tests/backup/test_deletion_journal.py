@@ -117,6 +117,22 @@ def test_rolled_back_node_that_reuses_log_indexes_gets_its_deletes_and_documents
         assert read_texts(loader, "deleted", "edited", "later-0") == [None, "new", "text"]
 
 
+def test_writes_after_an_undetected_rollback_survive_the_journal_and_a_restore(tmp_path):
+    with create_cluster(tmp_path / "cluster", shards=1, **SINGLE_NODE) as cluster:
+        admin, loader = create_clients(cluster)
+        ids = ("recreated", "edited", "deleted")
+        loader.put_documents({"id": each, "text": "old"} for each in ids)
+        stale_disk = copy_disk(cluster, NODE)
+        cluster.start()
+        admin.create_backup(tmp_path / "backup")
+        loader.delete_document("recreated")
+        with hide_rollback(cluster, stale_disk):
+            loader.put_documents({"id": each, "text": "new"} for each in ids[:2])
+            loader.delete_document("deleted")
+        admin.restore_backup(tmp_path / "backup")
+        assert read_texts(loader, *ids) == ["new", "new", None]
+
+
 def test_emptied_gateway_copies_the_deletes_of_erased_rows(cluster, tmp_path):
     admin, loader = create_clients(cluster)
     loader.put_documents({"id": each, "text": "first"} for each in ("erased", "recreated"))

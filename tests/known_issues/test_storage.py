@@ -58,7 +58,9 @@ def test_put_after_an_undetected_rollback_survives_a_lost_delete(cluster):
     loader = cluster.create_client(role="loader")
     loader.put_document("report", "old")
     stale_disk = copy_disk(cluster, NODE)
-    cluster.start()
+    for _ in range(3):
+        cluster.kill(NODE)
+        cluster.start()
     loader.delete_document("report")
     with hide_rollback(cluster, stale_disk):
         loader.put_document("report", "new")

@@ -5,6 +5,7 @@ Changes collect in one batch, which `commit` writes atomically together with the
 
 import hashlib
 import struct
+from bisect import bisect_left
 from collections.abc import Container, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import cache, partial
@@ -52,6 +53,7 @@ _OUTDATED_PAIR = b"o"  # hash of id, hash of query, hash of an overwritten text 
 _PAIR = b"p"  # hash of id, hash of query -> StoredPair
 _REMOVED_PAIRS = b"q"  # hash of an id whose pairs without a text hash a put has removed -> nothing
 _RECORD = b"r"  # live row -> Document
+_ROW_TERM = b"s"  # first row that a term assigned -> that term
 _TOMBSTONE = b"u"  # digest of an id that a delete has named, known or not -> its origin, see `origins.py`
 _PRIVATE_ROWS = b"v"  # first row of a put -> its private rows
 _RECREATED = b"w"  # digest of a live id that has a tombstone -> nothing
@@ -205,6 +207,10 @@ class DocumentStore:
             for prefix in (_PAIR, _OUTDATED_PAIR)
         }
         self._feature_prefixes: list[bytes] = self.read_value("feature_prefixes", list[bytes], [])
+        self._row_terms = [(0, 0)] + [
+            (int.from_bytes(row), int.from_bytes(term))
+            for row, term in scan_prefix(self._database, _ROW_TERM)
+        ]
         self._table = RowTable()
         for _, ids in scan_prefix(self._database, _IDS):
             self._table.append_rows(msgspec.msgpack.decode(ids))
@@ -249,6 +255,10 @@ class DocumentStore:
         """A shard assigns lost rows again, so each loss moves the revisions beyond all earlier ones."""
         return self.loss_generation * _REVISIONS_PER_GENERATION + row + 1
 
+    def get_row_term(self, row: int) -> int:
+        """Return the term of the row's put, or 0 if an earlier release has saved it."""
+        return self._row_terms[bisect_left(self._row_terms, (row + 1, 0)) - 1][1]
+
     def put_documents(
         self,
         ids: list[bytes],
@@ -259,6 +269,9 @@ class DocumentStore:
         """Assign consecutive rows and return the first. Of equal ids, the last wins."""
         first_row = self._table.row_count
         put = self._batch.put
+        if self._row_terms[-1][1] != self.applied_term:
+            self._row_terms.append((first_row, self.applied_term))
+            put(_ROW_TERM + _pack_number(first_row), _pack_number(self.applied_term))
         live_rows = dict(zip(ids, self._table.find_live_rows(ids), strict=True))
         for row, (document_id, record) in enumerate(zip(ids, records, strict=True), first_row):
             if (old_row := live_rows[document_id]) is not None:
@@ -282,7 +295,7 @@ class DocumentStore:
 
     def delete_documents(self, ids: Sequence[bytes], origin: bytes | None = None) -> None:
         """Also deletes the documents' training pairs. A restore passes the encoded `origin`."""
-        origin = origin or _encode(len(self.ended_generations))
+        origin = origin or _encode({len(self.ended_generations): self.applied_term})
         ids = list(dict.fromkeys(ids))
         self._read_pair_keys(len(ids))
         for document_id, row in zip(ids, self._table.find_live_rows(ids), strict=True):
