@@ -66,3 +66,16 @@ def test_stopped_node_with_the_only_copy_of_lost_writes_is_not_replaced(cluster)
     install_disk(cluster, NODES[0], old_disk)
     assert "the only copy" in replace_node(cluster, NODES[0], expected_exit_code=1)
     replace_node(cluster, NODES[0], "--accept-data-loss")
+
+
+def test_shard_recovers_after_late_mounts_while_the_third_node_runs(start_cluster):
+    cluster = start_cluster(settings={"encoder_buckets": 4096}, sites=1, shards=1)
+    cluster.kill(*NODES)
+    disks = {name: copy_disk(cluster, name) for name in NODES[:2]}
+    cluster.wipe(*disks)
+    cluster.start()
+    for name, disk in disks.items():
+        install_disk(cluster, name, disk)
+    cluster.restart(*disks)
+    admin = cluster.create_client(role="admin", read_retry_timeout_s=120)
+    assert wait_until(lambda: admin.get_status().replicas_healthy, 15, "the recovery")

@@ -3,9 +3,13 @@
 import pytest
 
 from tests.backup.support import wait_for_saved_position
-from tests.backup.test_generations import GATEWAY, copy_disk, install_disk, reopen_closed_site
+from tests.backup.test_generations import GATEWAY, NODES, copy_disk, install_disk, reopen_closed_site
 from tests.process.support import create_cluster, create_texts, put_texts
+from tests.support import wait_until
 from tests.support.commands import run_command
+
+COORDINATOR = "coordinator-0"
+DETECTION_TIMEOUT_S = 8
 
 
 @pytest.mark.parametrize(
@@ -42,3 +46,26 @@ def test_rollback_closes_the_site_although_new_entries_pass_the_gateways_positio
 
         cluster.restart(GATEWAY)
         reopen_closed_site(cluster, "shard 0 may have lost acknowledged writes")
+
+
+def test_rollback_of_every_disk_closes_the_site_if_the_gateway_starts_last(start_cluster):
+    cluster = start_cluster(settings={"encoder_buckets": 4096}, sites=1, shards=1)
+    loader, admin = (
+        cluster.create_client(role="loader"),
+        cluster.create_client(role="admin", read_retry_timeout_s=120),
+    )
+    loader.put_document("deleted", "text")
+    wait_for_saved_position(cluster)
+    cluster.kill(*NODES)
+    old_disks = {name: copy_disk(cluster, name) for name in NODES}
+    cluster.start()
+    loader.delete_document("deleted")
+    wait_for_saved_position(cluster)
+    cluster.kill(GATEWAY, COORDINATOR, *NODES)
+    for name, disk in old_disks.items():
+        install_disk(cluster, name, disk)
+    cluster.restart(*NODES, COORDINATOR)
+    # The entries of this version extend the log beyond the gateway's position.
+    cluster.create_coordinator_client().roll_back_model(1)
+    cluster.restart(GATEWAY)
+    assert wait_until(lambda: admin.get_policy().closed_reason, DETECTION_TIMEOUT_S, "the closure")
