@@ -15,3 +15,5 @@ a site that cannot search still confirms a version. `tenbridge status` asks ever
 
 **Tests:** `tests/gateway/test_status_problems.py`. `test_closed_site.py` had waited for a closed site to be `healthy`; it now waits for
 `replicas_healthy`, and asserts that `healthy` is false.
+
+The reproduction script of the closed site first waits for that site to answer its own searches, which a closed site refuses. The case passes when it waits for `replicas_healthy`.

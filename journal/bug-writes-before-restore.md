@@ -13,3 +13,5 @@
 **Cost.** Three log commands. A shard that has lost data stores a small key per new document and deleted case from then on.
 
 **Test.** `test_writes_before_a_restore_apply_to_the_lost_documents` in `tests/backup/test_emptied_site.py`.
+
+The reproduction script waits for the closed site to be `healthy`, which it [no longer is](bug-healthy-while-searches-fail.md). It passes when it waits for `replicas_healthy`.

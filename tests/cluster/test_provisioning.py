@@ -1,6 +1,7 @@
 """The steps of docs/deployment.md, with one directory per organisation."""
 
 import shutil
+import time
 import tomllib
 from pathlib import Path
 from types import SimpleNamespace
@@ -88,6 +89,25 @@ def test_outdated_consortium_file_is_not_installed(deployment, north, change):
     with pytest.raises(ConfigurationError, match="is older than"):
         provisioning.install_consortium(north, deployment.consortium)
     assert read_files(north.path) == files
+
+
+def test_consortium_file_of_an_earlier_rotation_step_is_not_installed(deployment, north, tmp_path):
+    hub = OrganisationDirectory(shutil.copytree(deployment.root / "hub", tmp_path / "hub"))
+    # A certificate's validity has a resolution of one second.
+    time.sleep(1)
+    earlier_files = [deployment.consortium]
+    for steps in (
+        [rotation.add_next_authority],
+        [rotation.switch_authority, rotation.remove_previous_authority],
+    ):
+        for run_step in steps:
+            run_step(hub)
+        current = msgspec.structs.replace(deployment.consortium, ca_certificate=hub.ca_file.read_text())
+        provisioning.install_consortium(north, current)
+        for consortium in earlier_files:
+            with pytest.raises(ConfigurationError, match="is older than"):
+                provisioning.install_consortium(north, consortium)
+        earlier_files.append(current)
 
 
 def test_damaged_consortium_file_is_replaced(deployment, north):

@@ -40,3 +40,15 @@ def test_rolled_back_shard_serves_no_deleted_document_while_its_gateway_is_down(
     bodies = [Gateway(cluster, "site-01").search("text") for _ in range(50)]
     with detect_known_issue():
         assert not any(body.get("hits") for body in bodies)
+
+
+@pytest.mark.xfail(reason="each replica waits for a gateway's report", raises=KnownIssueError, strict=False)
+def test_site_without_a_gateway_serves_after_its_nodes_restart_in_turn(start_cluster):
+    cluster = start_cluster(settings=SETTINGS, sites=2, shards=1)
+    cluster.kill(GATEWAY)
+    for name in NODES:
+        cluster.terminate(name)
+        cluster.restart(name)
+        time.sleep(1)
+    with detect_known_issue():
+        assert "hits" in Gateway(cluster, "site-01").search("text", timeout_ms=1_000)

@@ -222,7 +222,7 @@ def install_consortium(directory: OrganisationDirectory, consortium: Consortium)
         if _is_outdated(consortium, kit / CONSORTIUM_FILE):
             raise ConfigurationError(
                 f"the consortium file is older than {kit / CONSORTIUM_FILE}, and could undo a removal or a "
-                "revocation; ask the operator for the current one"
+                "revocation or rotation; ask the operator for the current one"
             )
     for kit in kits:
         write_atomically(kit / CONSORTIUM_FILE, encode_config(consortium), PUBLIC_MODE)
@@ -230,22 +230,31 @@ def install_consortium(directory: OrganisationDirectory, consortium: Consortium)
 
 
 def _is_outdated(consortium: Consortium, installed_file: Path) -> bool:
-    """A revocation keeps the revision. An absent or damaged file can always be replaced."""
+    """A revocation or rotation keeps the revision. An absent or damaged file can always be replaced."""
     try:
         installed = load_config(installed_file, Consortium)
     except ConfigurationError:
         return False
-    serials = _get_revoked_serials(consortium)
-    return consortium.revision < installed.revision or any(
-        installed_serials - serials[authority]
-        for authority, installed_serials in _get_revoked_serials(installed).items()
-        if authority in serials
+    sites = {site.name: site for site in consortium.sites}
+    return (
+        consortium.revision < installed.revision
+        or _restores_trust(consortium, installed)
+        or any(_restores_trust(sites[site.name], site) for site in installed.sites if site.name in sites)
     )
 
 
-def _get_revoked_serials(consortium: Consortium) -> dict[str, set[str]]:
-    serials = {site.ca_certificate: set(site.revoked_serials) for site in consortium.sites}
-    return serials | {consortium.ca_certificate: set(consortium.revoked_serials)}
+def _restores_trust(entry: SiteEntry | Consortium, installed: SiteEntry | Consortium) -> bool:
+    """A rotation appends the next authority, and then removes the first."""
+    authorities, installed_authorities = (
+        load_authorities(getattr(each, "name", OPERATOR), each.ca_certificate) for each in (entry, installed)
+    )
+    if set(authorities).isdisjoint(installed_authorities):
+        return authorities[-1].not_valid_before_utc < installed_authorities[-1].not_valid_before_utc
+    return (
+        authorities[0] not in installed_authorities
+        or installed_authorities[-1] not in authorities
+        or not set(entry.revoked_serials).issuperset(installed.revoked_serials)
+    )
 
 
 def override_settings(settings: Settings, overrides: Mapping[str, object]) -> Settings:
