@@ -16,3 +16,4 @@ tokens of equal length whose text order differs, such as `4139` and `414a`, are 
 exports. The order of arguments still decides, as documented, although a shell may have sorted them.
 
 **Cost:** a newer file that shares a formerly private row must be loaded alone or listed. **Test:** `tests/loading/test_directories.py`.
+The rejection restored older text, and was [replaced](bug-flag-conflict-reverts-row.md).

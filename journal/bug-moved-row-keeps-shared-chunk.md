@@ -15,4 +15,5 @@ the case `ID` while that holds an `ID#N` without the chunk marker. `--replace-ca
 **Options.** Moving the edited chunk too would rewrite a document that the input lacks, and that may be a row of the real case.
 
 **Cost:** such a row shares its case with the real one until `--replace-cases` has deleted the chunk and the row is loaded again.
-**Test:** `test_edited_chunk_beside_a_real_case_is_replaced_with_its_row`.
+**Test:** `test_edited_chunk_beside_a_real_case_is_kept_and_reported`. Since a [later fix](bug-edited-chunk-stays-shared.md),
+`--replace-cases` names that document instead of deleting it.

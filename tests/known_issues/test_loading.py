@@ -11,6 +11,7 @@ from tenbridge.client import Client
 from tenbridge.errors import ConflictError, UnavailableError
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.loading.memory_site import MemorySite
+from tests.loading.support import write_file
 
 
 @pytest.mark.xfail(reason="only the input's cases are compared", raises=KnownIssueError, strict=True)
@@ -49,3 +50,24 @@ def test_delete_of_a_plain_id_fails_if_its_padded_copy_is_not_looked_up(start_cl
     result = CliRunner().invoke(app, ["delete", "q", "--directory", str(cluster.directory)])
     with detect_known_issue():
         assert result.exit_code
+
+
+@pytest.mark.xfail(reason="the first reading finds no id or flag", raises=KnownIssueError, strict=True)
+@pytest.mark.parametrize("end", ['"private": true', '"private_flg": true}'])
+def test_unreadable_private_version_hides_an_earlier_row(tmp_path, end):
+    site, start = MemorySite(), '{"id": "a", "text": "secret", '
+    path = write_file(tmp_path / "a.jsonl", f'{start}"private": false}}\n{start}{end}\n')
+    assert len(site.load_paths(path)) == 1
+    with detect_known_issue():
+        assert not site.shared_texts
+
+
+@pytest.mark.xfail(reason="each batch is compared with the stored row", raises=KnownIssueError, strict=True)
+def test_assumed_flag_of_another_batch_hides_no_unchanged_row(tmp_path):
+    site = MemorySite()
+    site.store_document("a", "new")
+    for index, text in enumerate(["old", "new"]):
+        write_file(tmp_path / f"{index}.csv", f"id,text,private\na,{text},")
+    assert site.load_paths(tmp_path, batch_size=1) == []
+    with detect_known_issue():
+        assert site.list_contents() == [("new", False)]

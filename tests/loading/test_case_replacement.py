@@ -175,12 +175,13 @@ def test_load_of_a_case_does_not_write_the_row_with_its_id(replace_cases):
 
 
 @pytest.mark.parametrize("reload_count", [0, 1])
-def test_edited_chunk_beside_a_real_case_is_replaced_with_its_row(reload_count):
+def test_edited_chunk_beside_a_real_case_is_kept_and_reported(reload_count):
     site, row = MemorySite(), {"id": "9", "text": create_text("old", 3)}
     site.load_rows(row)
     site.store_document("9#2", "edited", {"case_id": "9"})
     site.load_rows(create_row("note", "9"), *[row] * reload_count)
-    assert site.load_rows({"id": "9", "text": "withdrawn", "private": True}, replace_cases=True) == []
+    (rejection,) = site.load_rows({"id": "9", "text": "withdrawn", "private": True}, replace_cases=True)
+    assert rejection.id == "9#2" and site.documents.pop("9#2")
     assert site.list_contents() == [("note", False), ("withdrawn", True)]
 
 
@@ -191,7 +192,8 @@ def test_row_without_a_case_keeps_a_loaded_row_that_is_named_like_its_chunk(othe
     site.load_rows(*[row] * is_stored)
     site.load_rows(*(create_row(each, "INV") for each in ("INV#2", *other_ids)))
     for _ in range(2):
-        assert site.load_rows(row, replace_cases=True) == []
+        assert [each.id for each in site.load_rows(row, replace_cases=True)] == ["INV#2"]
+        assert site.load_rows(row, create_row("INV#2", "INV"), replace_cases=not other_ids) == []
         assert site.documents.keys() == {"INV", "INV#2", *other_ids}
         assert site.documents["INV"].metadata == {"case_id": "row:INV"}
 
@@ -201,6 +203,6 @@ def test_row_without_a_case_keeps_the_put_documents_of_a_real_case():
     for document_id in ("INV", "INV#2", "note"):
         site.store_document(document_id, "text", {"case_id": "INV"})
     for _ in range(2):
-        assert site.load_rows(create_row("INV", None), replace_cases=True) == []
-        assert "INV#2" in site.documents
+        (rejection,) = site.load_rows(create_row("INV", None), replace_cases=True)
+        assert rejection.id == "INV#2" and "INV#2" in site.documents
         site.delete_documents(["note"])

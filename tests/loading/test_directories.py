@@ -31,6 +31,8 @@ def write_versions(directory, names):
         ("2024-03-14T9-30", "2024-03-14T10-30"),
         ("20240314T930", "20240314T1030"),
         ("2024-9-30", "2024-10-1"),
+        ("day9part10", "day10part1"),
+        ("2024M9D30", "2024M10D1"),
         ("01HS39QZKMT8W4XBN7DJ2RCVFA", "01HS4AQZKMP3Y6GHE9TB5NKXDW"),
         ("15_018e4139-7c00-7abc-9def-0a1b2c3d4e5f", "15_018e414a-1d00-7bcd-8abc-5f4e3d2c1b0a"),
         ("018e4139-4139-7abc-9def-0a1b2c3d4e5f", "018e4139-414a-7bcd-8abc-5f4e3d2c1b0a"),
@@ -54,6 +56,7 @@ def test_newer_export_wins(tmp_path, names):
         ("run_19", "run_1830"),
         ("999999", "1000000"),
         ("run-4139", "run-414a"),
+        ("65f41a39", "65f4a139"),
     ],
 )
 def test_uncertain_order_rejects_only_the_conflicting_rows(tmp_path, names):
@@ -72,7 +75,7 @@ def test_file_name_does_not_share_a_private_row(tmp_path, names, is_stored):
         site.store_document("a", "old")
     (rejection,) = site.load_paths(tmp_path)
     assert rejection.file == str(paths[0]) and str(paths[1]) in rejection.detail
-    assert site.list_contents() == [("new", True), ("same", False)] and site.shared_texts == {"same"}
+    assert site.list_contents() == [("old", True), ("same", False)] and site.shared_texts == {"same"}
     assert site.load_paths(*paths[::-1]) == []
     assert site.list_contents() == [("old", False), ("same", False)]
 

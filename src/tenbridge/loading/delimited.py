@@ -56,10 +56,13 @@ def read_csv(file: InputFile, lines: Iterator[str], options: LoadOptions) -> Ite
         ):
             defect = "the row has an escape such as \\n; export it as CSV, or pass --quoting none to keep it"
         if defect:
-            yield UnreadableRow(file.name, record.line, defect)
+            private_ids = _list_private_ids(record.cells, header, file.partitions.get(options.private_name))
+            yield UnreadableRow(file.name, record.line, defect, private_ids)
         else:
             if len(record.cells) < header.min_width:
                 defect = _describe_short_row(record.cells, (previous.cells, following.cells), header)
+                if record.may_be_truncated:
+                    defect = "the file ends before the row's flag and later columns, so it may be truncated"
             values = {name: cell or None for name, cell in zip_longest(header.columns, record.cells) if name}
             yield Row(
                 file.name,
@@ -70,6 +73,16 @@ def read_csv(file: InputFile, lines: Iterator[str], options: LoadOptions) -> Ite
                 may_be_truncated=record.may_be_truncated,
             )
         previous = record
+
+
+def _list_private_ids(cells: list[str], header: Header, path_flag: str | None) -> tuple[str, ...]:
+    """Unquoted delimiters in the text shift each later column by up to the number of surplus cells."""
+    max_shift, flag_index = max(len(cells) - len(header.columns), 0), header.private_index
+    flags = [] if flag_index is None else cells[flag_index : flag_index + max_shift + 1]
+    if header.id_index is None or not any(BOOLEANS.get(each.lower()) for each in (*flags, path_flag or "")):
+        return ()
+    id_shift = max_shift if header.id_index > header.text_index else 0
+    return tuple(filter(None, cells[header.id_index : header.id_index + id_shift + 1]))
 
 
 def _get_padded_cell(record: Record, index: int | None) -> str | None:

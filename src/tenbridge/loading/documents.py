@@ -43,6 +43,7 @@ class Item(msgspec.Struct, gc=False):
     `is_new` says that the id is derived, and was unused when it was checked.
     `respelled_id` is a numbered row's id in another spelling of its case, which may be another case.
     `is_flag_assumed` says that the row is private only because its file may be truncated.
+    `flag_conflict` is that of the `Row`, and is reported once the row is saved.
     """
 
     file: str
@@ -60,6 +61,7 @@ class Item(msgspec.Struct, gc=False):
     is_new: bool = False
     respelled_id: str | None = None
     is_flag_assumed: bool = False
+    flag_conflict: str | None = None
 
     def change_document(self, document_id: str, private: bool | None, **fields: object) -> "Item":
         """Return the item with these fields of its `DocumentLine` replaced."""

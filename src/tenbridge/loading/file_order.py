@@ -2,6 +2,7 @@
 
 import re
 from pathlib import Path
+from string import hexdigits
 
 _NUMBER = re.compile(r"([0-9]+)")
 _TOKEN = re.compile(r"([0-9A-Za-z]+)")
@@ -29,7 +30,10 @@ def is_order_certain(path: str, later_path: str) -> bool:
     token_pairs = zip(_TOKEN.split(path), _TOKEN.split(later_path), strict=False)
     token, later_token = next((pair for pair in token_pairs if pair[0] != pair[1]), ("", ""))
     if len(token) == len(later_token) and token.isalnum():
-        return token < later_token
+        if token < later_token:
+            return True
+        if _may_be_identifiers(token, later_token):
+            return False
     parts, later_parts = _NUMBER.split(path), _NUMBER.split(later_path)
     for index, (part, later_part) in enumerate(zip(parts, later_parts, strict=False)):
         if part == later_part:
@@ -39,6 +43,11 @@ def is_order_certain(path: str, later_path: str) -> bool:
         # `00.5.csv` sorts before `00.csv`.
         return not (index and part == "." and later_part.startswith("."))
     return True
+
+
+def _may_be_identifiers(token: str, other: str) -> bool:
+    """`day9part10` and `day10part1` differ only in their numbers, and are not hexadecimal."""
+    return _NUMBER.sub("0", token) != _NUMBER.sub("0", other) or set(token + other) <= set(hexdigits)
 
 
 def _is_certainly_lower(number: str, other: str, separator: str) -> bool:

@@ -137,6 +137,13 @@ class Inventory:
         statement = "SELECT detail FROM unordered_rows WHERE id = ? AND directory = ?"
         return next(map(itemgetter(0), self._database.execute(statement, [row_id, directory])), None)
 
+    def list_unordered_private_ids(self) -> Iterator[str]:
+        """Return the unsaved ids with an order conflict that one of the directory's files makes private."""
+        self._flush_rows()
+        statement = """SELECT id FROM unordered_rows JOIN private_files USING (id, directory)
+                       WHERE id NOT IN (SELECT id FROM rows) GROUP BY id"""
+        return map(itemgetter(0), self._database.execute(statement))
+
     def add_input_case(self, case_id: str) -> None:
         self._database.execute("INSERT OR IGNORE INTO input_cases VALUES (?)", [case_id])
 

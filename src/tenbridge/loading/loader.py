@@ -4,11 +4,12 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing
 from dataclasses import dataclass, field
+from itertools import islice
 from multiprocessing.pool import AsyncResult, ThreadPool
 from operator import itemgetter
 
 from tenbridge.client import Client
-from tenbridge.errors import InvalidRequestError
+from tenbridge.errors import ConflictError, InvalidRequestError
 from tenbridge.loading.case_replacement import plan_replacements
 from tenbridge.loading.derived_ids import DerivedIdResolver, MappedRow
 from tenbridge.loading.documents import Item, decode_items, defer_row, reject_row
@@ -17,7 +18,7 @@ from tenbridge.loading.lookahead import hide_superseded_rows
 from tenbridge.loading.mapping import RowMapper
 from tenbridge.loading.options import LoadOptions
 from tenbridge.loading.own_cases import delete_detached_chunks
-from tenbridge.loading.row_writer import WriteOutcome, write_rows
+from tenbridge.loading.row_writer import WriteOutcome, hide_stored_rows, write_rows
 from tenbridge.loading.rows import Rejection, Row, UnreadableRow
 from tenbridge.loading.spellings import encode_pairs
 from tenbridge.loading.stored_rows import UnmarkedChunkError
@@ -93,6 +94,8 @@ class Loader:
         )
         if not options.training_pairs:
             rows = hide_superseded_rows(rows, options, self._inventory)
+        if options.replace_cases:
+            rows = map(self._check_truncation, rows)
         groups = _group_rows(map(RowMapper(options, self._inventory).map_row, rows), options.batch_size)
         # Unlike an executor, this pool does not delay Ctrl-C until the requests in flight have ended.
         with closing(self._inventory), ThreadPool(options.concurrency) as pool:
@@ -103,10 +106,24 @@ class Loader:
             self._send_batches(
                 _group_rows(resolver.resolve_deferred_rows(), options.batch_size), pool, is_final=True
             )
+            unordered_ids = self._inventory.list_unordered_private_ids()
+            while not options.dry_run and (row_ids := list(islice(unordered_ids, options.batch_size))):
+                hide_stored_rows(self._client, row_ids)
             self.summary.duplicate_count = self._inventory.count_duplicate_rows()
             if options.replace_cases:
                 self._replace_cases(pool)
         return self.summary
+
+    def _check_truncation(self, row: Row | UnreadableRow) -> Row | UnreadableRow:
+        """The rows that a truncated file lacks may belong to any case. A `defect` has the same effect."""
+        if isinstance(row, Row) and row.may_be_truncated and not row.defect:
+            self._inventory.has_unattributed_rejection = True
+            detail = (
+                f"no case is replaced: the file may be truncated before the flag of line={row.line}; "
+                "end it with a line break if it is complete"
+            )
+            self._report_rejections([Rejection(row.file, 0, None, InvalidRequestError.code, detail)])
+        return row
 
     def _list_rows_to_retry(self) -> Iterator[MappedRow]:
         """The unmarked documents that are rows of the input have been replaced by now."""
@@ -170,6 +187,9 @@ class Loader:
             elif (conflict := outcome.conflicts.get(first.id)) is None:
                 self.summary.acknowledged += len(items)
                 self.summary.resumed_count += len(items) if first.id in outcome.unchanged_ids else 0
+                if detail := first.flag_conflict:
+                    rejection = Rejection(first.file, first.line, first.id, ConflictError.code, detail)
+                    rejections.append((index, rejection))
                 if first.is_flag_assumed:
                     self._on_warning(
                         f"{first.file}:{first.line}: the file may be truncated before the last flag, so "
@@ -190,7 +210,7 @@ class Loader:
     def _replace_cases(self, pool: ThreadPool) -> None:
         self.summary.incomplete_case_count = self._inventory.count_incomplete_cases()
         self.summary.deleted_count += delete_detached_chunks(
-            self._client, self._inventory, dry_run=self._options.dry_run
+            self._client, self._inventory, self._report_rejections, dry_run=self._options.dry_run
         )
         in_flight: deque[AsyncResult[DeletionResponse]] = deque()
         for replacement in plan_replacements(self._client, self._inventory):

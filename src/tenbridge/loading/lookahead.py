@@ -33,6 +33,8 @@ def hide_superseded_rows(
     Rows with one id get a `defect` if an uncertain order of their files would decide between them.
     An iterator cannot be read twice, so it is copied to a temporary file.
     """
+    # By id, the index of the last row that may be truncated. A file has at most one.
+    truncated_indexes: dict[str | None, int] = {}
     with TemporaryFile() as file:
         is_copied, row_count, read_error = isinstance(rows, Iterator), 0, None
         with gzip.open(file, "wb", compresslevel=1) as copy:
@@ -40,12 +42,17 @@ def hide_superseded_rows(
                 for row in rows:
                     if is_copied:
                         copy.write(_serialize_row(row))
-                    has_flag = isinstance(row, Row) and _may_be_private(row, options)
+                    has_flag = isinstance(row, Row) and may_be_true(row.values.get(options.private_name))
                     if has_flag and (row_id := _find_row_id(row, options)):
                         inventory.add_private_row(row_id, row_count)
                     if isinstance(row, Row):
                         _record_case(row, options, inventory)
                         _record_version(row, options, inventory)
+                        if row.may_be_truncated and (row_id := _find_row_id(row, options)):
+                            truncated_indexes[row_id] = row_count
+                    else:
+                        for private_id in row.private_ids:
+                            inventory.add_private_row(normalize_row_id(private_id), row_count)
                     row_count += 1
             except InvalidRequestError as error:
                 read_error = error
@@ -53,24 +60,21 @@ def hide_superseded_rows(
         file.seek(0)
         with gzip.open(file) as copy:
             for index, row in enumerate((pickle.load(copy) for _ in range(row_count)) if is_copied else rows):
-                row_id = _find_row_id(row, options) if inventory.has_private_rows else None
+                needs_id = inventory.has_private_rows or truncated_indexes
+                row_id = _find_row_id(row, options) if needs_id else None
                 flag_conflict = _check_flag_conflict(row, row_id, options, inventory)
                 if isinstance(row, Row) and (defect := _find_order_conflict(row, options, inventory)):
                     yield replace(row, defect=defect)
                 elif isinstance(row, Row) and row_id and inventory.has_later_private_row(row_id, index):
                     yield replace(row, flag_override=FlagOverride.PRIVATE)
                 elif isinstance(row, Row) and flag_conflict:
-                    yield replace(row, defect=flag_conflict)
-                elif isinstance(row, Row) and read_error:
+                    yield replace(row, flag_override=FlagOverride.PRIVATE, flag_conflict=flag_conflict)
+                elif isinstance(row, Row) and (read_error or index < truncated_indexes.get(row_id, 0)):
                     yield replace(row, flag_override=FlagOverride.KEEP_PRIVATE)
                 else:
                     yield row
     if read_error:
         raise read_error
-
-
-def _may_be_private(row: Row, options: LoadOptions) -> bool:
-    return row.may_be_truncated or may_be_true(row.values.get(options.private_name))
 
 
 def _check_flag_conflict(
@@ -82,14 +86,14 @@ def _check_flag_conflict(
     """
     if not isinstance(row, Row) or not row_id or row.directory_index is None:
         return None
-    if _may_be_private(row, options):
+    if may_be_true(row.values.get(options.private_name)):
         inventory.add_private_file(row_id, row.directory_index, row.file)
     elif row.values.get(options.private_name) not in (None, ""):
         inventory.remove_private_file(row_id, row.directory_index, row.file)
         if file := inventory.find_private_file(row_id, row.directory_index):
             return (
-                f"id={row_id!r} is not shared in {file}, and file names do not prove which row is newer; "
-                "to share it, load this file alone, or list the files from the oldest to the newest"
+                f"id={row_id!r} is saved as private: it is not shared in {file}, and file names do not prove "
+                "which row is newer; load the newest file alone, or list the files from oldest to newest"
             )
     return None
 

@@ -76,7 +76,7 @@ class RowMapper:
             items = self._factory.create_items(
                 row, row_id, case_id, text, metadata, is_flag_assumed or private
             )
-            items[0].is_flag_assumed = is_flag_assumed
+            items[0].is_flag_assumed, items[0].flag_conflict = is_flag_assumed, row.flag_conflict
             return items
         except (InvalidRequestError, ValueError, TypeError, RecursionError) as error:
             self._record_rejection(row, row_id, case_id)

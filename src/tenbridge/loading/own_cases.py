@@ -1,13 +1,16 @@
 """A split row without a case is its own case: `ID`, or `row:ID` if a real case has that id at its load."""
 
+from collections.abc import Callable, Iterable
 from itertools import islice
 
 from tenbridge.client import Client
+from tenbridge.errors import ConflictError
 from tenbridge.limits import MAX_LOOKUP_IDS
 from tenbridge.loading.documents import EXPLICIT_CASE_SOURCE, Item, decode_line
 from tenbridge.loading.identifiers import is_within_id_limit
 from tenbridge.loading.inventory import Inventory
 from tenbridge.loading.options import CASE_FIELD, OWN_CASE_PREFIX
+from tenbridge.loading.rows import Rejection
 from tenbridge.protocol.chunk_ids import OWN_CASE_SOURCE, get_parent_id
 from tenbridge.protocol.documents import CaseDocument
 
@@ -40,8 +43,17 @@ def prefix_own_case(items: list[Item]) -> list[Item]:
     return [item.change_document(item.id, item.private, metadata=metadata) for item in items]
 
 
-def delete_detached_chunks(client: Client, inventory: Inventory, *, dry_run: bool) -> int:
-    """Delete and count each `ID#N` in the own case of a loaded row that is neither its chunk nor a row."""
+def delete_detached_chunks(
+    client: Client,
+    inventory: Inventory,
+    report_rejections: Callable[[Iterable[Rejection]], None],
+    *,
+    dry_run: bool,
+) -> int:
+    """Delete and count each `ID#N` in the own case of a loaded row that is neither its chunk nor a row.
+
+    One that may also be a row of a real case `ID` is kept and reported.
+    """
     if inventory.has_unattributed_rejection:
         return 0
     deleted_count, row_ids = 0, inventory.list_caseless_ids()
@@ -49,15 +61,33 @@ def delete_detached_chunks(client: Client, inventory: Inventory, *, dry_run: boo
         ids_by_case = {prefix + each: each for each in batch for prefix in ("", OWN_CASE_PREFIX)}
         documents = client.list_case_documents(list(filter(is_within_id_limit, ids_by_case)))
         own_cases = {each.case_id for each in documents if each.id == ids_by_case[each.case_id]}
+        own_cases -= {
+            each.case_id
+            for each in documents
+            if ids_by_case[each.case_id] not in (each.id, get_parent_id(each.id))
+        }
+        candidates = {
+            each.id: each
+            for each in documents
+            if each.is_chunk is False and get_parent_id(each.id) == ids_by_case[each.case_id]
+        }
+        for input_id in inventory.select_saved_ids(candidates) | inventory.select_rejected_ids(candidates):
+            del candidates[input_id]
         ids = {
             each.id
-            for each in documents
-            if each.is_chunk is False
-            and not has_explicit_case(each)
-            and each.case_id in own_cases
-            and get_parent_id(each.id) == ids_by_case[each.case_id]
+            for each in candidates.values()
+            if each.case_id in own_cases and not has_explicit_case(each)
         }
-        ids -= inventory.select_saved_ids(ids) | inventory.select_rejected_ids(ids)
+        report_rejections(_reject_deletion(candidates[each]) for each in sorted(candidates.keys() - ids))
         deleted_count += len(ids)
         client.delete_documents(() if dry_run else ids)
     return deleted_count
+
+
+def _reject_deletion(document: CaseDocument) -> Rejection:
+    detail = (
+        f"id={document.id!r} is not deleted, and may be shared: it is either an edited chunk of "
+        f"id={get_parent_id(document.id)!r} or a row of case_id={document.case_id!r}; "
+        "delete it, or add it to the input as a row"
+    )
+    return Rejection("--replace-cases", 0, document.id, ConflictError.code, detail)

@@ -37,8 +37,10 @@ def write_rows(client: Client, rows: list[list[Item]], *, dry_run: bool, resume:
     A first chunk, also under a former id, is replaced last, because it holds the row's flag. So a repetition
     completes an interrupted write. With `resume`, the rows that the site holds are not sent.
     """
-    rows = [_resolve_assumed_flag(client, items) if items[0].is_flag_assumed else items for items in rows]
     rows_by_id, outcome = _merge_duplicates(rows), WriteOutcome()
+    for row_id, items in rows_by_id.items():
+        if items[0].is_flag_assumed:
+            rows_by_id[row_id] = _resolve_assumed_flag(client, items)
     stored = _fetch_stored_rows(client, rows_by_id, reads_all=resume)
     outcome.conflicts = _find_conflicts(stored, rows_by_id)
     rows_by_id = {row_id: items for row_id, items in rows_by_id.items() if row_id not in outcome.conflicts}
@@ -80,6 +82,14 @@ def update_documents(client: Client, documents: list[StoredDocument]) -> None:
     _put_lines(client, list(map(encode_line, lines)))
 
 
+def hide_stored_rows(client: Client, row_ids: list[str]) -> None:
+    """Make the stored rows private, and keep their text."""
+    stored = StoredRows(client)
+    stored.fetch_rows(row_ids, row_ids)
+    documents = (each for row_id in row_ids for each in stored.list_documents(row_id))
+    update_documents(client, [replace(each, private=True) for each in documents if not each.private])
+
+
 def _put_lines(client: Client, lines: list[bytes]) -> None:
     """The lines were validated, so a refusal stops the load before anything further is replaced."""
     if errors := client.put_documents(lines).errors:
@@ -117,10 +127,12 @@ def _merge_duplicates(rows: list[list[Item]]) -> dict[str, list[Item]]:
     """Of rows with one id the last wins. Without a flag, it keeps that of the previous one."""
     rows_by_id: dict[str, list[Item]] = {}
     for items in rows:
-        if items[0].private is None and (previous := rows_by_id.get(items[0].id)):
-            rows_by_id[items[0].id] = [item.change_document(item.id, previous[0].private) for item in items]
+        first, previous = items[0], rows_by_id.get(items[0].id)
+        if previous and (first.private is None or (first.is_flag_assumed and previous[0].private)):
+            first, *chunks = (item.change_document(item.id, previous[0].private) for item in items)
+            rows_by_id[first.id] = [replace(first, is_flag_assumed=previous[0].is_flag_assumed), *chunks]
         else:
-            rows_by_id[items[0].id] = items
+            rows_by_id[first.id] = items
     return rows_by_id
 
 

@@ -33,6 +33,7 @@ class Row(Struct, gc=False):
     `padded_id` is the CSV cell before its padding was dropped. Other formats keep it.
     `directory_index` is that of the directory argument that holds the row. `unordered_directory` equals it if
     the order of its files is uncertain. `may_be_truncated` says that the file ends in the row's empty flag.
+    `flag_conflict` says why the row is saved as private although its flag is false.
     """
 
     file: str
@@ -46,10 +47,11 @@ class Row(Struct, gc=False):
     directory_index: int | None = None
     unordered_directory: int | None = None
     may_be_truncated: bool = False
+    flag_conflict: str | None = None
 
 
 class Rejection(Struct, frozen=True):
-    """A row that was not saved, or with `line` 0, a stored row that was not deleted."""
+    """A row that was not saved as written, or with `line` 0, a stored row that was not deleted."""
 
     file: str
     line: int
@@ -64,6 +66,8 @@ class UnreadableRow(Struct, frozen=True):
     file: str
     line: int
     detail: str
+    # The cells that may be the row's id, if a cell that may be its flag is true.
+    private_ids: tuple[str, ...] = ()
 
 
 def read_nested_fields(value: object) -> dict[Any, Any]:
