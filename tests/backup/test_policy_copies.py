@@ -2,6 +2,8 @@
 
 import pytest
 
+from tenbridge.protocol.admin_api import PolicyChange
+from tenbridge.protocol.administration import PolicyUpdate
 from tenbridge.protocol.data_loss import DataLoss, PolicyCopy
 from tenbridge.protocol.policy import SitePolicy, TrainingSettings
 from tenbridge.storage.access_state import AccessState
@@ -20,3 +22,19 @@ def test_copy_replaces_older_settings_that_an_earlier_closure_has_renumbered(sto
     for each in (outdated_copy, copy, outdated_copy):
         state.reinstate_policy(each)
     assert (state.policy.blocked_sites, state.training) == ({"south"}, copy.training)
+
+
+SETTINGS = ("serve_foreign", "send_terms", "release_matched_terms", "train")
+
+
+@pytest.mark.parametrize("disabled_settings", [(), *((name,) for name in SETTINGS)])
+def test_changed_reset_policy_adds_only_its_chosen_restrictions_to_a_backup(disabled_settings):
+    emptied, restored = AccessState(), AccessState(SitePolicy(revision=1))
+    emptied.close_site(DataLoss("emptied", resets_policy=True), 1_000)
+    change = PolicyChange(default_quota=10, **dict.fromkeys(disabled_settings, False))
+    emptied.apply_action(PolicyUpdate(change, []))
+    restored.close_site(DataLoss("restored", suspends_tokens=True), 2_000)
+    restored.reinstate_policy(PolicyCopy(emptied.policy, emptied.training))
+    policy = restored.describe_policy()
+    assert policy.default_quota == 10
+    assert tuple(name for name in SETTINGS if not getattr(policy, name)) == disabled_settings

@@ -20,6 +20,7 @@ class SitePolicy(Struct, frozen=True, kw_only=True):
     `closed_reason` is set from a loss of data until the site is reopened. `loss_ids` names all such losses.
     `closure_revision` is the revision with which the last of them closed the site.
     `is_reset` says that a loss has turned the settings off, and no copy or change has followed.
+    `reset_settings` names those that nobody has chosen since, until the site is reopened.
     `settings_revision` is the revision at which the settings were chosen, if closures have followed.
     """
 
@@ -33,6 +34,7 @@ class SitePolicy(Struct, frozen=True, kw_only=True):
     loss_ids: frozenset[str] = frozenset()
     closure_revision: int = 0
     is_reset: bool = False
+    reset_settings: frozenset[str] = frozenset()
     settings_revision: int | None = None
     send_terms: bool = True
     release_matched_terms: bool = True

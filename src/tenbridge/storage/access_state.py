@@ -26,6 +26,7 @@ from tenbridge.protocol.policy import REASON_SEPARATOR, SitePolicy, StoredToken,
 from tenbridge.storage.policy_recovery import PolicyRecovery
 
 MAX_TOKENS = 5_000
+_RESET_SETTINGS = ("serve_foreign", "send_terms", "release_matched_terms", "train")
 
 
 class AccessState(msgspec.Struct):
@@ -96,8 +97,15 @@ class AccessState(msgspec.Struct):
             recovery = self.policy_recovery or PolicyRecovery("", settings_revision, settings_revision)
             self.policy_recovery = replace(recovery, loss_id=loss.loss_id, may_relax=loss.resets_policy)
         if loss.resets_policy:
+            settings = self.describe_policy()
+            enabled_settings = {name for name in _RESET_SETTINGS if getattr(settings, name)}
             self.policy = replace(
-                self.policy, serve_foreign=False, send_terms=False, release_matched_terms=False, is_reset=True
+                self.policy,
+                serve_foreign=False,
+                send_terms=False,
+                release_matched_terms=False,
+                is_reset=True,
+                reset_settings=policy.reset_settings | enabled_settings,
             )
             self.training = replace(self.training, train=False)
 
@@ -200,6 +208,9 @@ class AccessState(msgspec.Struct):
             if change.release_matched_terms is UNSET
             else change.release_matched_terms,
             is_reset=False,
+            reset_settings=frozenset(
+                name for name in policy.reset_settings if getattr(change, name) is UNSET and not change.reopen
+            ),
             settings_revision=None,
             closed_reason=None if change.reopen else policy.closed_reason,
         )

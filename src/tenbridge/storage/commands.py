@@ -162,9 +162,12 @@ class MarkDeletedCasesCommand(BaseCommand, tag=42):
 
 
 class RestorePrivateFlagCommand(BaseCommand, tag=43):
-    """Replaces `rows` by their private copies in `put`. Yields None, and saves nothing, if any is dead."""
+    """Replaces `rows` by their private copies in `put`. Yields None, and saves nothing, if any is dead.
 
-    rows: list[int]
+    `rows` is a single row in logs of earlier releases.
+    """
+
+    rows: list[int] | int
     put: PutCommand | PutKeepingFlagsCommand
 
 
@@ -188,12 +191,13 @@ class DecideAccessRequestCommand(BaseCommand, tag=31):
 class RestoreDocumentsCommand(BaseCommand, tag=32):
     """Yields None, and saves nothing, unless `backup` is newer than the shard's state of each id.
 
-    `case_ids` has the case of each document. `backup` is None only in logs of earlier releases.
+    `case_ids` has the case of each document. In logs of earlier releases, `backup` is None or the backup's
+    time in seconds since the epoch.
     """
 
     put: PutCommand | PutKeepingFlagsCommand
     case_ids: list[str | None] = []
-    backup: BackupPosition | None = None
+    backup: BackupPosition | float | None = None
 
 
 class RestoreOriginsCommand(BaseCommand, tag=34):

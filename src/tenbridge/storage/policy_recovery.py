@@ -28,23 +28,27 @@ class PolicyRecovery(Struct):
         if copy.training is None or copy.policy.get_settings_revision() < self.training_revision:
             return training
         self.training_revision = copy.policy.get_settings_revision()
+        allows_training = copy.training.train or "train" in copy.policy.reset_settings
         return TrainingSettings(
-            copy.training.train and (self.may_relax or training.train),
+            copy.training.train if self.may_relax else training.train and allows_training,
             tuple(sorted({*training.excluded_terms, *copy.training.excluded_terms})),
         )
 
 
 def _combine_restrictions(first: SitePolicy, second: SitePolicy) -> SitePolicy:
+    def is_allowed(name: str) -> bool:
+        return getattr(second, name) or name in second.reset_settings
+
     return replace(
         first,
         released_fields=first.released_fields & second.released_fields,
-        serve_foreign=first.serve_foreign and second.serve_foreign,
+        serve_foreign=first.serve_foreign and is_allowed("serve_foreign"),
         blocked_sites=first.blocked_sites | second.blocked_sites,
         default_quota=min(filter(None, (first.default_quota, second.default_quota)), default=None),
         quotas={
             site: min(filter(None, (first.get_quota(site), second.get_quota(site))))
             for site in sorted(first.quotas | second.quotas)
         },
-        send_terms=first.send_terms and second.send_terms,
-        release_matched_terms=first.release_matched_terms and second.release_matched_terms,
+        send_terms=first.send_terms and is_allowed("send_terms"),
+        release_matched_terms=first.release_matched_terms and is_allowed("release_matched_terms"),
     )

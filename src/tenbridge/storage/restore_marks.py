@@ -6,11 +6,14 @@ newer than a case deletion, which then counts only for backups that precede its 
 """
 
 import hashlib
+import math
+from itertools import zip_longest
 
 import msgspec
 
 from tenbridge.protocol.backup import BackupPosition
 from tenbridge.protocol.documents import hash_document_id
+from tenbridge.protocol.generations import GENERATION_DURATION_MS
 from tenbridge.storage.commands import (
     MarkDeletedCasesCommand,
     PutKeepingFlagsCommand,
@@ -69,7 +72,7 @@ def mark_assumed_flags(command: PutKeepingFlagsCommand, store: DocumentStore) ->
 def has_assumed_flag(store: DocumentStore, document_id: bytes, backup: BackupPosition) -> bool:
     """Return whether a put has kept a flag that is older than `backup`."""
     mark = store.read_entry(_ASSUMED_FLAG + _hash_id(document_id))
-    return mark is not None and is_superseded(store, _decode_flag_origin(mark), backup)
+    return mark is not None and is_superseded(store, _decode_flag_origin(mark) if mark else None, backup)
 
 
 def mark_deleted_cases(command: MarkDeletedCasesCommand, store: DocumentStore) -> None:
@@ -100,12 +103,15 @@ def is_outdated(store: DocumentStore, document_id: bytes, backup: BackupPosition
 
 
 def is_restorable(store: DocumentStore, command: RestoreDocumentsCommand) -> bool:
-    if (backup := command.backup) is None:
-        return all(read_origin(store, document_id) is None for document_id in command.put.ids)
+    if not isinstance(backup := command.backup, BackupPosition):
+        if any(read_origin(store, document_id) is not None for document_id in command.put.ids):
+            return False
+        generation = (backup or math.inf) * 1_000 / GENERATION_DURATION_MS
+        backup = BackupPosition(int(min(generation, store.loss_generation)), 0)
     return all(
         is_outdated(store, document_id, backup)
         and not is_deleted_with_case(store, document_id, case_id, backup)
-        for document_id, case_id in zip(command.put.ids, command.case_ids, strict=True)
+        for document_id, case_id in zip_longest(command.put.ids, command.case_ids)
     )
 
 

@@ -10,6 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from tenbridge.errors import ConflictError, CorruptionError, TenbridgeError, VersionNotReadyError
+from tenbridge.protocol.backup import BackupPosition
 from tenbridge.protocol.data_loss import DataLoss
 from tenbridge.protocol.documents import decode_document
 from tenbridge.protocol.generations import GENERATION_DURATION_MS, get_generation
@@ -133,11 +134,13 @@ class ShardState:
                 result = self.access_requests.apply_command(command)
             elif isinstance(command, RestoreDocumentsCommand):
                 if is_restorable(self.store, command):
-                    origins = [get_backup_origin(command.backup)] if command.backup else []
+                    backup = command.backup
+                    origins = [get_backup_origin(backup)] if isinstance(backup, BackupPosition) else []
                     result = self._restore_rows(command.put, origins * len(command.put.ids))
             elif isinstance(command, RestorePrivateFlagCommand):
-                if all(map(self.store.rows.is_live, command.rows)):
-                    origins = [read_row_origin(self.store, row) for row in command.rows]
+                rows = [command.rows] if isinstance(command.rows, int) else command.rows
+                if all(map(self.store.rows.is_live, rows)):
+                    origins = [read_row_origin(self.store, row) for row in rows]
                     result = self._restore_rows(command.put, origins)
             elif isinstance(command, RepeatDeletionsCommand):
                 self.access_requests.end_requests(repeat_deletions(command, self.store), "document_deleted")
