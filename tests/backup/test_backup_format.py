@@ -78,5 +78,5 @@ def test_export_is_one_state_and_holds_each_key_once(tmp_path, monkeypatch):
             start_key = page.next_key
 
     assert [value for _, value in entries["documents"]] == [b"1", b"2", b"3"]
-    assert entries["tombstones"] == [(b"u" + hash_document_id(b"d"), msgspec.msgpack.encode({0: 1}))]
+    assert entries["tombstones"] == [(b"u" + hash_document_id(b"d"), msgspec.msgpack.encode(1))]
     assert sorted(value for each in entries.values() for _, value in each) == expected_values

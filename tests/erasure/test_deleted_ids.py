@@ -7,7 +7,7 @@ from tenbridge.protocol.backup import BackupPosition
 from tenbridge.protocol.documents import compute_digest_shard, compute_shard, hash_document_id
 from tenbridge.protocol.generations import get_first_term
 from tenbridge.storage.chunk_index import DigestIndex
-from tenbridge.storage.commands import DeleteCommand, RestoreOriginsCommand, encode_command
+from tenbridge.storage.commands import DeleteCommand, RestoreOriginsCommand, StartTermCommand, encode_command
 from tenbridge.storage.database import open_database
 from tenbridge.storage.document_store import DocumentStore
 from tests.erasure.test_erasure import create_canary, find_files
@@ -53,9 +53,7 @@ def test_tombstones_of_an_earlier_release_are_converted(tmp_path):
     database.close()
     store = DocumentStore(tmp_path)
     assert (store.read_tombstone(hash_document_id(b"deleted")), store.read_entry(b"tdeleted")) == (b"", None)
-    digests = list(map(hash_document_id, ids[:2]))
-    assert list(store.scan_deletions(0)) == [(5, digests)]
-    assert list(map(store.is_recreated, digests)) == [False, True]
+    assert (store.read_tombstone(hash_document_id(b"recreated")), store.find_row("recreated")) == (b"", 3)
 
 
 @pytest.mark.parametrize("shard_count", [1, 3, 8])
@@ -67,12 +65,14 @@ def test_digest_leads_to_the_shard_of_its_id(shard_count):
 
 def test_restored_tombstone_deletes_rows_from_before_and_after_the_lookup(tmp_path):
     state, digests = create_state(tmp_path), list(map(hash_document_id, [b"a", b"b", b"c"]))
+    apply_command(state, StartTermCommand(7))
     put_documents(state, b"1", [("a", "text"), ("b", "text"), ("kept", "text")])
     apply_command(state, DeleteCommand(b"2", [b"b"]))
     rows = state.store.rows
     assert DigestIndex().find_ids(rows, [digest.hex() for digest in digests]) == ["a"]
     put_documents(state, b"3", [("c", "text")])
-    command = RestoreOriginsCommand(BackupPosition(0, 1_000, 0, False), [b"a"], [], digests, rows.row_count)
-    for payload in (b"", encode_command(command)):
+    backup = BackupPosition(0, 1_000, 0, [state.term_history.last_entry._replace(log_index=1_000)])
+    command = RestoreOriginsCommand(backup, [b"a"], [], digests, rows.row_count)
+    for payload in map(encode_command, (StartTermCommand(8), command)):
         state.apply_entry(state.applied_index + 1, get_first_term(5), payload)
     assert read_all_documents(state) == [("kept", "text")]

@@ -3,7 +3,6 @@ import io
 import json
 import tracemalloc
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
@@ -18,11 +17,20 @@ from tenbridge.gateway.routes.documents import DocumentRoutes
 from tenbridge.gateway.routes.id_lists import parse_deletion
 from tenbridge.gateway.writes.bodies import ByteBudget, WriteRequest
 from tenbridge.limits import MAX_CASE_IDS
-from tenbridge.protocol.backup import Page, ShardEntries, encode_frame, read_frame
+from tenbridge.protocol.backup import (
+    RESTORE_ENTRIES,
+    Page,
+    RestoreResponse,
+    ShardEntries,
+    encode_frame,
+    read_frame,
+)
 from tenbridge.protocol.documents import READ_DOCUMENTS, Document, ReadReply
 
 
 async def acknowledge_call(shard, method, *_):
+    if method is RESTORE_ENTRIES:
+        return RestoreResponse(0, 0)
     return ReadReply([], []) if method is READ_DOCUMENTS else 0
 
 
@@ -30,7 +38,7 @@ def measure_request(monkeypatch, handler_name, body):
     """Return the handler's result or refusal, and its peak allocation as a multiple of the body's size."""
     monkeypatch.setattr(documents, "annotate_request", lambda *_, **__: None)
     routes = DocumentRoutes(
-        SimpleNamespace(entry=SimpleNamespace(shard_count=1), call_leader=acknowledge_call), 1, AsyncMock()
+        SimpleNamespace(entry=SimpleNamespace(shard_count=1), call_leader=acknowledge_call), 1
     )
     request = SimpleNamespace(rel_url=SimpleNamespace(raw_path="/v1/documents/a"))
     tracemalloc.start()

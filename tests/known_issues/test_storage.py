@@ -3,14 +3,11 @@
 import pytest
 
 from tenbridge.protocol.documents import TrainingPair
-from tests.backup.test_deletion_journal import hide_rollback
-from tests.backup.test_generations import copy_disk
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.process.support import create_texts, get_data_directory
 from tests.storage.test_shard_state import create_state, put_documents
 from tests.storage.test_training_pairs import add_pair_of_earlier_release, list_queries
 from tests.support.commands import run_command
-from tests.support.documents import read_texts
 
 NODE, GATEWAY = "site-00-node-0", "site-00-gateway-0"
 MARKER = "Qz7Xk2Wv9Jm4Rp8Yt3Hb6Nf"
@@ -49,23 +46,6 @@ def test_erasure_removes_the_pairs_of_a_text_that_an_earlier_release_overwrote(t
     state.store.erase_outdated_pairs()
     with detect_known_issue():
         assert list_queries(state) == []
-
-
-@pytest.mark.xfail(
-    reason="the put counts as older than the lost entries", raises=KnownIssueError, strict=True
-)
-def test_put_after_an_undetected_rollback_survives_a_lost_delete(cluster):
-    loader = cluster.create_client(role="loader")
-    loader.put_document("report", "old")
-    stale_disk = copy_disk(cluster, NODE)
-    for _ in range(3):
-        cluster.kill(NODE)
-        cluster.start()
-    loader.delete_document("report")
-    with hide_rollback(cluster, stale_disk):
-        loader.put_document("report", "new")
-    with detect_known_issue():
-        assert read_texts(loader, "report") == ["new"]
 
 
 @pytest.mark.xfail(reason="row numbers are never reused", raises=KnownIssueError, strict=True)

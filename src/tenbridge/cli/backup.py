@@ -21,18 +21,13 @@ app = typer.Typer(help="Back up and restore your site.", no_args_is_help=True)
 cluster_app = typer.Typer()
 
 _REOPEN_INSTRUCTION = (
-    "The site refuses other members. Repeat every write, private flag, policy change, withdrawal and "
-    "token revocation since the backup, and every DELETE unless a gateway has kept its disk. "
-    "Then run `tenbridge policy reopen`."
+    "The site refuses other members. Repeat every write, DELETE, private flag, policy change, withdrawal and "
+    "token revocation since the backup, and then run `tenbridge policy reopen`."
 )
 
 BackupFile = Annotated[Path, typer.Argument(metavar="FILE")]
 DiscardData = Annotated[
     bool, typer.Option("--discard-data", help="Replace documents that a node still holds.")
-]
-UndoDeletes = Annotated[
-    bool,
-    typer.Option("--undo-deletes", help="Also bring back the documents that were deleted after the backup."),
 ]
 WithoutCoordinator = Annotated[
     bool,
@@ -70,6 +65,12 @@ def restore_backup(connection: Connection, path: BackupFile, as_json: JsonFlag =
         print_json(response)
     else:
         print_text(f"Restored: {response.restored_count:,}. Present or deleted: {response.skipped_count:,}.")
+        if response.unordered_count:
+            print_text(
+                f"Of unknown order: {response.unordered_count:,}. The site keeps its state of those, "
+                "so it may lack the backup's edits, deletes and private flags. "
+                "If so, repeat them or restore from nothing."
+            )
         if response.restored_count:
             print_text(_REOPEN_INSTRUCTION)
 
@@ -80,14 +81,11 @@ def plan_restore(
     config_file: ConfigFile,
     output: Annotated[Path, typer.Option(help="The plan file, for every node.")],
     without_coordinator: WithoutCoordinator = False,
-    undo_deletes: UndoDeletes = False,
 ) -> None:
     """Plan a restore from nothing, once, on any node's host while the site is down."""
     from tenbridge.cluster import restore
 
-    plan = restore.plan_restore(
-        path, config_file, use_coordinator=not without_coordinator, undo_deletes=undo_deletes
-    )
+    plan = restore.plan_restore(path, config_file, use_coordinator=not without_coordinator)
     write_atomically(output, msgspec.json.encode(plan))
     _print_restore_point(plan.backup)
     print_text(f"Next: run `tenbridge backup install` with {output} on every node's host.")
@@ -118,7 +116,6 @@ def restore_local_site(
     directory: ClusterDirectory,
     discard_data: DiscardData = False,
     without_coordinator: WithoutCoordinator = False,
-    undo_deletes: UndoDeletes = False,
     timeout_s: StartTimeout = 600,
 ) -> None:
     """Return a site whose nodes are stopped to a backup, and start them."""
@@ -130,7 +127,6 @@ def restore_local_site(
         path,
         discard_data=discard_data,
         use_coordinator=not without_coordinator,
-        undo_deletes=undo_deletes,
         timeout_s=timeout_s,
     )
     _print_restore_point(plan.backup)

@@ -57,7 +57,7 @@ def restore_backup(session: Session, /, path: str | os.PathLike[str]) -> Operati
 
     The whole file is verified first. An interrupted restore can be repeated.
     """
-    restored_count = skipped_count = 0
+    restored_count = skipped_count = unordered_count = 0
     with Path(path).open("rb") as file:
         backup.verify_backup(file, check_weights=False)
         file.seek(0)
@@ -72,7 +72,8 @@ def restore_backup(session: Session, /, path: str | os.PathLike[str]) -> Operati
                 pacer.record_success(cost, time.monotonic() - start_time)
             restored_count += response.restored_count
             skipped_count += response.skipped_count
-    return RestoreResponse(restored_count, skipped_count)
+            unordered_count += response.unordered_count
+    return RestoreResponse(restored_count, skipped_count, unordered_count)
 
 
 def _read_positions(file: BinaryIO) -> dict[int, LogPosition]:

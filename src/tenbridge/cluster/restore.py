@@ -54,7 +54,6 @@ from tenbridge.storage.generation import read_generation, write_generation
 from tenbridge.storage.models import ModelStore
 from tenbridge.storage.placement import record_placement
 from tenbridge.storage.record_file import RECORD_FILE
-from tenbridge.storage.restore_marks import UNDONE_DELETES_KEY
 from tenbridge.storage.shard_state import ControlState
 from tenbridge.storage.staging import STAGING_DIRECTORY, remove_staging_directory
 from tenbridge.transport.network import Network
@@ -73,12 +72,9 @@ class RestorePlan(msgspec.Struct, frozen=True):
     backup: BackupSummary
     generation: int
     history: VersionHistory
-    undo_deletes: bool = False
 
 
-def plan_restore(
-    backup_path: Path, config_path: Path, *, use_coordinator: bool = True, undo_deletes: bool = False
-) -> RestorePlan:
+def plan_restore(backup_path: Path, config_path: Path, *, use_coordinator: bool = True) -> RestorePlan:
     """`config_path` is any node's. The site must be down, so that it promises nothing after the plan."""
     config = load_config(config_path, NodeConfig)
     consortium = load_consortium(config)
@@ -92,7 +88,7 @@ def plan_restore(
         )
     _verify_signatures(backup_path, consortium)
     history = asyncio.run(_fetch_history(config, consortium, use_coordinator))
-    return RestorePlan(summary, time.time_ns() // 1_000_000, history, undo_deletes)
+    return RestorePlan(summary, time.time_ns() // 1_000_000, history)
 
 
 def _verify_signatures(backup_path: Path, consortium: Consortium) -> None:
@@ -111,13 +107,7 @@ def _verify_signatures(backup_path: Path, consortium: Consortium) -> None:
 
 
 def restore_local_site(
-    launcher: Launcher,
-    backup_path: Path,
-    *,
-    discard_data: bool,
-    use_coordinator: bool,
-    timeout_s: float,
-    undo_deletes: bool = False,
+    launcher: Launcher, backup_path: Path, *, discard_data: bool, use_coordinator: bool, timeout_s: float
 ) -> RestorePlan:
     with backup_path.open("rb") as file:
         header = read_frame(file)[0].content
@@ -125,9 +115,7 @@ def restore_local_site(
     site = state.get_site(header.site if isinstance(header, SiteHeader) else None)
     nodes = [process for process in state.processes if (process.role, process.site) == ("node", site.name)]
     config_paths = [Path(node.kit_directory) / CONFIG_FILE for node in nodes]
-    plan = plan_restore(
-        backup_path, config_paths[0], use_coordinator=use_coordinator, undo_deletes=undo_deletes
-    )
+    plan = plan_restore(backup_path, config_paths[0], use_coordinator=use_coordinator)
     if not discard_data:
         for node in nodes:
             _require_no_documents(Path(node.data_directory))
@@ -260,8 +248,6 @@ def _unpack_backup(
         generation = plan.generation // GENERATION_DURATION_MS
         terms = {shard: start_restored_generation(each, generation) for shard, each in databases.items()}
         for database in databases.values():
-            if plan.undo_deletes:
-                database.put(UNDONE_DELETES_KEY, generation.to_bytes(8))
             database.flush()
     for path in [*directory.iterdir(), directory]:
         sync_path(path)

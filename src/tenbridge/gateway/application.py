@@ -13,7 +13,6 @@ from tenbridge.audit.origins import SearchAuditor
 from tenbridge.config import Consortium, GatewayConfig
 from tenbridge.errors import TenbridgeError
 from tenbridge.gateway.authentication import GatewayAuthenticator, NamedTokens
-from tenbridge.gateway.deletion_journal import DeletionJournal
 from tenbridge.gateway.routes.access_requests import AccessRequestRoutes
 from tenbridge.gateway.routes.administration import AdminRoutes
 from tenbridge.gateway.routes.audit import AuditRoutes
@@ -63,7 +62,6 @@ class GatewayProcess(ABC):
             network, consortium, versions, term_policy.allows_terms, metrics, tasks
         )
         self.named_tokens = NamedTokens(site, tasks)
-        journal = self.deletion_journal = DeletionJournal(config.data_directory, site)
 
         def count_search_error(error: TenbridgeError) -> None:
             metrics.errors.labels(error.code).inc()
@@ -80,11 +78,10 @@ class GatewayProcess(ABC):
                 self.expire_tokens,
                 self.save_policy_copy,
                 audit,
-                journal,
             ).list_routes(),
             *ConsoleRoutes(network, consortium).list_routes(),
             *AuditRoutes(config.name, self.query_audit, site).list_routes(),
-            *DocumentRoutes(site, consortium.settings.lease_duration_s, journal, large_budget).list_routes(),
+            *DocumentRoutes(site, consortium.settings.lease_duration_s, large_budget).list_routes(),
             *AccessRequestRoutes(network, audit, versions).list_routes(),
             *ErasureRoute(site, audit).list_routes(),
             *BackupRoutes(site, large_budget).list_routes(),

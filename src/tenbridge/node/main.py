@@ -21,7 +21,6 @@ from tenbridge.node.builds.training_policy import TrainingPolicy
 from tenbridge.node.documents.access_requests import ForeignAccessService, ShardAccessService
 from tenbridge.node.documents.backup import BackupService
 from tenbridge.node.documents.case_deletion import CaseDeletionService
-from tenbridge.node.documents.deletion_history import DeletionHistoryService
 from tenbridge.node.documents.lookups import DocumentLookupService
 from tenbridge.node.documents.service import DocumentService
 from tenbridge.node.maintenance.erasure import ErasureService
@@ -121,7 +120,6 @@ async def _run_services(
     BackupService(network, shards, documents, loss_guard, tasks)
     CaseDeletionService(network, shards, control)
     DocumentLookupService(network, shards)
-    DeletionHistoryService(network, shards)
     policy = PolicyService(network, shards, directory, tasks)
     SearchService(network, consortium, shards, control, policy, audit, budget)
     ForeignAccessService(network, audit)

@@ -30,6 +30,9 @@ CONTROL_KEY, POSITION_KEY = b"mcontrol", b"mposition"
 # The index and term of a log entry.
 LogPosition = tuple[int, int]
 
+# A backup's cursor holds the last entries of this many terms.
+MAX_BACKUP_TERMS = 48
+
 # Earlier releases keyed a tombstone by its id, not by the digest.
 PLAIN_TOMBSTONE_PREFIX = b"t"
 
@@ -179,11 +182,15 @@ class BackupQuery(RequestBody, frozen=True):
     cursor: Annotated[str, Meta(max_length=4_096)] | None = None
 
 
-class RestoreResponse(Struct, frozen=True):
-    """A document is skipped when the site holds it, or a newer put or delete of its id."""
+class RestoreResponse(Struct, frozen=True, omit_defaults=True):
+    """A document is skipped when the site holds it, or a newer put or delete of its id.
+
+    `unordered_count` of the skipped ones have a state at the site that may be older or newer.
+    """
 
     restored_count: int
     skipped_count: int
+    unordered_count: int = 0
 
 
 class ExportHandle(Struct, frozen=True, array_like=True):
@@ -195,7 +202,7 @@ class ExportHandle(Struct, frozen=True, array_like=True):
     model_digests: list[str]
     # None in the cursors of backups by earlier releases.
     position: LogPosition | None = None
-    leader_id: int = 0
+    last_entries: Annotated[list[EntryId], Meta(max_length=MAX_BACKUP_TERMS)] = []
 
 
 class ExportRequest(Struct, frozen=True):
@@ -212,17 +219,16 @@ class ExportReply(Struct, frozen=True):
 
 
 class BackupPosition(Struct, frozen=True, array_like=True):
-    """The state of a shard that a backup or a deletion journal holds. It is part of the log format.
+    """The state of a shard that a backup holds. It is part of the log format.
 
-    Earlier releases reused log indexes after a loss, so only `time_ms` orders their backups.
-    `entry` tells the position from the same index on disks that were rolled back.
+    `last_entries` has the last entry of each recent term, in ascending order. It tells the backup's history
+    from that of disks that were rolled back. It is empty for a backup by an earlier release.
     """
 
     generation: int
     log_index: int
     time_ms: int = 0
-    is_of_earlier_release: bool = False
-    entry: EntryId | None = None
+    last_entries: list[EntryId] = []
 
 
 class RestoreRequest(Struct, frozen=True):
@@ -252,30 +258,6 @@ class LoadedRow(Struct, frozen=True):
     chunk_count: int | None
 
 
-class DeletionQuery(Struct, frozen=True):
-    """Unless `generation` is the shard's present one, the reply starts at the first entry of that one."""
-
-    shard: int
-    generation: int | None
-    start_index: int
-
-
-class DeletionPage(Struct, frozen=True):
-    """Entries before `next_index` have deleted the ids of `digests`, still deleted at `position`."""
-
-    digests: list[str]
-    position: EntryId
-    next_index: int
-    is_last: bool
-
-
-class RepeatDeletionsRequest(Struct, frozen=True):
-    """`positions` has, by the hexadecimal digest of an id, a position at which that id was deleted."""
-
-    shard: int
-    positions: dict[str, BackupPosition]
-
-
 class VersionHistory(Struct, frozen=True):
     """Everything that a site may have promised as a witness, as the leading coordinator knows it."""
 
@@ -287,12 +269,9 @@ class VersionHistory(Struct, frozen=True):
 OPEN_EXPORT = Method("open_export", int, ExportHandle, Caller.OWN_GATEWAY)
 READ_EXPORT = Method("read_export", ExportRequest, ExportReply, Caller.OWN_GATEWAY, bulk=True)
 CLOSE_EXPORT = Method("close_export", bytes, Empty, Caller.OWN_GATEWAY)
-# Replies with the number of documents that it saved.
-RESTORE_ENTRIES = Method("restore_entries", RestoreRequest, int, Caller.OWN_GATEWAY, bulk=True)
+RESTORE_ENTRIES = Method("restore_entries", RestoreRequest, RestoreResponse, Caller.OWN_GATEWAY, bulk=True)
 READ_LOADED_ROWS = Method(
     "read_loaded_rows", LoadedRowsRequest, list[LoadedRow], Caller.OWN_GATEWAY, bulk=True
 )
-READ_DELETIONS = Method("read_deletions", DeletionQuery, DeletionPage, Caller.OWN_GATEWAY)
-REPEAT_DELETIONS = Method("repeat_deletions", RepeatDeletionsRequest, Empty, Caller.OWN_GATEWAY)
 # Served by the leading coordinator.
 READ_VERSION_HISTORY = Method("read_version_history", Empty, VersionHistory, Caller.FOREIGN_NODE, bulk=True)

@@ -214,17 +214,6 @@ class RestoreOriginsCommand(BaseCommand, tag=34):
     row_count: int = 0
 
 
-class RepeatDeletionsCommand(BaseCommand, tag=35):
-    """Deletes each id whose state is older than its position. The keys are hexadecimal digests.
-
-    `live_ids` are those of their ids that had a live row below `row_count`.
-    """
-
-    positions: dict[str, BackupPosition]
-    live_ids: list[bytes]
-    row_count: int
-
-
 class RestoreReferencesCommand(BaseCommand, tag=33):
     """`deleted_ids`, which only become tombstones, are only in logs of earlier releases."""
 
@@ -238,7 +227,6 @@ Command = (
     | StoreFeaturesCommand
     | RestoreDocumentsCommand
     | RestoreOriginsCommand
-    | RepeatDeletionsCommand
     | RestoreReferencesCommand
     | AddAccessRequestCommand
     | DecideAccessRequestCommand

@@ -10,7 +10,7 @@ from collections.abc import Container, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import cache, partial
 from pathlib import Path
-from typing import Any, NamedTuple, TypeVar, cast
+from typing import Any, TypeVar, cast
 from weakref import WeakSet
 
 import msgspec
@@ -56,9 +56,7 @@ _RECORD = b"r"  # live row -> Document
 _ROW_TERM = b"s"  # first row that a term assigned -> that term
 _TOMBSTONE = b"u"  # digest of an id that a delete has named, known or not -> its origin, see `origins.py`
 _PRIVATE_ROWS = b"v"  # first row of a put -> its private rows
-_RECREATED = b"w"  # digest of a live id that has a tombstone -> nothing
 _DEAD_ROWS = b"x"  # log index -> rows that the entry removed
-_DELETIONS = b"y"  # log index -> digests of the ids that the entry deleted
 
 # More rows than a shard can assign in the duration of one generation number. Revisions stay below 2**53.
 _REVISIONS_PER_GENERATION = 100_000
@@ -66,14 +64,6 @@ _REVISIONS_PER_GENERATION = 100_000
 _pack_number = struct.Struct(">Q").pack
 _encode = msgspec.msgpack.Encoder().encode
 _decode_pair = msgspec.msgpack.Decoder(StoredPair).decode
-
-
-class EndedGeneration(NamedTuple):
-    """The part of a generation that survived the loss of data that ended it."""
-
-    generation: int
-    last_index: int
-    row_count: int
 
 
 def _hash_key(key: bytes) -> bytes:
@@ -92,20 +82,10 @@ def _get_tombstone_key(document_id: bytes) -> bytes:
     return _TOMBSTONE + hash_document_id(document_id)
 
 
-def _convert_plain_tombstones(database: Rdict, table: RowTable) -> None:
+def _convert_plain_tombstones(database: Rdict) -> None:
     """A flush keeps the order of writes, so an interrupted conversion loses nothing."""
-    if next(scan_prefix(database, PLAIN_TOMBSTONE_PREFIX), None) is None:
-        return
-    rows = table.create_snapshot()
-    for index, dead_rows in scan_prefix(database, _DEAD_ROWS):
-        ids = map(rows.get_id, msgspec.msgpack.decode(dead_rows))
-        deleted_ids = [each for each in ids if database.get(PLAIN_TOMBSTONE_PREFIX + each) is not None]
-        if deleted_ids and database.get(_DELETIONS + index) is None:
-            database.put(_DELETIONS + index, _encode(list(map(hash_document_id, deleted_ids))))
     for document_id, origin in scan_prefix(database, PLAIN_TOMBSTONE_PREFIX):
         database.put(_get_tombstone_key(document_id), origin)
-        if table.find_live_rows([document_id]) != [None]:
-            database.put(_RECREATED + hash_document_id(document_id), b"")
         database.delete(PLAIN_TOMBSTONE_PREFIX + document_id)
 
 
@@ -148,9 +128,6 @@ def start_restored_generation(database: Rdict, min_generation: int) -> int:
     """Make a database from a backup the first state of a new generation, and return its term."""
     index, term = _read_position(database)
     generation = max(min_generation, get_generation(term) + 1)
-    row_count = sum(len(msgspec.msgpack.decode(ids)) for _, ids in scan_prefix(database, _IDS))
-    ended = _read_value(database, "ended_generations", list[EndedGeneration], [])
-    database.put(_VALUE + b"ended_generations", _encode([*ended, (get_generation(term), index, row_count)]))
     last_entry = EntryId(term, index, _read_value(database, "leader_id", int, 0))
     database.put(LAST_ENTRY_PREFIX + _pack_number(term), _encode(last_entry))
     database.put(POSITION_KEY, _encode((index, get_first_term(generation))))
@@ -200,7 +177,6 @@ class DocumentStore:
         self.loss_generation = self.read_value("loss_generation", int, 0)
         # The epoch in the stored keys of all new results, or 0 while that is the current epoch.
         self._result_epoch = self.read_value("result_epoch", int, 0)
-        self.ended_generations = self.read_value("ended_generations", list[EndedGeneration], [])
         # A seek reads a block of every level, so a write seeks only if its document may have pairs.
         self._pair_filters = {
             prefix: HashFilter(partial(scan_prefix, self._database, prefix))
@@ -217,20 +193,16 @@ class DocumentStore:
         for _, private_rows in scan_prefix(self._database, _PRIVATE_ROWS):
             self._table.mark_private(msgspec.msgpack.decode(private_rows))
         self._table.remove_rows([row for _, rows in self.scan_dead_rows(0) for row in rows])
-        _convert_plain_tombstones(self._database, self._table)
+        _convert_plain_tombstones(self._database)
         # `shared_rows` are those that other sites and training may see.
         self.rows, self.shared_rows = self._table.create_snapshots()
         self._private_rows: list[int] = []
         self._new_ids: list[bytes] = []
         self._dead_rows: list[int] = []
-        self._deleted_digests: list[bytes] = []
 
     def commit(self, index: int, term: int) -> None:
         if self._dead_rows:
             self._batch.put(_DEAD_ROWS + _pack_number(index), _encode(self._dead_rows))
-        if self._deleted_digests:
-            self._batch.put(_DELETIONS + _pack_number(index), _encode(self._deleted_digests))
-            self._deleted_digests = []
         self.write_value("position", (index, term))
         self._database.write(self._batch)
         self._batch = WriteBatch(raw_mode=True)
@@ -241,11 +213,6 @@ class DocumentStore:
             self._table.remove_rows(self._dead_rows)
             self.rows, self.shared_rows = self._table.create_snapshots()
             self._new_ids, self._private_rows, self._dead_rows = [], [], []
-
-    def end_generation(self) -> None:
-        ended = EndedGeneration(get_generation(self.applied_term), self.applied_index, self.rows.row_count)
-        self.ended_generations.append(ended)
-        self.write_value("ended_generations", self.ended_generations)
 
     def record_loss(self, term: int) -> None:
         self.loss_generation = max(get_generation(term), 1)
@@ -276,8 +243,6 @@ class DocumentStore:
         for row, (document_id, record) in enumerate(zip(ids, records, strict=True), first_row):
             if (old_row := live_rows[document_id]) is not None:
                 self._remove_row(old_row)
-            elif self._database.get(_get_tombstone_key(document_id)) is not None:
-                put(_RECREATED + hash_document_id(document_id), b"")
             live_rows[document_id] = row
             put(_RECORD + _pack_number(row), record)
         put(_IDS + _pack_number(first_row), _encode(ids))
@@ -295,16 +260,12 @@ class DocumentStore:
 
     def delete_documents(self, ids: Sequence[bytes], origin: bytes | None = None) -> None:
         """Also deletes the documents' training pairs. A restore passes the encoded `origin`."""
-        origin = origin or _encode({len(self.ended_generations): self.applied_term})
+        origin = origin or _encode(self.applied_term)
         ids = list(dict.fromkeys(ids))
         self._read_pair_keys(len(ids))
         for document_id, row in zip(ids, self._table.find_live_rows(ids), strict=True):
-            self.write_tombstone(digest := hash_document_id(document_id), origin)
-            # After a loss, an unknown id may name a document of a backup.
-            if row is not None or self.loss_generation:
-                self._deleted_digests.append(digest)
+            self.write_tombstone(hash_document_id(document_id), origin)
             if row is not None:
-                self._batch.delete(_RECREATED + digest)
                 self._remove_row(row)
                 for key in self._read_pairs(document_id):
                     self._batch.delete(key)
@@ -366,16 +327,6 @@ class DocumentStore:
 
     def write_tombstone(self, digest: bytes, origin: bytes) -> None:
         self._batch.put(_TOMBSTONE + digest, origin)
-
-    def is_recreated(self, digest: bytes) -> bool:
-        """Return whether the id was saved again after its last delete."""
-        with translate_errors(self._directory):
-            return self._database.get(_RECREATED + digest) is not None
-
-    def scan_deletions(self, start_index: int) -> Iterator[tuple[int, list[bytes]]]:
-        """Yield each log index from `start_index` on that deleted ids, with their digests."""
-        for key, digests in scan_prefix(self._database, _DELETIONS, _pack_number(start_index)):
-            yield int.from_bytes(key), msgspec.msgpack.decode(digests)
 
     def restore_references(self, pairs: Sequence[TrainingPair], deleted_ids: Sequence[str]) -> None:
         """A pair whose id was ever deleted is left out: the live document may be another one."""

@@ -17,7 +17,6 @@ from tenbridge.protocol.generations import GENERATION_DURATION_MS
 from tenbridge.storage.commands import (
     MarkDeletedCasesCommand,
     PutKeepingFlagsCommand,
-    RepeatDeletionsCommand,
     RestoreDocumentsCommand,
     RestoreOriginsCommand,
     RestoreReferencesCommand,
@@ -38,7 +37,6 @@ from tenbridge.storage.origins import (
 _ASSUMED_FLAG = b"U"  # hash of id -> origin of the state that supplied the flag, or None
 _DELETED_CASE = b"D"  # hash of case id, generation, deletion key -> generation, deletion key
 _EXCEPTED_ID = b"E"  # deletion key, hash of id -> nothing
-UNDONE_DELETES_KEY = b"G"  # -> the generation below which the gateways repeat no delete
 _GENERATION_BYTES = 8
 
 _decode_flag_origin = msgspec.msgpack.Decoder(Origin | None).decode
@@ -123,33 +121,15 @@ def restore_origins(command: RestoreOriginsCommand, store: DocumentStore) -> lis
             write_row_origin(store, row, origin)
     if not command.deleted_digests:
         return _delete_older_documents(store, command.deleted_ids, backup)
-    positions = dict.fromkeys(command.deleted_digests, backup)
-    return _delete_by_digest(store, positions, command.deleted_ids, command.row_count)
-
-
-def repeat_deletions(command: RepeatDeletionsCommand, store: DocumentStore) -> list[bytes]:
-    """Return the ids that were deleted."""
-    min_generation = int.from_bytes(store.read_entry(UNDONE_DELETES_KEY) or b"")
-    positions = {
-        bytes.fromhex(digest): position
-        for digest, position in command.positions.items()
-        if position.generation >= min_generation
-    }
-    return _delete_by_digest(store, positions, command.live_ids, command.row_count)
-
-
-def _delete_by_digest(
-    store: DocumentStore, positions: dict[bytes, BackupPosition], live_ids: list[bytes], row_count: int
-) -> list[bytes]:
-    """The leader has found `live_ids` below `row_count`, so only later rows are hashed here."""
-    new_ids = map(store.rows.get_id, store.rows.find_live_rows(row_count).tolist())
-    ids = {hash_document_id(each): each for each in (*live_ids, *new_ids)}
+    # The leader has searched the rows below `row_count`, so only later rows are hashed here.
+    new_ids = map(store.rows.get_id, store.rows.find_live_rows(command.row_count).tolist())
+    ids = {hash_document_id(each): each for each in (*command.deleted_ids, *new_ids)}
     deleted_ids = []
-    for digest, position in positions.items():
+    for digest in dict.fromkeys(command.deleted_digests):
         if digest in ids:
-            deleted_ids += _delete_older_documents(store, [ids[digest]], position)
-        elif is_superseded(store, read_tombstone_origin(store, digest), position):
-            store.write_tombstone(digest, msgspec.msgpack.encode(get_backup_origin(position)))
+            deleted_ids += _delete_older_documents(store, [ids[digest]], backup)
+        elif is_superseded(store, read_tombstone_origin(store, digest), backup):
+            store.write_tombstone(digest, msgspec.msgpack.encode(origin))
     return deleted_ids
 
 

@@ -2,7 +2,7 @@
 
 import logging
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -39,7 +39,6 @@ from tenbridge.storage.commands import (
     PutKeepingFlagsCommand,
     RecordLossCommand,
     ReinstatePolicyCommand,
-    RepeatDeletionsCommand,
     ReserveCommand,
     RestoreDocumentsCommand,
     RestoreOriginsCommand,
@@ -61,7 +60,6 @@ from tenbridge.storage.restore_marks import (
     is_restorable,
     mark_assumed_flags,
     mark_deleted_cases,
-    repeat_deletions,
     restore_origins,
     restore_references,
 )
@@ -140,10 +138,8 @@ class ShardState:
             elif isinstance(command, RestorePrivateFlagCommand):
                 rows = [command.rows] if isinstance(command.rows, int) else command.rows
                 if all(map(self.store.rows.is_live, rows)):
-                    origins = [read_row_origin(self.store, row) for row in rows]
-                    result = self._restore_rows(command.put, origins)
-            elif isinstance(command, RepeatDeletionsCommand):
-                self.access_requests.end_requests(repeat_deletions(command, self.store), "document_deleted")
+                    row_origins = [read_row_origin(self.store, row) for row in rows]
+                    result = self._restore_rows(command.put, row_origins)
             elif isinstance(command, RestoreOriginsCommand):
                 self.access_requests.end_requests(restore_origins(command, self.store), "document_deleted")
             elif isinstance(command, MarkDeletedCasesCommand):
@@ -193,7 +189,6 @@ class ShardState:
 
         Without a record the shard serves nothing, and its leader closes the site before it adopts one.
         """
-        self.store.end_generation()
         self.store.record_loss(term)
         if self._holds_policy:
             reason = "shard 0 may have lost acknowledged writes"
@@ -311,7 +306,7 @@ class ShardState:
         record = None if row is None else self.store.read_live_records([row])[0]
         return None if record is None else get_case_id(decode_document(record).metadata)
 
-    def _restore_rows(self, put: PutCommand, origins: list[Origin]) -> object:
+    def _restore_rows(self, put: PutCommand, origins: Sequence[Origin]) -> object:
         if isinstance(result := self._apply_once(put), int):
             for row, origin in enumerate(origins, result):
                 write_row_origin(self.store, row, origin)

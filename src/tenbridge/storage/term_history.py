@@ -27,6 +27,12 @@ class TermHistory:
         self._store.write_value("leader_id", leader_id)
         self._leader_id = leader_id
 
+    def list_last_entries(self) -> list[EntryId]:
+        """Return the last entry of each term whose leader is known, in ascending order."""
+        values = self._store.scan_entries(LAST_ENTRY_PREFIX)
+        entries = [*(msgspec.msgpack.decode(each, type=EntryId) for each in values), self.last_entry]
+        return [each for each in entries if each.leader_id]
+
     def find_last_entry(self, term: int) -> EntryId | None:
         return self.last_entry if term == self._store.applied_term else read_last_entry(self._store, term)
 

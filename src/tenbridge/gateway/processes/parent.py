@@ -62,7 +62,6 @@ class ParentGateway(GatewayProcess):
             lambda: select_member_sources(self.network),
         )
         self._slots.start(self.tasks)
-        self.deletion_journal.start_updates(self.tasks)
         for witness_type in (SiteIdWitness, PositionWitness):
             witness_type(config.data_directory, self.site, self.tasks)
         self._policy_witness = PolicyWitness(config.data_directory, self.site, self.tasks)

@@ -12,7 +12,6 @@ from tenbridge.audit.log import AuditRecorder
 from tenbridge.config import GatewayConfig
 from tenbridge.errors import ConflictError, restore_error
 from tenbridge.gateway.authentication import READ_TIMEOUT_S, NamedTokens
-from tenbridge.gateway.deletion_journal import DeletionJournal
 from tenbridge.gateway.search.term_policy import PROPAGATION_DELAY_S
 from tenbridge.gateway.writes.bodies import WriteAdmission, WriteRequest
 from tenbridge.protocol.admin_api import (
@@ -74,9 +73,7 @@ class AdminRoutes:
         expire_tokens: Callable[[], Awaitable[None]],
         save_policy_copy: Callable[[], Awaitable[None]],
         audit: AuditRecorder,
-        journal: DeletionJournal,
     ) -> None:
-        self._journal = journal
         self._site = site
         self._tokens = tokens
         self._expire_tokens = expire_tokens
@@ -132,8 +129,6 @@ class AdminRoutes:
         )
         is_deferrable = change == block and change.serve_foreign is not True
         self._audit.admit_request(is_deferrable)
-        if change.reopen:
-            await self._journal.update_shards(range(self._site.entry.shard_count))
         # Excluded terms are customers' names, and erasure cannot remove them from an audit log.
         recorded = msgspec.to_builtins(change)
         if "excluded_terms" in recorded:

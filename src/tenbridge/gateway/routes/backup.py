@@ -31,7 +31,7 @@ from tenbridge.protocol.backup import (
     ShardEntries,
     SiteHeader,
 )
-from tenbridge.protocol.data_loss import EXCHANGE_POLICY_COPY, EntryId, PolicyCopy
+from tenbridge.protocol.data_loss import EXCHANGE_POLICY_COPY, PolicyCopy
 from tenbridge.protocol.document_limits import check_id, check_metadata_size, create_document
 from tenbridge.protocol.documents import Document, StoredPair, compute_digest_shard, hash_document_id
 from tenbridge.protocol.generations import get_generation
@@ -71,13 +71,12 @@ def _parse_cursor(encoded: str) -> _Cursor:
 
 def _get_backup_position(content: ShardEntries, next_cursor: str | None) -> BackupPosition:
     """An unchanged frame has its position in the cursor, unless an earlier release wrote it."""
-    position, leader_id = None, 0
+    position, last_entries = None, []
     with suppress(ValueError, RecursionError):
         if export := _parse_cursor(next_cursor or "").export:
-            position, leader_id = export.position, export.leader_id
+            position, last_entries = export.position, export.last_entries
     log_index, term = position or content.position or (0, 0)
-    entry = EntryId(term, log_index, leader_id) if leader_id else None
-    return BackupPosition(get_generation(term), log_index, int(content.time * 1_000), position is None, entry)
+    return BackupPosition(get_generation(term), log_index, int(content.time * 1_000), last_entries)
 
 
 class BackupRoutes:
@@ -196,10 +195,9 @@ class BackupRoutes:
                 raise InvalidRequestError(f"the backup is of site={site!r}, not of {self._site.entry.name!r}")
             case ShardEntries(section="documents"):
                 position = _get_backup_position(content, page.next_cursor)
-                count = await self._send_entries(
+                return await self._send_entries(
                     content, _parse_document, lambda chunk: RestoreRequest(chunk.shard, position, chunk.items)
                 )
-                return RestoreResponse(count, len(content.entries) - count)
             case ShardEntries(section="pairs"):
                 position = _get_backup_position(content, page.next_cursor)
                 await self._send_entries(
@@ -226,15 +224,15 @@ class BackupRoutes:
         content: ShardEntries,
         parse_entry: Callable[[bytes, bytes], tuple[str, ItemT]],
         create_request: Callable[[Chunk[ItemT]], RestoreRequest],
-    ) -> int:
-        """Route by id, so that the site may have another shard count. Return the documents saved."""
-        counts, slice_bytes = [], 0
+    ) -> RestoreResponse:
+        """Route by id, so that the site may have another shard count."""
+        responses, slice_bytes = [], 0
 
         async def send_chunk(chunk: Chunk[ItemT]) -> None:
             request = create_request(chunk)
             documents = await reconcile_rows(self._site, request.backup, request.documents)
             request = replace(request, documents=documents)
-            counts.append(
+            responses.append(
                 await self._site.call_leader(
                     chunk.shard, backup.RESTORE_ENTRIES, request, BULK_WRITE_TIMEOUT_S
                 )
@@ -255,7 +253,9 @@ class BackupRoutes:
                 if slice_bytes >= SLICE_BYTES or position % SLICE_LINES == 0:
                     slice_bytes = 0
                     await pipeline.send_full_chunks()
-        return sum(counts)
+        restored_count = sum(each.restored_count for each in responses)
+        unordered_count = sum(each.unordered_count for each in responses)
+        return RestoreResponse(restored_count, len(content.entries) - restored_count, unordered_count)
 
 
 def _parse_document(key: bytes, value: bytes) -> tuple[str, Document]:

@@ -7,7 +7,6 @@ import msgspec
 from aiohttp import web
 
 from tenbridge.errors import NotFoundError
-from tenbridge.gateway.deletion_journal import DeletionJournal
 from tenbridge.gateway.parsing import decode_path_id, parse_document_body
 from tenbridge.gateway.routes.id_lists import parse_deletion
 from tenbridge.gateway.routes.lookups import LookupRoutes
@@ -44,14 +43,7 @@ def _read_path_id(request: web.Request) -> str:
 
 
 class DocumentRoutes:
-    def __init__(
-        self,
-        site: SiteClient,
-        lease_duration_s: float,
-        journal: DeletionJournal,
-        large_budget: Budget | None = None,
-    ) -> None:
-        self._journal = journal
+    def __init__(self, site: SiteClient, lease_duration_s: float, large_budget: Budget | None = None) -> None:
         self._site = site
         self._writer = DocumentWriter(site, lease_duration_s)
         self._admission = WriteAdmission(large_budget)
@@ -158,8 +150,7 @@ class DocumentRoutes:
         return PutDocumentResponse(document.id, await self._writer.put_document(write, document))
 
     async def _delete_document(self, request: web.Request, write: WriteRequest) -> DeletionResponse:
-        shards = await self._writer.delete_documents(write, [_read_path_id(request)])
-        await self._journal.update_shards(shards)
+        await self._writer.delete_documents(write, [_read_path_id(request)])
         return DeletionResponse(1)
 
     async def _delete_documents(self, request: web.Request, write: WriteRequest) -> DeletionResponse:
@@ -175,14 +166,12 @@ class DocumentRoutes:
         )
         if case_ids:
             await self._writer.check_case_deletion(case_ids, chain(deletion.ids, deletion.except_ids))
-        shards = await self._writer.delete_documents(write, deletion.ids)
+        await self._writer.delete_documents(write, deletion.ids)
         document_count = 0
         if case_ids:
             document_count = await self._writer.delete_cases(
                 write, case_ids, deletion.except_ids, dry_run=dry_run
             )
-            shards.update(range(self._site.entry.shard_count))
-        await self._journal.update_shards(shards)
         return DeletionResponse(id_count, document_count if dry_run else None)
 
     async def _cancel_write(self, request: web.Request) -> web.Response:

@@ -96,17 +96,12 @@ class DocumentWriter:
 
         return await self._load_lines(write.body, parse_pair_line, send_chunk, MAX_ENTRY_ITEMS)
 
-    async def delete_documents(self, write: WriteRequest, ids: Iterable[str]) -> set[int]:
-        """Return the shards of `ids`."""
-        shards = set()
-
+    async def delete_documents(self, write: WriteRequest, ids: Iterable[str]) -> None:
         async def send_chunk(chunk: Chunk[str]) -> None:
-            shards.add(chunk.shard)
             request = DeleteRequest(chunk.shard, write.derive_key(chunk.shard, chunk.number), chunk.items)
             await self._call_leader(chunk.shard, DELETE_DOCUMENTS, request, self._delete_timeout_s)
 
         await self._send_ids(ids, send_chunk)
-        return shards
 
     async def check_case_deletion(self, case_ids: list[str], listed_ids: Iterable[str]) -> None:
         """Raise ConflictError if a row without a case shares one of `case_ids`, and is not in `listed_ids`.

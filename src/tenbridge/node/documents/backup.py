@@ -17,6 +17,7 @@ from tenbridge.node.state.data_loss import DataLossGuard
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.protocol.backup import (
     CLOSE_EXPORT,
+    MAX_BACKUP_TERMS,
     OPEN_EXPORT,
     READ_EXPORT,
     READ_LOADED_ROWS,
@@ -28,6 +29,7 @@ from tenbridge.protocol.backup import (
     LoadedRow,
     LoadedRowsRequest,
     RestoreRequest,
+    RestoreResponse,
 )
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.generations import GENERATION_DURATION_MS, get_generation
@@ -41,7 +43,13 @@ from tenbridge.storage.commands import (
     RestoreReferencesCommand,
 )
 from tenbridge.storage.export import DatabaseExport
-from tenbridge.storage.origins import is_current_write, read_row_origin
+from tenbridge.storage.origins import (
+    get_origin_generation,
+    is_current_write,
+    is_unordered,
+    read_origin,
+    read_row_origin,
+)
 from tenbridge.storage.restore_marks import has_assumed_flag, is_deleted_with_case, is_outdated
 from tenbridge.transport.network import Network
 
@@ -91,9 +99,10 @@ class BackupService:
         export_id = secrets.token_bytes(16)
         self._exports[export_id] = (replica.state.store.open_export(), read_clock())
         digests = [model.sha256 for model in replica.record.models] if replica.record else []
-        term, log_index, leader_id = replica.state.term_history.last_entry
+        position = replica.state.applied_index, replica.state.applied_term
+        last_entries = replica.state.term_history.list_last_entries()[-MAX_BACKUP_TERMS:]
         return ExportHandle(
-            self._name, export_id, start_time, list(dict.fromkeys(digests)), (log_index, term), leader_id
+            self._name, export_id, start_time, list(dict.fromkeys(digests)), position, last_entries
         )
 
     async def _read_export(self, caller: Identity, request: ExportRequest) -> ExportReply:
@@ -122,8 +131,9 @@ class BackupService:
         store, rows = replica.state.store, []
         for row in store.find_rows(request.ids).values():
             origin = read_row_origin(store, row)
+            generation_start_ms = get_origin_generation(origin) * GENERATION_DURATION_MS
             # `request.backup` may be the position of another shard, so only its time is comparable.
-            if is_current_write(store, origin) or origin[0] * GENERATION_DURATION_MS > request.backup.time_ms:
+            if is_current_write(store, origin) or generation_start_ms > request.backup.time_ms:
                 rows.append(row)
         return [
             LoadedRow(
@@ -136,7 +146,7 @@ class BackupService:
             if not each.is_chunk
         ]
 
-    async def _restore_entries(self, caller: Identity, request: RestoreRequest) -> int:
+    async def _restore_entries(self, caller: Identity, request: RestoreRequest) -> RestoreResponse:
         replica, backup = self._shards.get_replica(request.shard), request.backup
         replica.require_leadership()
         # A new leader may not yet have applied the entry that starts its generation.
@@ -155,7 +165,10 @@ class BackupService:
             [each.id for each in request.documents if each.private],
             lambda each: has_assumed_flag(replica.state.store, each.id.encode(), backup),
         )
-        return restored_count
+        store = replica.state.store
+        origins = (read_origin(store, each.id.encode()) for each in request.documents)
+        unordered_count = sum(is_unordered(store, origin, backup) for origin in origins if origin)
+        return RestoreResponse(restored_count, len(request.documents) - restored_count, unordered_count)
 
     async def _restore_tombstones(
         self, replica: ShardReplica, backup: BackupPosition, digests: list[bytes]
