@@ -16,7 +16,7 @@ logs of earlier releases lack the flag `removes_pairs`, so replicas agree after 
 **Still open for queries.** An independent test found that the pairs of a text that an earlier release overwrote survive. Those pairs
 record neither text nor row, so the stored data is the same whether they came before or after the overwrite. Removing them would lose valid pairs.
 
-**Ids.** A pass now empties the ids of dead rows. Tombstones and the gateways' journal hold `hash_document_id`, whose first four
+**Ids.** A pass now empties the ids of dead rows. Tombstones hold `hash_document_id`, whose first four
 bytes give the shard. Stored tombstones are converted at open. To apply a backup's tombstones, the leader builds an index from digests to
 live rows, which costs 16 bytes for each row until it restarts. Audit logs and access requests keep ids
 on purpose: they record who asked for which document, and a hash chain protects the logs against edits.

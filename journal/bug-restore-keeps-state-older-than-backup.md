@@ -13,9 +13,8 @@ with 0, and the newest backup's edits, deletes and private flags were missing.
 - Refusing a backup that is ahead of the shard would also withhold the missing documents.
 - A timestamp in every record would depend on clocks, and old records have none.
 
-**Fix.** Each row and tombstone has an *origin* (`storage/origins.py`). A shard lists its ended generations with their last index and
-row count, which gives the generation of every written row at no cost per put. A restored row or tombstone stores the backup's position.
-A backup supersedes an older origin, unless the shard's history contains the backup's position. Equal documents only get the new origin.
+**Fix.** Each row and tombstone has an *origin* (`storage/origins.py`). It is the term of the write, or the position of the backup
+that supplied it. A backup supersedes an origin that is [proven older](bug-rollback-reuses-log-indexes.md). Equal documents only get the new origin.
 
 Three traps:
 
@@ -26,7 +25,9 @@ Three traps:
 - A write between a rollback and its detection has the backup's generation, and would count as older. A node now refuses a gateway's
   writes until that gateway has reported its position, for at most 10 s after the node's start, because a cut link forwards writes but no reports.
 
-**Cost.** One log command, about 20 bytes per restored document, one byte per tombstone, and one more pass over the file. Backups of
-earlier releases, which reused log indexes after a loss, are ordered among themselves by their times.
+**Cost.** One log command, about 20 bytes per restored document, and one more pass over the file.
+
+**Still open.** A backup by an earlier release names no history, and a later one only its last 48 terms. A stale replica's state then stays.
+Comparing log indexes instead was tried, and overwrote newer documents. The expected failure is `tests/known_issues/test_restore_order.py`.
 
 **Tests.** `tests/backup/test_newer_backup.py`, and `test_newer_backup_replaces_what_an_older_one_restored` in `tests/backup/test_outdated_state.py`.

@@ -24,21 +24,24 @@ Unless the administrator repeated the deletes, the documents were served again.
   a repeated delete could remove a document that was saved again.
 - A journal of the requests would exist at one gateway only, and the retry of a case deletion no longer finds the ids.
 
-**Fix.** Every gateway follows each shard's deletes into an SQLite file: an id's digest, and a position at which it was deleted. The gateway
-that serves a delete updates its file before it answers. When a shard has a new generation, the gateway sends the entries back, and the log
-treats them like the tombstones of a [newer backup](bug-restore-keeps-state-older-than-backup.md). A reopening waits for that.
+**Failed attempt (0325c37).** Every gateway followed each shard's deletes into an SQLite file, with their log positions, and repeated them
+when the shard had a new generation. An independent test showed that this silently removed confirmed data:
 
-**Cost.** A delete takes one more call to the leader and an SQLite commit. The file grows with the number of deleted ids. A reopening needs
-a leader of every shard. A restore that is meant to undo a mistaken delete needs `--undo-deletes`.
+| Trigger | Effect |
+|---|---|
+| A case is deleted and saved again after the backup | A restore returned 0 of its 20 documents |
+| A row is loaded again with a shorter text | A restore returned 1 of its 5 old chunks, a state that never existed |
+| A downgrade and a second upgrade | 20 of 20 live documents were deleted, without any fault |
+| A stopped gateway returns after all other hosts were rolled back | It deleted a newer put |
+| A second loss after deletes were undone on request | They were repeated |
+| One flipped bit in the file | Another document was deleted |
 
-**Still open.** If the gateways lose their disks together with the nodes, the site is in the same state with and without the delete, so
-no fix exists short of storing deletes at other banks. A gateway whose file fails still acknowledges deletes, since they have taken
-effect. A case deletion cannot name the documents that are lost at that moment, so only its shard remembers it.
+A stalled file also did not hold back a reopening, and the median delete took 18 to 36 ms instead of 6 to 11 ms on a shared machine.
 
-**Deletes by log index.** The first version read the ids of dead rows. An erasure empties those, so a gateway that was down or empty
-until then missed the deletes, and the delete of a lost document had no row at all. A shard now stores the digests that each entry
-deletes, and marks a digest whose id is saved again. Looking digests up among the live rows instead would have hashed every id at the first
-delete. The cost is about 20 bytes for each delete, and one lookup for each new id. An upgrade builds the list from the old tombstones.
+**Why it was removed.** Checksums and history ids would close the last four. The first two follow from the design: a delete is often half
+of a replacement, and the journal lacks the put. A content hash covers only an equal text under the same id. Surplus chunks and
+`--replace-cases` delete other ids than they save, in other shards and requests, and so may any client. Only a copy of every put would be
+right, which makes a gateway a replica that holds texts. A closed site whose administrator repeats the deletes is the lesser fault.
 
-**Tests.** `tests/backup/test_deletion_journal.py`. `test_delete_after_the_backup_survives_a_restore_and_reopening` in
-`tests/backup/test_restore_limits.py` has the open cases as expected failures.
+**Still open.** `test_delete_after_the_backup_survives_a_restore_and_reopening` in `tests/backup/test_restore_limits.py` is the expected
+failure. `tests/backup/test_restore_order.py` guards against the first two losses and the fourth.

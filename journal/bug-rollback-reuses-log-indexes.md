@@ -1,23 +1,20 @@
-# A rolled-back shard ignored lost deletes and newer backups
+# A restore misjudged the order of a backup and a shard
 
-**Found by** a test of the deletion journal, which failed in 1 of 3 runs. A change to the tombstones was suspected first, but
-the fault reproduced without it.
+**Found by** a process test that failed in 1 of 3 runs, and by an independent test of commit 0325c37.
 
-**Symptom.** After a rollback of a node's disk and a reopening, a deleted document was served, although the gateway's journal held the delete.
+**Symptom.** A rolled-back shard ignored a newer backup. A backup replaced a put that followed an undetected rollback. At a site that
+4c9f90c had refilled, an old backup undid later edits, deletes and private flags.
 
-**Cause.** A position counted as part of the shard's history if its generation had reached that log index. A rolled-back node
-keeps its generation until the loss is detected, and meanwhile uses the lost indexes again, if only for control entries.
+**Cause.** The restore compared log indexes of different histories. A rolled-back node keeps its generation until the loss is detected,
+and all histories of 4c9f90c have generation 0. Every write counted as older than a backup that the shard's history did not contain.
 
-**Fix.** The journal and a backup's cursor record the entry's term and the random id of its leader, and the shard looks those up in its
-term history. A restore from nothing adds the backup's last entry to that history. Backups without a leader id are still compared by index.
+**Options.** Comparing the write's term with the backup's last one failed when the lost history had held more elections. Clocks alone
+would overwrite newer documents when one is wrong.
 
-A gateway that does not know the lost entries accepts writes before the detection, and the journal or a backup then replaced those. Rows and
-tombstones now record their term. A write stays if its term is later than the lost entry's, or is the same under another leader.
+**Fix.** Rows and tombstones record their term. A backup's cursor lists the last entry of its last 48 terms, with each leader's random id.
+A write is older only if both histories share a later term, or the backup has all that the shard has of the write's term. Two backups are
+ordered only if their positions and times agree. All other state stays, and the restore reports `unordered_count`.
 
-**Cost.** Two more integers in each row of the journal, and 10 bytes in each tombstone.
+**Cost.** Up to 1.6 KB in a cursor, and a term in each tombstone.
 
-**Still open.** If the lost history held more elections, the write has a lower term, like one from before the rollback. Telling them apart
-needs the lost history's whole list of leaders. Clocks would do too, but a wrong clock would then bring back deleted documents.
-
-**Tests.** `test_rolled_back_node_that_reuses_log_indexes_gets_its_deletes_and_documents_back` in `tests/backup/test_deletion_journal.py`.
-The expected failure is `test_put_after_an_undetected_rollback_survives_a_lost_delete` in `tests/known_issues/test_storage.py`.
+**Tests.** `tests/backup/test_restore_order.py`. [The remainder](bug-restore-keeps-state-older-than-backup.md) is stale state that stays.
