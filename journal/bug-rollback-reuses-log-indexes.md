@@ -13,7 +13,7 @@ would overwrite newer documents when one is wrong.
 
 **Fix.** Rows and tombstones record their term. A backup's cursor lists the last entry of its last 48 terms, with each leader's random id.
 A write is older only if both histories share a later term, or the backup has all that the shard has of the write's term. Two backups are
-ordered only if their positions and times agree. All other state stays, and the restore reports `unordered_count`.
+ordered only within a generation, since a later one may continue from a stale replica, and only if their positions and times agree. All other state stays, and the restore reports `unordered_count`.
 
 **Cost.** Up to 1.6 KB in a cursor, and a term in each tombstone.
 

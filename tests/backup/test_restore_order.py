@@ -111,6 +111,7 @@ def create_position(*entries):
         (2, create_position((1, 2, 11)), "current"),
         (get_first_term(5), BackupPosition(9, 100, 5), "current"),
         (BackupOrigin(0, 50, 4), BackupPosition(0, 100, 5), "older"),
+        (BackupOrigin(0, 50, 4), BackupPosition(3, 100, 5), "unknown"),
         (BackupOrigin(0, 50, 6), BackupPosition(0, 100, 5), "unknown"),
         (BackupOrigin(0, 150, 4), BackupPosition(0, 100, 5), "unknown"),
         (BackupOrigin(0, 100, 5), BackupPosition(0, 100, 5), "current"),

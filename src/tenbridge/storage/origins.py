@@ -20,8 +20,9 @@ class BackupOrigin(NamedTuple):
     time_ms: int
 
     def precedes(self, other: "BackupOrigin") -> bool:
-        """Two backups may be of different histories, so their positions and their times must agree."""
-        return self[:2] < other[:2] and self.time_ms < other.time_ms
+        """A later generation may continue from a stale replica, and log indexes alone may be reused."""
+        is_earlier = self.log_index < other.log_index and self.time_ms < other.time_ms
+        return is_earlier and self.generation == other.generation
 
 
 # The backup that supplied a state, or the term of its put or delete, which is 0 for earlier releases.
