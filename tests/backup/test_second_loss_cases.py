@@ -3,6 +3,7 @@
 import pytest
 
 from tenbridge.protocol.backup import BackupPosition
+from tenbridge.protocol.data_loss import EntryId
 from tenbridge.protocol.generations import GENERATION_DURATION_MS, get_first_term
 from tenbridge.storage.commands import MarkDeletedCasesCommand
 from tenbridge.storage.restore_marks import is_deleted_with_case, mark_deleted_cases
@@ -49,3 +50,14 @@ def test_earlier_case_deletion_depends_on_the_backup_time(tmp_path, document_id,
     time_ms = int(backup_time * 1_000)
     backup = BackupPosition(time_ms // GENERATION_DURATION_MS, 1, time_ms)
     assert is_deleted_with_case(store, document_id, "case", backup) != expected
+
+
+@pytest.mark.parametrize("is_of_earlier_release", [False, True])
+def test_case_deletion_without_a_generation_spares_later_backups(tmp_path, is_of_earlier_release):
+    store = ShardState(tmp_path, is_replicated=False).store
+    store.record_loss(1)
+    mark_deleted_cases(MarkDeletedCasesCommand(b"key", ["case"], []), store)
+    store.commit(1, 1)
+    store.record_loss(get_first_term(1_000))
+    backup = BackupPosition(0, 2, 0, [] if is_of_earlier_release else [EntryId(1, 2)])
+    assert is_deleted_with_case(store, b"report", "case", backup) == is_of_earlier_release

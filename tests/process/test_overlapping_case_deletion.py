@@ -1,5 +1,6 @@
-"""A put with `if_exists` either precedes a case deletion or fails, so its document never survives."""
+"""A put that overlaps a case deletion takes effect either before it or after it."""
 
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from itertools import cycle
 
@@ -7,6 +8,7 @@ import pytest
 
 from tenbridge.errors import ConflictError
 from tests.process.support import repeat_in_background
+from tests.support import wait_until
 from tests.support.documents import read_texts
 
 
@@ -30,3 +32,16 @@ def test_conditional_put_does_not_survive_a_case_deletion(start_cluster, put_cas
         with repeat_in_background(edit_document):
             loader.delete_cases(["first", "second"])
         assert read_texts(loader, ids[-1]) == [None]
+
+
+def test_put_after_the_visible_effect_of_a_case_deletion_stays(start_cluster):
+    cluster = start_cluster(settings={"encoder_buckets": 4096}, sites=1, shards=1)
+    loader, editor = (cluster.create_client(role="loader") for _ in range(2))
+    editor.put_document("report", "first", {"case_id": "81"})
+    cluster.kill(next(node.name for node in loader.get_status().nodes if not node.replicas[0].is_leader))
+    with ThreadPoolExecutor(1) as executor:
+        deletion = executor.submit(loader.delete_cases, ["81"])
+        wait_until(lambda: read_texts(editor, "report") == [None])
+        editor.put_document("report", "second", {"case_id": "81"})
+        deletion.result()
+    assert read_texts(editor, "report") == ["second"]

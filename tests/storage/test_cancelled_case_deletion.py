@@ -8,7 +8,7 @@ from tests.storage.test_shard_state import create_state, put_documents, read_all
 def test_no_slice_applies_after_the_cancellation(tmp_path):
     state = create_state(tmp_path)
     put_documents(state, b"put", [("a", "text"), ("b", "text")])
-    assert apply_command(state, DeleteRowsCommand(b"first slice", [0], [b"a"], b"request")) == 1
+    assert apply_command(state, DeleteRowsCommand(b"first slice", [0], [b"a"], b"request")) == []
     apply_command(state, DeleteCommand(b"request", []))
     assert apply_command(state, DeleteRowsCommand(b"second slice", [1], [b"b"], b"request")) is None
     assert read_all_documents(state) == [("b", "text")]

@@ -33,4 +33,4 @@ def erase_deleted_documents(
         for node in receipt.nodes
     ]
     print_table(("node", "shards", "rows erased to date", "seconds"), rows)
-    print_text(f"Erasure {receipt.erasure_id} of {receipt.site} is complete. Ids and backups remain.")
+    print_text(f"Erasure {receipt.erasure_id} of {receipt.site} is complete. Audit logs and backups remain.")

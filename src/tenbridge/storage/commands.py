@@ -93,6 +93,7 @@ class DeleteRowsCommand(BaseCommand, tag=15):
     its put, so it loses its access requests and earlier pairs. `ids` has the id of each row. In logs of
     earlier releases it is empty, or says whether those access requests end. Nothing is deleted once
     `request_key` is applied, which means that the request is complete or cancelled. That yields None.
+    Otherwise the result has the indexes of the `ids` that stay because they have left `case_ids`.
     """
 
     key: bytes

@@ -84,10 +84,12 @@ def mark_deleted_cases(command: MarkDeletedCasesCommand, store: DocumentStore) -
 def is_deleted_with_case(
     store: DocumentStore, document_id: bytes, case_id: str | None, backup: BackupPosition
 ) -> bool:
+    # Generation 1 stands for a loss under an earlier release, which precedes the backups of this one.
+    backup_generation = max(backup.generation, 1 if backup.last_entries else 0)
     for mark in () if case_id is None else store.scan_entries(_get_case_prefix(case_id)):
         generation, deletion_key = int.from_bytes(mark[:_GENERATION_BYTES]), mark[_GENERATION_BYTES:]
         is_excepted = store.read_entry(_EXCEPTED_ID + deletion_key + _hash_id(document_id)) is not None
-        if (generation > backup.generation or generation == store.loss_generation) and not is_excepted:
+        if (generation > backup_generation or generation == store.loss_generation) and not is_excepted:
             return True
     return False
 

@@ -264,8 +264,8 @@ class ShardState:
             self._delete_documents(command.ids)
         elif isinstance(command, DeleteRowsCommand):
             if command.request_key is None or not self.is_key_applied(command.request_key):
-                self._delete_rows(command)
-                result = len(command.rows) if command.request_key else None
+                kept_indexes = self._delete_rows(command)
+                result = kept_indexes if command.request_key else None
         elif isinstance(command, AdminCommand):
             result = msgspec.msgpack.encode(self.control.access.apply_action(command.action))
         else:
@@ -286,20 +286,23 @@ class ShardState:
             )
         return not isinstance(command, AdminCommand)
 
-    def _delete_rows(self, command: DeleteRowsCommand) -> None:
-        rows = self.store.rows
+    def _delete_rows(self, command: DeleteRowsCommand) -> list[int]:
+        rows, kept_indexes = self.store.rows, []
         deleted_ids = [rows.get_id(row) for row in command.rows if rows.is_live(row)]
         if isinstance(command.ids, bool):
             selected_ids = list(map(rows.get_id, command.rows)) if command.ids else []
         else:
             selected_ids = command.ids
-            for encoded_id, row in zip(command.ids, command.rows, strict=False):
+            for index, (encoded_id, row) in enumerate(zip(command.ids, command.rows, strict=False)):
                 if not rows.is_live(row):
                     self.store.remove_overwritten_pairs(encoded_id, row)
                     if self._read_case_id(encoded_id) in command.case_ids:
                         deleted_ids.append(encoded_id)
+                    elif self.store.find_row(encoded_id.decode()) is not None:
+                        kept_indexes.append(index)
         self._delete_documents(deleted_ids)
         self.access_requests.end_requests(selected_ids, "document_deleted")
+        return kept_indexes
 
     def _read_case_id(self, encoded_id: bytes) -> str | None:
         row = self.store.find_row(encoded_id.decode())

@@ -146,10 +146,11 @@ async def _delete_slice(
             request.key,
             [] if request.moved_chunks_only else list({each.case_id for each in documents.values()}),
         )
-        if await replica.commit_command(command) is None:
+        if (kept_indexes := await replica.commit_command(command)) is None:
             break
         document_count = document_count or len(documents)
-        if request.moved_chunks_only or not (rows := replica.state.store.find_rows(ids)):
+        rows = replica.state.store.find_rows([ids[index] for index in kept_indexes])
+        if request.moved_chunks_only or not rows:
             break
         # A concurrent put may have moved these documents to another case of the request.
         documents = await asyncio.to_thread(
