@@ -110,9 +110,18 @@ def test_consortium_file_of_an_earlier_rotation_step_is_not_installed(deployment
         earlier_files.append(current)
 
 
-def test_damaged_consortium_file_is_replaced(deployment, north):
+def test_restarted_rotation_is_installed(deployment, north, tmp_path):
+    for name in ("first", "second"):
+        hub = OrganisationDirectory(shutil.copytree(deployment.root / "hub", tmp_path / name))
+        rotation.add_next_authority(hub)
+        consortium = msgspec.structs.replace(deployment.consortium, ca_certificate=hub.ca_file.read_text())
+        assert provisioning.install_consortium(north, consortium)
+
+
+@pytest.mark.parametrize("damaged_text", ["=", "MII"])
+def test_damaged_consortium_file_is_replaced(deployment, north, damaged_text):
     path = north.kits_directory / "north-node/consortium.toml"
-    path.write_text("invalid TOML")
+    path.write_text(path.read_text().replace(damaged_text, "?"))
     provisioning.install_consortium(north, deployment.consortium)
     assert load_config(path, type(deployment.consortium)) == deployment.consortium
 

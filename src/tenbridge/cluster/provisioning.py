@@ -8,6 +8,7 @@
 import time
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -219,40 +220,41 @@ def install_consortium(directory: OrganisationDirectory, consortium: Consortium)
         )
     kits = sorted(path.parent for path in directory.kits_directory.glob(f"*/{CONFIG_FILE}"))
     for kit in kits:
-        if _is_outdated(consortium, kit / CONSORTIUM_FILE):
+        if part := _find_outdated_part(consortium, kit / CONSORTIUM_FILE):
             raise ConfigurationError(
-                f"the consortium file is older than {kit / CONSORTIUM_FILE}, and could undo a removal or a "
-                "revocation or rotation; ask the operator for the current one"
+                f"the consortium file's {part} is older than that in {kit / CONSORTIUM_FILE}, and could undo "
+                f"a removal, revocation or rotation; if that is intended, delete each kit's {CONSORTIUM_FILE}"
             )
     for kit in kits:
         write_atomically(kit / CONSORTIUM_FILE, encode_config(consortium), PUBLIC_MODE)
     return kits
 
 
-def _is_outdated(consortium: Consortium, installed_file: Path) -> bool:
+def _find_outdated_part(consortium: Consortium, installed_file: Path) -> str | None:
     """A revocation or rotation keeps the revision. An absent or damaged file can always be replaced."""
-    try:
+    entries = _get_entries(consortium)
+    with suppress(ConfigurationError):
         installed = load_config(installed_file, Consortium)
-    except ConfigurationError:
-        return False
-    sites = {site.name: site for site in consortium.sites}
-    return (
-        consortium.revision < installed.revision
-        or _restores_trust(consortium, installed)
-        or any(_restores_trust(sites[site.name], site) for site in installed.sites if site.name in sites)
-    )
+        if consortium.revision < installed.revision:
+            return f"revision={consortium.revision}"
+        for name, installed_entry in _get_entries(installed).items():
+            if name in entries and _restores_trust(name, entries[name], installed_entry):
+                return f"entry for {name!r}"
+    return None
 
 
-def _restores_trust(entry: SiteEntry | Consortium, installed: SiteEntry | Consortium) -> bool:
+def _get_entries(consortium: Consortium) -> dict[str, SiteEntry | Consortium]:
+    return {OPERATOR: consortium, **{site.name: site for site in consortium.sites}}
+
+
+def _restores_trust(name: str, entry: SiteEntry | Consortium, installed: SiteEntry | Consortium) -> bool:
     """A rotation appends the next authority, and then removes the first."""
-    authorities, installed_authorities = (
-        load_authorities(getattr(each, "name", OPERATOR), each.ca_certificate) for each in (entry, installed)
-    )
-    if set(authorities).isdisjoint(installed_authorities):
-        return authorities[-1].not_valid_before_utc < installed_authorities[-1].not_valid_before_utc
-    return (
+    authorities = load_authorities(name, entry.ca_certificate)
+    installed_authorities = load_authorities(name, installed.ca_certificate)
+    if authorities[-1].not_valid_before_utc < installed_authorities[-1].not_valid_before_utc:
+        return True
+    return not set(authorities).isdisjoint(installed_authorities) and (
         authorities[0] not in installed_authorities
-        or installed_authorities[-1] not in authorities
         or not set(entry.revoked_serials).issuperset(installed.revoked_serials)
     )
 
