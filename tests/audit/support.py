@@ -1,10 +1,13 @@
 import asyncio
+from contextlib import contextmanager
+from pathlib import Path
 from types import SimpleNamespace
 
 from tenbridge.audit.log import AuditLog
 from tenbridge.audit.reading import read_chunk
 from tenbridge.config import AuditConfig
 from tenbridge.protocol.admin_api import AuditQuery
+from tests.process.support import get_data_directory
 
 
 def open_log(directory, **limits):
@@ -33,3 +36,17 @@ def read_records(directory, **filters):
 
 def read_indexes(directory, **filters):
     return [record.fields["index"] for record in read_records(directory, kind="test", **filters)]
+
+
+def read_log(cluster, name, **filters):
+    return read_records(get_data_directory(cluster, name) / "audit", **filters)
+
+
+@contextmanager
+def stall_audit_disk(cluster, name):
+    marker = Path(get_data_directory(cluster, name), "audit.hang-fsync")
+    marker.touch()
+    try:
+        yield
+    finally:
+        marker.unlink()

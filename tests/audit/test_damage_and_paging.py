@@ -9,7 +9,7 @@ from datetime import UTC, datetime
 
 import pytest
 
-from tenbridge.audit import log
+from tenbridge.audit import chain, log
 from tenbridge.audit.chain import list_files
 from tenbridge.audit.reading import read_chunk, verify_chain
 from tenbridge.errors import ConfigurationError, CorruptionError
@@ -245,3 +245,45 @@ def test_deferrable_change_does_not_wait_for_the_write_timeout(tmp_path, monkeyp
     audit = open_log(tmp_path)
     monkeypatch.setattr(audit, "flush", asyncio.Event().wait)
     asyncio.run(asyncio.wait_for(audit.persist_records(is_deferrable=True), log.WRITE_TIMEOUT_S / 2))
+
+
+@pytest.mark.parametrize("has_earlier_file", [False, True])
+@pytest.mark.parametrize("remaining_block_count", [None, 0, 2])
+def test_lost_file_is_reported_before_and_after_restarts(tmp_path, has_earlier_file, remaining_block_count):
+    write_blocks(tmp_path, [20] if has_earlier_file else [])
+    write_blocks(tmp_path, range(4))
+    path = list_files(tmp_path)[-1]
+    if remaining_block_count is None:
+        path.unlink()
+    else:
+        os.truncate(path, path.stat().st_size // 4 * remaining_block_count)
+    for index in (21, 22, 23):
+        assert "missing" in read_problem(tmp_path)
+        write_blocks(tmp_path, [index])
+        with pytest.raises(CorruptionError, match="missing"):
+            verify_chain(tmp_path)
+    assert read_indexes(tmp_path)[-3:] == [21, 22, 23]
+
+
+def test_pages_do_not_reread_earlier_blocks(tmp_path, monkeypatch):
+    write_blocks(tmp_path, range(55))
+    write_blocks(tmp_path, range(55, 100))
+    read_blocks, sequences = chain.read_blocks, []
+
+    def record_sequences(*arguments):
+        for block in read_blocks(*arguments):
+            sequences.append(block.sequence)
+            yield block
+
+    async def read_pages():
+        audit, indexes, next_block = open_log(tmp_path), [], 0
+        while next_block is not None:
+            chunk = await audit.read_chunk(AuditQuery(limit=5, cursor={"node": next_block}))
+            indexes += [record.fields["index"] for record in chunk.records]
+            next_block = chunk.next_block
+            assert chunk.problem is None
+        return indexes
+
+    monkeypatch.setattr(chain, "read_blocks", record_sequences)
+    assert asyncio.run(read_pages()) == list(range(100))
+    assert 100 <= len(sequences) <= 120

@@ -1,13 +1,11 @@
 """Records are durable before the response, and what is awaited meanwhile is checked again."""
 
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
-from pathlib import Path
 
 import pytest
 
-from tests.audit.support import read_records
-from tests.process.support import Gateway, apply_patches, create_cluster, get_data_directory, restore_cluster
+from tests.audit.support import read_log, stall_audit_disk
+from tests.process.support import Gateway, apply_patches, create_cluster, restore_cluster
 from tests.support import wait_until
 
 GATEWAY, OWNER_NODE = "site-00-gateway-0", "site-01-node-0"
@@ -18,7 +16,7 @@ REQUEST_COUNT = 20
 def cluster(tmp_path_factory):
     topology = {"sites": 2, "shards": 1, "replicas": 1, "nodes_per_site": 1}
     with (
-        apply_patches("simulate_disk_faults"),
+        apply_patches("simulate_disk_faults", "extend_audit_record_timeout"),
         create_cluster(tmp_path_factory.mktemp("durable"), **topology) as cluster,
     ):
         yield cluster
@@ -30,20 +28,6 @@ def gateway(cluster):
     gateway = Gateway(cluster)
     wait_until(lambda: "hits" in gateway.search("cash"))
     return gateway
-
-
-def read_log(cluster, name, **filters):
-    return read_records(get_data_directory(cluster, name) / "audit", **filters)
-
-
-@contextmanager
-def stall_audit_disk(cluster, name):
-    marker = Path(get_data_directory(cluster, name), "audit.hang-fsync")
-    marker.touch()
-    try:
-        yield
-    finally:
-        marker.unlink()
 
 
 @pytest.mark.parametrize("name", [GATEWAY, OWNER_NODE])
@@ -62,10 +46,18 @@ def test_crash_loses_no_record_of_an_answered_put(cluster, gateway):
     assert request_ids <= {record.request_id for record in read_log(cluster, GATEWAY, user="loader")}
 
 
-@pytest.mark.parametrize("name", [GATEWAY, OWNER_NODE])
-def test_search_gets_no_hits_while_its_record_is_not_durable(cluster, gateway, name):
-    with stall_audit_disk(cluster, name):
-        assert gateway.search("cash", timeout_ms=1_000)["status"] == 503
+def test_ids_of_a_deletion_are_durable_before_it_commits(cluster, gateway):
+    def has_attempt_record():
+        records = read_log(cluster, GATEWAY, kind="write_attempt")
+        return any(
+            (each.fields.get("ids"), each.fields.get("case_ids")) == (["a"], ["b"]) for each in records
+        )
+
+    cluster.pause("site-00-node-0")
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(gateway.send, "POST", "/v1/deletions", "loader", {"ids": ["a"], "case_ids": ["b"]})
+        wait_until(has_attempt_record)
+        cluster.kill(GATEWAY)
 
 
 def test_write_starts_only_once_its_record_is_durable(cluster, gateway):
@@ -81,7 +73,7 @@ def test_write_starts_only_once_its_record_is_durable(cluster, gateway):
 
 def test_owner_records_a_search_that_was_cancelled_before_its_dispatch(cluster, gateway):
     cluster.pause(OWNER_NODE)
-    gateway.search("cash", timeout_ms=1_500, purpose="cancelled search")
+    gateway.search("cash", timeout_ms=500, purpose="cancelled search")
     cluster.resume(OWNER_NODE)
     wait_until(lambda: "hits" in gateway.search("cash", purpose="answered search"))
     records = cluster.create_client("site-01", "auditor").query_audit().records

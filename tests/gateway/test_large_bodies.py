@@ -3,6 +3,7 @@ import io
 import json
 import tracemalloc
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
@@ -37,6 +38,7 @@ async def acknowledge_call(shard, method, *_):
 def measure_request(monkeypatch, handler_name, body):
     """Return the handler's result or refusal, and its peak allocation as a multiple of the body's size."""
     monkeypatch.setattr(documents, "annotate_request", lambda *_, **__: None)
+    monkeypatch.setattr(documents, "record_write_attempt", AsyncMock())
     routes = DocumentRoutes(
         SimpleNamespace(entry=SimpleNamespace(shard_count=1), call_leader=acknowledge_call), 1
     )

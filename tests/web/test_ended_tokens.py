@@ -85,7 +85,7 @@ def test_revocation_withholds_a_read_but_not_the_outcome_of_a_write(authenticato
 
 
 def test_revocation_during_the_audit_write_withholds_a_read(authenticator, tmp_path, monkeypatch):
-    async def revoke_token(timeout_s):
+    async def revoke_token():
         authenticator.is_revoked = True
 
     async def handle_read(request):

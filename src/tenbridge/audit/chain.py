@@ -63,6 +63,20 @@ def list_files(directory: Path) -> list[Path]:
     return sorted(directory.glob("[0-9]" * 16 + ".audit"))
 
 
+def list_missing_files(directory: Path) -> list[Path]:
+    """Return the files that had durable blocks and would follow the newest existing file."""
+    missing_paths: list[Path] = []
+    for digests_path in sorted(directory.glob("[0-9]" * 16 + DIGESTS_SUFFIX), reverse=True):
+        # A new file is created before its first digest is written, so the size is read first.
+        path, has_digests = digests_path.with_suffix(".audit"), _count_digests(digests_path) > 0
+        if path.exists():
+            break
+        if has_digests:
+            missing_paths.insert(0, path)
+    newest_path = max(list_files(directory), default=directory)
+    return [path for path in missing_paths if path > newest_path]
+
+
 def read_first_write_time(path: Path) -> float:
     """Return 0 for a file without a complete block."""
     with path.open("rb") as file:
@@ -71,11 +85,36 @@ def read_first_write_time(path: Path) -> float:
     return float(write_time) if is_complete else 0.0
 
 
-def read_blocks(path: Path, is_selected: BlockSelector | None = None) -> Iterator[Block | CorruptionError]:
-    """Yield the blocks of one file, with an error in place of each part that cannot be read."""
+def read_listed_blocks(
+    path: Path, is_selected: BlockSelector | None, first_block: Block | None
+) -> Iterator[Block | CorruptionError]:
+    """`read_blocks`, followed by an error if the file ends before its list of durable blocks does."""
+    # A concurrent writer extends the file before the list, so the list is measured first.
+    digest_count, block_count = _count_digests(path), 0
+    for block in read_blocks(path, is_selected, first_block):
+        if isinstance(block, Block):
+            block_count = block.sequence + 1 - int(path.stem)
+        yield block
+    if block_count < digest_count and block_count < len(_read_durable_digests(path)):
+        yield CorruptionError(f"{path}: the blocks from block={int(path.stem) + block_count} on are missing")
+
+
+def read_blocks(
+    path: Path, is_selected: BlockSelector | None = None, first_block: Block | None = None
+) -> Iterator[Block | CorruptionError]:
+    """Yield the blocks of one file, with an error in place of each part that cannot be read.
+
+    Reading starts at `first_block`, the result of an earlier call, if this file holds it.
+    """
     expected_sequence = int(path.stem)
     with path.open("rb") as file:
         file_bytes = os.fstat(file.fileno()).st_size
+        if first_block is not None:
+            header = os.pread(file.fileno(), _HEADER.size, first_block.offset)
+            sequence, _, _, previous_digest = _HEADER.unpack(header.ljust(_HEADER.size, b"\0"))
+            if (sequence, previous_digest) == (first_block.sequence, first_block.previous_digest):
+                expected_sequence = sequence
+                file.seek(first_block.offset)
         while (offset := file.tell()) < file_bytes:
             prefix_bytes = _HEADER.size + _FIRST_RECORD_TIME.size
             prefix = file.read(prefix_bytes).ljust(prefix_bytes, b"\0")
@@ -104,6 +143,13 @@ def read_blocks(path: Path, is_selected: BlockSelector | None = None) -> Iterato
             if next_offset is None:
                 return
             file.seek(offset + next_offset)
+
+
+def _count_digests(path: Path) -> int:
+    try:
+        return path.with_suffix(DIGESTS_SUFFIX).stat().st_size // _DIGEST_BYTES
+    except FileNotFoundError:
+        return 0
 
 
 def _read_durable_digests(path: Path) -> list[bytes]:
@@ -193,6 +239,10 @@ class ChainWriter:
 
     def append_block(self, payload: bytes, write_time: float) -> None:
         """Return once the block is durable. After an OSError, the next call overwrites what was written."""
+        if self._path is None or not self._path.exists():
+            # Once a later file exists, only an empty file distinguishes this loss from retention.
+            for path in list_missing_files(self._directory):
+                path.touch(mode=0o600)
         if not self._is_recovered:
             self._recover_chain()
         for path, offset in list(self._interrupted_offsets.items()):

@@ -11,14 +11,14 @@ import math
 import os
 import time
 from abc import ABC, abstractmethod
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import msgspec
 
 from tenbridge.audit.chain import ChainWriter
-from tenbridge.audit.reading import read_chunk
+from tenbridge.audit.reading import PageStarts, read_chunk
 from tenbridge.audit.retention import enforce_retention
 from tenbridge.clock import read_clock
 from tenbridge.config import Principal, SiteProcessConfig
@@ -37,6 +37,10 @@ RETENTION_INTERVAL_S = 60.0
 WRITE_TIMEOUT_S = 30.0
 # The longest delay that a stalled disk adds to a restriction of access.
 DEFERRABLE_TIMEOUT_S = 2.0
+# The longest wait of a search or write for a record. A longer one would let one slow disk stop them.
+RECORD_TIMEOUT_S = 0.1
+# The part of a request's timeout that is reserved for sending its response.
+RESPONSE_MARGIN_S = 0.05
 MAX_PENDING_BYTES = 64 * 1024 * 1024
 # Below the timeout with which a gateway reads a node's log.
 QUERY_FLUSH_TIMEOUT_S = 8.0
@@ -53,6 +57,7 @@ class AuditRecorder(ABC):
     def __init__(self, process_name: str) -> None:
         self.process_name = process_name
         self.write_failure: str | None = None
+        self.is_slow = False
         self._pending = bytearray()
         self._pending_count = 0
         self._refused_count = 0
@@ -113,6 +118,12 @@ class AuditRecorder(ABC):
         if cause is not None and not is_deferrable:
             raise self._create_refusal(cause)
 
+    async def wait_for_records(self, deadline: float = math.inf) -> None:
+        """Wait at most `RECORD_TIMEOUT_S` for earlier records, and return before `deadline`. Never raises."""
+        if not self.is_slow:
+            timeout_s = min(RECORD_TIMEOUT_S, deadline - RESPONSE_MARGIN_S - read_clock())
+            await self.persist_records(is_deferrable=True, timeout_s=timeout_s)
+
     @abstractmethod
     async def flush(self) -> None:
         """Return once every earlier record is durable, or raise OSError."""
@@ -136,6 +147,7 @@ class AuditLog(AuditRecorder):
         self._next_write_time = 0.0
         self._write_lock = asyncio.Lock()
         self._read_lock = asyncio.Lock()
+        self._page_starts = PageStarts()
 
     async def flush(self) -> None:
         """A cancelled call still completes its write."""
@@ -148,6 +160,27 @@ class AuditLog(AuditRecorder):
             # `_report_failure` logs the error, also if no caller waits any more.
             self._next_write.add_done_callback(lambda task: task.cancelled() or task.exception())
         return self._next_write
+
+    def call_after_flush(
+        self, flush: "asyncio.Future[None]", timeout_s: float, callback: Callable[[], None]
+    ) -> Callable[[], None]:
+        """Call `callback` when `flush` ends or times out. Return the function that cancels the wait."""
+        is_waiting = True
+
+        def cancel_wait() -> None:
+            nonlocal is_waiting
+            is_waiting = False
+            timer.cancel()
+            flush.remove_done_callback(finish_wait)
+
+        def finish_wait(_: object = None) -> None:
+            if is_waiting:
+                cancel_wait()
+                callback()
+
+        timer = asyncio.get_running_loop().call_later(min(timeout_s, RECORD_TIMEOUT_S), finish_wait)
+        flush.add_done_callback(finish_wait)
+        return cancel_wait
 
     async def read_chunk(self, query: AuditQuery) -> AuditChunk:
         """Return this log's part of a page. Reads run one at a time, to limit their effect on searches."""
@@ -162,7 +195,7 @@ class AuditLog(AuditRecorder):
             end_sequence = self._writer.next_sequence
         async with self._read_lock:
             chunk = await asyncio.to_thread(
-                read_chunk, self.directory, name, query, cursor.get(name, 0), end_sequence
+                read_chunk, self.directory, name, query, cursor.get(name, 0), end_sequence, self._page_starts
             )
         if is_complete or chunk.problem is not None:
             return chunk
@@ -225,6 +258,9 @@ class AuditLog(AuditRecorder):
             timer = loop.call_later(
                 WRITE_TIMEOUT_S, self._report_failure, f"a write has taken over {WRITE_TIMEOUT_S:g} s"
             )
+            # A record waits for the write in progress and then for its own.
+            start_time, slow_duration_s = read_clock(), RECORD_TIMEOUT_S / 2
+            slow_timer = loop.call_later(slow_duration_s, setattr, self, "is_slow", True)
             try:
                 await loop.run_in_executor(self._executor, self._writer.append_block, payload, time.time())
             except OSError as error:
@@ -232,6 +268,8 @@ class AuditLog(AuditRecorder):
                 raise
             finally:
                 timer.cancel()
+                slow_timer.cancel()
+                self.is_slow = read_clock() - start_time > slow_duration_s
             self.write_failure = None
             del self._pending[:byte_count]
             self._pending_count -= record_count

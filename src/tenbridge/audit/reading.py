@@ -1,7 +1,9 @@
 """Verifies and queries the files of an audit log. Every function blocks."""
 
 import math
+from collections import deque
 from collections.abc import Iterator
+from dataclasses import replace
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -13,7 +15,8 @@ from tenbridge.audit.chain import (
     BlockSelector,
     TruncatedBlockError,
     list_files,
-    read_blocks,
+    list_missing_files,
+    read_listed_blocks,
 )
 from tenbridge.errors import CorruptionError, NotFoundError
 from tenbridge.protocol.admin_api import AuditQuery, AuditRecord
@@ -26,6 +29,7 @@ MAX_DECODED_BYTES = 1024 * 1024
 SKIPPED_BLOCK_BYTES = 4_096
 # A record is at most this much older than the first one of its block, as when a child process was paused.
 MAX_RECORD_DISORDER_S = 3_600.0
+MAX_CACHED_PAGE_STARTS = 256
 
 _decode_payload = msgspec.msgpack.Decoder(list[msgspec.Raw]).decode
 _decode_record = msgspec.msgpack.Decoder(Event | ServedBatch).decode
@@ -43,8 +47,24 @@ class ChainSummary(msgspec.Struct, kw_only=True):
     head: str = GENESIS_DIGEST.hex()
 
 
+class PageStarts:
+    """Caches the block that follows each recent page, so that the next page does not reread its file."""
+
+    def __init__(self) -> None:
+        self._blocks: deque[Block] = deque(maxlen=MAX_CACHED_PAGE_STARTS)
+
+    def add_block(self, block: Block) -> None:
+        self._blocks.appendleft(replace(block, payload=b""))
+
+    def find_block(self, sequence: int) -> Block | None:
+        return next((block for block in self._blocks if block.sequence == sequence), None)
+
+
 def iterate_chain(
-    directory: Path, first_sequence: int = 0, is_selected: BlockSelector | None = None
+    directory: Path,
+    first_sequence: int = 0,
+    is_selected: BlockSelector | None = None,
+    first_block: Block | None = None,
 ) -> Iterator[Block | CorruptionError]:
     """Yield the blocks from the file of `first_sequence` on, and an error for each wrong digest or link.
 
@@ -56,7 +76,7 @@ def iterate_chain(
         end_sequence = math.inf if next_path is None else int(next_path.stem)
         if end_sequence <= first_sequence:
             continue
-        for index, block in enumerate(read_blocks(path, is_selected)):
+        for block in read_listed_blocks(path, is_selected, first_block):
             if isinstance(block, CorruptionError):
                 is_partial = isinstance(block, TruncatedBlockError) and not block.fields["is_zero_filled"]
                 if next_path is not None or not is_partial:
@@ -65,7 +85,7 @@ def iterate_chain(
             if block.sequence >= end_sequence:
                 yield CorruptionError(f"{path}: block={block.sequence} overlaps the next file")
                 break
-            if not index and block.sequence != int(path.stem):
+            if not block.offset and block.sequence != int(path.stem):
                 yield CorruptionError(f"{path} starts with block={block.sequence}")
             if previous is not None and (
                 block.sequence != previous.sequence + 1 or block.previous_digest != previous.digest
@@ -75,6 +95,8 @@ def iterate_chain(
                 )
             previous = block
             yield block
+    for path in list_missing_files(directory):
+        yield CorruptionError(f"{path} is missing, although it had durable blocks")
 
 
 def verify_chain(directory: Path, expected_head: str | None = None) -> ChainSummary:
@@ -108,7 +130,12 @@ def verify_chain(directory: Path, expected_head: str | None = None) -> ChainSumm
 
 
 def read_chunk(
-    directory: Path, process: str, query: AuditQuery, first_sequence: int, end_sequence: int | None = None
+    directory: Path,
+    process: str,
+    query: AuditQuery,
+    first_sequence: int,
+    end_sequence: int | None = None,
+    page_starts: PageStarts | None = None,
 ) -> AuditChunk:
     """Return one page of the matching records from block `first_sequence` to before `end_sequence`."""
     records: list[AuditRecord] = []
@@ -124,7 +151,9 @@ def read_chunk(
         # A clock can be set back, so one block's times say nothing about the next block.
         return sequence >= first_sequence and not (max(times) < min_time or min(times) > max_time)
 
-    for block in iterate_chain(directory, first_sequence, is_selected):
+    page_starts = page_starts or PageStarts()
+    first_block = page_starts.find_block(first_sequence)
+    for block in iterate_chain(directory, first_sequence, is_selected, first_block):
         if isinstance(block, CorruptionError):
             problem = problem or block.detail
             continue
@@ -137,6 +166,7 @@ def read_chunk(
             or scanned_bytes > MAX_SCANNED_BYTES
             or decoded_bytes > MAX_DECODED_BYTES
         ):
+            page_starts.add_block(block)
             return AuditChunk(records, block.sequence, end_sequence, problem)
         next_sequence = block.sequence + 1
         scanned_bytes += len(block.payload) or SKIPPED_BLOCK_BYTES

@@ -125,12 +125,13 @@ def _read_site(
 
 
 def _read_files(path: Path, query: "AuditQuery", problems: dict[str, str]) -> Iterator[list["AuditRecord"]]:
-    from tenbridge.audit.reading import read_chunk
+    from tenbridge.audit.reading import PageStarts, read_chunk
 
     for directory in _find_logs(path):
         next_block: int | None = 0
+        page_starts = PageStarts()
         while next_block is not None:
-            chunk = read_chunk(directory, str(directory), query, next_block)
+            chunk = read_chunk(directory, str(directory), query, next_block, page_starts=page_starts)
             next_block = chunk.next_block
             if chunk.problem is not None:
                 problems[str(directory)] = chunk.problem
@@ -143,7 +144,9 @@ def _print_records(records: Iterable["AuditRecord"]) -> None:
 
 
 def _find_logs(path: Path) -> list[Path]:
-    directories = sorted({file.parent for file in path.rglob("*.audit")})
+    directories = sorted(
+        {file.parent for pattern in ("*.audit", "*.digests") for file in path.rglob(pattern)}
+    )
     if not directories:
         raise InvalidRequestError(f"path={path} is not a directory with audit files")
     return directories

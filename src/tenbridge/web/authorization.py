@@ -59,9 +59,12 @@ def set_authorization_deadline(request: web.Request, deadline: float) -> None:
     state.deadline, state.decode_timeout = deadline, None
 
 
-def compute_remaining_time(request: web.Request) -> float:
-    state = request.get(_AUTHORIZATION_KEY)
-    return math.inf if state is None else max(state.deadline - read_clock(), MIN_CHECK_TIMEOUT_S)
+def get_earliest_deadline(request: web.Request) -> float:
+    """A timeout that has not been decoded counts as 0."""
+    if _AUTHORIZATION_KEY not in request:
+        return math.inf
+    state = request[_AUTHORIZATION_KEY]
+    return state.deadline if state.decode_timeout is None else state.arrival_time
 
 
 async def _check_token(request: web.Request, body: bytes | None) -> Principal:

@@ -22,6 +22,7 @@ class Route:
     A route with `is_audit_deferrable` stays available while the audit log cannot be written.
     The response of a GET, or of a route with `is_read_only`, is withheld if the token has ended meanwhile.
     `decode_timeout` returns the timeout in seconds that a body states, or raises InvalidRequestError.
+    A read without `decode_timeout` or `is_audit_deferrable` is answered only after its record is durable.
     `count_refusal` receives the errors that precede `handler`: those of the audit log and of authorization.
     """
 

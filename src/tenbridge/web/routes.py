@@ -14,7 +14,7 @@ from tenbridge.audit.log import AuditRecorder
 from tenbridge.config import Principal
 from tenbridge.errors import InvalidRequestError, PermissionDeniedError, TenbridgeError
 from tenbridge.security.tokens import Authenticator, MissingRoleError, parse_authorization
-from tenbridge.web.authorization import compute_remaining_time, confirm_authorization, start_authorization
+from tenbridge.web.authorization import confirm_authorization, get_earliest_deadline, start_authorization
 from tenbridge.web.bodies import defer_continue, read_body
 from tenbridge.web.json import create_json_response
 from tenbridge.web.openapi import create_openapi_document
@@ -32,10 +32,7 @@ __all__ = [
     "read_body",
 ]
 
-# The wait for a record that a response does not depend on, and the minimum for one that it depends on: a
-# partial answer is ready only at its deadline.
-RECORD_TIMEOUT_S = 0.5
-
+_AUDIT_KEY: web.RequestKey[AuditRecorder] = web.RequestKey("audit")
 _TOKEN_KEY = web.RequestKey("token", Principal)
 _AUDIT_FIELDS_KEY: web.RequestKey[dict[str, Any]] = web.RequestKey("audit_fields", dict)
 
@@ -43,6 +40,17 @@ _AUDIT_FIELDS_KEY: web.RequestKey[dict[str, Any]] = web.RequestKey("audit_fields
 def annotate_request(request: web.Request, **fields: Any) -> None:
     """Add `fields` to the request's audit record, on a route that has roles."""
     request[_AUDIT_FIELDS_KEY].update(fields)
+
+
+async def record_write_attempt(request: web.Request) -> None:
+    """Record the request's fields so far. A write can commit although its gateway crashes meanwhile."""
+    if (audit := request.get(_AUDIT_KEY)) is None:
+        return
+    fields = request[_AUDIT_FIELDS_KEY] | _describe_path(request) | {"address": request.remote}
+    del fields["status"]
+    audit.record_event("write_attempt", get_token(request), get_request_id(request), **fields)
+    await audit.wait_for_records()
+    await confirm_authorization(request)
 
 
 def get_token(request: web.Request) -> Principal:
@@ -95,6 +103,7 @@ def _require_role(route: Route, authenticator: Authenticator, audit: AuditRecord
         fields = request[_AUDIT_FIELDS_KEY] = {"route": route_name, "status": None}
         try:
             if audit is not None:
+                request[_AUDIT_KEY] = audit
                 audit.admit_request(route.is_audit_deferrable)
             is_admitted = True
             secret = parse_authorization(request.headers.get("Authorization"))
@@ -108,18 +117,8 @@ def _require_role(route: Route, authenticator: Authenticator, audit: AuditRecord
             is_authorized = True
             if route.query_type is None and request.query_string:
                 raise InvalidRequestError(f"{route_name} takes no query parameters; a '?' in an id is %3F")
-            if audit is not None and not (is_read_only or route.is_audit_deferrable):
-                # A write can commit although the gateway crashes before it knows the outcome.
-                audit.record_event(
-                    "write_attempt",
-                    token,
-                    get_request_id(request),
-                    address=request.remote,
-                    route=route_name,
-                    **_describe_path(request),
-                )
-                await audit.persist_records()
-                await confirm_authorization(request)
+            if not (is_read_only or route.is_audit_deferrable):
+                await record_write_attempt(request)
             response = await route.handler(request)
             if is_read_only:
                 await confirm_authorization(request)
@@ -146,28 +145,31 @@ def _require_role(route: Route, authenticator: Authenticator, audit: AuditRecord
 
     if audit is None:
         return handle_request
-    return _require_durable_record(handle_request, audit, is_read_only and not route.is_audit_deferrable)
+    is_read = is_read_only and not route.is_audit_deferrable
+    return _add_record_wait(handle_request, audit, is_read, route.decode_timeout is not None)
 
 
 def _describe_path(request: web.Request) -> dict[str, str]:
     return {"path": request.rel_url.raw_path.encode(errors="replace").decode()} if request.match_info else {}
 
 
-def _require_durable_record(handler: Handler, audit: AuditRecorder, withholds_response: bool) -> Handler:
-    """Every response waits for its record. With `withholds_response`, a success is never sent without it."""
+def _add_record_wait(handler: Handler, audit: AuditRecorder, is_read: bool, has_timeout: bool) -> Handler:
+    """A read without a timeout never succeeds without a durable record. Other responses wait briefly."""
 
     async def handle_request(request: web.Request) -> web.StreamResponse:
         try:
             response = await handler(request)
         except TenbridgeError:
-            timeout_s = min(compute_remaining_time(request), RECORD_TIMEOUT_S)
-            await audit.persist_records(is_deferrable=True, timeout_s=timeout_s)
+            await audit.wait_for_records(get_earliest_deadline(request))
             raise
-        if not withholds_response:
-            await audit.persist_records(is_deferrable=True, timeout_s=RECORD_TIMEOUT_S)
+        if not is_read:
+            await audit.wait_for_records()
             return response
         try:
-            await audit.persist_records(timeout_s=max(compute_remaining_time(request), RECORD_TIMEOUT_S))
+            if has_timeout:
+                await audit.wait_for_records(get_earliest_deadline(request))
+            else:
+                await audit.persist_records()
             await confirm_authorization(request)
         except TenbridgeError:
             # The first record cannot be withdrawn, since its write may still succeed.

@@ -79,6 +79,13 @@ def simulate_disk_faults():
     os.fsync, os.fdatasync = partial(sync_file, os.fsync), partial(sync_file, os.fdatasync)
 
 
+def extend_audit_record_timeout():
+    """No fsync of a busy machine counts as slow."""
+    from tenbridge.audit import log
+
+    log.RECORD_TIMEOUT_S = log.DEFERRABLE_TIMEOUT_S = log.WRITE_TIMEOUT_S
+
+
 def simulate_low_disk():
     """A directory that holds a file named `low-disk` reports one free megabyte."""
     read_disk_usage = shutil.disk_usage

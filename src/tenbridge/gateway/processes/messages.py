@@ -23,6 +23,7 @@ class ChildSetup(Struct, frozen=True):
 class AuditState(Struct, frozen=True):
     write_failure: str | None = None
     pending_bytes: int = 0
+    is_slow: bool = False
 
 
 class ParentState(Struct, frozen=True):

@@ -156,11 +156,13 @@ class ParentGateway(GatewayProcess):
             await self.audit.flush()
         except OSError as error:
             return messages.AuditState(error.strerror or type(error).__name__, self.audit.pending_bytes)
-        return messages.AuditState(None, self.audit.pending_bytes)
+        return messages.AuditState(None, self.audit.pending_bytes, self.audit.is_slow)
 
     async def _exchange_state(self, child: ChildProcess) -> None:
         versions = self.versions
-        audit_state = messages.AuditState(self.audit.write_failure, self.audit.pending_bytes)
+        audit_state = messages.AuditState(
+            self.audit.write_failure, self.audit.pending_bytes, self.audit.is_slow
+        )
         self.engine.batcher.process_count = process_count = 1 + len(self.pool.active_children)
         own_state = messages.ParentState(
             versions.signed_record,

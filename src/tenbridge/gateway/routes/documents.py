@@ -27,7 +27,7 @@ from tenbridge.protocol.documents import GET_DOCUMENT, GetRequest, compute_shard
 from tenbridge.protocol.method import Empty
 from tenbridge.transport.network import SiteClient
 from tenbridge.web.json import JSON_MEDIA_TYPE, create_json_response, decode_json
-from tenbridge.web.routes import Route, annotate_request, get_token
+from tenbridge.web.routes import Route, annotate_request, get_token, record_write_attempt
 
 NDJSON_MEDIA_TYPE = "application/x-ndjson"
 READ_TIMEOUT_S = 5.0
@@ -164,6 +164,7 @@ class DocumentRoutes:
             case_ids=case_ids[:MAX_AUDITED_IDS],
             dry_run=dry_run,
         )
+        await record_write_attempt(request)
         if case_ids:
             await self._writer.check_case_deletion(case_ids, chain(deletion.ids, deletion.except_ids))
         await self._writer.delete_documents(write, deletion.ids)

@@ -10,7 +10,7 @@ from tenbridge.audit.log import AuditLog
 from tenbridge.background_budget import BackgroundBudget
 from tenbridge.clock import read_clock
 from tenbridge.config import Consortium
-from tenbridge.errors import InvalidRequestError, OverloadedError, UnavailableError
+from tenbridge.errors import InvalidRequestError, OverloadedError
 from tenbridge.executor import Job
 from tenbridge.fanout.routing import MIN_SHARD_HEDGE_DELAY_S, create_hedge_policy
 from tenbridge.index.hits import clear_hit_rows
@@ -48,6 +48,8 @@ from tenbridge.transport.server import translate_error
 # Bounds the queue in the sockets, where a request's deadline does not run. Without it, an overloaded node
 # answers only requests that their callers have given up (journal/search-path.md).
 MAX_REQUESTS_PER_TURN = 128
+# The part of a call's remaining time for which its reply may wait for the audit record.
+RECORD_WAIT_FRACTION = 0.1
 
 
 class SearchService:
@@ -198,19 +200,13 @@ class SearchService:
     def _send_recorded_reply(
         self, call: IncomingCall, request: SiteRequest, flush: "asyncio.Future[None]", result: ShardReply
     ) -> None:
-        """Reply once `flush` has made the request's audit record durable."""
-
-        def finish_call(_: object) -> None:
-            if flush.cancelled() or flush.exception() is not None:
-                call.fail(UnavailableError(f"{self._audit.process_name} cannot write its audit log"))
-            else:
-                call.run_handler(self._send_reply, call, request, result)
-
-        if flush.done():
-            finish_call(flush)
+        """Reply once `flush` has made the request's audit record durable, unless the disk is too slow."""
+        send_reply = partial(call.run_handler, self._send_reply, call, request, result)
+        if flush.done() or self._audit.is_slow:
+            send_reply()
         else:
-            flush.add_done_callback(finish_call)
-            call.on_cancel = partial(flush.remove_done_callback, finish_call)
+            timeout_s = RECORD_WAIT_FRACTION * (call.deadline - read_clock())
+            call.on_cancel = self._audit.call_after_flush(flush, timeout_s, send_reply)
 
     def _send_reply(self, call: IncomingCall, request: SiteRequest, result: ShardReply) -> None:
         checks_readiness = request.batch.options.checks_readiness
