@@ -9,6 +9,7 @@
 **Fix.** `delete_detached_chunks` deletes only a document without an explicit case, in a case that holds the row and no unrelated id.
 It keeps and reports every other `ID#N` of that case that the input lacks. No rule can separate equal states, so none was tried.
 
-**Cost:** a real row `ID#N` gives exit code 1 until it is part of the input. Beside a real case, an edited chunk must be deleted by its id.
+**Cost:** a real row `ID#N` gives exit code 1 until its whole case is part of the input.
+**Open:** beside a real case, an edited chunk stays shared until it is deleted by its id. Both are expected failures in `tests/known_issues/test_loading.py`.
 
 **Test:** `tests/loading/test_ambiguous_input.py`.

@@ -13,6 +13,7 @@ like those of unequal length. If the order stays uncertain and a version is priv
 
 **Options.** Saving the last row of an uncertain order could overwrite newer text, so those rows are still rejected.
 
-**Cost:** the names select the text also in a flag conflict, so `jan` wins over `feb`, as private and with exit code 1.
+**Cost:** the names select the text also in a flag conflict, so `jan` wins over `feb`, as private and with exit code 1. This is open, with an
+expected failure in `tests/known_issues/test_loading.py`. Rejecting the row instead restores old text for ordinary dated names, which is more common.
 
 **Test:** `tests/loading/test_ambiguous_input.py`.

@@ -8,7 +8,7 @@ hid an unchanged row, and a later `false` was rejected.
 **Cause.** `may_be_truncated` did not block case replacement, and the first reading counted it as a true flag.
 
 **Fix.** Such a file blocks the replacement of all cases, since cases may interleave, and is reported. A row that lacks further
-columns is rejected. The assumed flag is resolved after a batch's duplicates are merged. Earlier versions only keep the stored flag:
+columns is rejected. The assumed flag is resolved after a batch's duplicates are merged. Earlier versions get the assumed flag too (`bug-truncated-private-row-is-shared.md`):
 without that, an earlier `false` would share a stored private row, which the truncated row would then find unchanged.
 
 **Cost:** `--replace-cases` needs the final line break after an empty flag.

@@ -10,7 +10,7 @@ from tenbridge.cli.documents import app
 from tenbridge.client import Client
 from tenbridge.errors import ConflictError, UnavailableError
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
-from tests.loading.memory_site import MemorySite
+from tests.loading.memory_site import MemorySite, create_text
 from tests.loading.support import write_file
 
 
@@ -71,3 +71,66 @@ def test_assumed_flag_of_another_batch_hides_no_unchanged_row(tmp_path):
     assert site.load_paths(tmp_path, batch_size=1) == []
     with detect_known_issue():
         assert site.list_contents() == [("new", False)]
+
+
+@pytest.mark.xfail(reason="the first reading finds no id or flag", raises=KnownIssueError, strict=True)
+@pytest.mark.parametrize(
+    ("header", "first", "last"),
+    [
+        ("id,text,private", "a,secret,false", "a,secret\nclosed,true"),
+        ("id,text,private", "a,secret,false", "a,secret"),
+        ("name,id,text,private", "Doe,a,secret,false", "Doe, Jo,a,secret,true"),
+        ("id,text,private,amount", "a,secret,false,5", "a,secret, closed,true,5"),
+    ],
+)
+def test_broken_private_csv_row_hides_an_earlier_row(tmp_path, header, first, last):
+    site = MemorySite()
+    site.store_document("a", "secret", {}, True)
+    for index, row in enumerate([first, last]):
+        write_file(tmp_path / f"{index}.csv", f"{header}\n{row}\n")
+    assert site.load_paths(tmp_path)
+    with detect_known_issue():
+        assert not site.shared_texts
+
+
+@pytest.mark.xfail(reason="the file equals a truncated one", raises=KnownIssueError, strict=True)
+def test_complete_export_without_a_final_line_break_replaces_cases(tmp_path):
+    site, header = MemorySite(), "case_id,text,private\n"
+    assert site.load_paths(write_file(tmp_path / "0.csv", f"{header}K,old,\nK,withdrawn,\nL,last,\n")) == []
+    path = write_file(tmp_path / "1.csv", f"{header}K,corrected,\nL,last,")
+    rejections = site.load_paths(path, replace_cases=True)
+    with detect_known_issue():
+        assert rejections == [] and site.list_contents() == [("corrected", False), ("last", False)]
+
+
+@pytest.mark.xfail(reason="an edited chunk equals a row ID#N", raises=KnownIssueError, strict=True)
+@pytest.mark.parametrize("reload_count", [0, 1])
+def test_edited_chunk_beside_a_real_case_is_replaced_with_its_row(reload_count):
+    site, row = MemorySite(), {"id": "9", "text": create_text("old", 3)}
+    site.load_rows(row)
+    site.store_document("9#2", "edited", {"case_id": "9"})
+    site.load_rows({"id": "note", "case_id": "9", "text": "note"}, *[row] * reload_count)
+    rejections = site.load_rows({"id": "9", "text": "withdrawn", "private": True}, replace_cases=True)
+    with detect_known_issue():
+        assert site.list_contents() == [("note", False), ("withdrawn", True)] and rejections == []
+
+
+@pytest.mark.xfail(reason="an edited chunk equals a row ID#N", raises=KnownIssueError, strict=True)
+def test_loaded_row_that_is_named_like_a_chunk_is_not_reported():
+    site = MemorySite()
+    site.load_rows({"id": "INV#2", "case_id": "INV", "text": "note"})
+    rejections = site.load_rows({"id": "INV", "text": "summary"}, replace_cases=True)
+    assert site.documents.keys() == {"INV", "INV#2"}
+    with detect_known_issue():
+        assert rejections == []
+
+
+@pytest.mark.xfail(reason="the order of the names selects the text", raises=KnownIssueError, strict=True)
+@pytest.mark.parametrize("names", [("jan", "feb"), ("15-03-2024", "01-04-2024")])
+def test_flag_conflict_keeps_the_text_of_the_newer_file(tmp_path, names):
+    for name, row in zip(names, ["a,old,false", "a,new,true"], strict=True):
+        write_file(tmp_path / f"{name}.csv", f"id,text,private\n{row}\n")
+    site = MemorySite()
+    assert len(site.load_paths(tmp_path)) == 1 and not site.shared_texts
+    with detect_known_issue():
+        assert site.list_contents() == [("new", True)]

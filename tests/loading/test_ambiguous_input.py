@@ -1,5 +1,7 @@
 """An uncertain flag, file end or chunk shares, deletes and reverts nothing."""
 
+import json
+
 import pytest
 
 from tests.loading.memory_site import MemorySite, create_chunks, create_text
@@ -31,7 +33,7 @@ def test_flag_conflict_saves_the_last_text_and_replaces_cases(tmp_path, batch_si
     site = MemorySite()
     site.store_document("c", "withdrawn", {"case_id": "B"})
     (rejection,) = site.load_paths(tmp_path, replace_cases=True, batch_size=batch_size)
-    assert "id='a' is saved as private" in rejection.detail
+    assert "this row does not share id='a'" in rejection.detail
     assert site.list_contents() == [("kept", False), ("new", True)] and site.shared_texts == {"kept"}
 
 
@@ -91,3 +93,61 @@ def test_true_flag_of_a_long_row_hides_its_earlier_version(tmp_path, template, f
     write_exports(tmp_path, first, last, header=header)
     site = MemorySite()
     assert len(site.load_paths(tmp_path)) == 1 and site.list_contents() == [("old", flag)]
+
+
+def test_withdrawn_row_of_a_replaced_case_is_not_reported_as_kept():
+    site = MemorySite()
+    rows = [{"id": "INV", "text": "summary"}, {"id": "INV#1", "case_id": "INV", "text": "first"}]
+    site.load_rows(*rows, {"id": "INV#2", "case_id": "INV", "text": "second"})
+    assert site.load_rows(*rows, replace_cases=True) == [] and site.documents.keys() == {"INV", "INV#1"}
+
+
+def test_report_of_a_kept_row_advises_no_partial_replacement_of_its_case():
+    site = MemorySite()
+    site.load_rows(*({"id": each, "case_id": "INV", "text": "note"} for each in ("INV#2", "note")))
+    (rejection,) = site.load_rows({"id": "INV", "text": "summary"}, replace_cases=True)
+    assert rejection.detail.endswith("; delete it if it is a chunk; a row needs no action")
+
+
+@pytest.mark.parametrize(
+    ("header", "first", "last"),
+    [
+        ("text,case_id,id,private\n", "valid,40,7,\n", "paid, late,7,9,true\n"),
+        ("amount,id,text,private\n", "5,200,valid,\n", "1,200,9,other,true\n"),
+        ("id,private,priority,text\n", "p,,1,valid\n", "p,,1,valid, late\n"),
+        ("id,text,private,amount\n", "p,valid,,5\n", "p,valid,,1,200\n"),
+    ],
+)
+def test_shifted_cell_of_a_long_row_hides_no_valid_row(tmp_path, header, first, last):
+    write_exports(tmp_path, first, last, header=header)
+    site = MemorySite()
+    assert len(site.load_paths(tmp_path)) == 1 and site.list_contents() == [("valid", False)]
+
+
+@pytest.mark.parametrize(("row_id", "other_id"), [("a  ", "a"), ("a", "a  "), ("7.0", "7")])
+def test_order_conflict_hides_only_the_id_as_it_is_written(tmp_path, row_id, other_id):
+    site = MemorySite()
+    for each in (row_id, other_id):
+        site.store_document(each, "stored")
+    for name, flag in (("v1.5", False), ("v1.25", True)):
+        write_file(tmp_path / f"{name}.jsonl", json.dumps({"id": row_id, "text": name, "private": flag}))
+    assert len(site.load_paths(tmp_path)) == 2
+    assert site.documents[row_id].private and not site.documents[other_id].private
+
+
+@pytest.mark.parametrize("stored_id", ["a", "a  "])
+def test_order_conflict_hides_the_stored_spelling_of_a_padded_csv_id(tmp_path, stored_id):
+    site = MemorySite()
+    site.store_document(stored_id, "stored")
+    for name, flag in (("v1.5", False), ("v1.25", True)):
+        write_file(tmp_path / f"{name}.csv", f"{HEADER}a  ,A,{name},{flag}\n")
+    assert len(site.load_paths(tmp_path)) == 2 and site.list_contents() == [("stored", True)]
+
+
+@pytest.mark.parametrize("batch_size", [1, 10])
+@pytest.mark.parametrize(("column", "cell"), [("", ""), (",amount", ",5")])
+def test_earlier_version_does_not_share_a_new_truncated_row(tmp_path, column, cell, batch_size):
+    write_exports(tmp_path, f"a,secret,false{cell}\n", "a,secret,", header=f"id,text,private{column}\n")
+    site = MemorySite()
+    site.load_paths(tmp_path, batch_size=batch_size)
+    assert site.list_contents() == [("secret", True)] and not site.shared_texts

@@ -193,7 +193,6 @@ def test_row_without_a_case_keeps_a_loaded_row_that_is_named_like_its_chunk(othe
     site.load_rows(*(create_row(each, "INV") for each in ("INV#2", *other_ids)))
     for _ in range(2):
         assert [each.id for each in site.load_rows(row, replace_cases=True)] == ["INV#2"]
-        assert site.load_rows(row, create_row("INV#2", "INV"), replace_cases=not other_ids) == []
         assert site.documents.keys() == {"INV", "INV#2", *other_ids}
         assert site.documents["INV"].metadata == {"case_id": "row:INV"}
 

@@ -76,13 +76,16 @@ def read_csv(file: InputFile, lines: Iterator[str], options: LoadOptions) -> Ite
 
 
 def _list_private_ids(cells: list[str], header: Header, path_flag: str | None) -> tuple[str, ...]:
-    """Unquoted delimiters in the text shift each later column by up to the number of surplus cells."""
-    max_shift, flag_index = max(len(cells) - len(header.columns), 0), header.private_index
-    flags = [] if flag_index is None else cells[flag_index : flag_index + max_shift + 1]
-    if header.id_index is None or not any(BOOLEANS.get(each.lower()) for each in (*flags, path_flag or "")):
-        return ()
-    id_shift = max_shift if header.id_index > header.text_index else 0
-    return tuple(filter(None, cells[header.id_index : header.id_index + id_shift + 1]))
+    row_id = _get_unshifted_cell(cells, header, header.id_index)
+    flags = (_get_unshifted_cell(cells, header, header.private_index), path_flag or "")
+    return (row_id,) if row_id and any(BOOLEANS.get(each.lower()) for each in flags) else ()
+
+
+def _get_unshifted_cell(cells: list[str], header: Header, index: int | None) -> str:
+    """In a row with surplus cells, only the first and the last column have a known cell. Others give ""."""
+    if index and len(cells) > len(header.columns):
+        return cells[-1] if index == len(header.columns) - 1 else ""
+    return cells[index] if index is not None and index < len(cells) else ""
 
 
 def _get_padded_cell(record: Record, index: int | None) -> str | None:

@@ -16,7 +16,9 @@ CREATE TABLE rejected_rows (id TEXT PRIMARY KEY, may_be_private INTEGER NOT NULL
 CREATE TABLE deferred_rows (id TEXT NOT NULL, case_id TEXT, id_source INTEGER, reason INTEGER, content BLOB);
 CREATE INDEX deferred_rows_by_id ON deferred_rows (id);
 CREATE TABLE private_rows (id TEXT PRIMARY KEY, last_index INTEGER NOT NULL) WITHOUT ROWID;
-CREATE TABLE private_files (id TEXT, directory INTEGER, file TEXT, PRIMARY KEY (id, directory, file));
+CREATE TABLE private_files (
+    id TEXT, directory INTEGER, file TEXT, parsed_id TEXT, written_id TEXT, PRIMARY KEY (id, directory, file)
+);
 CREATE TABLE input_cases (case_id TEXT PRIMARY KEY) WITHOUT ROWID;
 CREATE TABLE derived_cases (case_id TEXT PRIMARY KEY) WITHOUT ROWID;
 CREATE TABLE private_texts (prefix TEXT, id TEXT PRIMARY KEY, case_id TEXT, is_numbered INTEGER);
@@ -106,9 +108,12 @@ class Inventory:
         statement = "SELECT 1 FROM private_rows WHERE id = ? AND last_index > ?"
         return self._database.execute(statement, [row_id, index]).fetchone() is not None
 
-    def add_private_file(self, row_id: str, directory: int, file: str) -> None:
-        statement = "INSERT OR IGNORE INTO private_files VALUES (?, ?, ?)"
-        self._database.execute(statement, [row_id, directory, file])
+    def add_private_file(
+        self, row_id: str, directory: int, file: str, parsed_id: str, written_id: str
+    ) -> None:
+        """`row_id` is normalized. The row is stored as `written_id`, or else as `parsed_id`."""
+        statement = "INSERT OR IGNORE INTO private_files VALUES (?, ?, ?, ?, ?)"
+        self._database.execute(statement, [row_id, directory, file, parsed_id, written_id])
 
     def remove_private_file(self, row_id: str, directory: int, file: str) -> None:
         statement = "DELETE FROM private_files WHERE id = ? AND directory = ? AND file = ?"
@@ -137,12 +142,14 @@ class Inventory:
         statement = "SELECT detail FROM unordered_rows WHERE id = ? AND directory = ?"
         return next(map(itemgetter(0), self._database.execute(statement, [row_id, directory])), None)
 
-    def list_unordered_private_ids(self) -> Iterator[str]:
-        """Return the unsaved ids with an order conflict that one of the directory's files makes private."""
+    def list_unordered_private_ids(self) -> Iterator[tuple[str, str]]:
+        """Return the parsed and written id of each unsaved private row with an order conflict."""
         self._flush_rows()
-        statement = """SELECT id FROM unordered_rows JOIN private_files USING (id, directory)
-                       WHERE id NOT IN (SELECT id FROM rows) GROUP BY id"""
-        return map(itemgetter(0), self._database.execute(statement))
+        return self._database.execute(
+            """SELECT DISTINCT parsed_id, written_id
+               FROM unordered_rows JOIN private_files USING (id, directory)
+               WHERE NOT EXISTS (SELECT 1 FROM rows WHERE rows.id IN (parsed_id, written_id))"""
+        )
 
     def add_input_case(self, case_id: str) -> None:
         self._database.execute("INSERT OR IGNORE INTO input_cases VALUES (?)", [case_id])

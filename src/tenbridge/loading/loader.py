@@ -107,8 +107,8 @@ class Loader:
                 _group_rows(resolver.resolve_deferred_rows(), options.batch_size), pool, is_final=True
             )
             unordered_ids = self._inventory.list_unordered_private_ids()
-            while not options.dry_run and (row_ids := list(islice(unordered_ids, options.batch_size))):
-                hide_stored_rows(self._client, row_ids)
+            while not options.dry_run and (id_pairs := list(islice(unordered_ids, options.batch_size))):
+                hide_stored_rows(self._client, id_pairs)
             self.summary.duplicate_count = self._inventory.count_duplicate_rows()
             if options.replace_cases:
                 self._replace_cases(pool)
@@ -192,7 +192,7 @@ class Loader:
                     rejections.append((index, rejection))
                 if first.is_flag_assumed:
                     self._on_warning(
-                        f"{first.file}:{first.line}: the file may be truncated before the last flag, so "
+                        f"{first.file}:{first.line}: the input may be truncated before the last flag, so "
                         f"id={first.id!r} is private unless it was stored unchanged; to share it, write false"
                     )
             elif isinstance(conflict, UnmarkedChunkError) and not is_final:

@@ -69,7 +69,9 @@ def hide_superseded_rows(
                     yield replace(row, flag_override=FlagOverride.PRIVATE)
                 elif isinstance(row, Row) and flag_conflict:
                     yield replace(row, flag_override=FlagOverride.PRIVATE, flag_conflict=flag_conflict)
-                elif isinstance(row, Row) and (read_error or index < truncated_indexes.get(row_id, 0)):
+                elif isinstance(row, Row) and index < truncated_indexes.get(row_id, 0):
+                    yield replace(row, flag_override=FlagOverride.ASSUME_PRIVATE)
+                elif isinstance(row, Row) and read_error:
                     yield replace(row, flag_override=FlagOverride.KEEP_PRIVATE)
                 else:
                     yield row
@@ -87,12 +89,14 @@ def _check_flag_conflict(
     if not isinstance(row, Row) or not row_id or row.directory_index is None:
         return None
     if may_be_true(row.values.get(options.private_name)):
-        inventory.add_private_file(row_id, row.directory_index, row.file)
+        parsed_id = read_row_id(row, options.id_name) or row_id
+        written_id = row.padded_id or str(row.values[options.id_name])
+        inventory.add_private_file(row_id, row.directory_index, row.file, parsed_id, written_id)
     elif row.values.get(options.private_name) not in (None, ""):
         inventory.remove_private_file(row_id, row.directory_index, row.file)
         if file := inventory.find_private_file(row_id, row.directory_index):
             return (
-                f"id={row_id!r} is saved as private: it is not shared in {file}, and file names do not prove "
+                f"this row does not share id={row_id!r}: it is private in {file}, and names do not prove "
                 "which row is newer; load the newest file alone, or list the files from oldest to newest"
             )
     return None

@@ -72,7 +72,9 @@ class RowMapper:
                 private = private or row.flag_override is FlagOverride.PRIVATE or None
             if row.values.get("is_chunk") is True and get_parent_id(row_id):
                 raise ValueError("is_chunk=true marks a part of a row; load the whole row, or use the API")
-            is_flag_assumed = row.may_be_truncated and private is None
+            is_flag_assumed = private is None and (
+                row.may_be_truncated or row.flag_override is FlagOverride.ASSUME_PRIVATE
+            )
             items = self._factory.create_items(
                 row, row_id, case_id, text, metadata, is_flag_assumed or private
             )

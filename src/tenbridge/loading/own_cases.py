@@ -52,7 +52,7 @@ def delete_detached_chunks(
 ) -> int:
     """Delete and count each `ID#N` in the own case of a loaded row that is neither its chunk nor a row.
 
-    One that may also be a row of a real case `ID` is kept and reported.
+    One that may also be a row of a real case `ID` is kept and reported, unless the input replaces that case.
     """
     if inventory.has_unattributed_rejection:
         return 0
@@ -66,10 +66,13 @@ def delete_detached_chunks(
             for each in documents
             if ids_by_case[each.case_id] not in (each.id, get_parent_id(each.id))
         }
+        replaced_cases = set(filter(inventory.is_case_complete, inventory.select_input_cases(ids_by_case)))
         candidates = {
             each.id: each
             for each in documents
-            if each.is_chunk is False and get_parent_id(each.id) == ids_by_case[each.case_id]
+            if each.is_chunk is False
+            and get_parent_id(each.id) == ids_by_case[each.case_id]
+            and each.case_id not in replaced_cases
         }
         for input_id in inventory.select_saved_ids(candidates) | inventory.select_rejected_ids(candidates):
             del candidates[input_id]
@@ -88,6 +91,6 @@ def _reject_deletion(document: CaseDocument) -> Rejection:
     detail = (
         f"id={document.id!r} is not deleted, and may be shared: it is either an edited chunk of "
         f"id={get_parent_id(document.id)!r} or a row of case_id={document.case_id!r}; "
-        "delete it, or add it to the input as a row"
+        "delete it if it is a chunk; a row needs no action"
     )
     return Rejection("--replace-cases", 0, document.id, ConflictError.code, detail)

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from tenbridge.client import Client
 from tenbridge.errors import ConflictError, InvalidRequestError
 from tenbridge.loading.documents import Item, decode_line, encode_line
+from tenbridge.loading.identifiers import is_within_id_limit
 from tenbridge.loading.stored_rows import StoredRows
 from tenbridge.protocol.api import DocumentLine, StoredDocument
 from tenbridge.protocol.chunk_ids import find_unused_chunk_id, get_parent_id, remove_leading_zeros
@@ -82,8 +83,11 @@ def update_documents(client: Client, documents: list[StoredDocument]) -> None:
     _put_lines(client, list(map(encode_line, lines)))
 
 
-def hide_stored_rows(client: Client, row_ids: list[str]) -> None:
-    """Make the stored rows private, and keep their text."""
+def hide_stored_rows(client: Client, id_pairs: list[tuple[str, str]]) -> None:
+    """Make the stored rows private, and keep their text. A stored written id wins over the parsed one."""
+    written_ids = {written_id for _, written_id in id_pairs if is_within_id_limit(written_id)}
+    stored_ids = {each.id for each in client.read_documents(written_ids)}
+    row_ids = {written_id if written_id in stored_ids else row_id for row_id, written_id in id_pairs}
     stored = StoredRows(client)
     stored.fetch_rows(row_ids, row_ids)
     documents = (each for row_id in row_ids for each in stored.list_documents(row_id))

@@ -23,6 +23,8 @@ class FlagOverride(Enum):
 
     PRIVATE = auto()
     KEEP_PRIVATE = auto()
+    # A later version may be truncated before its flag: the row is private unless it is stored unchanged.
+    ASSUME_PRIVATE = auto()
 
 
 class Row(Struct, gc=False):
@@ -66,7 +68,7 @@ class UnreadableRow(Struct, frozen=True):
     file: str
     line: int
     detail: str
-    # The cells that may be the row's id, if a cell that may be its flag is true.
+    # The row's id, if the cells of its id and its flag are known, and the flag is true.
     private_ids: tuple[str, ...] = ()
 
 
