@@ -7,7 +7,7 @@ from tenbridge.audit.chain import list_files
 from tenbridge.audit.reading import verify_chain
 from tenbridge.audit.retention import archive_files, enforce_retention
 from tenbridge.config import AuditConfig
-from tenbridge.errors import ConflictError
+from tenbridge.errors import ConflictError, CorruptionError
 from tests.audit.support import read_indexes, write_blocks
 from tests.support.commands import run_json_command
 
@@ -75,3 +75,16 @@ def test_small_file_becomes_final_at_its_maximum_age(tmp_path):
     for age_s in (0, chain.MAX_FILE_AGE_S - 1, chain.MAX_FILE_AGE_S):
         writer.append_block(b"", 1_000 + age_s)
     assert [int(path.stem) for path in list_files(tmp_path)] == [0, 2]
+
+
+def test_lost_file_is_archived_and_expires_like_any_other(tmp_path, directory):
+    list_files(directory)[-1].unlink()
+    write_blocks(directory, [60])
+    archive_files(directory, tmp_path / "archive")
+    paths = list_files(directory)
+    enforce_retention(directory, AuditConfig())
+    assert list_files(directory) == paths
+    enforce_retention(directory, EXPIRED)
+    assert verify_chain(directory).first_block == 60
+    with pytest.raises(CorruptionError, match="missing"):
+        verify_chain(tmp_path / "archive")

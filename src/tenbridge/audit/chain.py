@@ -68,7 +68,7 @@ def list_missing_files(directory: Path) -> list[Path]:
     missing_paths: list[Path] = []
     for digests_path in sorted(directory.glob("[0-9]" * 16 + DIGESTS_SUFFIX), reverse=True):
         # A new file is created before its first digest is written, so the size is read first.
-        path, has_digests = digests_path.with_suffix(".audit"), _count_digests(digests_path) > 0
+        path, has_digests = digests_path.with_suffix(".audit"), count_digests(digests_path) > 0
         if path.exists():
             break
         if has_digests:
@@ -90,7 +90,7 @@ def read_listed_blocks(
 ) -> Iterator[Block | CorruptionError]:
     """`read_blocks`, followed by an error if the file ends before its list of durable blocks does."""
     # A concurrent writer extends the file before the list, so the list is measured first.
-    digest_count, block_count = _count_digests(path), 0
+    digest_count, block_count = count_digests(path), 0
     for block in read_blocks(path, is_selected, first_block):
         if isinstance(block, Block):
             block_count = block.sequence + 1 - int(path.stem)
@@ -145,7 +145,7 @@ def read_blocks(
             file.seek(offset + next_offset)
 
 
-def _count_digests(path: Path) -> int:
+def count_digests(path: Path) -> int:
     try:
         return path.with_suffix(DIGESTS_SUFFIX).stat().st_size // _DIGEST_BYTES
     except FileNotFoundError:

@@ -2,13 +2,13 @@
 
 import logging
 import time
-from itertools import pairwise
 from pathlib import Path
 
 from tenbridge.audit.chain import (
     ARCHIVED_SUFFIX,
     DIGESTS_SUFFIX,
     TRUNCATED_SUFFIX,
+    count_digests,
     list_files,
     read_first_write_time,
 )
@@ -54,7 +54,16 @@ def enforce_retention(directory: Path, config: AuditConfig) -> bool:
 
 def _list_final_files(directory: Path) -> list[tuple[Path, Path]]:
     """Return each final file with its successor. A restart continues the chain from the last file."""
-    return list(pairwise(path for path in list_files(directory) if read_first_write_time(path)))
+    final_files: list[tuple[Path, Path]] = []
+    next_path = None
+    for path in reversed(list_files(directory)):
+        has_block = bool(read_first_write_time(path))
+        # A file that has lost its blocks is archived too, with the digests that show the loss.
+        if next_path is not None and (has_block or count_digests(path)):
+            final_files.append((path, next_path))
+        if has_block:
+            next_path = path
+    return final_files[::-1]
 
 
 def _is_archived(path: Path) -> bool:

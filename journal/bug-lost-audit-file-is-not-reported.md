@@ -1,0 +1,16 @@
+# A lost audit file was not reported
+
+**Found by** an independent tester, who deleted a stopped process's newest file, or emptied its only one. 20 of 20 records were
+missing, and `audit verify` and `audit export` exited with 0.
+
+**Cause.** Readers saw a loss only as a gap between two blocks. A restart listed only `.audit` files, and replaced the `.digests` file
+of the missing one.
+
+**Fix.** Readers compare each file's end with its digests, and report digests that follow the newest file. The writer creates an empty
+file for those and continues after them. Such a file is archived and expires like any other; otherwise it would be reported forever.
+
+**Cost.** A plain copy of a running log is reported as incomplete if its `.digests` file was copied after further writes. The removal of
+the oldest files still looks like retention.
+
+**Test.** `test_lost_file_is_reported_before_and_after_restarts` in `tests/audit/test_damage_and_paging.py`, and
+`test_lost_file_is_archived_and_expires_like_any_other` in `tests/audit/test_retention.py`.
