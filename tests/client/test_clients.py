@@ -2,6 +2,7 @@ import json
 import socket
 import subprocess
 import sys
+import time
 from dataclasses import make_dataclass
 from datetime import UTC, datetime
 from types import SimpleNamespace
@@ -249,10 +250,31 @@ def test_failed_searches_of_a_batch_are_repeated_in_smaller_requests(
         return 200, {"results": results}
 
     server, queries = start_server(*[answer_searches] * 100), list(map(str, range(32)))
-    results = create_client(server).search_batch(queries)
+    results = create_client(server, read_retry_timeout_s=0).search_batch(queries)
     expected_ids = [query if capacity and query != "20" else None for query in queries]
     assert [result.response and result.response.request_id for result in results] == expected_ids
     assert capacity or len(server.requests) == 3
+
+
+@pytest.mark.parametrize("query_count", [1, 8])
+def test_batch_outlasts_an_overload_within_the_retry_timeout(start_server, create_client, query_count):
+    error = {"code": "overloaded", "detail": "overloaded", "retryable": True, "fields": {}}
+
+    def answer_searches():
+        result = {"error": error} if len(server.requests) <= 4 else {"response": create_search_reply(1)[1]}
+        return 200, {"results": [result] * len(json.loads(server.requests[-1].body)["searches"])}
+
+    server = start_server(*[answer_searches] * 20)
+    client, start_time = create_client(server, read_retry_timeout_s=600), time.monotonic()
+    assert [result.error for result in client.search_batch(["a"] * query_count)] == [None] * query_count
+    assert time.monotonic() - start_time > 0.7
+
+
+def test_batch_returns_its_errors_after_the_retry_timeout(start_server, create_client):
+    error = {"code": "overloaded", "detail": "overloaded", "retryable": True, "fields": {}}
+    server = start_server(*[(200, {"results": [{"error": error}]})] * 20)
+    (result,) = create_client(server, read_retry_timeout_s=0.5).search_batch(["a"])
+    assert result.error.code == "overloaded" and len(server.requests) <= 4
 
 
 def test_audit_query_with_reversed_times_is_refused(start_server, create_client):

@@ -99,7 +99,7 @@ class Node:
         return flush
 
     def admit_queries(self, site, query_count, min_revision):
-        return self.policy.is_serving(site)
+        return query_count if self.policy.is_serving(site) else 0
 
     def may_be_outdated(self, min_revision):
         return self.is_replaying

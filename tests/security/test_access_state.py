@@ -71,10 +71,9 @@ def test_creation_on_a_fast_clock_removes_only_the_tokens_that_it_displaces(monk
 
 def test_quota_refills_at_its_rate_and_is_per_member():
     ledger = QuotaLedger()
-    assert [ledger.admit_queries("north", 30, 60, now=0) for _ in range(3)] == [True, True, False]
+    assert [ledger.admit_queries("north", 30, 60, now=0) for _ in range(3)] == [30, 30, 0]
     assert ledger.admit_queries("south", 60, 60, now=0)
-    assert not ledger.admit_queries("north", 11, 60, now=10)
-    assert ledger.admit_queries("north", 10, 60, now=10)
+    assert ledger.admit_queries("north", 11, 60, now=10.5) == 10
     assert ledger.take_unreported_usage() == {"north": 70, "south": 60}
     assert ledger.take_unreported_usage() == {}
 
@@ -86,24 +85,24 @@ def test_nodes_that_report_their_usage_stay_within_one_quota(batches):
     now = admitted_count = 0
     for node, query_count, delay_s in batches:
         now += delay_s
-        admitted_count += query_count * ledgers[node].admit_queries("north", query_count, 100, now)
+        admitted_count += ledgers[node].admit_queries("north", query_count, 100, now)
         usage = ledgers[node].take_unreported_usage()
         for peer in ledgers[:node] + ledgers[node + 1 :]:
             peer.add_peer_usage(usage, policy, now)
         assert admitted_count <= 100 * (1 + now / 60) + 1e-6
 
 
-def test_batch_above_the_quota_is_refused_and_not_charged():
+def test_batch_above_the_quota_is_admitted_and_charged_in_part():
     ledger = QuotaLedger()
-    assert [count for count in (64, 4, 3, 1) if ledger.admit_queries("north", count, 3, now=0)] == [3]
+    assert [ledger.admit_queries("north", count, 3, now=0) for count in (1, 64, 4, 1)] == [1, 2, 0, 0]
+    assert ledger.take_unreported_usage() == {"north": 3}
 
 
 def test_changed_quota_turns_no_permitted_query_into_debt():
     ledger = QuotaLedger()
     assert ledger.admit_queries("north", 6_000, 6_000, now=0)
-    assert not ledger.admit_queries("north", 16, 30, now=30)
-    assert ledger.admit_queries("north", 15, 30, now=30)
-    assert ledger.admit_queries("north", 5_970, 6_000, now=30)
+    assert ledger.admit_queries("north", 16, 30, now=30) == 15
+    assert ledger.admit_queries("north", 5_970, 6_000, now=30) == 5_970
 
 
 def test_damaged_quota_usage_file_is_ignored(tmp_path):

@@ -15,7 +15,7 @@ from tenbridge.client import access_requests, administration, backup, erasure
 from tenbridge.client.batching import DEFAULT_BATCH_SIZE, check_bulk_arguments, encode_json, split_batches
 from tenbridge.client.drivers import AsyncDriver, SyncDriver, create_async_method, create_sync_method
 from tenbridge.client.pacing import BatchPacer
-from tenbridge.client.session import Call, Operation, Session, create_write
+from tenbridge.client.session import Call, Operation, Session, Sleep, create_write, generate_backoff_delays
 from tenbridge.errors import InvalidRequestError, TenbridgeError, UnavailableError
 from tenbridge.limits import (
     MAX_BATCH_BODY_BYTES,
@@ -327,7 +327,8 @@ def _retry_searches(session: Session, batch: list[SearchRequest]) -> Operation[l
     """Repeat failed searches in smaller requests, because those of one request compete for its timeout."""
     results: dict[int, BatchSearchResult] = {}
     pending_indexes, request_size, failure_count = list(range(len(batch))), len(batch), 0
-    while pending_indexes and failure_count < _MAX_FAILED_BATCH_REQUESTS:
+    progress_time, backoff_delays_s = time.monotonic(), generate_backoff_delays()
+    while pending_indexes:
         indexes, pending_indexes = pending_indexes[:request_size], pending_indexes[request_size:]
         # A gateway that reaches no node still answers a batch with 200.
         for _ in range(session.server_count):
@@ -339,7 +340,17 @@ def _retry_searches(session: Session, batch: list[SearchRequest]) -> Operation[l
                 break
             session.prefer_next_server()
         failure_count = 0 if completed_count else failure_count + 1
-        if failed_indexes and len(indexes) > 1:
+        if completed_count:
+            progress_time, backoff_delays_s = time.monotonic(), generate_backoff_delays()
+        else:
+            delay_s = next(backoff_delays_s)
+            if time.monotonic() + delay_s - progress_time <= session.read_retry_timeout_s:
+                yield Sleep(delay_s)
+            elif failure_count >= _MAX_FAILED_BATCH_REQUESTS:
+                break
+            elif len(indexes) == 1:
+                continue
+        if failed_indexes:
             pending_indexes += failed_indexes
             request_size = max(completed_count // 2, 1)
     return list(results.values())

@@ -115,6 +115,13 @@ def create_write(
     return Call(method, path, body, content_type, idempotency_key=secrets.token_hex(16))
 
 
+def generate_backoff_delays() -> Iterator[float]:
+    backoff_s = _INITIAL_BACKOFF_S
+    while True:
+        yield random.uniform(0.5, 1) * backoff_s
+        backoff_s = min(2 * backoff_s, _MAX_BACKOFF_S)
+
+
 class Session:
     """The state that one client keeps between calls."""
 
@@ -145,7 +152,7 @@ class Session:
         self._has_reached_server = False
         self._token = token
         self._wrap_call = wrap_call
-        self._read_retry_timeout_s = read_retry_timeout_s
+        self.read_retry_timeout_s = read_retry_timeout_s
         self._write_retry_timeout_s = write_retry_timeout_s
 
     @property
@@ -176,7 +183,7 @@ class Session:
     def _retry_call(self, call: Call) -> Operation[bytes]:
         """Try every server, starting with the last that answered; then back off and repeat."""
         start_time = time.monotonic()
-        backoff_s = _INITIAL_BACKOFF_S
+        backoff_delays_s = generate_backoff_delays()
         has_warned = False
         while True:
             errors = []
@@ -202,12 +209,10 @@ class Session:
             # A server's own refusal explains more than another server's refused connection.
             error = min(errors, key=lambda error: (not error.retryable, isinstance(error, UnreachableError)))
             retry_after_s = max(error.fields.get("retry_after_s", 0) for error in errors)
-            delay_s = retry_after_s + random.uniform(0.5, 1) * backoff_s
+            delay_s = retry_after_s + next(backoff_delays_s)
             # Until a server has been reached, a wrong URL is more likely than an outage worth waiting for.
             uses_write_timeout = call.idempotency_key is not None and self._has_reached_server
-            retry_timeout_s = (
-                self._write_retry_timeout_s if uses_write_timeout else self._read_retry_timeout_s
-            )
+            retry_timeout_s = self._write_retry_timeout_s if uses_write_timeout else self.read_retry_timeout_s
             next_attempt_s = time.monotonic() + delay_s - start_time
             if not error.retryable or next_attempt_s > retry_timeout_s:
                 raise error
@@ -215,7 +220,6 @@ class Session:
                 has_warned = True
                 logger.warning("retrying within retry_timeout_s=%g after %r", retry_timeout_s, error.detail)
             yield Sleep(delay_s)
-            backoff_s = min(2 * backoff_s, _MAX_BACKOFF_S)
 
     def _hedge_attempts(
         self, attempts: list[Operation[AttemptResult]]

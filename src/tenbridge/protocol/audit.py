@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from msgspec import Struct
+from msgspec import Raw, Struct, msgpack
 
 from tenbridge.protocol.admin_api import AuditQuery, AuditRecord
 from tenbridge.protocol.method import Caller, Method
@@ -28,6 +28,15 @@ class QueryOrigin(Struct, array_like=True, gc=False):
     request_id: bytes
     pseudonym: bytes
     purpose: str | None
+
+
+def split_origins(origins: bytes, index: int) -> tuple[bytes, bytes]:
+    """Split an encoded list of `QueryOrigin` before `index`. A malformed one gives no origins."""
+    try:
+        items = msgpack.decode(origins, type=list[Raw])
+    except (ValueError, RecursionError):
+        return b"", b""
+    return msgpack.encode(items[:index]), msgpack.encode(items[index:])
 
 
 class ServedBatch(Struct, array_like=True, gc=False, tag=2):

@@ -181,6 +181,7 @@ class SiteReply(Struct, frozen=True, array_like=True, gc=False):
     Without a `failure`, `hits` covers every shard. `record` is set when it supersedes the gateway's.
     `queue_delay_s` is the time that the batch waited for event loops and scan threads.
     While a node `is_catching_up`, it still answers, but the site's other nodes do so faster.
+    The last `refused_count` queries exceed the caller's quota, and have no hits.
     """
 
     active_version: int
@@ -189,6 +190,7 @@ class SiteReply(Struct, frozen=True, array_like=True, gc=False):
     record: Signed | None = None
     queue_delay_s: Annotated[float, Meta(ge=0)] = 0.0
     is_catching_up: bool = False
+    refused_count: Annotated[int, Meta(ge=0)] = 0
 
 
 class PingReply(Struct, frozen=True):

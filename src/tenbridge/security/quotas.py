@@ -40,13 +40,14 @@ class QuotaLedger:
         self._saved_buckets: dict[str, _Bucket] = {}
         self._unreported: dict[str, int] = {}
 
-    def admit_queries(self, site: str, query_count: int, quota: int, now: float) -> bool:
+    def admit_queries(self, site: str, query_count: int, quota: int, now: float) -> int:
+        """Charge as many of `query_count` queries as the bucket has room for, and return their number."""
         bucket = self._drain_bucket(site, quota, now)
-        if bucket.used + query_count > quota:
-            return False
-        self._charge_bucket(site, query_count)
-        self._unreported[site] = self._unreported.get(site, 0) + query_count
-        return True
+        if (admitted_count := min(query_count, int(quota - bucket.used))) <= 0:
+            return 0
+        self._charge_bucket(site, admitted_count)
+        self._unreported[site] = self._unreported.get(site, 0) + admitted_count
+        return admitted_count
 
     def take_unreported_usage(self) -> dict[str, int]:
         usage, self._unreported = self._unreported, {}

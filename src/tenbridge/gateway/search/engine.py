@@ -145,6 +145,7 @@ class SearchEngine:
         if (answer := await query.future) is None:
             return None
         outcome, index = answer
+        outcome = outcome.apply_refusals(index)
         try:
             for missing in list_missing_sites(outcome.failures):
                 self._metrics.missing_sites.labels(missing.site, missing.reason).inc()

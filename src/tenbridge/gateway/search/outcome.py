@@ -1,5 +1,6 @@
 """The merged result of one batch."""
 
+import copy
 import logging
 import math
 from collections.abc import Mapping, Sequence
@@ -51,6 +52,24 @@ class Outcome:
         self.failures: dict[str, Failure] = {each.unit: each.failure for each in searched if each.failure}
         covered_count = len(self.covered_sites)
         self.coverage = Coverage(covered_count / max(len(searched), 1), covered_count, len(searched))
+        self._admitted_counts = {
+            site: len(batch.limits) - refused_count
+            for site in self.covered_sites
+            if (refused_count := replies[site].refused_count)
+        }
+
+    def apply_refusals(self, query_index: int) -> "Outcome":
+        """Return one query's view, in which a site that refused it has failed and has no hits."""
+        refusals: dict[str, Failure] = {
+            site: "refused" for site, count in self._admitted_counts.items() if query_index >= count
+        }
+        if not refusals:
+            return self
+        outcome, site_count = copy.copy(self), self.coverage.site_count
+        outcome.failures = dict(sorted((self.failures | refusals).items()))
+        covered_count = len(self.covered_sites) - len(refusals)
+        outcome.coverage = Coverage(covered_count / site_count, covered_count, site_count)
+        return outcome
 
     def measure_queue_delay(self, required_count: int) -> float | None:
         """Return the longest queueing delay at the sites that a search cannot do without, if it is known.

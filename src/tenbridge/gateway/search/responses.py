@@ -60,7 +60,8 @@ class ResponseBuilder:
         # Only a selection can be withheld, ungrouped or empty.
         selected = {}
         if query.scope.options.selection is not None:
-            selected = dict(zip(outcome.covered_sites, outcome.site_hits, strict=True))
+            site_hit_pairs = zip(outcome.covered_sites, outcome.site_hits, strict=True)
+            selected = {site: each for site, each in site_hit_pairs if site not in outcome.failures}
         withheld_sites = [site for site, each in selected.items() if each.is_withheld]
         notices = explain_search(
             request,
@@ -71,9 +72,11 @@ class ResponseBuilder:
             )
             if selected
             else [],
-            searched_sites=[site for site in selected if site not in withheld_sites]
-            if selected
-            else outcome.covered_sites,
+            searched_sites=[
+                site
+                for site in outcome.covered_sites
+                if site not in withheld_sites and site not in outcome.failures
+            ],
         )
         notices += explain_identifiers(query.identifiers, bool(identifier_hits))
         if limited_sites := list_limited_sites(outcome):

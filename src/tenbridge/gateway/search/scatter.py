@@ -252,7 +252,10 @@ class Scatter(FanoutDriver[str, SiteReply]):
         if self._searched_sites is not None:
             pending_sites &= self._searched_sites
             answered_sites &= self._searched_sites
-        return 0 < self._required_count - len(answered_sites) <= len(pending_sites)
+        # A site that has refused a part of the batch does not count for the last query.
+        partial_count = sum(self._replies[site].refused_count > 0 for site in answered_sites)
+        missing_count = self._required_count - len(answered_sites)
+        return missing_count + partial_count > 0 and max(missing_count, 1) <= len(pending_sites)
 
     def _adopt_superseding_record(self, signed: Signed) -> bool:
         try:

@@ -8,7 +8,7 @@ from itertools import chain
 import msgspec
 from msgspec.structs import replace
 
-from tenbridge.index.hits import join_hit_blocks, merge_hit_blocks, select_hits
+from tenbridge.index.hits import NO_HITS, join_hit_blocks, merge_hit_blocks, select_hits
 from tenbridge.node.search.documents import select_documents
 from tenbridge.protocol.documents import Document, decode_document
 from tenbridge.protocol.search import BatchHits, QueryBatch
@@ -28,6 +28,11 @@ def join_queries(parts: Sequence[BatchHits]) -> BatchHits:
         and join_hit_blocks([part.identifier_block for part in parts]),
         identifier_counts=tuple(chain(*[part.identifier_counts for part in parts])),
     )
+
+
+def append_empty_queries(hits: BatchHits, query_count: int) -> BatchHits:
+    empty_hits = BatchHits(NO_HITS, None, NO_HITS, (0,) if hits.identifier_counts else ())
+    return join_queries([hits, *[empty_hits] * query_count])
 
 
 def merge_shards(batch: QueryBatch, parts: Sequence[BatchHits], shard_count: int) -> BatchHits:

@@ -18,12 +18,13 @@ from tenbridge.loop_lag import LoopLagMeter
 from tenbridge.node.search.backups import BackupRequests
 from tenbridge.node.search.documents import read_live_rows
 from tenbridge.node.search.local import LocalSearcher
+from tenbridge.node.search.merging import append_empty_queries
 from tenbridge.node.search.readiness import ReadinessMonitor
 from tenbridge.node.search.router import DEADLINE_FRACTION, ShardRoutes, SiteSearch
 from tenbridge.node.state.policy import PolicyService
 from tenbridge.node.state.rollout import SiteControl
 from tenbridge.node.state.shards import LocalShards
-from tenbridge.protocol.audit import ServedBatch
+from tenbridge.protocol.audit import ServedBatch, split_origins
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.search import (
     GET_SEARCH_COUNTERS,
@@ -132,42 +133,51 @@ class SearchService:
         # Text never leaves the site (P9). The certificate decides this, not the request.
         # A refused member's version probes are still answered, because its P5 depends on them.
         is_foreign = bool(request.batch.limits) and call.caller.site != self._site_name
-        send_reply = partial(self._send_reply, call, request)
+        batch, send_reply = request.batch, partial(self._send_reply, call, request, 0)
         if is_foreign:
-            is_admitted = self._admit_foreign_batch(call.caller, request)
+            admitted_count = self._admit_foreign_batch(call.caller, request)
+            refused_count = len(batch.limits) - admitted_count
             # The record is written while the shards are searched.
-            send_reply = partial(self._send_recorded_reply, call, request, self._audit.start_flush())
-            if not is_admitted:
+            flush = self._audit.start_flush()
+            send_reply = partial(self._send_recorded_reply, call, request, refused_count, flush)
+            if not admitted_count:
                 is_replaying = self._site_policy.may_be_outdated(request.min_policy_revision)
                 send_reply(ShardReply(failure="incomplete" if is_replaying else "refused"))
                 return
+            if refused_count:
+                batch = batch.slice_queries(0, admitted_count)
         policy_revision = self._shards.policy.revision if is_foreign else None
         is_backup = request.tie is not None and request.tie.is_backup
-        shard_request = ShardRequest(request.batch, (), call.caller.site, policy_revision, is_backup)
+        shard_request = ShardRequest(batch, (), call.caller.site, policy_revision, is_backup)
         now = read_clock()
         deadline = now + DEADLINE_FRACTION * (call.deadline - now)
         search = SiteSearch(routes, shard_request, deadline, send_reply)
         call.on_cancel = search.stop_fanout
         search.start_fanout(now)
 
-    def _admit_foreign_batch(self, caller: Identity, request: SiteRequest) -> bool:
+    def _admit_foreign_batch(self, caller: Identity, request: SiteRequest) -> int:
+        """Return how many of the batch's first queries are served."""
         # A batch that cannot be recorded uses none of the quota.
         self._audit.admit_request()
-        is_admitted = self._site_policy.admit_queries(
+        admitted_count = self._site_policy.admit_queries(
             caller.site, len(request.batch.limits), request.min_policy_revision
         )
-        self._record_foreign_batch(caller, request, is_admitted)
-        return is_admitted
+        self._record_foreign_batch(caller, request, admitted_count)
+        return admitted_count
 
     def _record_dropped_request(self, call: IncomingCall, request: SiteRequest) -> None:
         if request.batch.limits and call.caller.site != self._site_name:
-            self._record_foreign_batch(call.caller, request, is_admitted=False)
+            self._record_foreign_batch(call.caller, request, admitted_count=0)
 
-    def _record_foreign_batch(self, caller: Identity, request: SiteRequest, is_admitted: bool) -> None:
+    def _record_foreign_batch(self, caller: Identity, request: SiteRequest, admitted_count: int) -> None:
         query_count = len(request.batch.limits)
-        self._audit.add_record(
-            ServedBatch(time.time(), caller.site, caller.name, is_admitted, query_count, request.origins)
-        )
+        create_record = partial(ServedBatch, time.time(), caller.site, caller.name)
+        if admitted_count in (0, query_count):
+            self._audit.add_record(create_record(admitted_count > 0, query_count, request.origins))
+            return
+        admitted_origins, refused_origins = split_origins(request.origins, admitted_count)
+        self._audit.add_record(create_record(True, admitted_count, admitted_origins))
+        self._audit.add_record(create_record(False, query_count - admitted_count, refused_origins))
 
     def _search_shards(self, call: IncomingCall, request: ShardRequest) -> None:
         self._count_request()
@@ -198,17 +208,24 @@ class SearchService:
         return policy.closed_reason is not None if site == self._site_name else not policy.is_serving(site)
 
     def _send_recorded_reply(
-        self, call: IncomingCall, request: SiteRequest, flush: "asyncio.Future[None]", result: ShardReply
+        self,
+        call: IncomingCall,
+        request: SiteRequest,
+        refused_count: int,
+        flush: "asyncio.Future[None]",
+        result: ShardReply,
     ) -> None:
         """Reply once `flush` has made the request's audit record durable, unless the disk is too slow."""
-        send_reply = partial(call.run_handler, self._send_reply, call, request, result)
+        send_reply = partial(call.run_handler, self._send_reply, call, request, refused_count, result)
         if flush.done() or self._audit.is_slow:
             send_reply()
         else:
             timeout_s = RECORD_WAIT_FRACTION * (call.deadline - read_clock())
             call.on_cancel = self._audit.call_after_flush(flush, timeout_s, send_reply)
 
-    def _send_reply(self, call: IncomingCall, request: SiteRequest, result: ShardReply) -> None:
+    def _send_reply(
+        self, call: IncomingCall, request: SiteRequest, refused_count: int, result: ShardReply
+    ) -> None:
         checks_readiness = request.batch.options.checks_readiness
         is_foreign = call.caller.site != self._site_name
         if result.hits.has_lost_data or (checks_readiness and self._is_refusing(call.caller.site)):
@@ -216,6 +233,8 @@ class SearchService:
         elif checks_readiness and is_foreign and not self._audit.is_writable:
             result = ShardReply(queue_delay_s=result.queue_delay_s, failure="incomplete")
         hits, record = result.hits, self._shards.record
+        if hits.block and refused_count:
+            hits = append_empty_queries(hits, refused_count)
         if hits.block and is_foreign:
             withholds_terms = not self._shards.policy.release_matched_terms
             hits = replace(
@@ -234,6 +253,7 @@ class SearchService:
             result.record or self._find_newer_record(request),
             queue_delay_s,
             self._readiness.is_catching_up(),
+            refused_count,
         )
         with self._flusher:
             call.reply(reply)

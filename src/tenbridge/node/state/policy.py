@@ -69,13 +69,15 @@ class PolicyService:
             self._notify_peers, self._get_interval, "spread policy", shards.create_change_event()
         )
 
-    def admit_queries(self, site: str, query_count: int, min_revision: int = 0) -> bool:
-        """Return whether the other member `site` is served, and charge its quota."""
+    def admit_queries(self, site: str, query_count: int, min_revision: int = 0) -> int:
+        """Return how many queries of the other member `site` are served, and charge its quota."""
         policy = self._shards.policy
         if not policy.is_serving(site) or policy.revision < min_revision:
-            return False
+            return 0
         quota = policy.get_quota(site)
-        return quota is None or self._quotas.admit_queries(site, query_count, quota, read_clock())
+        if quota is None:
+            return query_count
+        return self._quotas.admit_queries(site, query_count, quota, read_clock())
 
     def may_be_outdated(self, min_revision: int = 0) -> bool:
         """A replica that replays its log passes through every earlier policy."""
