@@ -7,7 +7,7 @@
 **Fix.** That exception is gone. The reproduction gets 9 answers, a bucket per node. Admitting part of a batch was rejected:
 a site's reply has one outcome for all its queries.
 
-**Cost.** A batch above the whole quota is always refused. The SDK repeats its searches in smaller requests.
+**Cost.** A batch above the whole quota was always refused, until [a later fix](bug-batch-above-quota-omits-bank.md).
 
-**Test.** `test_batch_above_the_quota_is_refused_and_not_charged`. Two tests in `tests/security/test_site_administration.py` had filled a
+**Test.** `test_batch_above_the_quota_is_admitted_and_charged_in_part`. Two tests in `tests/security/test_site_administration.py` had filled a
 quota of 1 with a batch of 50; they now fill it with one query.

@@ -17,4 +17,7 @@ The script took 14 to 19 s (before: 18 s).
 Restores are limited per shard only. Text of numbers gives 15 times the index, so searches that need its keys can still time out;
 weighting the limit by the index size was not tried.
 
-**Test.** `tests/node/test_put_backpressure.py`. `test_term_searches_succeed_during_a_bulk_load_of_numbers` is an expected failure.
+An independent test measured short loads at 2 to 3.5 times their former duration, and [one slow node](bug-slow-node-throttles-bulk-loads.md) throttles them.
+
+**Test.** `test_default_searches_succeed_during_a_bulk_load_of_prose`, which passed ten of ten runs on a busy machine, and
+`tests/node/test_put_backpressure.py`. `test_term_searches_succeed_during_a_bulk_load_of_numbers` is an expected failure.
