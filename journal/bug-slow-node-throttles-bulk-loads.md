@@ -19,7 +19,7 @@ Its peers had almost none. Leaders also changed during the load, so the limit ma
 | That, slow, with reservations that end 0.1 s into the commit | 43, 17, 44 |
 | Only the backlog of led shards counts | 23, 26, 21, 14, 41 |
 | Unchanged, with concurrent searches | 43, 28 |
-| No limit at a node whose directory syncs take 0.1 s, at the same time | 48, 27, 45, 28 |
+| No limit at a node whose directory syncs take 0.1 s, at the same time | 48, 27, 45, 28; afterwards 15, 15 |
 
 None was kept: each weakens durability or the protection of searches, without a reliable gain. Pacing by the backlog of a shard's peers was not tried.
 
