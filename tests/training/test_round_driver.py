@@ -439,3 +439,32 @@ async def test_another_node_replaces_one_whose_disk_hangs(
         consortium.nodes[0][0].job_hook = block_job
         outcome = await asyncio.wait_for(consortium.run_round(), 60)
         assert (outcome.contributors, outcome.training_skip_reason) == (SITES[:1], None)
+
+
+@pytest.mark.parametrize(("timeout_count", "expected_site_count"), [(1, 4), (1_000, 3)])
+@run_in_event_loop
+async def test_refusal_of_a_second_node_leaves_the_evaluation_to_the_first(
+    tmp_path, monkeypatch, timeout_count, expected_site_count
+):
+    call, timeouts = Peer.call, []
+
+    async def opt_out_and_time_out(phase):
+        if phase != "evaluate":
+            return
+        for node in consortium.nodes[0]:
+            node.config = replace(node.config, train=False)
+        (trainer_name,) = (node.config.name for node in consortium.nodes[0] if MaskJob in node.job_types)
+
+        async def call_with_timeouts(peer, method, *arguments):
+            if peer.name == trainer_name and method is RUN_ROUND_STEP and len(timeouts) < timeout_count:
+                timeouts.append(DeadlineExceededError("the node is paused"))
+                raise timeouts[-1]
+            return await call(peer, method, *arguments)
+
+        monkeypatch.setattr(Peer, "call", call_with_timeouts)
+
+    monkeypatch.setattr(coordinator_round, "MAX_REPLY_TIMEOUT_S", 10.0)
+    async with start_consortium(tmp_path, 4, node_count=2) as consortium:
+        outcome = await consortium.run_round(1, opt_out_and_time_out)
+        assert timeouts
+        assert outcome.evaluation["evaluating_site_count"] == expected_site_count

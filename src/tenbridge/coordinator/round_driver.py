@@ -270,6 +270,7 @@ class _PhaseDriver:
             for site in members
         }
         self._first_trainers: dict[str, str] = {}
+        self._initial_nodes: set[str] = set()
         self._download_slots = asyncio.Semaphore(_MAX_DOWNLOADS)
         self._poll_interval_s = state.reply_timeout_s / 10
 
@@ -278,6 +279,7 @@ class _PhaseDriver:
         start_time = read_clock()
         state.start_phase(phase, start_time)
         self._first_trainers.clear()
+        self._initial_nodes = {peer.name for peers in self._peers.values() for peer in peers[:1]}
         tasks = {site: asyncio.create_task(self._collect_result(site)) for site in state.awaited_sites}
         self._attempt.running_sums.append(state)
         try:
@@ -351,7 +353,14 @@ class _PhaseDriver:
                 reply = await peers[0].call(method, request, timeout_s)
             except TenbridgeError as error:
                 # A hedge's failure must not drop a site whose first trainer is still working.
-                if not may_fail_over or self._first_trainers.get(site) in (None, peers[0].name):
+                is_hedge = may_fail_over and self._first_trainers.get(site) not in (None, peers[0].name)
+                # After an opt-out during the round, only the node that holds the sample evaluates.
+                is_refused_failover = (
+                    state.phase is Phase.EVALUATE
+                    and not error.retryable
+                    and peers[0].name not in self._initial_nodes
+                )
+                if not (is_hedge or is_refused_failover):
                     if not error.retryable:
                         raise
                     state.record_failure(site, error)
