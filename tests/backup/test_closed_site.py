@@ -1,11 +1,13 @@
 """A site that has lost data refuses other members until it is reopened. `site-00` loses the data."""
 
+import time
+
 import pytest
 
 from tenbridge import Client
 from tenbridge.errors import AuthenticationError, PermissionDeniedError
 from tests.backup.support import wait_for_policy_copy
-from tests.process.support import SEARCH_TIMEOUT_MS, get_data_directory
+from tests.process.support import SEARCH_TIMEOUT_MS, Gateway, get_data_directory, repeat_in_background
 from tests.support import LocalCluster, wait_until
 from tests.support.commands import run_command, run_json_command
 
@@ -152,3 +154,25 @@ def test_loss_of_all_nodes_and_the_following_restore_each_close_the_site(start_c
 
     assert admin.restore_backup(tmp_path / "backup").restored_count == 20
     check_closure(cluster, "restored from a backup")
+
+
+def test_read_lease_from_before_a_replacement_serves_no_hit_after_the_closure(start_cluster):
+    cluster = start_cluster(settings=SETTINGS | {"lease_duration_s": 10}, sites=2, shards=2)
+    admin, (first, second, _) = prepare_site(cluster), cluster.list_names("node", OWNER)
+    gateway, hit_times = Gateway(cluster, OTHER), []
+
+    def record_hit_time():
+        send_time = time.monotonic()
+        if gateway.search("case file").get("hits"):
+            hit_times.append(send_time)
+
+    with repeat_in_background(record_hit_time):
+        wait_until(lambda: hit_times)
+        cluster.kill(first, second)
+        cluster.wipe(second)
+        cluster.restart(second)
+        run_command("cluster", "replace", first, "--accept-data-loss", "--directory", cluster.directory)
+        wait_until(lambda: admin.get_policy().closed_reason)
+        closure_time = time.monotonic()
+        check_closure(cluster, "may have lost acknowledged writes")
+    assert hit_times[-1] < closure_time

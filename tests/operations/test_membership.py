@@ -1,5 +1,6 @@
 """A bank joins and leaves a real consortium under load, by the procedure in docs/deployment.md."""
 
+import shutil
 from contextlib import contextmanager
 
 import pytest
@@ -114,3 +115,44 @@ def test_training_fields_reach_the_kits_of_existing_nodes(tmp_path):
     assert load_config(config_file, NodeConfig) == replace(old_config, **fields)
     provisioning.provision_site(site, east)
     assert not load_config(config_file, NodeConfig).train
+
+
+def test_joined_bank_closes_after_losing_its_first_put_and_after_rejoining_with_empty_disks(start_cluster):
+    cluster = start_cluster(settings=SETTINGS, sites=2, shards=1, replicas=1, nodes_per_site=1)
+    east, data_directory = open_organisation(cluster, "east"), cluster.directory / "east-data"
+    analyst = cluster.create_client()
+
+    def publish_members(*additional_sites):
+        consortium = publish_entries(cluster, [*cluster.site_names, *additional_sites])
+        reload_processes(cluster, cluster.list_names("node") + cluster.list_names("gateway"))
+        reload_processes(cluster, ["coordinator-0"], "leading with epoch")
+        return consortium
+
+    def wait_for_site_count(site_count):
+        wait_until(lambda: analyst.search("cash").coverage.site_count == site_count)
+
+    def open_client(role):
+        return Client(site.gateways[0].url, east.load_tokens().secrets[role], east.ca_file)
+
+    def check_closure_after_start():
+        shutil.rmtree(data_directory)
+        with run_site(site, east), open_client("loader") as loader, open_client("admin") as admin:
+            wait_until(lambda: loader.put_documents([{"id": "second", "text": "cash"}]))
+            assert "lost every copy" in admin.get_policy().closed_reason
+            wait_until(lambda: admin.get_status().replicas_healthy)
+            admin.change_policy(reopen=True, serve_foreign=True)
+            wait_for_site_count(3)
+
+    with PortReservation() as reservation:
+        site = describe_site(data_directory, reservation.allocate_ports(2))
+        provisioning.provision_site(site, east)
+        provisioning.install_consortium(east, publish_members("east"))
+        with run_site(site, east), open_client("loader") as loader, open_client("admin") as admin:
+            wait_until(lambda: loader.put_documents([{"id": "first", "text": "cash"}]))
+            assert admin.get_policy().closed_reason is None
+        check_closure_after_start()
+
+        publish_members()
+        wait_for_site_count(2)
+        provisioning.install_consortium(east, publish_members("east"))
+        check_closure_after_start()
