@@ -17,7 +17,8 @@ The first version made `$1.5 million` an amount only, which missed `1.5 million 
 Splitting every word at an attached currency would have been shorter, but `RS35` and `TL38` start IBANs, and it would change the scored words.
 
 **Still open.** `March 15 250 000 EUR` has the form of `1 250 000 EUR`, in which `250,000 EUR` must not match. No rule is right for both.
-The expected failure is `test_spaced_amount_is_found_after_a_short_number`.
+The expected failure is `test_spaced_amount_is_found_after_a_short_number`. For the same reason, the term `$100 000` misses
+`paid $100 000 120 days late` (`test_spaced_amount_is_found_before_a_number_of_three_digits`).
 
 **Cost.** One more key for a word with an attached currency.
 

@@ -2,11 +2,16 @@
 
 import pytest
 
-from tenbridge.protocol.documents import TrainingPair
+from tenbridge.protocol.documents import Document, TrainingPair
+from tenbridge.storage.commands import AddPairsCommand
+from tenbridge.storage.compaction import Compaction
+from tenbridge.storage.database import open_database
+from tests.erasure.test_compaction import run_compaction
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.process.support import create_texts, get_data_directory
+from tests.storage.support import apply_command
 from tests.storage.test_shard_state import create_state, put_documents
-from tests.storage.test_training_pairs import add_pair_of_earlier_release, list_queries
+from tests.storage.test_training_pairs import add_pair_of_earlier_release, list_queries, put_document
 from tests.support.commands import run_command
 
 NODE, GATEWAY = "site-00-node-0", "site-00-gateway-0"
@@ -61,3 +66,31 @@ def test_row_table_does_not_grow_with_unchanged_puts(tmp_path):
     initial_bytes, final_bytes = measure_table_bytes(1), measure_table_bytes(20)
     with detect_known_issue():
         assert final_bytes <= 2 * initial_bytes
+
+
+@pytest.mark.xfail(reason="each replica erases outside the log", raises=KnownIssueError, strict=True)
+def test_erasure_between_two_puts_of_a_reload_keeps_the_pairs_on_every_replica(tmp_path):
+    states = [create_state(tmp_path / name) for name in ("unerased", "erased")]
+    for state in states:
+        put_documents(state, b"load", [("a", "final text")])
+        apply_command(state, AddPairsCommand(b"pairs", [TrainingPair("query", "a")]))
+        put_document(state, Document("a", "draft"))
+    states[1].store.erase_outdated_pairs()
+    for state in states:
+        put_document(state, Document("a", "final text"))
+    assert list_queries(states[0]) == ["query"]
+    with detect_known_issue():
+        assert list_queries(states[1]) == ["query"]
+
+
+@pytest.mark.xfail(reason="the MANIFEST keeps former files' key ranges", raises=KnownIssueError, strict=True)
+def test_compaction_removes_the_id_of_an_earlier_tombstone_from_the_manifest(tmp_path):
+    database = open_database(tmp_path)
+    database.put(b"t" + MARKER.encode(), b"")
+    database.flush()
+    database.delete(b"t" + MARKER.encode())
+    run_compaction(Compaction(database))
+    names = [path.name for path in tmp_path.iterdir() if MARKER.encode() in path.read_bytes()]
+    assert all(name.startswith("MANIFEST") for name in names)
+    with detect_known_issue():
+        assert names == []

@@ -1,16 +1,18 @@
-"""Declines that the release gate accepts."""
+"""Declines that the release gate accepts, and faults that fail a round."""
 
 import numpy as np
 import pytest
 
 from benchmarks.quality.simulation import open_model
 from tenbridge.encoder.hashed import create_hashed_encoder
+from tenbridge.errors import UnavailableError
 from tenbridge.training.evaluation import evaluate_candidate
 from tenbridge.training.release_gate import decide_release
 from tenbridge.training.samples import SiteSample
 from tests.known_issues.support import KnownIssueError, detect_known_issue
-from tests.training.consortium import create_sample
+from tests.training.consortium import create_sample, start_consortium
 from tests.training.test_release_gate import TOLERANCE, WEIGHTS
+from tests.training.test_round_driver import run_in_event_loop
 
 
 @pytest.mark.xfail(reason="only training pairs say what is relevant", raises=KnownIssueError, strict=True)
@@ -33,3 +35,26 @@ def test_decline_on_a_topic_without_pairs_is_rejected():
     assert "dense_held_out_mrr fell" in get_rejection_reason(unpaired.pairs, unpaired.texts)
     with detect_known_issue():
         assert get_rejection_reason(paired.pairs, paired.texts + unpaired.texts)
+
+
+@pytest.mark.xfail(reason="two failed downloads drop the site", raises=KnownIssueError, strict=True)
+@run_in_event_loop
+async def test_round_survives_two_failed_downloads_in_the_evaluation(tmp_path):
+    errors = [UnavailableError("no source delivered the weights") for _ in range(2)]
+
+    async def fail_two_downloads(phase):
+        models = consortium.nodes[0][0].models
+        fetch = models.fetch
+
+        async def fetch_after_errors(sha256):
+            if errors:
+                raise errors.pop()
+            return await fetch(sha256)
+
+        if phase == "evaluate":
+            models.fetch = fetch_after_errors
+
+    async with start_consortium(tmp_path, 3) as consortium:
+        outcome = await consortium.run_round(1, fail_two_downloads)
+    with detect_known_issue():
+        assert outcome.training_skip_reason is None
