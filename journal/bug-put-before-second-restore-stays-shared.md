@@ -8,7 +8,8 @@ and it was edited again. After the second restore, another bank's search returne
 **Cause.** `mark_assumed_flags` keeps a live document's mark. The first edit stored the first backup's origin, which precedes no backup of
 another generation, so `has_assumed_flag` is false. The count of unknown order reads only the row's origin.
 
-**Still open.** No fix was tried. The restore could apply a private flag unless the mark is proven up to date.
+**Fix.** A restore applies the private flag unless the mark is proven up to date.
 
-**Expected failure.** `test_put_before_a_second_restore_gets_the_private_flag_of_the_backup` in
-`tests/known_issues/test_restore_order.py`.
+**Cost.** With an unknown order, an older backup can make such a document private although it had been shared since.
+
+**Test.** `test_put_before_a_second_restore_gets_the_private_flag_of_the_backup` in `tests/backup/test_restore_order.py`.

@@ -1,15 +1,22 @@
 """A recovery deletes or overwrites a document only if its state is proven to be older."""
 
+import asyncio
 import json
 from contextlib import contextmanager
+from unittest.mock import AsyncMock, Mock
 
+import msgspec
 import pytest
 
+from tenbridge.node.documents.backup import BackupService
 from tenbridge.protocol.backup import BackupPosition
 from tenbridge.protocol.data_loss import EntryId
+from tenbridge.protocol.documents import Document
 from tenbridge.protocol.generations import get_first_term
 from tenbridge.storage.commands import StartTermCommand, encode_command
-from tenbridge.storage.origins import BackupOrigin, is_superseded, is_unordered
+from tenbridge.storage.database import open_database
+from tenbridge.storage.document_store import DocumentStore
+from tenbridge.storage.origins import BackupOrigin, is_superseded, is_unordered, read_origin
 from tenbridge.storage.shard_state import ShardState
 from tests.backup.support import wait_for_saved_position
 from tests.backup.test_generations import GATEWAY, copy_disk, install_disk, reopen_closed_site
@@ -124,3 +131,61 @@ def test_order_needs_a_common_history(tmp_path, origin, backup, expected_order):
             state.apply_entry(state.applied_index + 1, term, payload)
     assert is_superseded(state.store, origin, backup) == (expected_order == "older")
     assert is_unordered(state.store, origin, backup) == (expected_order == "unknown")
+
+
+def test_put_before_a_second_restore_gets_the_private_flag_of_the_backup(start_cluster, tmp_path):
+    cluster = start_cluster(settings={"encoder_buckets": 4096}, shards=1, **SINGLE_NODE)
+    admin, loader = create_clients(cluster)
+    loader.put_document("report", "first")
+    admin.create_backup(tmp_path / "first")
+    wait_for_saved_position(cluster)
+    empty_nodes(cluster, NODE)
+    admin.restore_backup(tmp_path / "first")
+    reopen_closed_site(cluster, "restored from a backup")
+    loader.put_document("report", "second")
+    stale_disk = copy_disk(cluster, NODE)
+    cluster.restart(NODE)
+    loader.put_document("report", "third", private=True)
+    admin.create_backup(tmp_path / "newest")
+    wait_for_saved_position(cluster)
+    install_disk(cluster, NODE, stale_disk)
+    cluster.restart(NODE)
+    reopen_closed_site(cluster, "may have lost")
+    loader.put_document("report", "fourth")
+    admin.restore_backup(tmp_path / "newest")
+    assert loader.get_document("report").private
+
+
+def test_document_of_an_earlier_release_is_counted_as_unordered(tmp_path):
+    database = open_database(tmp_path)
+    database.put(b"c" + bytes(8), msgspec.msgpack.encode([b"report"]))
+    database.close()
+    store, service = DocumentStore(tmp_path), AsyncMock(_shards=Mock())
+    store.commit(1, get_first_term(5))
+    service._shards.get_replica.return_value = Mock(log=AsyncMock(), state=Mock(store=store))
+    service._restore_documents.return_value = 0
+    backup = BackupPosition(0, 100, 5)
+    request = Mock(backup=backup, documents=[Document("report", "new")], pairs=[], deleted_digests=[])
+    assert is_unordered(store, read_origin(store, b"report"), backup)
+    response = asyncio.run(BackupService._restore_entries(service, Mock(), request))
+    assert response.unordered_count == 1
+
+
+@pytest.mark.parametrize(
+    ("generation", "origin", "expected"),
+    [
+        (0, BackupOrigin(0, 50, 4), True),
+        (0, BackupOrigin(0, 100, 5), False),
+        (0, BackupOrigin(0, 150, 6), False),
+        (0, 0, False),
+        (5, BackupOrigin(0, 50, 4), False),
+    ],
+)
+def test_backup_of_the_current_generation_supersedes_only_an_older_one_of_it(
+    tmp_path, generation, origin, expected
+):
+    """A shard that was emptied under an earlier release keeps generation 0, like that release's backups."""
+    state, backup = ShardState(tmp_path, is_replicated=False), BackupPosition(generation, 100, 5)
+    state.apply_entry(1, get_first_term(generation), b"")
+    assert is_superseded(state.store, origin, backup) == expected
+    assert not is_unordered(state.store, origin, backup)

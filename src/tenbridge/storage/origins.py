@@ -92,7 +92,11 @@ def _is_older(store: DocumentStore, origin: Origin, backup: BackupPosition) -> b
 
 
 def _is_up_to_date(store: DocumentStore, origin: Origin, backup: BackupPosition) -> bool:
-    if backup.generation == get_generation(store.applied_term) or is_current_write(store, origin):
+    # A loss under an earlier release started no generation, so the shard may lack a backup of its own.
+    is_same_generation_restore = isinstance(origin, BackupOrigin) and origin.generation == backup.generation
+    if backup.generation == get_generation(store.applied_term) and not is_same_generation_restore:
+        return True
+    if is_current_write(store, origin):
         return True
     if isinstance(origin, BackupOrigin):
         if origin >= get_backup_origin(backup) and origin.time_ms >= backup.time_ms:

@@ -28,6 +28,7 @@ from tenbridge.storage.origins import (
     is_current_write,
     is_restored_row,
     is_superseded,
+    is_unordered,
     read_origin,
     read_row_origin,
     read_tombstone_origin,
@@ -68,9 +69,11 @@ def mark_assumed_flags(command: PutKeepingFlagsCommand, store: DocumentStore) ->
 
 
 def has_assumed_flag(store: DocumentStore, document_id: bytes, backup: BackupPosition) -> bool:
-    """Return whether a put has kept a flag that is older than `backup`."""
-    mark = store.read_entry(_ASSUMED_FLAG + _hash_id(document_id))
-    return mark is not None and is_superseded(store, _decode_flag_origin(mark) if mark else None, backup)
+    """Return whether a put has kept a flag that may be older than `backup`."""
+    if (mark := store.read_entry(_ASSUMED_FLAG + _hash_id(document_id))) is None:
+        return False
+    origin = _decode_flag_origin(mark) if mark else None
+    return origin is None or is_superseded(store, origin, backup) or is_unordered(store, origin, backup)
 
 
 def mark_deleted_cases(command: MarkDeletedCasesCommand, store: DocumentStore) -> None:

@@ -167,7 +167,7 @@ class BackupService:
         )
         store = replica.state.store
         origins = (read_origin(store, each.id.encode()) for each in request.documents)
-        unordered_count = sum(is_unordered(store, origin, backup) for origin in origins if origin)
+        unordered_count = sum(is_unordered(store, origin, backup) for origin in origins if origin is not None)
         return RestoreResponse(restored_count, len(request.documents) - restored_count, unordered_count)
 
     async def _restore_tombstones(
