@@ -277,6 +277,19 @@ def test_batch_returns_its_errors_after_the_retry_timeout(start_server, create_c
     assert result.error.code == "overloaded" and len(server.requests) <= 4
 
 
+def test_batch_does_not_wait_for_a_site_that_refuses_it(start_server, create_client):
+    fields = {"missing_sites": [{"site": "site-01", "reason": "refused"}]}
+    error = {"code": "insufficient_coverage", "detail": "refused", "retryable": True, "fields": fields}
+
+    def answer_searches():
+        return 200, {"results": [{"error": error}] * len(json.loads(server.requests[-1].body)["searches"])}
+
+    server = start_server(*[answer_searches] * 50)
+    results = create_client(server, read_retry_timeout_s=5).search_batch(["a"] * 8)
+    assert [result.error.code for result in results] == ["insufficient_coverage"] * 8
+    assert len(server.requests) == 3
+
+
 def test_audit_query_with_reversed_times_is_refused(start_server, create_client):
     since, until = (datetime(year, 1, 1, tzinfo=UTC) for year in (2090, 2020))
     with pytest.raises(errors.InvalidRequestError, match="is after until"):

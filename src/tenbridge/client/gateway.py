@@ -344,7 +344,9 @@ def _retry_searches(session: Session, batch: list[SearchRequest]) -> Operation[l
             progress_time, backoff_delays_s = time.monotonic(), generate_backoff_delays()
         else:
             delay_s = next(backoff_delays_s)
-            if time.monotonic() + delay_s - progress_time <= session.read_retry_timeout_s:
+            # Repetitions until one site's quota has refilled would use up the quotas of the others.
+            is_refused = any(map(_has_refusing_site, replies))
+            if not is_refused and time.monotonic() + delay_s - progress_time <= session.read_retry_timeout_s:
                 yield Sleep(delay_s)
             elif failure_count >= _MAX_FAILED_BATCH_REQUESTS:
                 break
@@ -354,6 +356,11 @@ def _retry_searches(session: Session, batch: list[SearchRequest]) -> Operation[l
             pending_indexes += failed_indexes
             request_size = max(completed_count // 2, 1)
     return list(results.values())
+
+
+def _has_refusing_site(result: BatchSearchResult) -> bool:
+    missing_sites = result.error.fields.get("missing_sites", ()) if result.error else ()
+    return any(each["reason"] == "refused" for each in missing_sites)
 
 
 def _send_searches(session: Session, batch: list[SearchRequest]) -> Operation[list[BatchSearchResult]]:
