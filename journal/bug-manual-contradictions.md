@@ -7,13 +7,13 @@ its component, and the page with the promise was not revisited.
 |---|---|---|
 | 1 | Sites send more than model updates | **Open.** Term counts, evaluation sums and a rounded document count also leave a site; `security.md` lists them. Hybrid ranking and the release gate need the first two. |
 | 2 | A deleted document "never appears again" | **Open** for a restore, as the README says. A late bank is listed as missing, and never answers under another version. |
-| 3 | Vectors, text and queries stay with their owner | **Open:** none is sent, but [members can infer them](vector-recovery.md). Each of the three statements now links to that. |
+| 3 | Vectors, text and queries stay with their owner | **Open:** none is sent, but [members can infer them](vector-recovery.md). The README lists that. |
 | 4 | Wrong scores after damage | The product verifies each read of an index. The exception is gone. |
 | 5 | An answer before `timeout_ms` | [Admission](bug-filtered-burst.md) was fixed. The README lists the cases that remain. |
 | 6 | The read limit's result | Both statements were half of the rule. Both pages give all of it. |
 | 7 | A failed round publishes nothing | The product was fixed, except for a loss of the registry that the README lists. |
 | 8 | `send_terms` at a gateway without shard 0 | The product was fixed: that gateway ranks densely. |
-| 9 | P7's threshold and deadline | The guarantee has the product's rule. The 2 s are the checker's tolerance. |
+| 9 | P7's threshold and deadline | **Open.** P7's check counts all sites, and the product only those that do not abstain. Rewording P7 would weaken it. The 2 s are the checker's tolerance. |
 | 10 | Leaving a late bank behind | The runbook names the minimum coverage, which takes precedence. |
 | 11 | The coordinator on the query path | The product was fixed: a site fetches weights from other members. |
 | 12 | What a lost disk loses | Both pages name the audit log. The README lists the loss of a gateway's evidence of a rollback. |
