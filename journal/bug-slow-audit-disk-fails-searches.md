@@ -23,5 +23,6 @@ process as not ready has the same limit. Reserving time for an fsync in each fan
 
 **Cost.** A crash while the disk is slow loses records again. The outages were worse.
 
-**Test.** `tests/audit/test_slow_disk.py`. It replaces the test that required a 503 from a stalled disk. `test_durable_records.py` now
-extends the bound to 30 s, so that it checks the order of record and response also on a busy machine.
+**Test.** `tests/audit/test_slow_disk.py`. It replaces the test that required a 503 from a stalled disk. `test_durable_records.py` first
+extended the bound to 30 s, which left the default untested. It now keeps the default, and acts only after it has measured a write below 50 ms.
+Its assertions on time are lower bounds, which a busy machine cannot break.

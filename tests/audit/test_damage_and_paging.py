@@ -265,6 +265,23 @@ def test_lost_file_is_reported_before_and_after_restarts(tmp_path, has_earlier_f
     assert read_indexes(tmp_path)[-3:] == [21, 22, 23]
 
 
+@pytest.mark.parametrize("remaining_block_count", [None, 0, 2])
+def test_loss_of_the_running_file_is_reported_as_missing_blocks(tmp_path, remaining_block_count):
+    def generate_indexes():
+        yield from range(4)
+        (path,) = list_files(tmp_path)
+        if remaining_block_count is None:
+            path.unlink()
+        else:
+            os.truncate(path, path.stat().st_size // 4 * remaining_block_count)
+        yield from (4, 5)
+
+    write_blocks(tmp_path, generate_indexes())
+    with pytest.raises(CorruptionError, match=f"from block={remaining_block_count or 0} on are missing"):
+        verify_chain(tmp_path)
+    assert read_indexes(tmp_path) == [*range(remaining_block_count or 0), 4, 5]
+
+
 def test_pages_do_not_reread_earlier_blocks(tmp_path, monkeypatch):
     write_blocks(tmp_path, range(55))
     write_blocks(tmp_path, range(55, 100))

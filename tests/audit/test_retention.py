@@ -88,3 +88,10 @@ def test_lost_file_is_archived_and_expires_like_any_other(tmp_path, directory):
     assert verify_chain(directory).first_block == 60
     with pytest.raises(CorruptionError, match="missing"):
         verify_chain(tmp_path / "archive")
+
+
+def test_size_limit_counts_the_digests(tmp_path, directory):
+    max_total_bytes = sum(path.stat().st_size for path in list_files(directory))
+    archive_files(directory, tmp_path / "archive")
+    enforce_retention(directory, AuditConfig(max_total_bytes=max_total_bytes))
+    assert max_total_bytes / 2 < sum(path.stat().st_size for path in directory.iterdir()) <= max_total_bytes

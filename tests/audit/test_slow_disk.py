@@ -10,29 +10,10 @@ import pytest
 from tenbridge.audit import log
 from tenbridge.clock import read_clock
 from tests.audit.support import open_log, read_log, stall_audit_disk
-from tests.process.support import Gateway, apply_patches, create_cluster, restore_cluster
+from tests.audit.test_durable_records import GATEWAY, OWNER_NODE, REQUEST_COUNT
+from tests.audit.test_durable_records import cluster as cluster
+from tests.audit.test_durable_records import gateway as gateway
 from tests.support import async_waiting, wait_until
-
-GATEWAY, OWNER_NODE = "site-00-gateway-0", "site-01-node-0"
-REQUEST_COUNT = 20
-
-
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    topology = {"sites": 2, "shards": 1, "replicas": 1, "nodes_per_site": 1}
-    with (
-        apply_patches("simulate_disk_faults"),
-        create_cluster(tmp_path_factory.mktemp("slow_disk"), **topology) as cluster,
-    ):
-        yield cluster
-
-
-@pytest.fixture
-def gateway(cluster):
-    restore_cluster(cluster)
-    gateway = Gateway(cluster)
-    wait_until(lambda: "hits" in gateway.search("cash"))
-    return gateway
 
 
 @pytest.mark.parametrize("name", [GATEWAY, OWNER_NODE])
@@ -52,6 +33,18 @@ def test_write_is_answered_while_a_read_waits_for_its_record(cluster, gateway):
         with pytest.raises(TimeoutError):
             read.result(timeout=1)
     assert read.result().status_code == 200
+
+
+@pytest.mark.parametrize("name", [GATEWAY, OWNER_NODE])
+def test_status_names_a_stalled_disk_while_searches_continue(cluster, gateway, name):
+    client = cluster.create_client(cluster.get_process(name).site)
+    expected_problem = f"{name} needs over 5 s for a write to its audit disk, which delays reads"
+    with stall_audit_disk(cluster, name):
+        gateway.search("cash")
+        wait_until(lambda: expected_problem in client.get_status().problems, 15)
+        assert not client.get_status().healthy
+        assert "hits" in gateway.search("cash", timeout_ms=5_000)
+    wait_until(lambda: client.get_status().healthy)
 
 
 @pytest.mark.xfail(reason="a search does not wait for a slow disk", raises=AssertionError, strict=True)

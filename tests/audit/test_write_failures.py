@@ -75,6 +75,7 @@ def test_gateway_refuses_all_but_diagnosis_and_the_withdrawal_of_access(cluster)
             with pytest.raises(UnavailableError, match="cannot write its audit log"):
                 send_request()
         assert http.get(f"{cluster.state.sites[0].gateway_urls[0]}/readyz").status_code == 503
+        assert not analyst.get_status().healthy
         assert read_metric(cluster, "audit_failing", "process")[GATEWAY] == 1
         assert read_metric(cluster, "search_errors_total", "code")["unavailable"] > 0
         approver = cluster.create_client(role="approver", write_retry_timeout_s=0)
@@ -126,6 +127,7 @@ def test_nodes_refuse_other_sites_but_serve_their_own_gateway(cluster):
             cluster.create_client(write_retry_timeout_s=0).request_access("site-01", "case-1", "review")
         with pytest.raises(UnavailableError, match="cannot write its audit log"):
             cluster.create_client(read_retry_timeout_s=0).get_access_request(f"site-01.0.{'0' * 32}")
+        assert not cluster.create_client("site-01").get_status().healthy
         assert cluster.create_client("site-01").search("invoice").missing_sites == []
     assert cluster.create_client().search("invoice").missing_sites == []
 

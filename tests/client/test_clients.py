@@ -233,9 +233,11 @@ def test_batch_fails_over_if_all_its_searches_failed(start_server, create_client
     assert len(isolated.requests) == 1
 
 
+# The shortest backoff delays that fit in the default 5 s are 0.05, 0.1, 0.2, 0.4, 0.8, 1, 1 and 1 s.
+@pytest.mark.parametrize(("options", "max_failure_count"), [({}, 9), ({"read_retry_timeout_s": 0}, 3)])
 @pytest.mark.parametrize(("capacity", "is_partial"), [(13, True), (1, True), (4, False), (0, False)])
 def test_failed_searches_of_a_batch_are_repeated_in_smaller_requests(
-    start_server, create_client, capacity, is_partial
+    start_server, create_client, capacity, is_partial, options, max_failure_count
 ):
     error = {"code": "insufficient_coverage", "detail": "overloaded", "retryable": True, "fields": {}}
 
@@ -250,10 +252,12 @@ def test_failed_searches_of_a_batch_are_repeated_in_smaller_requests(
         return 200, {"results": results}
 
     server, queries = start_server(*[answer_searches] * 100), list(map(str, range(32)))
-    results = create_client(server, read_retry_timeout_s=0).search_batch(queries)
+    results = create_client(server, **options).search_batch(queries)
     expected_ids = [query if capacity and query != "20" else None for query in queries]
     assert [result.response and result.response.request_id for result in results] == expected_ids
-    assert capacity or len(server.requests) == 3
+    if not capacity:
+        assert 3 <= len(server.requests) <= max_failure_count
+        assert {len(json.loads(request.body)["searches"]) for request in server.requests[1:]} == {1}
 
 
 @pytest.mark.parametrize("query_count", [1, 8])

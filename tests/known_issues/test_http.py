@@ -10,9 +10,7 @@ from urllib.parse import urlsplit
 import aiohttp
 import pytest
 
-from tests.audit.test_write_failures import fail_audit_writes
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
-from tests.support import wait_until
 
 
 @pytest.mark.xfail(reason="a half-close looks like a disconnection", raises=KnownIssueError, strict=False)
@@ -72,14 +70,3 @@ def test_burst_is_answered_or_refused_within_its_timeout(
     max_latency_ms = max(asyncio.run(run_burst()))
     with detect_known_issue():
         assert max_latency_ms <= timeout_ms
-
-
-@pytest.mark.xfail(reason="`healthy` omits the process problems", raises=KnownIssueError, strict=True)
-def test_site_is_unhealthy_while_its_gateway_cannot_write_its_audit_log(start_cluster):
-    cluster = start_cluster(settings=SETTINGS, sites=1, **SINGLE_NODE)
-    client = cluster.create_client()
-    wait_until(lambda: client.get_status().healthy)
-    with fail_audit_writes(cluster, "site-00", "site-00-gateway-0"):
-        statuses = [client.get_status() for _ in range(10)]
-    with detect_known_issue():
-        assert not any(status.healthy for status in statuses)

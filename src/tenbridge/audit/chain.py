@@ -266,8 +266,11 @@ class ChainWriter:
 
     def _needs_rotation(self, path: Path, write_time: float) -> bool:
         """A file that ends in a failed write is not final until that is overwritten."""
+        if not path.exists() or (file_bytes := path.stat().st_size) < self._file_bytes:
+            # A write at the former end would fill the lost part with zeros.
+            return True
         is_due = self._file_bytes >= self._max_file_bytes or write_time - self._file_time >= MAX_FILE_AGE_S
-        return not path.exists() or (is_due and path.stat().st_size <= self._file_bytes)
+        return is_due and file_bytes == self._file_bytes
 
     def _recover_chain(self) -> None:
         self._next_sequence = 0

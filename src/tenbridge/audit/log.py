@@ -35,6 +35,8 @@ GROUP_COMMIT_INTERVAL_S = 0.005
 RETENTION_INTERVAL_S = 60.0
 # A write that takes longer counts as failed until it ends.
 WRITE_TIMEOUT_S = 30.0
+# Status reports a write that takes longer, although searches and writes continue.
+STALL_DURATION_S = 5.0
 # The longest delay that a stalled disk adds to a restriction of access.
 DEFERRABLE_TIMEOUT_S = 2.0
 # The longest wait of a search or write for a record. A longer one would let one slow disk stop them.
@@ -148,6 +150,15 @@ class AuditLog(AuditRecorder):
         self._write_lock = asyncio.Lock()
         self._read_lock = asyncio.Lock()
         self._page_starts = PageStarts()
+        self._write_start_time = math.inf
+        self._stall_end_time = -math.inf
+
+    @property
+    def is_stalled(self) -> bool:
+        """Stays true between consecutive stalled writes."""
+        threshold_time = read_clock() - STALL_DURATION_S
+        has_recent_stall = self._stall_end_time + FLUSH_INTERVAL_S > threshold_time
+        return has_recent_stall or self._write_start_time < threshold_time
 
     async def flush(self) -> None:
         """A cancelled call still completes its write."""
@@ -261,6 +272,7 @@ class AuditLog(AuditRecorder):
             # A record waits for the write in progress and then for its own.
             start_time, slow_duration_s = read_clock(), RECORD_TIMEOUT_S / 2
             slow_timer = loop.call_later(slow_duration_s, setattr, self, "is_slow", True)
+            self._write_start_time = start_time
             try:
                 await loop.run_in_executor(self._executor, self._writer.append_block, payload, time.time())
             except OSError as error:
@@ -270,6 +282,9 @@ class AuditLog(AuditRecorder):
                 timer.cancel()
                 slow_timer.cancel()
                 self.is_slow = read_clock() - start_time > slow_duration_s
+                self._write_start_time = math.inf
+                if read_clock() - start_time > STALL_DURATION_S:
+                    self._stall_end_time = read_clock()
             self.write_failure = None
             del self._pending[:byte_count]
             self._pending_count -= record_count

@@ -26,7 +26,7 @@ def archive_files(directory: Path, destination: Path) -> int:
     paths = [path for path, _ in _list_final_files(directory) if not _is_archived(path)]
     for path in paths:
         _create_directory(destination)
-        for source in filter(Path.exists, map(path.with_suffix, _CONTENT_SUFFIXES)):
+        for source in _list_content_paths(path):
             content, target = source.read_bytes(), destination / source.name
             if not target.exists():
                 write_atomically(target, content)
@@ -38,7 +38,7 @@ def archive_files(directory: Path, destination: Path) -> int:
 
 def enforce_retention(directory: Path, config: AuditConfig) -> bool:
     """Delete expired files, oldest first. Return whether one remains because it is not archived."""
-    total_bytes = sum(path.stat().st_size for path in list_files(directory))
+    total_bytes = sum(map(_measure_content, list_files(directory)))
     for path, next_path in _list_final_files(directory):
         is_too_large = config.max_total_bytes is not None and total_bytes > config.max_total_bytes
         if not (is_too_large or time.time() - read_first_write_time(next_path) > config.retention_s):
@@ -46,7 +46,7 @@ def enforce_retention(directory: Path, config: AuditConfig) -> bool:
         if not _is_archived(path):
             return True
         logger.info("removing the archived audit file=%s", path.name)
-        total_bytes -= path.stat().st_size
+        total_bytes -= _measure_content(path)
         for suffix in (*_CONTENT_SUFFIXES, ARCHIVED_SUFFIX):
             path.with_suffix(suffix).unlink(missing_ok=True)
     return False
@@ -64,6 +64,14 @@ def _list_final_files(directory: Path) -> list[tuple[Path, Path]]:
         if has_block:
             next_path = path
     return final_files[::-1]
+
+
+def _list_content_paths(path: Path) -> list[Path]:
+    return list(filter(Path.exists, map(path.with_suffix, _CONTENT_SUFFIXES)))
+
+
+def _measure_content(path: Path) -> int:
+    return sum(each.stat().st_size for each in _list_content_paths(path))
 
 
 def _is_archived(path: Path) -> bool:

@@ -9,7 +9,7 @@ from typing import Any
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from tenbridge.audit.log import AuditLog
+from tenbridge.audit.log import STALL_DURATION_S, AuditLog
 from tenbridge.operations.reloading import Reloader
 from tenbridge.protocol.status import ProcessFigures
 from tenbridge.transport.network import Network
@@ -22,6 +22,7 @@ _GAUGES = {
     "reload_failed": "1 if the last reload found an invalid file",
     "restart_required": "1 if the last reload found a change that needs a restart",
     "audit_failing": "1 while the audit log cannot be written, and requests are refused",
+    "audit_stalled": f"1 while writes of the audit log take over {STALL_DURATION_S:g} s",
     "audit_archive_overdue": "1 while an audit file is past its retention but not archived",
 }
 
@@ -49,6 +50,7 @@ class ProcessMonitor(Collector):
             reload_failed=self._reloader.has_failed,
             restart_required=bool(self._reloader.pending_fields),
             audit_failing=self._audit is not None and not self._audit.is_writable,
+            audit_stalled=self._audit is not None and self._audit.is_stalled,
             audit_archive_overdue=self._audit is not None and self._audit.is_archive_overdue,
             cpu_seconds=time.process_time(),
         )

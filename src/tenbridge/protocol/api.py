@@ -346,8 +346,8 @@ class NodeSummary(Struct, frozen=True, kw_only=True):
 class StatusResponse(Struct, frozen=True, kw_only=True):
     """`active_version` is null when it cannot be confirmed, `document_count` when no node answers.
 
-    `healthy` is `replicas_healthy`, that no node reports a problem with its data, and that enough sites would
-    answer a search. `problems` says why not.
+    `healthy` is `replicas_healthy`, that no process reports a problem with its data or its audit disk, and
+    that enough sites would answer a search. `problems` says why not.
     """
 
     site: str

@@ -68,6 +68,7 @@ class ProcessFigures(Struct, frozen=True, kw_only=True):
     reload_failed: bool
     restart_required: bool
     audit_failing: bool
+    audit_stalled: bool = False
     audit_archive_overdue: bool
     cpu_seconds: float
 

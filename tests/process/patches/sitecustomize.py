@@ -79,11 +79,9 @@ def simulate_disk_faults():
     os.fsync, os.fdatasync = partial(sync_file, os.fsync), partial(sync_file, os.fdatasync)
 
 
-def extend_audit_record_timeout():
-    """No fsync of a busy machine counts as slow."""
-    from tenbridge.audit import log
-
-    log.RECORD_TIMEOUT_S = log.DEFERRABLE_TIMEOUT_S = log.WRITE_TIMEOUT_S
+def simulate_fast_disk():
+    """No fsync waits for a busy machine's disk. A killed process's writes stay in the page cache."""
+    os.fsync = os.fdatasync = lambda file: None
 
 
 def simulate_low_disk():

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
+from tenbridge.audit.log import STALL_DURATION_S
 from tenbridge.clock import read_clock
 from tenbridge.config import ALL_ROLES
 from tenbridge.errors import TenbridgeError, UnavailableError
@@ -31,9 +32,13 @@ CONNECT_WAIT_S = MAX_RECONNECT_DELAY_S + 0.2
 CONNECT_POLL_INTERVAL_S = 0.02
 
 # By field of `ProcessFigures`.
+_PROCESS_FAILURES = {
+    "audit_failing": "cannot write its audit log and refuses requests; its log has the cause",
+    "audit_stalled": f"needs over {STALL_DURATION_S:g} s for a write to its audit disk, which delays reads",
+}
+# These leave `healthy` true, because no request fails.
 _PROCESS_PROBLEMS = {
     "reload_failed": "could not reload its files; its log has the cause",
-    "audit_failing": "cannot write its audit log and refuses requests; its log has the cause",
     "audit_archive_overdue": "keeps expired audit files that are not archived; run `tenbridge audit archive`",
 }
 
@@ -49,6 +54,17 @@ def _summarize_node(name: str, status: NodeStatus | None) -> NodeSummary:
         backbone_row_count=status.backbone_row_count,
         closed_reason=status.closed_reason,
     )
+
+
+def _list_process_problems(
+    figures_by_name: dict[str, ProcessFigures | None], descriptions: dict[str, str]
+) -> list[str]:
+    return [
+        f"{name} {description}"
+        for name, figures in figures_by_name.items()
+        for field, description in descriptions.items()
+        if figures is not None and getattr(figures, field)
+    ]
 
 
 class StatusRoutes:
@@ -103,7 +119,10 @@ class StatusRoutes:
         problems = status.problems if status else ["no node of the site answered"]
         cut_off_names = await self._site.list_unreachable_nodes(list(nodes))
         problems = problems + [f"{self._gateway_name} cannot reach {name}" for name in cut_off_names]
-        search_problems = self._list_search_problems(active_version, missing_sites)
+        figures_by_name = {name: node.figures for name, node in nodes.items()}
+        figures_by_name[self._gateway_name] = await self._read_figures()
+        problems += self._list_search_problems(active_version, missing_sites)
+        problems += _list_process_problems(figures_by_name, _PROCESS_FAILURES)
         replicas_healthy = status is not None and status.healthy
         return create_json_response(
             StatusResponse(
@@ -111,10 +130,10 @@ class StatusRoutes:
                 active_version=active_version,
                 index_versions=sorted(build.version for build in builds),
                 document_count=status.document_count if status else None,
-                healthy=not problems and not search_problems,
+                healthy=not problems,
                 replicas_healthy=replicas_healthy,
                 builds=builds,
-                problems=problems + search_problems + await self._list_process_problems(nodes),
+                problems=problems + _list_process_problems(figures_by_name, _PROCESS_PROBLEMS),
                 nodes=[_summarize_node(peer.name, nodes.get(peer.name)) for peer in self._site.peers],
             )
         )
@@ -133,16 +152,11 @@ class StatusRoutes:
             ]
         if MissingSite(self._site.entry.name, "refused") in missing_sites:
             return ["this site is closed, so no search covers it"]
-        return ["searches are refused: no model version is confirmed"] if active_version is None else []
-
-    async def _list_process_problems(self, nodes: dict[str, NodeStatus]) -> list[str]:
-        figures_by_name = {name: node.figures for name, node in nodes.items()}
-        return [
-            f"{name} {description}"
-            for name, figures in (figures_by_name | {self._gateway_name: await self._read_figures()}).items()
-            for field, description in _PROCESS_PROBLEMS.items()
-            if figures is not None and getattr(figures, field)
-        ]
+        if active_version is None:
+            return ["searches are refused: no model version is confirmed"]
+        if self._versions.get_active_encoder() is None:
+            return [f"searches are refused: {self._gateway_name} has not loaded version {active_version}"]
+        return []
 
     async def _fetch_site_status(self) -> SiteStatus | None:
         with contextlib.suppress(TenbridgeError):
