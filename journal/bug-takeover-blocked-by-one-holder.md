@@ -1,16 +1,24 @@
-# One bank's faulty link blocks a takeover
+# One bank's faulty link blocked a takeover
 
 **Found by** the independent promise check.
 
 **Symptom.** The coordinator lost its disk while one of three banks had stored an upload, and that bank's packets above 9,000 bytes
 were dropped. No coordinator led for the 77 s of the fault, in 2 of 2 runs. 308960d led after 9 s.
 
-**Cause.** This regression is the cost of [committing no version without weights](bug-takeover-commits-without-weights.md). Each attempt
-reads the holder's small report, and fails at its download.
+**Cause.** A regression of [committing no version without weights](bug-takeover-commits-without-weights.md). Each attempt
+read the holder's small report, and failed at its download.
 
-**Still open.** Undoing that fix would commit a version that no site can build whenever the holder fails during a takeover. Omitting the holder
-after several failures needs state across attempts, and a new choice of the record, which may come from that holder. It was not tried.
-The test also shows that the takeover ends once the holder is unreachable.
+**Fix.** The takeover repeats the download for 3 s. It then abandons the version if a majority of sites, each fenced first, lacks the manifest:
+no leader has committed it, or can. That is a second read, because the first may have ended before a slow site answered. If the newest record names
+this version or a later one, it was committed before a restore. It is then kept, and its weights follow when the link heals.
+Without such a majority or record the takeover waits, because the version may be committed.
 
-**Expected failure.** `test_takeover_ends_while_the_only_holder_reports_but_delivers_no_weights` in
-`tests/known_issues/test_recovery.py`.
+**Rejected.** Omitting the holder's whole report, as if it were dead. The leader would abandon restored versions, then poll that site's record,
+and resign to recover them, without end.
+
+**Result.** The original case led after 9 s, and its variant with lost weights after 6 s; one run each.
+
+**Cost.** Those seconds are the download's timeouts, 3 s per silent node. A version that only a minority of backups holds and that no record has
+reached looks like an interrupted one, so it is abandoned if its download fails in that way.
+
+**Tests.** `test_takeover_abandons_*` and `test_takeover_keeps_the_versions_of_a_restored_site_that_delivers_no_weights` in `tests/coordinator/test_recovery.py`.

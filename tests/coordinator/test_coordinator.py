@@ -287,6 +287,19 @@ async def test_round_that_a_takeover_failed_stays_failed_when_its_only_holder_re
         next(site for site in world.sites.values() if site not in holders).is_reachable = False
 
 
+@in_consortium()
+async def test_failed_rollback_stays_failed_if_the_leader_outlives_the_registry(world):
+    await world.wait_for_active_version(1)
+    with lose_store_replies(world), pytest.raises(UnavailableError):
+        await (await world.get_leader()).roll_back(1)
+    world.registry.clear()
+    for is_reachable in (False, True):
+        for site in world.sites.values():
+            site.is_reachable = is_reachable
+        await asyncio.sleep(20)
+    assert await world.list_model_states() == ["active"]
+
+
 @pytest.mark.xfail(reason="the sites' state equals that after a successful rollback", strict=True)
 @in_consortium()
 async def test_failed_rollback_stays_failed_if_the_registry_is_lost_at_once(world):

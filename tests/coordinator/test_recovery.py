@@ -12,7 +12,8 @@ from msgspec.structs import replace
 
 from tenbridge.config import NodeEntry
 from tenbridge.errors import ConflictError, UnavailableError, UnreachableError
-from tenbridge.protocol.versions import READ_MODEL, Reservation, Signed
+from tenbridge.protocol.versions import READ_MODEL, Manifest, Reservation, Signed
+from tenbridge.rollout.signing import decode_signed
 from tenbridge.storage.models import ModelStore
 from tests.coordinator.test_coordinator import in_consortium
 from tests.simulation.rollout_consortium import read_time, run_in_virtual_time, start_consortium
@@ -403,3 +404,122 @@ def test_takeover_commits_no_version_without_the_weights_of_its_only_holder(
             assert all(weight_flags)
 
     run_in_virtual_time(run_scenario())
+
+
+def block_downloads(world, versions):
+    """The node of site-2 times out for the weights of `versions`. Return their digests, as a live set."""
+    node, consortium = NodeEntry(name="node", address="host:1", shards=(0,)), world.describe_consortium()
+    sites = (*consortium.sites[:2], replace(consortium.sites[2], nodes=(node,)))
+    world.describe_consortium = lambda: replace(consortium, sites=sites)
+    manifests = world.sites["site-2"].witness.manifests
+    digests = {decode_signed(manifests[version], Manifest).model.sha256 for version in versions}
+
+    async def fetch_weights(sha256, *_):
+        if sha256 in digests:
+            raise UnavailableError("no source delivered the weights", silent_sources=[node.name])
+
+    world.models.fetch = fetch_weights
+    return digests
+
+
+async def interrupt_publication(world, holders):
+    """Leave the coordinator stopped, without a registry, after only `holders` have stored version 2."""
+    await world.wait_for_active_version(1)
+    await asyncio.sleep(5)
+    process = world.find_leading_process()
+    call_site = process.call_site
+
+    async def delay_storage(site, method, *arguments):
+        if method.name == "store_model" and site.name not in holders:
+            await asyncio.sleep(1_000)
+        return await call_site(site, method, *arguments)
+
+    process.call_site = delay_storage
+    await (await world.get_leader()).start_round()
+    while not all(2 in world.sites[name].witness.manifests for name in holders):
+        await asyncio.sleep(0.0001)
+    await world.stop_coordinator("coordinator-0")
+    world.registry = {}
+
+
+@pytest.mark.parametrize("reply_delay_s", [0, 2])
+def test_takeover_abandons_a_version_whose_only_holder_delivers_no_weights(reply_delay_s):
+    async def run_scenario():
+        async with start_consortium() as world:
+            await interrupt_publication(world, ["site-2"])
+            blocked_digests = block_downloads(world, [2])
+            await world.restart_coordinator()
+            call_site = world.processes["coordinator-0"].call_site
+
+            async def delay_call(site, *arguments):
+                await asyncio.sleep(reply_delay_s * (site.name == "site-0"))
+                return await call_site(site, *arguments)
+
+            world.processes["coordinator-0"].call_site = delay_call
+            assert (await world.get_leader(timeout_s=15)).get_round(1).state == "failed"
+            await asyncio.sleep(15)
+            blocked_digests.clear()
+            world.registry = {}
+            await world.restart_coordinator()
+            assert await world.list_model_states() == ["active"]
+            assert (await world.run_round()).model_version == 3
+
+    run_in_virtual_time(run_scenario())
+
+
+@in_consortium()
+async def test_takeover_abandons_no_version_that_a_majority_may_hold(world):
+    await interrupt_publication(world, ["site-1", "site-2"])
+    blocked_digests = block_downloads(world, [2])
+    world.sites["site-1"].is_reachable = False
+    await world.restart_coordinator()
+    await asyncio.sleep(60)
+    assert world.find_leading_process() is None
+    blocked_digests.clear()
+    assert (await world.get_leader()).get_round(1).model_version == 2
+
+
+@in_consortium()
+async def test_takeover_keeps_the_versions_of_a_restored_site_that_delivers_no_weights(world):
+    await restore_from_unequal_backups(world)
+    block_downloads(world, [3, 4])
+    await world.restart_coordinator()
+    leader = await world.get_leader()
+    await asyncio.sleep(30)
+    assert await world.get_leader() is leader
+    assert sorted(leader.history.manifests) == [1, 2, 3, 4]
+
+
+@in_consortium()
+async def test_abandoned_number_is_not_reused_after_the_sites_are_restored(world):
+    await asyncio.sleep(10)
+    backups = [back_up_site(site) for site in world.sites.values()]
+    await interrupt_publication(world, ["site-2"])
+    world.sites["site-2"].is_reachable = False
+    await world.restart_coordinator()
+    assert (await world.get_leader()).history.abandoned.versions == (2,)
+    registry = world.registry
+    await restore_sites(world, backups)
+    world.registry = registry
+    await world.restart_coordinator()
+    assert (await world.run_round()).model_version == 3
+
+
+@in_consortium()
+async def test_round_repeats_a_failed_download_of_its_base(world):
+    await world.wait_for_active_version(1)
+    fetch = world.models.fetch
+    lose_weights(world, (await world.get_leader()).history.manifests[1].model.sha256)
+    asyncio.get_running_loop().call_later(2, setattr, world.models, "fetch", fetch)
+    assert (await world.run_round()).state == "committed"
+
+
+@in_consortium()
+async def test_round_survives_a_short_outage_while_it_reserves_its_version(world):
+    await world.wait_for_active_version(1)
+    leader, process = await world.get_leader(), world.find_leading_process()
+    await leader.start_round()
+    for is_isolated in (True, False):
+        process.is_isolated = is_isolated
+        await asyncio.sleep(4)
+    assert leader.get_round(1).state == "committed"

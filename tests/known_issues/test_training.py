@@ -1,11 +1,14 @@
-"""Declines that the release gate accepts, and faults that fail a round."""
+"""Declines that the release gate accepts, and rounds with few contributors."""
+
+from contextlib import suppress
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from benchmarks.quality.simulation import open_model
 from tenbridge.encoder.hashed import create_hashed_encoder
-from tenbridge.errors import UnavailableError
+from tenbridge.training.errors import RoundFailedError
 from tenbridge.training.evaluation import evaluate_candidate
 from tenbridge.training.release_gate import decide_release
 from tenbridge.training.samples import SiteSample
@@ -37,24 +40,26 @@ def test_decline_on_a_topic_without_pairs_is_rejected():
         assert get_rejection_reason(paired.pairs, paired.texts + unpaired.texts)
 
 
-@pytest.mark.xfail(reason="two failed downloads drop the site", raises=KnownIssueError, strict=True)
+@pytest.mark.parametrize(
+    "settings",
+    [
+        pytest.param(
+            {},
+            marks=pytest.mark.xfail(
+                reason="abstaining sites are not counted", raises=KnownIssueError, strict=True
+            ),
+        ),
+        {"min_round_participants": 4},
+    ],
+)
 @run_in_event_loop
-async def test_round_survives_two_failed_downloads_in_the_evaluation(tmp_path):
-    errors = [UnavailableError("no source delivered the weights") for _ in range(2)]
-
-    async def fail_two_downloads(phase):
-        models = consortium.nodes[0][0].models
-        fetch = models.fetch
-
-        async def fetch_after_errors(sha256):
-            if errors:
-                raise errors.pop()
-            return await fetch(sha256)
-
-        if phase == "evaluate":
-            models.fetch = fetch_after_errors
-
-    async with start_consortium(tmp_path, 3) as consortium:
-        outcome = await consortium.run_round(1, fail_two_downloads)
+async def test_sums_have_contributors_from_over_two_thirds_of_all_sites(tmp_path, settings):
+    async with start_consortium(tmp_path, 5, **settings) as consortium:
+        outcomes = []
+        for round_number, node in enumerate(consortium.list_nodes()[:2], 1):
+            node.config = replace(node.config, train=False)
+            with suppress(RoundFailedError):
+                outcomes.append(await consortium.run_round(round_number))
+    assert len(outcomes[0].contributors) == 4
     with detect_known_issue():
-        assert outcome.training_skip_reason is None
+        assert all(len(outcome.contributors) >= 4 for outcome in outcomes)

@@ -13,7 +13,7 @@ from tenbridge.encoder.hashed_training import MAX_STEP_NORM
 from tenbridge.encoder.lexical import LexicalModel
 from tenbridge.encoder.loading import load_encoder
 from tenbridge.encoder.model_file import replace_lexical_model
-from tenbridge.errors import DeadlineExceededError, NotFoundError
+from tenbridge.errors import DeadlineExceededError, NotFoundError, UnavailableError
 from tenbridge.limits import TRANSFER_CHUNK_BYTES
 from tenbridge.protocol.training import READ_MASKED_UPDATE, RUN_ROUND_STEP, StepRequest, SumKind, TrainStep
 from tenbridge.training import coordinator_round
@@ -468,3 +468,40 @@ async def test_refusal_of_a_second_node_leaves_the_evaluation_to_the_first(
         outcome = await consortium.run_round(1, opt_out_and_time_out)
         assert timeouts
         assert outcome.evaluation["evaluating_site_count"] == expected_site_count
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+@pytest.mark.parametrize(
+    ("phase", "method_name"),
+    [("evaluate", "fetch"), ("train", "fetch"), ("train", "read_settings"), ("train", "collect_pairs")],
+)
+@run_in_event_loop
+async def test_round_survives_a_short_outage_of_the_calls_of_a_site(
+    tmp_path, monkeypatch, phase, method_name, node_count
+):
+    errors = [UnavailableError("the connection was reset") for _ in range(4)]
+
+    async def call_after_errors(method, *arguments):
+        if errors and consortium.recorded_phases[-1] == phase:
+            raise errors.pop()
+        return await method(*arguments)
+
+    monkeypatch.setattr(coordinator_round, "MAX_REPLY_TIMEOUT_S", 10.0)
+    async with start_consortium(tmp_path, 3, node_count) as consortium:
+        for node in consortium.nodes[0]:
+            target = node.models if method_name == "fetch" else node
+            setattr(target, method_name, functools.partial(call_after_errors, getattr(target, method_name)))
+        outcome = await consortium.run_round()
+    assert not errors
+    assert (outcome.statistics_contributors, outcome.training_skip_reason) == (SITES[:3], None)
+
+
+@run_in_event_loop
+async def test_site_whose_downloads_keep_failing_is_dropped_before_the_deadline(tmp_path):
+    async def fail_download(sha256):
+        raise UnavailableError("confidential")
+
+    async with start_consortium(tmp_path, 3) as consortium:
+        consortium.nodes[0][0].models.fetch = fail_download
+        with pytest.raises(RoundFailedError, match=r"\(site-00: TrainStep failed with UnavailableError\)$"):
+            await asyncio.wait_for(consortium.run_round(), 60)

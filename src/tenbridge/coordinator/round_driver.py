@@ -30,7 +30,7 @@ from tenbridge.protocol.training import (
 from tenbridge.storage.models import ModelStore
 from tenbridge.training.candidate import Candidate, create_candidate
 from tenbridge.training.coordinator_round import CoordinatorRound, Phase
-from tenbridge.training.errors import RoundFailedError, RoundProtocolError
+from tenbridge.training.errors import RoundFailedError, RoundProtocolError, StepUnavailableError
 from tenbridge.training.quorum import QuorumPolicy
 from tenbridge.training.release_gate import RoundPlan, decide_release
 from tenbridge.training.statements import StatementVerifier
@@ -363,7 +363,10 @@ class _PhaseDriver:
                 if not (is_hedge or is_refused_failover):
                     if not error.retryable:
                         raise
-                    state.record_failure(site, error)
+                    if isinstance(error, StepUnavailableError):
+                        state.record_outage(site, error, read_clock())
+                    else:
+                        state.record_failure(site, error)
                 if may_fail_over:
                     peers.append(peers.pop(0))
                 await asyncio.sleep(self._poll_interval_s / 2)

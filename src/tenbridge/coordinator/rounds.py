@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable, Mapping
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -10,14 +11,14 @@ from tenbridge.coordinator.context import CoordinatorContext
 from tenbridge.coordinator.first_load import FirstLoadTrigger
 from tenbridge.coordinator.history import History
 from tenbridge.coordinator.round_driver import execute_round
-from tenbridge.coordinator.witnesses import Witnesses
+from tenbridge.coordinator.witnesses import Witnesses, retry_while_unavailable
 from tenbridge.errors import ConflictError, TenbridgeError
 from tenbridge.protocol.coordinator_api import RoundInfo
 from tenbridge.protocol.versions import Manifest, ModelReference, Signed
 from tenbridge.rollout.signing import sign_message
 from tenbridge.rollout.state import SiteReport, select_newest_model
 from tenbridge.service import TaskSet
-from tenbridge.training.coordinator_round import CoordinatorRound
+from tenbridge.training.coordinator_round import MAX_REPLY_TIMEOUT_S, CoordinatorRound
 from tenbridge.training.quorum import QuorumPolicy
 from tenbridge.training.release_gate import RoundPlan, find_origin, plan_round
 
@@ -115,7 +116,8 @@ class Round:
         context = self._context
         settings = context.consortium.settings
         for needed in (self._plan.base, self._plan.reference):
-            await self._witnesses.fetch_weights(needed.model.sha256)
+            download = partial(self._witnesses.fetch_weights, needed.model.sha256)
+            await retry_while_unavailable(download, MAX_REPLY_TIMEOUT_S)
         origin = find_origin(self._history.manifests, self._plan.base)
         if origin is not None and await self._witnesses.can_fetch_weights(origin.model.sha256):
             self._plan = replace(self._plan, origin=origin)
@@ -131,7 +133,8 @@ class Round:
         )
         await self._record_phase("publishing", settings.round_timeout_s)
         self._is_publishing = True
-        version = self._version = await self._witnesses.reserve_next_number("version")
+        reserve_version = partial(self._witnesses.reserve_next_number, "version")
+        version = self._version = await retry_while_unavailable(reserve_version, MAX_REPLY_TIMEOUT_S)
         manifest = Manifest(
             model=ModelReference(version, outcome.sha256, outcome.dimension),
             encoder=outcome.encoder,

@@ -2,13 +2,14 @@
 
 import asyncio
 import logging
+from functools import partial
 
 from msgspec.structs import replace
 
 from tenbridge.coordinator.context import CoordinatorContext
 from tenbridge.coordinator.history import ClockReading, History
 from tenbridge.coordinator.rounds import describe_committed_round, describe_failed_round
-from tenbridge.coordinator.witnesses import Witnesses
+from tenbridge.coordinator.witnesses import Witnesses, retry_while_unavailable
 from tenbridge.encoder.loading import create_initial_model, load_encoder
 from tenbridge.errors import ConfigurationError, UnavailableError
 from tenbridge.protocol.coordinator_api import RoundInfo
@@ -31,6 +32,9 @@ from tenbridge.rollout.signing import decode_signed, sign_message
 from tenbridge.rollout.state import RolloutState, get_epoch
 
 logger = logging.getLogger(__name__)
+
+# How long a takeover repeats the download of weights that only a minority of sites holds.
+HOLDER_RETRY_TIMEOUT_S = 3.0
 
 
 async def take_over(context: CoordinatorContext, history: History, witnesses: Witnesses) -> RolloutState:
@@ -126,18 +130,32 @@ async def _recover_manifests(
     failed_rounds.difference_update(each.round for each in in_record)
     committed_versions = {*history.manifests, *(each.model.version for each in in_record)}
     witnesses.abandoned_versions = tuple(sorted(set(abandoned.versions) - committed_versions))
+    # Restored sites may no longer refuse these numbers.
+    witnesses.observe_number("version", max(abandoned.versions, default=0))
     recovered = select_recovered_manifests(
         {*history.manifests, *witnesses.abandoned_versions}, failed_rounds, site_manifests, len(context.sites)
     )
-    versions = [manifest.model.version for manifest in recovered]
-    for version, manifest in zip(versions, recovered, strict=True):
-        holders = [site for site in reports if version in site_manifests[site]]
+    weight_flags: dict[int, bool] = {}
+    for model in (manifest.model for manifest in recovered):
+        holders = [site for site in reports if model.version in site_manifests[site]]
+        if witnesses.is_quorum(holders):
+            continue
+        download = partial(_recover_weights, context, witnesses, model.sha256, holders)
+        try:
+            weight_flags[model.version] = await retry_while_unavailable(download, HOLDER_RETRY_TIMEOUT_S)
+        except UnavailableError as error:
+            if record is not None and model.version <= record.models[-1].version:
+                # It was committed before a restore. The archive's repair fetches its weights later.
+                weight_flags[model.version] = False
+            else:
+                await witnesses.confirm_uncommitted(model.version)
+                logger.warning("abandoning the uncommitted version=%d: %s", model.version, error)
+                witnesses.abandon_versions([model.version])
+    versions = sorted({each.model.version for each in recovered}.difference(witnesses.abandoned_versions))
+    for version in versions:
         # Storing one replaces any list of abandoned versions that only a minority or a lost registry has.
-        if version == versions[-1] or not witnesses.is_quorum(holders):
-            has_weights = not witnesses.is_quorum(holders) and await _recover_weights(
-                context, witnesses, manifest.model.sha256, holders
-            )
-            await witnesses.store_at_quorum(signed_by_version[version], has_weights)
+        if version == versions[-1] or version in weight_flags:
+            await witnesses.store_at_quorum(signed_by_version[version], weight_flags.get(version, False))
     for start in range(0, len(versions), MAX_WRITES_PER_TRANSACTION):
         batch = versions[start : start + MAX_WRITES_PER_TRANSACTION]
         await history.commit(manifests=[signed_by_version[version] for version in batch])

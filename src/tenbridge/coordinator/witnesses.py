@@ -37,10 +37,24 @@ CALL_TIMEOUT_S = 5.0
 # How long a takeover waits for the remaining sites once a majority has answered.
 STRAGGLER_TIMEOUT_S = 0.5
 MAX_RESERVATION_ATTEMPTS = 5
+RETRY_INTERVAL_S = 0.5
 
 
 class NumberTakenError(UnavailableError):
     code = "number_taken"
+
+
+async def retry_while_unavailable(operation: Callable[[], Awaitable[T]], timeout_s: float) -> T:
+    """Repeat `operation` after an UnavailableError. The first such error after `timeout_s` is raised."""
+    loop = asyncio.get_running_loop()
+    deadline = loop.time() + timeout_s
+    while True:
+        try:
+            return await operation()
+        except UnavailableError:
+            if loop.time() >= deadline:
+                raise
+        await asyncio.sleep(RETRY_INTERVAL_S)
 
 
 class Witnesses:
@@ -109,6 +123,16 @@ class Witnesses:
 
     async def read_quorum(self) -> dict[str, WitnessReport]:
         return await self._call_quorum("read the version history", self.read_site, STRAGGLER_TIMEOUT_S)
+
+    async def confirm_uncommitted(self, version: int) -> None:
+        """Return only if a majority lacks `version`, and has fenced the leaders that could store it."""
+
+        async def confirm_at_site(site: str) -> None:
+            report = await self.read_site(site)
+            if any(decode_signed(signed, Manifest).model.version == version for signed in report.manifests):
+                raise ConflictError(f"site={site} holds version={version}")
+
+        await self._call_quorum(f"abandon the undelivered version={version}", confirm_at_site)
 
     async def confirm_epoch(self) -> None:
         """Return only if no later leader has taken over."""

@@ -33,7 +33,12 @@ from tenbridge.protocol.training import (
     UnmaskStep,
 )
 from tenbridge.training.aggregation import MaskedSum, recover_masks
-from tenbridge.training.errors import RoundFailedError, RoundProtocolError, StepFailedError
+from tenbridge.training.errors import (
+    RoundFailedError,
+    RoundProtocolError,
+    StepFailedError,
+    StepUnavailableError,
+)
 from tenbridge.training.payload import PayloadLayout
 from tenbridge.training.quorum import QuorumPolicy
 from tenbridge.training.secret_sharing import SHARE_BYTES
@@ -96,6 +101,7 @@ class CoordinatorRound:
         self._progress_times: dict[str, float] = {}
         self._aggregate: tuple[NDArray[np.float32], NDArray[np.uint32]] | None = None
         self._failure_counts: Counter[str] = Counter()
+        self._outage_start_times: dict[str, float] = {}
 
     @property
     def awaited_sites(self) -> list[str]:
@@ -131,6 +137,7 @@ class CoordinatorRound:
             site: now for site in self._policy.members if site not in self.absence_reasons
         }
         self._failure_counts.clear()
+        self._outage_start_times.clear()
 
     def create_step(self, site: str) -> Step:
         match self.phase:
@@ -162,6 +169,12 @@ class CoordinatorRound:
             self._drop_site(
                 site, error.detail, is_interrupted=isinstance(error, NotFoundError | StepFailedError)
             )
+
+    def record_outage(self, site: str, error: StepUnavailableError, now: float) -> None:
+        """A failure of the site's own calls is tolerated for as long as its silence."""
+        self.record_progress(site, now)
+        if now - self._outage_start_times.setdefault(site, now) >= self.reply_timeout_s:
+            self._drop_site(site, error.detail, is_interrupted=True)
 
     def record_result(self, phase: Phase, site: str, result: StepResult) -> None:
         """A site's first result in a phase wins. Later ones, and those of dropped sites, are ignored."""

@@ -19,3 +19,9 @@ class StepFailedError(UnavailableError):
     """A site could not finish a step for a local reason. A resend starts the step again."""
 
     code = "round_step_failed"
+
+
+class StepUnavailableError(UnavailableError):
+    """A step needs another process, which did not answer the node. A resend starts the step again."""
+
+    code = "round_step_unavailable"

@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 
 from tenbridge.config import Consortium, NodeConfig
-from tenbridge.errors import NotFoundError, TenbridgeError
+from tenbridge.errors import NotFoundError, TenbridgeError, UnavailableError
 from tenbridge.files import is_disk_stalled
 from tenbridge.limits import TRANSFER_CHUNK_BYTES
 from tenbridge.node.builds.samples import SiteSampler
@@ -42,7 +42,7 @@ from tenbridge.protocol.training import (
 )
 from tenbridge.service import TaskSet
 from tenbridge.training import jobs
-from tenbridge.training.errors import RoundProtocolError, StepFailedError
+from tenbridge.training.errors import RoundProtocolError, StepFailedError, StepUnavailableError
 from tenbridge.training.quorum import QuorumPolicy
 from tenbridge.training.samples import SiteSample
 from tenbridge.training.site_round import SiteRound
@@ -205,7 +205,8 @@ class TrainingService:
             # Only the error's class leaves the site: its text could name the site's data.
             cause = f"{type(step).__name__} failed with {type(error).__name__}"
             logger.warning("%s: %s", cause, error, exc_info=not isinstance(error, TenbridgeError))
-            raise StepFailedError(cause) from error
+            error_type = StepUnavailableError if isinstance(error, UnavailableError) else StepFailedError
+            raise error_type(cause) from error
 
     async def _join_training(self, active: _ActiveRound, step: TrainStep) -> dict[SumKind, AbstentionReason]:
         if active.training_task is None:
