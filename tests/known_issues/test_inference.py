@@ -8,6 +8,7 @@ import pytest
 from tenbridge import load_encoder
 from tenbridge.encoder.hashed import create_hashed_encoder
 from tenbridge.training.coordinator_round import Phase
+from tenbridge.training.evaluation import evaluate_candidate
 from tenbridge.training.samples import SiteSample
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.process.support import SEARCH_TIMEOUT_MS, create_texts, put_texts
@@ -31,6 +32,26 @@ def test_scores_do_not_reveal_a_document_vector(start_cluster, tmp_path):
     cosine = estimate @ encoder.encode_documents([text])[0] / np.linalg.norm(estimate)
     with detect_known_issue():
         assert cosine < 0.9
+
+
+@pytest.mark.xfail(reason="a phrase search confirms a guess", raises=KnownIssueError, strict=True)
+def test_phrase_searches_do_not_reveal_a_passage(start_cluster):
+    cluster, text = start_cluster(settings=SETTINGS, sites=2, **SINGLE_NODE), "lopez paid okafor"
+    cluster.create_client("site-01", "loader").put_document("case", text)
+    client, passage = cluster.create_client(read_retry_timeout_s=120), "lopez"
+    for word in 2 * [*NAMES, "paid", "called"]:
+        if client.search(passage, terms=[f"{passage} {word}"], timeout_ms=SEARCH_TIMEOUT_MS).hits:
+            passage += f" {word}"
+    with detect_known_issue():
+        assert passage != text
+
+
+@pytest.mark.xfail(reason="evaluation sums are not masked", raises=KnownIssueError, strict=True)
+def test_evaluation_report_does_not_reveal_the_document_count():
+    encoder, sample = create_hashed_encoder(4096), create_sample(0, 37)
+    report = evaluate_candidate(encoder, encoder, encoder, sample, (1.0,))
+    with detect_known_issue():
+        assert report.identifier_probes.query_count != len(sample.texts)
 
 
 @pytest.mark.xfail(reason="every member holds the encoder", raises=KnownIssueError, strict=True)
