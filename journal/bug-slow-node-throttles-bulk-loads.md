@@ -1,4 +1,4 @@
-# One slow node throttles bulk loads (open)
+# One slow node throttled bulk loads
 
 **Found by** an independent test of search. With a 300 ms fsync at one node of three, four concurrent loads of 12 MB took 29 and 68 s.
 Before [the backlog limit](bug-prose-load-fails-searches.md), they took 12 and 17 s.
@@ -23,4 +23,25 @@ Its peers had almost none. Leaders also changed during the load, so the limit ma
 
 None was kept: each weakens durability or the protection of searches, without a reliable gain. Pacing by the backlog of a shard's peers was not tried.
 
-**Expected failure.** `test_stalled_builds_of_one_replica_in_three_do_not_delay_bulk_puts`, which checks the limiter without a cluster.
+**A second trace** showed builds of 2 to 4 s for a few hundred rows. Each waits for several fsyncs, one per 4 MiB of its file, so the disk
+limits the node's indexing rate. Whenever the node led no shard, the load ran at full speed. That happened by chance, which explains the scatter above.
+
+**Fix.** A node is not writable while its backlog is at least half the limit and its threads spend over 0.9 s per second in file writes. After three
+such checks, the existing rule hands its shards to a writable follower. If all disks are as slow, there is none.
+
+| Variant, one run each at a load average of 19 to 34 | Node's fsync | Documents | Seconds |
+|---|---|---|---|
+| The node is dead | | 16,000; 32,000 | 23 and 21; 44 |
+| Unchanged; the node lost its shards after 8 s | 300 ms | 16,000 | 29 |
+| No flush of term segments at all, which would leave up to 256 MiB of dirty pages ahead of the log's fsync | 300 ms | 16,000 | 22 |
+| No final fsync below 32 MiB; the node kept its shards | 300 ms | 32,000 | 233 |
+| Resigning while one write has run for 0.1 s | 300 ms; 100 ms | 16,000 | 32; 64 |
+| **The fix** | 100 ms; no delay | 16,000 | 24; 22 |
+| All nodes slow, with and without the fix | 30 ms | 16,000 | 41 and 38 |
+
+No concurrent search failed in the runs with the fix.
+
+**Cost.** The first 3 s of a load are slow, and the other nodes embed all writes. The slow node's backlog grows, so its searches are hedged to them.
+
+**Test.** `test_leader_whose_disk_delays_term_builds_resigns_until_it_recovers` in `tests/process/test_stalled_node.py`. It replaces an
+expected failure that required a mocked limiter to ignore a full backlog, which fails searches.

@@ -5,6 +5,7 @@ import errno
 import os
 import re
 import secrets
+import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -15,6 +16,8 @@ from typing import BinaryIO
 SYNC_INTERVAL_BYTES = 4 * 1024**2
 DISK_STALL_TIMEOUT_S = 15.0
 
+_write_time_lock = threading.Lock()
+_finished_write_seconds = 0.0
 _write_start_times: dict[object, float] = {}
 
 _FALLOC_FL_KEEP_SIZE, _FALLOC_FL_PUNCH_HOLE = 1, 2
@@ -27,13 +30,22 @@ def is_disk_stalled(start_time: float = 0.0) -> bool:
     return any(start_time <= each <= max_time for each in _write_start_times.copy().values())
 
 
+def measure_write_seconds() -> float:
+    """Return the time that all threads have spent in this module's writes and flushes so far."""
+    with _write_time_lock:
+        start_times, now = _write_start_times.copy().values(), time.monotonic()
+        return _finished_write_seconds + sum(now - each for each in start_times)
+
+
 @contextmanager
 def _track_write() -> Iterator[None]:
+    global _finished_write_seconds
     _write_start_times[key := object()] = time.monotonic()
     try:
         yield
     finally:
-        del _write_start_times[key]
+        with _write_time_lock:
+            _finished_write_seconds += time.monotonic() - _write_start_times.pop(key)
 
 
 @_track_write()

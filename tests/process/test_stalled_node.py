@@ -63,6 +63,15 @@ def activate_new_version(cluster):
     assert ScoreChecker(cluster).check_site(Gateway(cluster), TEXTS) == version
 
 
+def test_leader_whose_disk_delays_term_builds_resigns_until_it_recovers(cluster):
+    with inject_fault(cluster, "hang-fsync", "terms"):
+        # These rows need a segment file. The later ones then exceed the node's backlog limit.
+        put_texts(cluster, create_texts("short", 3_000))
+        put_texts(cluster, {f"long-{index}": "cash deposits " * 500 for index in range(1_000)})
+        wait_until(lambda: get_leader(cluster) != NODE, 20)
+    wait_until(lambda: get_leader(cluster) == NODE)
+
+
 def test_leader_that_cannot_store_the_weights_delays_no_cutover_and_resigns(cluster):
     with inject_fault(cluster, "fail-fsync", "models"):
         activate_new_version(cluster)

@@ -7,6 +7,7 @@ import asyncio
 
 from tenbridge.clock import read_clock
 from tenbridge.node.maintenance.stalls import StallMonitor
+from tenbridge.node.state.backlog import BacklogMonitor
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.node.state.versions import VersionSlots
 from tenbridge.service import TaskSet
@@ -27,6 +28,7 @@ class LeadershipBalancer:
         self._shards = shards
         self._slots = slots
         self._stalls = stalls
+        self._backlog = BacklogMonitor(shards)
         preferred_shards = [shard for shard, each in shards.replicas.items() if each.log.is_preferred_leader]
         self._passed_check_counts = dict.fromkeys(preferred_shards, 0)
         self._failed_check_counts = dict.fromkeys(shards.replicas, 0)
@@ -43,6 +45,7 @@ class LeadershipBalancer:
             await asyncio.sleep(TRANSFER_POLL_INTERVAL_S)
 
     async def _update_leaderships(self) -> None:
+        self._backlog.take_sample()
         for shard, replica in self._shards.replicas.items():
             replica.log.core.is_writable = is_writable = self._can_accept_writes(replica)
             self._failed_check_counts[shard] = 0 if is_writable else self._failed_check_counts[shard] + 1
@@ -74,5 +77,6 @@ class LeadershipBalancer:
             and not self._stalls.is_loading_stalled()
             and replica.terms.get_view().is_searchable
             and not self._stalls.is_term_index_stalled(replica)
+            and not self._backlog.is_disk_bound
             and not replica.state.directory.is_marked_corrupt()
         )

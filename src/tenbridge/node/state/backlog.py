@@ -4,17 +4,37 @@ import asyncio
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 
+from tenbridge.clock import read_clock
+from tenbridge.files import measure_write_seconds
 from tenbridge.node.state.shards import LocalShards
 
 MAX_NODE_BACKLOG_BYTES = 3 * 1024 * 1024
 # Half of a bulk write's timeout, so that one shard's stuck build fails no write to another shard.
 MAX_BACKLOG_WAIT_S = 15.0
 POLL_INTERVAL_S = 0.005
+# Seconds in writes per second, summed over threads. One hung write gives 1.
+MIN_DISK_BOUND_RATIO = 0.9
 
 
 def count_backlog_bytes(shards: LocalShards) -> int:
     """Followers count too, so a node that cannot keep up with other leaders adds no rows of its own."""
     return sum(replica.terms.count_backlog_bytes() for replica in shards.replicas.values())
+
+
+class BacklogMonitor:
+    """Detects that the disk keeps the backlog near its limit, so that another node should lead."""
+
+    def __init__(self, shards: LocalShards) -> None:
+        self._shards = shards
+        self._sample_time, self._write_seconds = read_clock(), measure_write_seconds()
+        self.is_disk_bound = False
+
+    def take_sample(self) -> None:
+        now, write_seconds = read_clock(), measure_write_seconds()
+        is_disk_busy = write_seconds - self._write_seconds > MIN_DISK_BOUND_RATIO * (now - self._sample_time)
+        self._sample_time, self._write_seconds = now, write_seconds
+        # The limiter makes a backlog oscillate around the limit.
+        self.is_disk_bound = is_disk_busy and count_backlog_bytes(self._shards) >= MAX_NODE_BACKLOG_BYTES / 2
 
 
 class BacklogLimiter:
