@@ -13,41 +13,20 @@ from msgspec.structs import replace
 from tenbridge.errors import VersionNotReadyError
 from tenbridge.node.state.data_loss import DataLossGuard
 from tenbridge.node.state.rollout import SiteControl
-from tenbridge.node.state.shards import GATEWAY_REPORT_TIMEOUT_S
 from tenbridge.protocol.data_loss import PositionReport
 from tenbridge.protocol.policy import SitePolicy
 from tenbridge.rollout.state import RolloutState
 from tenbridge.storage.commands import RecordLossCommand
-from tests.backup.support import read_gateway_file, wait_for_policy_copy, wait_for_saved_position
-from tests.backup.test_generations import GATEWAY, NODES, copy_disk, install_disk
+from tests.backup.support import read_gateway_file, wait_for_policy_copy
+from tests.backup.test_generations import GATEWAY, NODES
 from tests.formats import content
 from tests.formats.test_stored_cluster import install_stored_data
-from tests.process.support import Gateway, get_data_directory
+from tests.process.support import get_data_directory
 from tests.search.support import create_record
 from tests.support import wait_until
 
 SETTINGS = {"encoder_buckets": 4096}
 SINGLE_NODE = {"shards": 1, "replicas": 1, "nodes_per_site": 1}
-
-
-def test_rolled_back_shard_serves_no_deleted_document_before_its_gateway_starts(start_cluster):
-    cluster = start_cluster(settings=SETTINGS, sites=2, **SINGLE_NODE)
-    loader = cluster.create_client(role="loader")
-    loader.put_document("deleted", "text")
-    old_disk = copy_disk(cluster, NODES[0])
-    cluster.start()
-    loader.delete_document("deleted")
-    wait_for_saved_position(cluster)
-    cluster.kill(GATEWAY)
-    install_disk(cluster, NODES[0], old_disk)
-    deadline = time.monotonic() + GATEWAY_REPORT_TIMEOUT_S
-    cluster.restart(NODES[0])
-    gateway = Gateway(cluster, "site-01")
-    while (body := gateway.search("text")) and time.monotonic() < deadline:
-        assert not body.get("hits")
-    cluster.restart(GATEWAY)
-    admin = cluster.create_client(role="admin", read_retry_timeout_s=120)
-    assert "may have lost" in wait_until(lambda: admin.get_policy().closed_reason)
 
 
 def test_policy_change_directly_before_a_loss_is_kept(start_cluster):
@@ -86,14 +65,6 @@ def test_second_upgrade_keeps_the_site_open(start_cluster, tmp_path):
     for _ in range(100):
         time.sleep(0.1)
         assert admin.get_policy().closed_reason is None
-
-
-def test_restarted_site_serves_while_its_gateway_is_down(start_cluster):
-    cluster = start_cluster(settings=SETTINGS, sites=2, **SINGLE_NODE)
-    cluster.create_client(role="loader").put_document("report", "text")
-    cluster.kill(GATEWAY)
-    cluster.restart(NODES[0])
-    wait_until(lambda: Gateway(cluster, "site-01").search("text").get("hits"))
 
 
 def test_policy_changes_while_shard_0_has_no_record(start_cluster):

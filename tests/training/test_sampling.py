@@ -15,7 +15,7 @@ def test_pairs_of_private_documents_do_not_lengthen_an_event_loop_turn():
     store.scan_pairs = lambda start_key: (item for item in pairs if item[0] >= start_key)
     store.find_row.side_effect = lambda document_id: document_id
     store.shared_rows.is_live = lambda row: row == 999
-    sampler = SiteSampler(MagicMock(), shards, AsyncMock())
+    sampler = SiteSampler(MagicMock(), shards, AsyncMock(), AsyncMock())
     sampled_pairs, next_key = [], b""
     while next_key is not None:
         store.find_row.reset_mock()

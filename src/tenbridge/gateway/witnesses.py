@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import random
 import zlib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -12,6 +13,7 @@ from typing import Generic, TypeVar
 import msgspec
 
 from tenbridge.clock import read_clock
+from tenbridge.errors import TenbridgeError
 from tenbridge.files import write_atomically
 from tenbridge.protocol.data_loss import (
     AWAIT_POSITIONS,
@@ -20,6 +22,7 @@ from tenbridge.protocol.data_loss import (
     PolicyCopy,
     PositionReport,
 )
+from tenbridge.protocol.forwarding import FORWARD_CALL, ForwardRequest
 from tenbridge.protocol.method import Empty
 from tenbridge.protocol.policy import READ_POLICY
 from tenbridge.service import TaskSet
@@ -35,6 +38,7 @@ SAVE_INTERVAL_S = 1.0
 POLICY_INTERVAL_S = 1.0
 RETRY_INTERVAL_S = 0.25
 CALL_TIMEOUT_S = 2.0
+POSITION_TIMEOUT_S = POSITION_WAIT_S + CALL_TIMEOUT_S
 # Outlasts an election in shard 0.
 COPY_TIMEOUT_S = 10.0
 DISK_TIMEOUT_S = 2.0
@@ -77,8 +81,12 @@ class PositionWitness:
         report = file.value or PositionReport()
         self._positions, self._restore_time_ms = dict(report.positions), report.restore_time_ms
         for peer in site.peers:
+            failure_event = asyncio.Event()
+            tasks.spawn(
+                self._forward_reports(peer, site, failure_event), f"forward the log positions to {peer.name}"
+            )
             tasks.run_periodically(
-                partial(self._await_positions, peer),
+                partial(self._await_positions, peer, failure_event),
                 POSITION_INTERVAL_S,
                 f"read the log positions of {peer.name}",
                 retry_s=RETRY_INTERVAL_S,
@@ -90,9 +98,29 @@ class PositionWitness:
     def _create_report(self) -> PositionReport:
         return PositionReport(dict(self._positions), self._restore_time_ms)
 
-    async def _await_positions(self, peer: Peer) -> None:
+    async def _await_positions(self, peer: Peer, failure_event: asyncio.Event) -> None:
         report = self._create_report()
-        reply = await peer.call(AWAIT_POSITIONS, report, POSITION_WAIT_S + CALL_TIMEOUT_S)
+        try:
+            self._merge_reply(report, await peer.call(AWAIT_POSITIONS, report, POSITION_TIMEOUT_S))
+        except TenbridgeError:
+            failure_event.set()
+            raise
+
+    async def _forward_reports(self, peer: Peer, site: SiteClient, failure_event: asyncio.Event) -> None:
+        """Repeat each failed report through another node, because `peer` needs one for forwarded writes.
+
+        It is a separate task, so that a paused forwarding node delays no direct report.
+        """
+        while await failure_event.wait():
+            failure_event.clear()
+            if relays := [each for each in site.peers if each is not peer and each.is_connected]:
+                report = self._create_report()
+                request = ForwardRequest(peer.name, AWAIT_POSITIONS.code, msgspec.msgpack.encode(report))
+                with suppress(TenbridgeError):
+                    reply = await random.choice(relays).call(FORWARD_CALL, request, POSITION_TIMEOUT_S)
+                    self._merge_reply(report, AWAIT_POSITIONS.decode_reply(bytes(reply)))
+
+    def _merge_reply(self, report: PositionReport, reply: PositionReport) -> None:
         if reply.restore_time_ms < self._restore_time_ms:
             return
         if reply.restore_time_ms > self._restore_time_ms:

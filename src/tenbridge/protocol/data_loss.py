@@ -73,6 +73,8 @@ class ContinuationRequest(Struct, frozen=True):
 
 # Returns the generation of the callee's last durable entry if its history contains `last_entry`, or else 0.
 FIND_CONTINUATION = Method("find_continuation", ContinuationRequest, int, Caller.OWN_NODE)
+# Returns the last applied entry of each of the callee's replicas that may serve documents.
+READ_VERIFIED_POSITIONS = Method("read_verified_positions", Empty, ShardPositions, Caller.OWN_NODE)
 READ_NODE_HISTORY = Method("read_node_history", Empty, NodeHistory, Caller.OWN_NODE)
 # Takes the time of the sender's last restore from nothing, in milliseconds since the epoch.
 ANNOUNCE_RESTORE = Method("announce_restore", int, Empty, Caller.OWN_NODE)

@@ -9,6 +9,7 @@ import numpy as np
 
 from tenbridge.background_budget import TaskPacer
 from tenbridge.index.bitmaps import get_bits
+from tenbridge.node.state.data_loss import DataLossGuard
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.protocol.method import Identity
 from tenbridge.protocol.site import SAMPLE_PAIRS, SAMPLE_TEXTS, PairsReply, PairsRequest, TextsRequest
@@ -41,7 +42,10 @@ async def _read_texts(replica: ShardReplica, rows: list[int]) -> list[str]:
 
 
 class SiteSampler:
-    def __init__(self, network: Network, shards: LocalShards, pacer: TaskPacer) -> None:
+    def __init__(
+        self, network: Network, shards: LocalShards, loss_guard: DataLossGuard, pacer: TaskPacer
+    ) -> None:
+        self._loss_guard = loss_guard
         self._pacer = pacer
         self._site = network.get_site(network.identity.site)
         self._shards = shards
@@ -103,6 +107,7 @@ class SiteSampler:
     async def _read_pair_page(self, caller: Identity, request: PairsRequest) -> PairsReply:
         replica = self._shards.get_replica(request.shard)
         await replica.log.confirm_read()
+        await self._loss_guard.require_open_site(replica)
         store = replica.state.store
         queries: list[str] = []
         rows: list[int] = []
@@ -121,6 +126,7 @@ class SiteSampler:
     async def _read_text_page(self, caller: Identity, request: TextsRequest) -> list[str]:
         replica = self._shards.get_replica(request.shard)
         await replica.log.confirm_read()
+        await self._loss_guard.require_open_site(replica)
         sample_key, rows = self._text_samples.get(request.shard, (None, []))
         if sample_key != (request.seed, request.limit):
             generator = np.random.default_rng(request.seed)

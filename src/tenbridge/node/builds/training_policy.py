@@ -70,6 +70,7 @@ class TrainingPolicy:
         replica = self._shards.get_replica(0)
         replica.require_leadership()
         await replica.log.confirm_read()
+        replica.require_verified_history()
         if replica.record is None:
             # An import would start a new policy before the lost one is reinstated.
             raise UnavailableError("shard 0 has no rollout record yet")

@@ -238,4 +238,6 @@ class ShardAccessService:
         return replica.state.access_requests.list_requesters(query.requester_site)
 
     def _get_replica(self, request_id: str) -> ShardReplica:
-        return self._shards.get_replica(parse_request_id(request_id)[1])
+        replica = self._shards.get_replica(parse_request_id(request_id)[1])
+        replica.require_verified_history()
+        return replica

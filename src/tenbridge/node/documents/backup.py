@@ -85,7 +85,7 @@ class BackupService:
     async def _open_export(self, caller: Identity, shard: int) -> ExportHandle:
         replica, start_time = self._shards.get_replica(shard), time.time()
         await replica.log.confirm_read()
-        replica.require_witnessed_entries(caller.name, may_be_forwarded=False)
+        replica.require_witnessed_entries(caller.name)
         # A shard adopts a record only after any loss of its data has closed the site.
         if replica.record is None or get_generation(replica.state.applied_term) != replica.log.generation:
             raise UnavailableError(f"shard={shard} is not initialized, and may have lost acknowledged writes")

@@ -76,10 +76,14 @@ class DataLossGuard:
 
     async def read_closed_reason(self, replica: ShardReplica) -> str | None:
         """A shard that never lost data holds no deleted document, so its reads need not ask shard 0."""
-        if not replica.verify_history():
-            raise UnavailableError(f"shard={replica.shard} may lack writes that a gateway has seen")
-        may_be_closed = replica.state.store.loss_generation or self._shards.policy.closed_reason
-        return (await self._read_policy()).closed_reason if may_be_closed else None
+        replica.require_verified_history()
+        if not replica.state.store.loss_generation and not self._shards.policy.closed_reason:
+            return None
+        is_closure_pending = replica.record is None and replica.rows.row_count > 0
+        reason = (await self._read_policy()).closed_reason
+        if is_closure_pending and not reason:
+            raise UnavailableError(f"shard={replica.shard} has lost data, and has not yet closed the site")
+        return reason
 
     async def require_open_site(self, replica: ShardReplica) -> None:
         if reason := await self.read_closed_reason(replica):

@@ -1,31 +1,36 @@
 """Compares this node's logs with the positions that the site's gateways have seen committed.
 
 A rolled-back disk looks intact. If the other copies of an entry are lost or rolled back too, only a process
-outside the shard can know of that entry.
+outside the shard can know of that entry. A replica that has reached a serving peer's position needs no
+report, because it returns nothing that this peer would not.
 """
 
 import asyncio
 import contextlib
 import logging
+from functools import partial
 
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.protocol.data_loss import (
     AWAIT_POSITIONS,
     POSITION_WAIT_S,
+    READ_VERIFIED_POSITIONS,
     EntryId,
     PositionReport,
     ShardPositions,
 )
 from tenbridge.protocol.generations import get_generation
-from tenbridge.protocol.method import Identity
-from tenbridge.service import TaskSet
-from tenbridge.transport.network import Network
+from tenbridge.protocol.method import Empty, Identity
+from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
+from tenbridge.transport.network import Network, Peer
 
 logger = logging.getLogger(__name__)
 
 CHECK_INTERVAL_S = 1.0
 RECHECK_INTERVAL_S = 0.05
 CONFIRMATION_TIMEOUT_S = 2.0
+PEER_POLL_INTERVAL_S = 0.1
+PEER_TIMEOUT_S = 2.0
 
 
 class PositionService:
@@ -36,6 +41,31 @@ class PositionService:
             replica.start_report_timeout()
         network.register(AWAIT_POSITIONS, self._await_positions)
         tasks.run_periodically(self._check_logs, self._get_interval, "check log positions", self._check_event)
+        network.register(READ_VERIFIED_POSITIONS, self._read_verified_positions)
+        peer_names = {name for replica in shards.replicas.values() for name in replica.members}
+        for name in peer_names - {network.identity.name}:
+            tasks.run_periodically(
+                partial(self._compare_peer_positions, network.get_peer(name)),
+                lambda: PEER_POLL_INTERVAL_S if self._needs_peer_positions() else FALLBACK_INTERVAL_S,
+                f"read the verified log positions of {name}",
+            )
+
+    async def _read_verified_positions(self, caller: Identity, request: Empty) -> ShardPositions:
+        return {
+            shard: replica.state.term_history.last_entry
+            for shard, replica in self._shards.replicas.items()
+            if replica.log.is_caught_up and replica.verify_history() and not replica.may_have_unrecorded_loss
+        }
+
+    def _needs_peer_positions(self) -> bool:
+        return any(replica.needs_position_report for replica in self._shards.replicas.values())
+
+    async def _compare_peer_positions(self, peer: Peer) -> None:
+        if self._needs_peer_positions():
+            positions = await peer.call(READ_VERIFIED_POSITIONS, Empty(), PEER_TIMEOUT_S)
+            for shard, replica in self._shards.replicas.items():
+                if shard in positions and not replica.lacks_entry(positions[shard]):
+                    replica.has_peer_history = True
 
     async def _await_positions(self, caller: Identity, report: PositionReport) -> PositionReport:
         restore_time_ms = self._shards.generation.get_legacy_restore_time()

@@ -35,7 +35,7 @@ from tenbridge.transport.network import IncomingCall, Network
 
 logger = logging.getLogger(__name__)
 
-# A gateway that cannot reach this node never reports to it, and has its writes forwarded.
+# Other banks search a site even while all of its gateways are down.
 GATEWAY_REPORT_TIMEOUT_S = 10.0
 
 
@@ -43,6 +43,7 @@ class ShardReplica:
     __slots__ = (
         "_is_history_verified",
         "_report_deadline",
+        "has_peer_history",
         "log",
         "may_reassign_rows",
         "members",
@@ -59,6 +60,8 @@ class ShardReplica:
         self.members = members
         self._report_deadline = math.inf
         self._is_history_verified = False
+        # Whether the log has reached the last applied entry of a peer that serves documents.
+        self.has_peer_history = False
         self.state = state
         self.log = log
         # If so, the node discards at its start what it has derived from rows beyond those of the database.
@@ -74,15 +77,27 @@ class ShardReplica:
     def verify_history(self) -> bool:
         """Return whether documents may be served, although the disk may have been rolled back.
 
-        That takes a gateway's report or its timeout. The result then stays, because a follower can lag.
+        That takes a gateway's report, its timeout, or the history of a serving peer. The result then stays,
+        because a follower can lag.
         """
-        if not self._is_history_verified and (
-            self.witnessed_entries or read_clock() >= self._report_deadline
-        ):
-            # A loss takes effect with the first entry of its generation.
-            is_generation_applied = get_generation(self.state.applied_term) == self.log.generation
-            self._is_history_verified = is_generation_applied and not self.lacks_witnessed_entry
+        if not self._is_history_verified and not self.needs_position_report:
+            self._is_history_verified = not self.may_have_unrecorded_loss
         return self._is_history_verified
+
+    def require_verified_history(self) -> None:
+        if not self.verify_history():
+            raise UnavailableError(f"shard={self.shard} may lack writes that a gateway has seen")
+
+    @property
+    def needs_position_report(self) -> bool:
+        return (
+            not self.witnessed_entries and not self.has_peer_history and read_clock() < self._report_deadline
+        )
+
+    @property
+    def may_have_unrecorded_loss(self) -> bool:
+        """A loss takes effect with the first entry of its generation."""
+        return get_generation(self.state.applied_term) != self.log.generation or self.lacks_witnessed_entry
 
     @property
     def lacks_witnessed_entry(self) -> bool:
@@ -132,10 +147,9 @@ class ShardReplica:
         if not self.log.is_leader:
             raise NotLeaderError(f"this node does not lead shard={self.shard}", leader=self.log.leader)
 
-    def require_witnessed_entries(self, gateway: str, *, may_be_forwarded: bool = True) -> None:
+    def require_witnessed_entries(self, gateway: str) -> None:
         """A rolled-back shard looks intact until `gateway` has reported the entry that it knows."""
-        needs_report = not may_be_forwarded or read_clock() < self._report_deadline
-        if (needs_report and gateway not in self.witnessed_entries) or self.lacks_witnessed_entry:
+        if gateway not in self.witnessed_entries or self.lacks_witnessed_entry:
             raise UnavailableError(f"shard={self.shard} may lack writes that {gateway} has seen")
 
     async def commit_command(self, command: Command, *, barrier: bool = False) -> Any:
