@@ -1,13 +1,25 @@
-# An erasure during a reload removes training pairs
+# An erasure during a reload removed training pairs at some replicas
 
 **Found by** an independent reading of the shard's state, and reproduced without processes.
 
-**Symptom.** A reload saves an id's draft and then its final text. A replica that erases in between loses the final text's pairs; the others keep them.
+**Symptom.** A reload saves an id's draft and then its final text. A replica that erased in between lost the final text's pairs; the others kept them.
 
-**Cause.** The draft [sets the pairs aside](bug-unchanged-reload-removes-pairs.md), and each replica erases such pairs on its own, outside the log.
+**Cause.** The draft [sets the pairs aside](bug-unchanged-reload-removes-pairs.md), and each replica erased such pairs on its own, outside the log.
 
-**Still open.** No fix was tried. An erasure must remove an overwritten text's queries, and cannot know that the text will return.
-A log entry for that removal would make the replicas agree, but not keep the pairs.
+**Options.**
 
-**Expected failure.** `test_erasure_between_two_puts_of_a_reload_keeps_the_pairs_on_every_replica` in
-`tests/known_issues/test_storage.py`.
+- Encrypting an outdated pair under a key derived from its text needs no removal, and loses nothing. It was rejected: the ciphertext would
+  outlast the receipt and confirm a guess of the overwritten text, such as the digits of a redacted account number.
+- A log entry alone makes the replicas agree, but then any node's scheduled pass removes the pairs of a running reload everywhere.
+
+**Fix.** `EraseReferencesCommand` removes the pairs that were outdated at the log index where the pass began. A scheduled pass first waits
+up to an eighth of `erasure_deadline_s` (3 hours by default) for their texts to return. A late pass waits less, and a forced one not at all.
+
+**Cost.** After a real edit of a document with pairs, a scheduled pass starts that much later. The removal needs the shard's majority, so a
+node that is cut off keeps those queries until it has caught up.
+
+**Still open.** `tenbridge erase` between the two puts removes the pairs, at all replicas. No erasure can avoid that: up to the receipt, the requests
+equal those of a redaction, whose queries the receipt must cover. The same holds at the deadline. Only a client that sends no superseded text avoids it.
+
+**Tests.** `tests/erasure/test_references.py` and `tests/storage/test_training_pairs.py`. The expected failure is
+`test_forced_erasure_between_two_puts_of_a_reload_keeps_the_pairs` in `tests/known_issues/test_storage.py`.

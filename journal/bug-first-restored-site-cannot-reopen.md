@@ -6,7 +6,8 @@
 
 **Cause.** Reopening waits for a rollout record that names the restore, and a coordinator leads only with a majority of sites.
 
-**Still open.** The wait [keeps former hosts from serving](bug-earlier-site-serves-after-restore.md). The manual now names the majority; the message does not.
+**Fix.** The message names the majority, and says to restore or start the other sites. The wait stays: it
+[keeps former hosts from serving](bug-earlier-site-serves-after-restore.md), and a search needs at least half of the sites in any case.
 
-**Expected failure.** `test_first_restored_site_reopens_or_names_the_missing_majority` in
-`tests/known_issues/test_recovery.py`.
+**Test.** `test_first_restored_site_reopens_or_names_the_missing_majority` in
+`tests/backup/test_reopening.py`.

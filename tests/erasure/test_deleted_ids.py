@@ -1,5 +1,8 @@
 """A shard keeps only a digest of a deleted id."""
 
+import tarfile
+from pathlib import Path
+
 import msgspec
 import pytest
 
@@ -11,6 +14,8 @@ from tenbridge.storage.commands import DeleteCommand, RestoreOriginsCommand, Sta
 from tenbridge.storage.database import open_database
 from tenbridge.storage.document_store import DocumentStore
 from tests.erasure.test_erasure import create_canary, find_files
+from tests.formats import content
+from tests.formats.test_stored_cluster import install_stored_data
 from tests.process.support import get_data_directory
 from tests.storage.support import apply_command
 from tests.storage.test_shard_state import create_state, put_documents, read_all_documents
@@ -40,6 +45,35 @@ def test_erasure_removes_deleted_ids_from_all_but_the_audit_logs(start_cluster):
     cluster.restart(*cluster.list_names("node"))
     cluster.wait_until_healthy()
     assert loader.get_document("kept").text == "first"
+
+
+@pytest.mark.parametrize("archive_name", ["cluster-1.tar.xz", "cluster-2.tar.xz"])
+def test_erasure_removes_the_ids_that_an_earlier_release_deleted(
+    start_cluster, tmp_path_factory, archive_name
+):
+    directory, deleted_id = tmp_path_factory.mktemp("stored"), create_canary()
+    with tarfile.open(Path(content.__file__).with_name(archive_name)) as archive:
+        archive.extractall(directory, filter="data")
+    # The other site's shards have no dead row. RocksDB's info log gets the key in hexadecimal.
+    for path in directory.glob("data/*/documents/shard-*/0"):
+        database, key = open_database(path), b"t" + deleted_id.encode()
+        database.put(key, b"")
+        database.compact_range(key, key)
+        database.put(key, b"")
+        database.close()
+    cluster = start_cluster(settings=content.SETTINGS, **content.TOPOLOGY)
+    install_stored_data(cluster, directory)
+
+    def list_file_names():
+        spellings = (deleted_id, deleted_id.encode().hex().upper())
+        return {path.name[:8] for each in spellings for path in find_files(cluster, each)}
+
+    assert list_file_names() >= {"MANIFEST", "LOG"}
+    cluster.restart(*cluster.list_names("node"), *cluster.list_names("gateway"))
+    cluster.wait_until_healthy()
+    for site in cluster.state.sites:
+        cluster.create_client(site.name, "admin").erase_deleted_documents()
+    assert list_file_names() == set()
 
 
 def test_tombstones_of_an_earlier_release_are_converted(tmp_path):

@@ -11,9 +11,11 @@ from tenbridge.storage.commands import (
     AddPairsCommand,
     DeleteCommand,
     DeleteRowsCommand,
+    EraseReferencesCommand,
     PutKeepingFlagsCommand,
     RestoreReferencesCommand,
 )
+from tenbridge.storage.document_store import PAIRS_PER_ERASURE_PAGE
 from tests.storage.support import apply_command
 from tests.storage.test_shard_state import create_state, put_documents
 
@@ -22,6 +24,12 @@ def put_document(state, document, removes_pairs=True):
     key, record = b"%d" % state.applied_index, msgspec.msgpack.encode(document)
     command = PutKeepingFlagsCommand(key, [b"a"], [record], {"digest-1": b""}, removes_pairs=removes_pairs)
     apply_command(state, command)
+
+
+def erase_references(state, log_index=None):
+    log_index, start_key = log_index or state.applied_index, b""
+    while start_key is not None:
+        start_key = apply_command(state, EraseReferencesCommand(log_index, start_key))
 
 
 def list_queries(state):
@@ -60,7 +68,7 @@ def test_only_the_last_record_of_an_id_counts(state):
     apply_command(
         state, PutKeepingFlagsCommand(b"key", [b"a"] * 2, records, {"digest-1": b""}, removes_pairs=True)
     )
-    state.store.erase_outdated_pairs()
+    erase_references(state)
     assert list_queries(state) == ["old query"]
 
 
@@ -79,12 +87,38 @@ def test_each_text_gets_its_own_pairs_back(state):
 def test_removed_pairs_do_not_return_with_their_text(state, removal):
     put_document(state, Document("a", "redacted"))
     if removal == "erasure":
-        state.store.erase_outdated_pairs()
+        erase_references(state)
     else:
         apply_command(state, DeleteCommand(b"delete", [b"a"]))
         put_document(state, Document("a", "other text"))
     put_document(state, Document("a", "old text"))
     assert list_queries(state) == []
+
+
+def test_late_erasure_keeps_the_pairs_that_were_outdated_after_its_log_index(state):
+    for text in ("draft", "old text"):
+        put_document(state, Document("a", text))
+    log_index = state.applied_index
+    put_document(state, Document("a", "draft"))
+    erase_references(state, log_index)
+    put_document(state, Document("a", "old text"))
+    assert list_queries(state) == ["old query"]
+
+
+def test_erasure_removes_every_page_of_outdated_pairs_and_requires_a_compaction(state):
+    pairs = [TrainingPair(f"query {index}", "a") for index in range(2 * PAIRS_PER_ERASURE_PAGE)]
+    apply_command(state, AddPairsCommand(b"key", pairs))
+    put_document(state, Document("a", "redacted"))
+    log_index = state.applied_index
+    assert (state.store.has_outdated_pairs(log_index), state.store.has_removals(log_index + 1)) == (
+        True,
+        False,
+    )
+    erase_references(state)
+    assert (state.store.has_outdated_pairs(log_index), state.store.has_removals(log_index + 1)) == (
+        False,
+        True,
+    )
 
 
 def test_backup_omits_outdated_pairs(state):

@@ -70,4 +70,17 @@ class ErasureProgress(Struct, frozen=True):
     step: str
 
 
+class EraseReferencesRequest(Struct, frozen=True):
+    """Asks the leader of `shard` to commit an `EraseReferencesCommand`."""
+
+    shard: int
+    log_index: int
+    start_key: bytes
+
+
+class EraseReferencesReply(Struct, frozen=True):
+    next_key: bytes | None
+
+
+ERASE_REFERENCES = Method("erase_references", EraseReferencesRequest, EraseReferencesReply, Caller.OWN_NODE)
 ERASE_DEAD_ROWS = Method("erase_dead_rows", str, ErasureProgress, Caller.OWN_GATEWAY)

@@ -143,6 +143,22 @@ class AccessRequestStore:
             for request_id in list(self._open_ids[document_id]):
                 self._end_request(request_id, reason)
 
+    def list_erasable_requests(self) -> list[str]:
+        """Return the ended requests that still name a deleted or private document.
+
+        Both count, so that a requester cannot tell one from the other.
+        """
+        requests = (header.request for header in self._headers.values())
+        ended = [each for each in requests if each.state == "ended" and each.document_id]
+        rows = self._store.find_rows([each.document_id for each in ended])
+        shared_ids = {each for each, row in rows.items() if self._store.shared_rows.is_live(row)}
+        return [each.request_id for each in ended if each.document_id not in shared_ids]
+
+    def erase_document_ids(self) -> None:
+        for header in map(self._get_header, self.list_erasable_requests()):
+            self._write_header(replace(header, request=replace(header.request, document_id="")))
+            self._store.record_removal()
+
     def handle_puts(self, command: PutCommand, *, compares_records: bool) -> None:
         """End the approvals whose content is no longer in the document. Call it before the batch commits.
 
@@ -223,6 +239,7 @@ class AccessRequestStore:
         self._write_header(_Header(replace(header.request, state="ended", end_reason=reason), header.cursor))
         for prefix in (_REMARKS, _CONTENT):
             self._store.write_entry(prefix + request_id.encode(), None)
+        self._store.record_removal()
 
     def _remove_request(self, request: AccessRequest) -> None:
         self._end_request(request.request_id, None)

@@ -172,6 +172,16 @@ class RestorePrivateFlagCommand(BaseCommand, tag=43):
     put: PutCommand | PutKeepingFlagsCommand
 
 
+class EraseReferencesCommand(BaseCommand, tag=44):
+    """Removes a page of the training pairs that were outdated at `log_index`, from `start_key` on.
+
+    Yields the next `start_key`, or None after the last page, which also empties ids in access requests.
+    """
+
+    log_index: int
+    start_key: bytes = b""
+
+
 class StartTermCommand(BaseCommand, tag=60):
     """The first entry of a term. That of an earlier release is empty."""
 
@@ -251,6 +261,7 @@ Command = (
     | StartTermCommand
     | MarkDeletedCasesCommand
     | RestorePrivateFlagCommand
+    | EraseReferencesCommand
 )
 
 encode_command = msgspec.msgpack.Encoder().encode

@@ -5,6 +5,7 @@ from pathlib import Path
 from rocksdict import BottommostLevelCompaction, CompactOptions, Rdict
 
 from tenbridge.files import list_matching_paths
+from tenbridge.protocol.backup import PLAIN_TOMBSTONE_PREFIX
 from tenbridge.storage.database import WRITE_BUFFER_BYTES, translate_errors
 
 # Eight files of level 0, and those that they overlap below.
@@ -16,7 +17,8 @@ KeyRange = tuple[bytes | None, bytes | None]
 class Compaction:
     """Removes the values that were deleted before its creation.
 
-    Release the snapshots older than `sequence`, compact every range, and wait until no obsolete file is left.
+    Release the snapshots older than `sequence`, compact every range, call `remove_file_history`, and wait
+    until no obsolete file is left.
     """
 
     def __init__(self, database: Rdict) -> None:
@@ -34,6 +36,8 @@ class Compaction:
         with translate_errors(self._directory):
             self._database.flush()
         end_keys = sorted({file["end_key"] for file in self._database.live_files()})[:-1]
+        # RocksDB logs the bounds of a range, and these keys hold ids.
+        end_keys = [key for key in end_keys if not key.startswith(PLAIN_TOMBSTONE_PREFIX)]
         return list(zip([None, *(key + b"\0" for key in end_keys)], [*end_keys, None], strict=True))
 
     def compact_range(self, key_range: KeyRange) -> None:
@@ -53,6 +57,13 @@ class Compaction:
                 f"the compaction of database {self._directory} failed with "
                 f"error_count={error_count} and remaining_files={remaining_names}"
             )
+
+    def remove_file_history(self) -> None:
+        """Remove the MANIFEST and rotated info logs, which name keys of replaced table files. Blocks."""
+        self._input_names.add((self._directory / "CURRENT").read_text().strip())
+        self.remove_unused_files()
+        for path in list_matching_paths(self._directory, r"LOG\.old\.\d+"):
+            path.unlink(missing_ok=True)
 
     def _count_errors(self) -> int:
         """Return the number of failed flushes and compactions since the database was opened."""

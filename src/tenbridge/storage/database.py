@@ -58,7 +58,8 @@ def _create_options() -> Options:
     options.set_keep_log_file_num(2)
     options.set_max_log_file_size(1024 * 1024)
     options.set_stats_dump_period_sec(0)
-    options.set_max_manifest_file_size(4 * 1024 * 1024)
+    # A MANIFEST names the first and last key of removed table files too, so every change starts a new one.
+    options.set_max_manifest_file_size(1)
     # RocksDB throttles a writer by sleeping, which here would stop the node's event loop.
     options.set_level_zero_slowdown_writes_trigger(200)
     options.set_level_zero_stop_writes_trigger(400)
@@ -87,7 +88,8 @@ def translate_errors(directory: Path, *, is_opening: bool = False) -> Iterator[N
         with suppress(OSError):
             (directory / _CORRUPTION_MARKER).touch(exist_ok=False)
             logger.error("database %s is corrupt: %s", directory, message)
-        raise DatabaseCorruptionError(f"database {directory} is corrupt") from error
+        advice = "; if no other replica has it, restore the site from a backup" if is_opening else ""
+        raise DatabaseCorruptionError(f"database {directory} is corrupt{advice}") from error
 
 
 def open_database(directory: Path, *, read_only: bool = False) -> Rdict:

@@ -9,12 +9,13 @@ from bisect import bisect_left
 from collections.abc import Container, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import cache, partial
+from itertools import islice
 from pathlib import Path
 from typing import Any, TypeVar, cast
 from weakref import WeakSet
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 from rocksdict import Rdict, WriteBatch
 
 from tenbridge.errors import ConfigurationError
@@ -43,13 +44,14 @@ T = TypeVar("T")
 FORMAT_VERSION = 2
 # One for each index slot. The features of a further backbone replace those that were written longest ago.
 MAX_BACKBONE_COUNT = 2
+PAIRS_PER_ERASURE_PAGE = 1_024
 
 LAST_ENTRY_PREFIX = b"L"  # past term -> its last EntryId
 _IDS = b"c"  # first row of a put -> ids of its rows, empty once erased
 _FEATURES = b"f"  # backbone id, live row -> int8 features of its text
 _RESULT = b"k"  # key epoch, idempotency key -> result, or {epoch of the write: result}
 _VALUE = b"m"  # name -> small value
-_OUTDATED_PAIR = b"o"  # hash of id, hash of query, hash of an overwritten text -> StoredPair
+_OUTDATED_PAIR = b"o"  # hash of id, hash of query, hash of an overwritten text -> _OutdatedPair
 _PAIR = b"p"  # hash of id, hash of query -> StoredPair
 _REMOVED_PAIRS = b"q"  # hash of an id whose pairs without a text hash a put has removed -> nothing
 _RECORD = b"r"  # live row -> Document
@@ -61,9 +63,17 @@ _DEAD_ROWS = b"x"  # log index -> rows that the entry removed
 # More rows than a shard can assign in the duration of one generation number. Revisions stay below 2**53.
 _REVISIONS_PER_GENERATION = 100_000
 
+
+class _OutdatedPair(StoredPair, frozen=True):
+    """`log_index` is that of the put that overwrote the pair's text."""
+
+    log_index: int = 0
+
+
 _pack_number = struct.Struct(">Q").pack
 _encode = msgspec.msgpack.Encoder().encode
 _decode_pair = msgspec.msgpack.Decoder(StoredPair).decode
+_decode_outdated_pair = msgspec.msgpack.Decoder(_OutdatedPair).decode
 
 
 def _hash_key(key: bytes) -> bytes:
@@ -84,7 +94,9 @@ def _get_tombstone_key(document_id: bytes) -> bytes:
 
 def _convert_plain_tombstones(database: Rdict) -> None:
     """A flush keeps the order of writes, so an interrupted conversion loses nothing."""
-    for document_id, origin in scan_prefix(database, PLAIN_TOMBSTONE_PREFIX):
+    for index, (document_id, origin) in enumerate(scan_prefix(database, PLAIN_TOMBSTONE_PREFIX)):
+        if index == 0:
+            database.put(_VALUE + b"removal_index", _encode(_read_position(database)[0]))
         database.put(_get_tombstone_key(document_id), origin)
         database.delete(PLAIN_TOMBSTONE_PREFIX + document_id)
 
@@ -287,21 +299,44 @@ class DocumentStore:
                 new_key = _get_pair_key(pair)
                 if pair.text_hash not in (b"", text_hash):
                     new_key = _OUTDATED_PAIR + new_key[1:] + pair.text_hash
+                    pair = _OutdatedPair(**asdict(pair), log_index=self.applied_index + 1)
                 if new_key != key:
                     self._batch.delete(key)
                     self._write_pair(new_key, pair)
 
-    def erase_outdated_pairs(self) -> None:
-        """Replicas erase at different times, so a returning text may get its pairs back at only some."""
+    def has_outdated_pairs(self, log_index: int) -> bool:
+        """Return whether a pair has been outdated since `log_index` or earlier. Blocks. Thread-safe."""
+        values = self.scan_entries(_OUTDATED_PAIR)
+        return any(_decode_outdated_pair(value).log_index <= log_index for value in values)
+
+    def erase_outdated_pairs(self, log_index: int, start_key: bytes) -> bytes | None:
+        """Remove one page of the pairs that `has_outdated_pairs` finds, and return the next page's key."""
+        entries = list(
+            islice(scan_prefix(self._database, _OUTDATED_PAIR, start_key), PAIRS_PER_ERASURE_PAGE + 1)
+        )
+        next_key = entries.pop()[0] if len(entries) > PAIRS_PER_ERASURE_PAGE else None
+        if keys := [key for key, value in entries if _decode_outdated_pair(value).log_index <= log_index]:
+            self.record_removal()
+        for key in keys:
+            self._batch.delete(_OUTDATED_PAIR + key)
+        return next_key
+
+    def record_removal(self) -> None:
+        """Make each replica's next erasure compact its database, although this entry removes no row."""
+        self.write_value("removal_index", self.applied_index + 1)
+
+    def has_removals(self, start_index: int) -> bool:
+        """Return whether an entry from `start_index` on has removed data that must be erased."""
+        has_dead_rows = next(self.scan_dead_rows(start_index), None) is not None
         with translate_errors(self._directory):
-            if next(scan_prefix(self._database, _OUTDATED_PAIR), None) is not None:
-                self._database.delete_range(_OUTDATED_PAIR, _PAIR)
+            return has_dead_rows or self.read_value("removal_index", int, -1) >= start_index
 
     def remove_overwritten_pairs(self, document_id: bytes, row: int) -> None:
         """Remove the id's training pairs that were saved for `row` or an earlier one."""
         for key, pair in self._read_pairs(document_id).items():
             if pair.row <= row:
                 self._batch.delete(key)
+                self.record_removal()
                 if not pair.text_hash:
                     self._batch.put(_REMOVED_PAIRS + _hash_key(document_id), b"")
 

@@ -32,6 +32,7 @@ from tenbridge.storage.commands import (
     DecideAccessRequestCommand,
     DeleteCommand,
     DeleteRowsCommand,
+    EraseReferencesCommand,
     FenceCommand,
     ImportTrainingCommand,
     MarkDeletedCasesCommand,
@@ -145,6 +146,9 @@ class ShardState:
             elif isinstance(command, MarkDeletedCasesCommand):
                 if command.request_key is None or not self.is_key_applied(command.request_key):
                     mark_deleted_cases(command, self.store)
+            elif isinstance(command, EraseReferencesCommand):
+                if (result := self.store.erase_outdated_pairs(command.log_index, command.start_key)) is None:
+                    self.access_requests.erase_document_ids()
             elif isinstance(command, StartTermCommand):
                 self.term_history.start_term(command.leader_id)
             elif isinstance(command, RecordLossCommand):

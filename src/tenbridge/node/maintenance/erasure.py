@@ -10,9 +10,10 @@ import msgspec
 
 from tenbridge.audit.log import AuditLog
 from tenbridge.clock import read_clock
-from tenbridge.errors import OverloadedError
+from tenbridge.errors import OverloadedError, TenbridgeError
 from tenbridge.files import write_atomically
 from tenbridge.node.maintenance.erasure_pass import Eraser, ErasureMark
+from tenbridge.node.maintenance.erasure_references import ReferenceEraser
 from tenbridge.node.state.shards import LocalShards
 from tenbridge.protocol.erasure import ERASE_DEAD_ROWS, ERASURE_REPLY_S, ErasureProgress, NodeReceipt
 from tenbridge.protocol.method import Identity
@@ -25,6 +26,9 @@ STATE_FILE = "erasure.json"
 CHECK_INTERVAL_S = 1.0
 CONFIRMATION_TIMEOUT_S = 5.0
 MAX_REMEMBERED_ERASURES = 256
+# The part of `deadline_s` for which a scheduled pass waits for the texts of outdated pairs to be saved again.
+RELOAD_TIMEOUT_RATIO = 1 / 8
+RELOAD_CHECK_COUNT = 16
 
 
 class _ErasureState(msgspec.Struct):
@@ -57,6 +61,7 @@ class ErasureService:
         self._name = network.identity.name
         self._shards = shards
         self._eraser = eraser
+        self._references = ReferenceEraser(network, shards)
         self._audit = audit
         self._deadline_s = deadline_s
         self._interval_s = deadline_s / 2
@@ -136,8 +141,12 @@ class ErasureService:
             return
         self._eraser.is_urgent = bool(waiting)
         self._eraser.backup_deadline = read_clock() + self._interval_s / 2
-        covered_at = started_at
-        if not await self._confirm_logs():
+        covered_at = self._state.covered_at
+        is_confirmed = await self._confirm_logs()
+        # A pass for a replaced database alone is due earlier than its outdated pairs are.
+        if is_confirmed and (waiting or is_scheduled or is_incomplete):
+            covered_at, is_confirmed = started_at, await self._erase_references()
+        if not is_confirmed:
             if not is_scheduled:
                 return
             # What this node has applied is erased in time, even while its peers are down.
@@ -155,6 +164,33 @@ class ErasureService:
         self._audit.record_event("erasure_finished", None, None, replicas=msgspec.to_builtins(replicas))
         for erasure in waiting:
             erasure.set_result(NodeReceipt(self._name, started_at, time.time(), replicas))
+
+    async def _erase_references(self) -> bool:
+        """Return whether the references to the rows that are dead now have been removed."""
+        log_indexes = {shard: each.state.applied_index for shard, each in self._shards.replicas.items()}
+        try:
+            await self._wait_for_reloads(log_indexes)
+            self._eraser.step = "removing outdated training pairs and ids through the shard logs"
+            await self._references.erase_references(log_indexes)
+        except (TenbridgeError, TimeoutError) as error:
+            logger.warning("could not remove the references to dead rows: %r", error)
+            return False
+        return True
+
+    async def _wait_for_reloads(self, log_indexes: dict[int, int]) -> None:
+        """A running load may have saved an id's draft but not yet its final text. A late pass waits less."""
+        self._eraser.step = "waiting for loads to save the texts of outdated training pairs again"
+        timeout_s = self._deadline_s * RELOAD_TIMEOUT_RATIO
+        delay_s = max(time.time() - self._state.covered_at - self._interval_s, 0)
+        deadline, check_time = read_clock() + timeout_s - delay_s, read_clock()
+        while read_clock() < deadline and not (
+            self._eraser.is_urgent or self._eraser.has_replaced_database(self._state.marks)
+        ):
+            if read_clock() >= check_time:
+                if not await self._references.has_outdated_pairs(log_indexes):
+                    return
+                check_time = read_clock() + timeout_s / RELOAD_CHECK_COUNT
+            await asyncio.sleep(min(CHECK_INTERVAL_S, deadline - read_clock()))
 
     async def _confirm_logs(self) -> bool:
         """Return whether every replica has applied all that was acknowledged before this call.

@@ -67,9 +67,6 @@ class _Target:
     start_index: int
     mark: ErasureMark
 
-    def has_dead_rows(self) -> bool:
-        return next(self.store.scan_dead_rows(self.start_index), None) is not None
-
 
 class Eraser:
     """`step` says what the running pass is doing. With `is_urgent`, it makes no pauses.
@@ -127,10 +124,9 @@ class Eraser:
         # rows, because the entry of a refused or repeated put holds text too.
         self.step = "truncating the shard logs, which waits for lagging replicas"
         await asyncio.gather(*(target.replica.log.truncate_log() for target in targets))
-        if changed := [target for target in targets if target.has_dead_rows()]:
+        if changed := [target for target in targets if target.store.has_removals(target.start_index)]:
             await self._wait_for_disk_space(changed)
             for target in changed:
-                target.store.erase_outdated_pairs()
                 await self._erase_ids(target)
             changed = [replace(target, compaction=target.store.create_compaction()) for target in changed]
             self.step = "purging the term indexes"
@@ -206,6 +202,7 @@ class Eraser:
             start_time = read_clock()
             await asyncio.to_thread(compaction.compact_range, key_range)
             await self._pause_after_step(start_time)
+        await asyncio.to_thread(compaction.remove_file_history)
         timeout_s, exports = POLL_INTERVAL_S, list(target.store.exports)
         while obsolete_files := compaction.list_obsolete_files():
             timeout_s *= 2

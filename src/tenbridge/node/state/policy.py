@@ -100,7 +100,8 @@ class PolicyService:
         ):
             raise UnavailableError(
                 "no coordinator has announced the restore to the other members yet; "
-                "one must run, with a consortium file that has this site's present addresses"
+                "one must run, reach a majority of the sites, and have this site's present addresses in its "
+                "consortium file. If half of the sites or more are down, restore or start them first"
             )
 
     async def _read_state(self) -> AccessState:

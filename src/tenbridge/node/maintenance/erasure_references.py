@@ -1,0 +1,51 @@
+"""Removes what still refers to dead rows: outdated training pairs, and ids in access requests.
+
+Later commands and reads depend on both, so the removal is a log entry and all replicas agree.
+"""
+
+import asyncio
+from collections.abc import Mapping
+
+from tenbridge.node.state.shards import LocalShards
+from tenbridge.protocol.erasure import ERASE_REFERENCES, EraseReferencesReply, EraseReferencesRequest
+from tenbridge.protocol.method import Identity
+from tenbridge.storage.commands import EraseReferencesCommand
+from tenbridge.transport.network import Network
+
+CALL_TIMEOUT_S = 5.0
+
+
+class ReferenceEraser:
+    """`log_indexes` has, by shard, the last entry that an erasure covers."""
+
+    def __init__(self, network: Network, shards: LocalShards) -> None:
+        self._site = network.get_site(network.identity.site)
+        self._shards = shards
+        network.register(ERASE_REFERENCES, self._commit_removal)
+
+    async def has_outdated_pairs(self, log_indexes: Mapping[int, int]) -> bool:
+        for shard, log_index in log_indexes.items():
+            if await asyncio.to_thread(
+                self._shards.replicas[shard].state.store.has_outdated_pairs, log_index
+            ):
+                return True
+        return False
+
+    async def erase_references(self, log_indexes: Mapping[int, int]) -> None:
+        """Return once this node has applied the removal. Raises TenbridgeError or TimeoutError."""
+        for shard, log_index in log_indexes.items():
+            replica = self._shards.replicas[shard]
+            has_pairs = await self.has_outdated_pairs({shard: log_index})
+            if has_pairs or replica.state.access_requests.list_erasable_requests():
+                start_key: bytes | None = b""
+                while start_key is not None:
+                    request = EraseReferencesRequest(shard, log_index, start_key)
+                    reply = await self._site.call_leader(shard, ERASE_REFERENCES, request, CALL_TIMEOUT_S)
+                    start_key = reply.next_key
+                await asyncio.wait_for(replica.log.confirm_read(), CALL_TIMEOUT_S)
+
+    async def _commit_removal(
+        self, caller: Identity, request: EraseReferencesRequest
+    ) -> EraseReferencesReply:
+        command = EraseReferencesCommand(request.log_index, request.start_key)
+        return EraseReferencesReply(await self._shards.get_replica(request.shard).commit_command(command))

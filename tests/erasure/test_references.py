@@ -1,0 +1,82 @@
+"""An erasure removes outdated training pairs and the ids in access requests, at every replica alike."""
+
+import json
+import time
+
+import pytest
+
+from tenbridge.node.maintenance.erasure import STATE_FILE
+from tests.erasure.test_erasure import SETTINGS, create_canary, find_files
+from tests.process.support import get_data_directory
+from tests.support import wait_until
+
+
+def save_draft(loader):
+    """Return the training query of the text "final", which the draft has overwritten."""
+    query = create_canary()
+    loader.put_document("report", "final")
+    loader.put_training_pairs([{"query": query, "document_id": "report"}])
+    loader.put_document("report", "draft")
+    return query
+
+
+def read_erasure_state(cluster, name):
+    return json.loads((get_data_directory(cluster, name) / STATE_FILE).read_text())
+
+
+def schedule_pass(cluster, name, delay_s):
+    """Restart the node with a pass that has been due for `delay_s`. Return the present time."""
+    cluster.terminate(name)
+    state = {"scheduled_at": time.time() - 86_400 / 2 - delay_s}
+    (get_data_directory(cluster, name) / STATE_FILE).write_text(json.dumps(state))
+    start_time = time.time()
+    cluster.restart(name)
+    cluster.wait_until_healthy()
+    return start_time
+
+
+@pytest.mark.parametrize(("delay_s", "expected_replica_count"), [(0, 3), (86_400 / 4, 0)])
+def test_scheduled_pass_during_a_reload_keeps_the_pairs_unless_it_is_late(
+    start_cluster, delay_s, expected_replica_count
+):
+    cluster = start_cluster(settings=SETTINGS, sites=1, shards=1)
+    loader, name = cluster.create_client(role="loader"), cluster.list_names("node")[2]
+    query = save_draft(loader)
+    start_time = schedule_pass(cluster, name, delay_s)
+
+    def is_pass_finished():
+        return read_erasure_state(cluster, name)["covered_at"] > start_time
+
+    if delay_s:
+        wait_until(is_pass_finished)
+    else:
+        time.sleep(5)
+    loader.put_document("report", "final")
+    cluster.create_client(role="admin").erase_deleted_documents()
+    assert is_pass_finished()
+    assert len(find_files(cluster, query)) == expected_replica_count
+
+
+def test_erasure_removes_the_ids_of_deleted_documents_from_access_requests(start_cluster):
+    cluster = start_cluster(settings=SETTINGS, sites=2, shards=1)
+    loader, admin = cluster.create_client(role="loader"), cluster.create_client(role="admin")
+    requester, approver = cluster.create_client("site-01"), cluster.create_client(role="approver")
+    ids = deleted_id, private_id, edited_id, approved_id = [create_canary() for _ in range(4)]
+    loader.put_documents({"id": each, "text": "first"} for each in ids)
+    request_ids = [requester.request_access("site-00", each, "reason").request_id for each in ids]
+    for request_id, document_id in zip(request_ids, ids, strict=True):
+        approver.approve_access_request(request_id, loader.get_document(document_id).revision, full_text=True)
+
+    def read_ids_after_erasure():
+        admin.erase_deleted_documents()
+        return [requester.get_access_request(each).document_id for each in request_ids]
+
+    loader.delete_document(deleted_id)
+    loader.put_document(private_id, "first", private=True)
+    loader.put_document(edited_id, "second")
+    assert read_ids_after_erasure() == ["", "", edited_id, approved_id]
+    loader.delete_documents([private_id, edited_id])
+    assert read_ids_after_erasure() == ["", "", "", approved_id]
+    assert [path for each in ids[:3] for path in find_files(cluster, each) if path.suffix != ".audit"] == []
+    assert approver.review_access_request(request_ids[0]).document is None
+    assert requester.get_access_request(request_ids[3]).content.text == "first"
