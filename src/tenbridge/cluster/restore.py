@@ -28,6 +28,7 @@ from tenbridge.errors import (
 from tenbridge.files import sync_path
 from tenbridge.protocol.backup import (
     CONTROL_KEY,
+    DOCUMENT_KEY_BYTES,
     READ_VERSION_HISTORY,
     BackupSummary,
     ModelPart,
@@ -241,6 +242,8 @@ def _unpack_backup(
             elif isinstance(content, ShardEntries) and content.shard in databases:
                 batch = WriteBatch(raw_mode=True)
                 for key, value in content.entries:
+                    if content.section == "documents":
+                        key = key[:DOCUMENT_KEY_BYTES]
                     batch.put(
                         key, _update_control(value, content.shard, plan) if key == CONTROL_KEY else value
                     )

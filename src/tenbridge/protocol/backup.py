@@ -36,6 +36,9 @@ MAX_BACKUP_TERMS = 48
 # Earlier releases keyed a tombstone by its id, not by the digest.
 PLAIN_TOMBSTONE_PREFIX = b"t"
 
+# In a backup, a document's key has this many bytes before its encoded origin, which earlier releases omit.
+DOCUMENT_KEY_BYTES = 9
+
 _MAGIC = b"TBK1"
 _FRAME_HEADER = struct.Struct(">4sI32s")  # magic, payload size, SHA-256 of the payload
 
@@ -223,12 +226,16 @@ class BackupPosition(Struct, frozen=True, array_like=True):
 
     `last_entries` has the last entry of each recent term, in ascending order. It tells the backup's history
     from that of disks that were rolled back. It is empty for a backup by an earlier release.
+
+    `write_term` and `source` describe the entries that are being restored, as in `BackupOrigin`.
     """
 
     generation: int
     log_index: int
     time_ms: int = 0
     last_entries: list[EntryId] = []
+    write_term: int | None = None
+    source: tuple[int, int, int] | None = None
 
 
 class RestoreRequest(Struct, frozen=True):

@@ -461,8 +461,11 @@ class DocumentStore:
 
     def read_entry(self, key: bytes) -> bytes | None:
         """Entries belong to other parts of the state machine. Their keys start with a capital letter."""
+        return self.read_entries([key])[0]
+
+    def read_entries(self, keys: list[bytes]) -> list[bytes | None]:
         with translate_errors(self._directory):
-            return _get_values(self._database, [key])[0]
+            return _get_values(self._database, keys)
 
     def scan_entries(self, prefix: bytes) -> Iterator[bytes]:
         return (value for _, value in scan_prefix(self._database, prefix))

@@ -3,21 +3,41 @@
 Terms and log indexes alone prove nothing, because rolled-back disks and earlier releases use them again.
 """
 
+from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
 
 from tenbridge.protocol.backup import BackupPosition
+from tenbridge.protocol.data_loss import EntryId
 from tenbridge.protocol.documents import hash_document_id
-from tenbridge.protocol.generations import get_generation
+from tenbridge.protocol.generations import GENERATION_DURATION_MS, get_first_term, get_generation
 from tenbridge.storage.document_store import DocumentStore
 from tenbridge.storage.term_history import read_last_entry
 
 
 class BackupOrigin(NamedTuple):
+    """A backup's position, and the origin that the state had in the shard that was backed up.
+
+    `write_term` is the term of the put or delete, or a later one of its generation, or None if it is unknown.
+    `source` is the position of the backup from which that shard had restored the state.
+    """
+
     generation: int
     log_index: int
     time_ms: int
+    write_term: int | None = None
+    source: tuple[int, int, int] | None = None
+
+    @property
+    def position(self) -> tuple[int, int, int]:
+        return self.generation, self.log_index, self.time_ms
+
+    def extends(self, other: "BackupOrigin") -> bool:
+        """Return whether this is the backup `other`, or a later one of its generation."""
+        is_later = self.log_index >= other.log_index and self.time_ms >= other.time_ms
+        return is_later and self.generation == other.generation
 
     def precedes(self, other: "BackupOrigin") -> bool:
         """A later generation may continue from a stale replica, and log indexes alone may be reused."""
@@ -28,22 +48,69 @@ class BackupOrigin(NamedTuple):
 # The backup that supplied a state, or the term of its put or delete, which is 0 for earlier releases.
 Origin = BackupOrigin | int
 
+_BACKUP_HISTORY = b"H"  # position of a restored backup -> its `last_entries`
 _RESTORED_ROW = b"O"  # row -> Origin
 
 _decode_origin = msgspec.msgpack.Decoder(Origin).decode
+_decode_history = msgspec.msgpack.Decoder(list[EntryId]).decode
 
 
 def get_backup_origin(backup: BackupPosition) -> BackupOrigin:
-    return BackupOrigin(backup.generation, backup.log_index, backup.time_ms)
+    return BackupOrigin(backup.generation, backup.log_index, backup.time_ms, backup.write_term, backup.source)
+
+
+def parse_entry_origin(
+    encoded_origin: bytes, backup: BackupPosition
+) -> tuple[int | None, tuple[int, int, int] | None]:
+    """Return `write_term` and `source` of an entry of `backup`.
+
+    Terms that no comparison can distinguish are rounded up to one, so that their entries share log entries.
+    """
+    if not encoded_origin:
+        return None, None
+    origin = _decode_origin(encoded_origin)
+    term, source = (origin, None) if isinstance(origin, int) else (origin.write_term, origin.position)
+    if not term:
+        return term, source
+    max_term = get_first_term(get_generation(term) + 1) - 1
+    if source is None and backup.last_entries:
+        max_term = min(max_term, backup.last_entries[0].term - 1)
+    return max(term, max_term), source
+
+
+def write_backup_history(store: DocumentStore, backup: BackupPosition) -> None:
+    store.write_entry(
+        _get_history_key(get_backup_origin(backup)), msgspec.msgpack.encode(backup.last_entries)
+    )
+
+
+def _get_history_key(origin: BackupOrigin) -> bytes:
+    return _BACKUP_HISTORY + msgspec.msgpack.encode(origin.position)
+
+
+def _read_backup_history(store: DocumentStore, origin: BackupOrigin) -> dict[int, EntryId]:
+    value = store.read_entry(_get_history_key(origin))
+    return {entry.term: entry for entry in _decode_history(value)} if value else {}
 
 
 def get_origin_generation(origin: Origin) -> int:
-    return get_generation(origin) if isinstance(origin, int) else origin.generation
+    """Return the generation of the put or delete, or else that of its backup."""
+    if isinstance(origin, int):
+        return get_generation(origin)
+    return origin.generation if origin.write_term is None else get_generation(origin.write_term)
 
 
 def read_row_origin(store: DocumentStore, row: int) -> Origin:
     value = store.read_entry(_RESTORED_ROW + row.to_bytes(8))
     return _decode_origin(value) if value else store.get_row_term(row)
+
+
+def encode_row_origins(store: DocumentStore, rows: list[int]) -> list[bytes]:
+    values = store.read_entries([_RESTORED_ROW + row.to_bytes(8) for row in rows])
+    return [
+        value or msgspec.msgpack.encode(store.get_row_term(row))
+        for row, value in zip(rows, values, strict=True)
+    ]
 
 
 def is_restored_row(store: DocumentStore, row: int) -> bool:
@@ -81,29 +148,76 @@ def is_unordered(store: DocumentStore, origin: Origin, backup: BackupPosition) -
 
 
 def _is_older(store: DocumentStore, origin: Origin, backup: BackupPosition) -> bool:
+    if isinstance(origin, int):
+        return _is_term_in_backup(partial(read_last_entry, store), origin, backup)
+    backup_origin = get_backup_origin(backup)
+    if origin.precedes(backup_origin) or (backup.source and origin.precedes(BackupOrigin(*backup.source))):
+        return True
+    # Without `write_term`, the state may be a case deletion that followed its source.
+    if (
+        origin.source
+        and origin.write_term is not None
+        and BackupOrigin(*origin.source).precedes(backup_origin)
+    ):
+        return True
+    write_generation = get_generation(backup.write_term or 0)
+    if write_generation > max(origin.generation, origin.time_ms // GENERATION_DURATION_MS):
+        return True
+    if not (history := _read_backup_history(store, origin)):
+        return False
+    # Two backups can hold the same write. If each superseded the other, their concurrent restores could
+    # apply the tombstone of a document that was saved again.
+    is_own_write = origin.source is None and origin.time_ms > backup.time_ms
+    term = origin.write_term if is_own_write and origin.write_term is not None else max(history)
+    return _is_term_in_backup(history.get, term, backup)
+
+
+def _is_term_in_backup(
+    find_last_entry: Callable[[int], EntryId | None], term: int, backup: BackupPosition
+) -> bool:
     """Two histories with a term of the same leader process are equal up to the shorter end of that term."""
-    if isinstance(origin, BackupOrigin):
-        return origin.precedes(get_backup_origin(backup))
     for entry in backup.last_entries:
-        own_entry = read_last_entry(store, entry.term) if entry.term >= origin else None
+        own_entry = find_last_entry(entry.term) if entry.term >= term else None
         if own_entry is not None and own_entry.leader_id == entry.leader_id:
-            return entry.term > origin or entry.extends(own_entry)
+            return entry.term > term or entry.extends(own_entry)
     return False
 
 
+def _contains_backup(find_last_entry: Callable[[int], EntryId | None], backup: BackupPosition) -> bool:
+    own_entry = find_last_entry(backup.last_entries[-1].term) if backup.last_entries else None
+    return own_entry is not None and own_entry.extends(backup.last_entries[-1])
+
+
+def _is_earlier_release(backup: BackupPosition) -> bool:
+    return not (backup.generation or backup.last_entries)
+
+
 def _is_up_to_date(store: DocumentStore, origin: Origin, backup: BackupPosition) -> bool:
-    # A loss under an earlier release started no generation, so the shard may lack a backup of its own.
+    if isinstance(origin, int) and _is_earlier_release(backup):
+        # Only terms since the upgrade have a leader id. A loss before it started no generation.
+        entry = read_last_entry(store, origin)
+        return origin == store.applied_term or bool(get_generation(origin) or (entry and entry.leader_id))
     is_same_generation_restore = isinstance(origin, BackupOrigin) and origin.generation == backup.generation
     if backup.generation == get_generation(store.applied_term) and not is_same_generation_restore:
         return True
-    if is_current_write(store, origin):
-        return True
     if isinstance(origin, BackupOrigin):
-        if origin >= get_backup_origin(backup) and origin.time_ms >= backup.time_ms:
+        if _is_restored_state_up_to_date(store, origin, backup):
             return True
-    elif get_generation(origin) > backup.generation:
+    elif is_current_write(store, origin) or get_generation(origin) > backup.generation:
         return True
-    if not backup.last_entries:
-        return False
-    own_entry = read_last_entry(store, backup.last_entries[-1].term)
-    return own_entry is not None and own_entry.extends(backup.last_entries[-1])
+    return _contains_backup(partial(read_last_entry, store), backup)
+
+
+def _is_restored_state_up_to_date(store: DocumentStore, origin: BackupOrigin, backup: BackupPosition) -> bool:
+    """A later generation alone proves nothing, because its shard may have been stale."""
+    backup_origin = get_backup_origin(backup)
+    if origin.extends(backup_origin) or (
+        origin.source and BackupOrigin(*origin.source).extends(backup_origin)
+    ):
+        return True
+    if get_generation(origin.write_term or 0) > backup.generation and origin.time_ms >= backup.time_ms:
+        return True
+    history = _read_backup_history(store, origin)
+    if _is_earlier_release(backup):
+        return origin.source is None and origin.write_term in history and origin.time_ms >= backup.time_ms
+    return _contains_backup(history.get, backup)

@@ -1,8 +1,11 @@
 """What a restore changes in a shard, and what writes after a loss mean for a later restore.
 
 A put without `private` keeps the flag of a lost document too, and a case deletion also deletes the lost
-documents of its cases. A shard stores these marks only after a loss. After the next loss, a backup may be
-newer than a case deletion, which then counts only for backups that precede its generation.
+documents of its cases. After the next loss, a backup may be newer than a case deletion, which then counts
+only for backups that precede its generation.
+
+A shard marks absent flags only after a loss, because that needs reads. A site that was rebuilt knows of no
+loss, so every shard marks the ids that a put has shared explicitly.
 """
 
 import hashlib
@@ -13,7 +16,7 @@ import msgspec
 
 from tenbridge.protocol.backup import BackupPosition
 from tenbridge.protocol.documents import hash_document_id
-from tenbridge.protocol.generations import GENERATION_DURATION_MS
+from tenbridge.protocol.generations import GENERATION_DURATION_MS, get_generation
 from tenbridge.storage.commands import (
     MarkDeletedCasesCommand,
     PutKeepingFlagsCommand,
@@ -23,6 +26,7 @@ from tenbridge.storage.commands import (
 )
 from tenbridge.storage.document_store import DocumentStore
 from tenbridge.storage.origins import (
+    BackupOrigin,
     Origin,
     get_backup_origin,
     is_current_write,
@@ -32,12 +36,15 @@ from tenbridge.storage.origins import (
     read_origin,
     read_row_origin,
     read_tombstone_origin,
+    write_backup_history,
     write_row_origin,
 )
+from tenbridge.storage.term_history import read_first_generation
 
 _ASSUMED_FLAG = b"U"  # hash of id -> origin of the state that supplied the flag, or None
 _DELETED_CASE = b"D"  # hash of case id, generation, deletion key -> generation, deletion key
 _EXCEPTED_ID = b"E"  # deletion key, hash of id -> nothing
+_SHARED_FLAG = b"S"  # hash of an id that was put with `private` false -> nothing
 _GENERATION_BYTES = 8
 
 _decode_flag_origin = msgspec.msgpack.Decoder(Origin | None).decode
@@ -53,9 +60,11 @@ def _get_case_prefix(case_id: str) -> bytes:
 
 def mark_assumed_flags(command: PutKeepingFlagsCommand, store: DocumentStore) -> None:
     """Mark the ids whose flag comes from state that a backup may supersede. An explicit flag unmarks."""
+    absent_indexes = set(command.absent_flag_indexes)
+    for index in set(range(len(command.ids))).difference(absent_indexes, command.private_indexes):
+        store.write_entry(_SHARED_FLAG + _hash_id(command.ids[index]), b"")
     if not store.loss_generation:
         return
-    absent_indexes = set(command.absent_flag_indexes)
     explicit_ids = {each for index, each in enumerate(command.ids) if index not in absent_indexes}
     for document_id in dict.fromkeys(command.ids):
         key = _ASSUMED_FLAG + _hash_id(document_id)
@@ -71,7 +80,12 @@ def mark_assumed_flags(command: PutKeepingFlagsCommand, store: DocumentStore) ->
 def has_assumed_flag(store: DocumentStore, document_id: bytes, backup: BackupPosition) -> bool:
     """Return whether a put has kept a flag that may be older than `backup`."""
     if (mark := store.read_entry(_ASSUMED_FLAG + _hash_id(document_id))) is None:
-        return False
+        return (
+            isinstance(read_origin(store, document_id), int)
+            and backup.generation < read_first_generation(store)
+            and not isinstance(read_tombstone_origin(store, hash_document_id(document_id)), int)
+            and store.read_entry(_SHARED_FLAG + _hash_id(document_id)) is None
+        )
     origin = _decode_flag_origin(mark) if mark else None
     return origin is None or is_superseded(store, origin, backup) or is_unordered(store, origin, backup)
 
@@ -79,7 +93,8 @@ def has_assumed_flag(store: DocumentStore, document_id: bytes, backup: BackupPos
 def mark_deleted_cases(command: MarkDeletedCasesCommand, store: DocumentStore) -> None:
     for document_id in command.except_ids:
         store.write_entry(_EXCEPTED_ID + command.deletion_key + _hash_id(document_id.encode()), b"")
-    mark = store.loss_generation.to_bytes(_GENERATION_BYTES) + command.deletion_key
+    generation = store.loss_generation or get_generation(store.applied_term)
+    mark = generation.to_bytes(_GENERATION_BYTES) + command.deletion_key
     for case_id in command.case_ids:
         store.write_entry(_get_case_prefix(case_id) + mark, mark)
 
@@ -101,7 +116,8 @@ def is_outdated(store: DocumentStore, document_id: bytes, backup: BackupPosition
     """Return whether the document in `backup` is newer than the shard's state of its id."""
     origin = read_origin(store, document_id)
     # A backup also holds the tombstone of a document that was saved again.
-    is_own_tombstone = origin == get_backup_origin(backup) and store.find_row(document_id.decode()) is None
+    is_own_origin = isinstance(origin, BackupOrigin) and origin.position == get_backup_origin(backup).position
+    is_own_tombstone = is_own_origin and store.find_row(document_id.decode()) is None
     return is_own_tombstone or is_superseded(store, origin, backup)
 
 
@@ -121,11 +137,14 @@ def is_restorable(store: DocumentStore, command: RestoreDocumentsCommand) -> boo
 def restore_origins(command: RestoreOriginsCommand, store: DocumentStore) -> list[bytes]:
     """Return the ids that were deleted."""
     backup, origin = command.backup, get_backup_origin(command.backup)
+    write_backup_history(store, backup)
     for row in command.unchanged_rows:
         if is_superseded(store, read_row_origin(store, row), backup):
             write_row_origin(store, row, origin)
     if not command.deleted_digests:
-        return _delete_older_documents(store, command.deleted_ids, backup)
+        # These deletes belong to a case deletion, which is newer than the backup's writes.
+        position = msgspec.structs.replace(backup, write_term=None, source=None)
+        return _delete_older_documents(store, command.deleted_ids, position)
     # The leader has searched the rows below `row_count`, so only later rows are hashed here.
     new_ids = map(store.rows.get_id, store.rows.find_live_rows(command.row_count).tolist())
     ids = {hash_document_id(each): each for each in (*command.deleted_ids, *new_ids)}

@@ -55,7 +55,13 @@ from tenbridge.storage.commands import (
 )
 from tenbridge.storage.database import DatabaseDirectory, translate_errors
 from tenbridge.storage.document_store import DocumentStore
-from tenbridge.storage.origins import Origin, get_backup_origin, read_row_origin, write_row_origin
+from tenbridge.storage.origins import (
+    Origin,
+    get_backup_origin,
+    read_row_origin,
+    write_backup_history,
+    write_row_origin,
+)
 from tenbridge.storage.private_flags import resolve_private_flags
 from tenbridge.storage.restore_marks import (
     is_restorable,
@@ -133,8 +139,10 @@ class ShardState:
                 result = self.access_requests.apply_command(command)
             elif isinstance(command, RestoreDocumentsCommand):
                 if is_restorable(self.store, command):
-                    backup = command.backup
-                    origins = [get_backup_origin(backup)] if isinstance(backup, BackupPosition) else []
+                    origins = []
+                    if isinstance(backup := command.backup, BackupPosition):
+                        write_backup_history(self.store, backup)
+                        origins = [get_backup_origin(backup)]
                     result = self._restore_rows(command.put, origins * len(command.put.ids))
             elif isinstance(command, RestorePrivateFlagCommand):
                 rows = [command.rows] if isinstance(command.rows, int) else command.rows

@@ -3,12 +3,21 @@
 import msgspec
 
 from tenbridge.protocol.data_loss import EntryId
+from tenbridge.protocol.generations import get_generation
 from tenbridge.storage.document_store import LAST_ENTRY_PREFIX, DocumentStore
 
 
 def read_last_entry(store: DocumentStore, past_term: int) -> EntryId | None:
     value = store.read_entry(LAST_ENTRY_PREFIX + past_term.to_bytes(8))
     return None if value is None else msgspec.msgpack.decode(value, type=EntryId)
+
+
+def read_first_generation(store: DocumentStore) -> int:
+    """Return the generation in which the shard's history began empty."""
+    terms = (
+        msgspec.msgpack.decode(each, type=EntryId).term for each in store.scan_entries(LAST_ENTRY_PREFIX)
+    )
+    return get_generation(next(filter(None, terms), store.applied_term))
 
 
 class TermHistory:

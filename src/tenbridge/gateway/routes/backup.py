@@ -4,8 +4,10 @@ import asyncio
 import base64
 import io
 import secrets
+from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
+from functools import cache, partial
 
 import msgspec
 from aiohttp import web
@@ -36,6 +38,7 @@ from tenbridge.protocol.document_limits import check_id, check_metadata_size, cr
 from tenbridge.protocol.documents import Document, StoredPair, compute_digest_shard, hash_document_id
 from tenbridge.protocol.generations import get_generation
 from tenbridge.protocol.versions import READ_MODEL, ReadModelRequest
+from tenbridge.storage.origins import parse_entry_origin
 from tenbridge.storage.shard_state import ControlState
 from tenbridge.transport.network import SiteClient
 from tenbridge.web.json import create_json_response, decode_json, decode_query
@@ -194,23 +197,27 @@ class BackupRoutes:
             case SiteHeader(site, _) if site != self._site.entry.name:
                 raise InvalidRequestError(f"the backup is of site={site!r}, not of {self._site.entry.name!r}")
             case ShardEntries(section="documents"):
-                position = _get_backup_position(content, page.next_cursor)
-                return await self._send_entries(
-                    content, _parse_document, lambda chunk: RestoreRequest(chunk.shard, position, chunk.items)
+                return await self._send_groups(
+                    content,
+                    page.next_cursor,
+                    _parse_document,
+                    lambda position, chunk: RestoreRequest(chunk.shard, position, chunk.items),
                 )
             case ShardEntries(section="pairs"):
-                position = _get_backup_position(content, page.next_cursor)
-                await self._send_entries(
+                await self._send_groups(
                     content,
+                    page.next_cursor,
                     _parse_pair,
-                    lambda chunk: RestoreRequest(chunk.shard, position, pairs=chunk.items),
+                    lambda position, chunk: RestoreRequest(chunk.shard, position, pairs=chunk.items),
                 )
             case ShardEntries(section="tombstones"):
-                position = _get_backup_position(content, page.next_cursor)
-                await self._send_entries(
+                await self._send_groups(
                     content,
+                    page.next_cursor,
                     _parse_tombstone,
-                    lambda chunk: RestoreRequest(chunk.shard, position, deleted_digests=chunk.items),
+                    lambda position, chunk: RestoreRequest(
+                        chunk.shard, position, deleted_digests=chunk.items
+                    ),
                 )
             case ShardEntries(section="state", shard=0):
                 if copies := [
@@ -219,12 +226,32 @@ class BackupRoutes:
                     await self._site.call_leader(0, EXCHANGE_POLICY_COPY, copies, CALL_TIMEOUT_S)
         return RestoreResponse(0, 0)
 
+    async def _send_groups(
+        self,
+        content: ShardEntries,
+        next_cursor: str | None,
+        parse_entry: Callable[[bytes, bytes], tuple[str, ItemT]],
+        create_request: Callable[[BackupPosition, Chunk[ItemT]], RestoreRequest],
+    ) -> RestoreResponse:
+        groups = await asyncio.to_thread(
+            _group_by_origin, content, _get_backup_position(content, next_cursor)
+        )
+        responses = []
+        for position, indexes in groups:
+            responses += await self._send_entries(
+                content, indexes, parse_entry, partial(create_request, position)
+            )
+        restored_count = sum(each.restored_count for each in responses)
+        unordered_count = sum(each.unordered_count for each in responses)
+        return RestoreResponse(restored_count, len(content.entries) - restored_count, unordered_count)
+
     async def _send_entries(
         self,
         content: ShardEntries,
+        indexes: list[int],
         parse_entry: Callable[[bytes, bytes], tuple[str, ItemT]],
         create_request: Callable[[Chunk[ItemT]], RestoreRequest],
-    ) -> RestoreResponse:
+    ) -> list[RestoreResponse]:
         """Route by id, so that the site may have another shard count."""
         responses, slice_bytes = [], 0
 
@@ -240,22 +267,40 @@ class BackupRoutes:
 
         shard_count = self._site.entry.shard_count
         async with WritePipeline(shard_count, send_chunk, MAX_CHUNKS_IN_FLIGHT) as pipeline:
-            for position, (key, value) in enumerate(content.entries, 1):
+            for position, index in enumerate(indexes, 1):
+                key, value = content.entries[index]
                 try:
                     document_id, item = parse_entry(key, value)
                     shard = compute_digest_shard(item, shard_count) if isinstance(item, bytes) else None
                     pipeline.add_item(position, document_id, item, len(key) + len(value), shard)
                 except (ValueError, RecursionError) as error:
-                    raise InvalidRequestError(
-                        f"entry={position} of section={content.section} is invalid"
-                    ) from error
+                    raise _create_entry_error(content, index) from error
                 slice_bytes += len(value)
                 if slice_bytes >= SLICE_BYTES or position % SLICE_LINES == 0:
                     slice_bytes = 0
                     await pipeline.send_full_chunks()
-        restored_count = sum(each.restored_count for each in responses)
-        unordered_count = sum(each.unordered_count for each in responses)
-        return RestoreResponse(restored_count, len(content.entries) - restored_count, unordered_count)
+        return responses
+
+
+def _create_entry_error(content: ShardEntries, index: int) -> InvalidRequestError:
+    return InvalidRequestError(f"entry={index + 1} of section={content.section} is invalid")
+
+
+def _group_by_origin(
+    content: ShardEntries, position: BackupPosition
+) -> list[tuple[BackupPosition, list[int]]]:
+    """Return `position` with each origin that occurs in `content`, and the indexes of its entries."""
+    groups, parse_origin = defaultdict(list), cache(partial(parse_entry_origin, backup=position))
+    for index, (key, value) in enumerate(content.entries):
+        origins = {"documents": key[backup.DOCUMENT_KEY_BYTES :], "tombstones": value}
+        try:
+            groups[parse_origin(origins.get(content.section, b""))].append(index)
+        except (ValueError, RecursionError) as error:
+            raise _create_entry_error(content, index) from error
+    return [
+        (replace(position, write_term=term, source=source), indexes)
+        for (term, source), indexes in groups.items()
+    ]
 
 
 def _parse_document(key: bytes, value: bytes) -> tuple[str, Document]:

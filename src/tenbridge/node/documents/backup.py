@@ -17,6 +17,7 @@ from tenbridge.node.state.data_loss import DataLossGuard
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.protocol.backup import (
     CLOSE_EXPORT,
+    DOCUMENT_KEY_BYTES,
     MAX_BACKUP_TERMS,
     OPEN_EXPORT,
     READ_EXPORT,
@@ -31,7 +32,7 @@ from tenbridge.protocol.backup import (
     RestoreRequest,
     RestoreResponse,
 )
-from tenbridge.protocol.documents import Document
+from tenbridge.protocol.documents import Document, decode_document
 from tenbridge.protocol.generations import GENERATION_DURATION_MS, get_generation
 from tenbridge.protocol.method import Identity
 from tenbridge.service import TaskSet
@@ -42,8 +43,10 @@ from tenbridge.storage.commands import (
     RestorePrivateFlagCommand,
     RestoreReferencesCommand,
 )
+from tenbridge.storage.document_store import DocumentStore
 from tenbridge.storage.export import DatabaseExport
 from tenbridge.storage.origins import (
+    encode_row_origins,
     get_origin_generation,
     is_current_write,
     is_unordered,
@@ -72,8 +75,8 @@ class BackupService:
         self._shards = shards
         self._documents = documents
         self._loss_guard = loss_guard
-        # Each export with the time of its last use.
-        self._exports: dict[bytes, tuple[DatabaseExport, float]] = {}
+        # Each export with its store and the time of its last use.
+        self._exports: dict[bytes, tuple[DatabaseExport, DocumentStore, float]] = {}
         self._digests = DigestLookup()
         network.register(OPEN_EXPORT, self._open_export)
         network.register(READ_EXPORT, self._read_export)
@@ -97,7 +100,7 @@ class BackupService:
         if len(self._exports) >= MAX_OPEN_EXPORTS:
             raise OverloadedError(f"{self._name} already serves the limit of {MAX_OPEN_EXPORTS} backups")
         export_id = secrets.token_bytes(16)
-        self._exports[export_id] = (replica.state.store.open_export(), read_clock())
+        self._exports[export_id] = (replica.state.store.open_export(), replica.state.store, read_clock())
         digests = [model.sha256 for model in replica.record.models] if replica.record else []
         position = replica.state.applied_index, replica.state.applied_term
         last_entries = replica.state.term_history.list_last_entries()[-MAX_BACKUP_TERMS:]
@@ -111,9 +114,9 @@ class BackupService:
                 f"{self._name} has restarted, or the backup was idle for {EXPORT_IDLE_TIMEOUT_S:g} s; "
                 "start a new backup"
             )
-        export, _ = self._exports[request.export_id]
-        self._exports[request.export_id] = (export, read_clock())
-        return await asyncio.to_thread(export.read_page, request.section, request.start_key)
+        export, store, _ = self._exports[request.export_id]
+        self._exports[request.export_id] = (export, store, read_clock())
+        return await asyncio.to_thread(_read_page, export, store, request)
 
     def _close_export(self, export_id: bytes) -> None:
         if export_id in self._exports:
@@ -121,7 +124,7 @@ class BackupService:
 
     async def _close_idle_exports(self) -> None:
         oldest_time = read_clock() - EXPORT_IDLE_TIMEOUT_S
-        for export_id, (_, use_time) in list(self._exports.items()):
+        for export_id, (_, _, use_time) in list(self._exports.items()):
             if use_time < oldest_time:
                 self._close_export(export_id)
 
@@ -165,9 +168,7 @@ class BackupService:
             [each.id for each in request.documents if each.private],
             lambda each: has_assumed_flag(replica.state.store, each.id.encode(), backup),
         )
-        store = replica.state.store
-        origins = (read_origin(store, each.id.encode()) for each in request.documents)
-        unordered_count = sum(is_unordered(store, origin, backup) for origin in origins if origin is not None)
+        unordered_count = await _count_unordered_documents(replica.state.store, backup, request.documents)
         return RestoreResponse(restored_count, len(request.documents) - restored_count, unordered_count)
 
     async def _restore_tombstones(
@@ -221,6 +222,34 @@ class BackupService:
             put = await self._documents.create_put_command(replica, secrets.token_bytes(16), copies)
             command = RestorePrivateFlagCommand([rows[each.id] for each in documents], put)
             await replica.commit_command(command, barrier=True)
+
+
+def _read_page(export: DatabaseExport, store: DocumentStore, request: ExportRequest) -> ExportReply:
+    """Blocks. The origin is part of the key, because earlier clients drop a page's unknown fields."""
+    reply = export.read_page(request.section, request.start_key)
+    if request.section != "documents":
+        return reply
+    origins = encode_row_origins(
+        store, [int.from_bytes(key[1:DOCUMENT_KEY_BYTES]) for key, _ in reply.entries]
+    )
+    entries = [(key + origin, record) for (key, record), origin in zip(reply.entries, origins, strict=True)]
+    return replace(reply, entries=entries)
+
+
+async def _count_unordered_documents(
+    store: DocumentStore, backup: BackupPosition, documents: list[Document]
+) -> int:
+    """The order of two equal documents has no effect."""
+    unordered = {
+        each.id: each
+        for each in documents
+        if (origin := read_origin(store, each.id.encode())) is not None
+        and is_unordered(store, origin, backup)
+    }
+    rows = list(store.find_rows(list(unordered)).values())
+    records = await asyncio.to_thread(store.read_live_records, rows)
+    stored = map(decode_document, filter(None, records))
+    return len(unordered) - sum(each == unordered[each.id] for each in stored)
 
 
 async def _restore_origins(

@@ -1,0 +1,138 @@
+"""A restore orders two backups by the origin of each document, also if a loss lies between them."""
+
+import pytest
+from msgspec.structs import replace
+
+from tenbridge.protocol.backup import BackupPosition
+from tenbridge.protocol.data_loss import EntryId
+from tenbridge.protocol.generations import get_first_term
+from tenbridge.storage.commands import StartTermCommand, encode_command
+from tenbridge.storage.origins import get_backup_origin, is_superseded, is_unordered, write_backup_history
+from tenbridge.storage.shard_state import ShardState
+from tests.backup.support import wait_for_saved_position
+from tests.backup.test_generations import copy_disk, install_disk, reopen_closed_site
+from tests.backup.test_newer_backup import NODE, create_clients, empty_nodes, read_state
+from tests.backup.test_restore_order import restore_from_nothing
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(settings={"encoder_buckets": 4096}, sites=1, shards=2, replicas=1, nodes_per_site=1)
+
+
+@pytest.mark.parametrize("loss", ["stale_disk", "older_backup", "installed_backup"])
+def test_backup_of_a_stale_shard_merges_with_an_earlier_backup(cluster, tmp_path, loss):
+    admin, loader = create_clients(cluster)
+    expected_state = {
+        "unchanged": ("first", False),
+        "lost-edit": ("second", True),
+        "lost-recreation": ("second", False),
+        "later-edit": ("third", False),
+        "later-recreation": ("third", False),
+    }
+    ids = [*expected_state, "lost-delete", "later-delete"]
+    loader.put_documents({"id": each, "text": "first"} for each in ids)
+    admin.create_backup(tmp_path / "oldest")
+    stale_disk = copy_disk(cluster, NODE)
+    cluster.start()
+    loader.delete_documents(["lost-delete", "lost-recreation", "later-recreation"])
+    loader.put_document("lost-edit", "second", private=True)
+    loader.put_documents(
+        {"id": each, "text": "second"} for each in ("lost-recreation", "later-edit", "later-delete")
+    )
+    admin.create_backup(tmp_path / "earlier")
+    wait_for_saved_position(cluster)
+    if loss == "stale_disk":
+        install_disk(cluster, NODE, stale_disk)
+        cluster.restart(NODE)
+        reopen_closed_site(cluster, "shard 1 may have lost")
+    elif loss == "older_backup":
+        empty_nodes(cluster, NODE)
+        admin.restore_backup(tmp_path / "oldest")
+        reopen_closed_site(cluster, "restored from a backup")
+    else:
+        restore_from_nothing(cluster, tmp_path / "oldest")
+    loader.delete_documents(["later-delete", "later-recreation"])
+    loader.put_documents({"id": each, "text": "third"} for each in ("later-edit", "later-recreation"))
+    admin.create_backup(tmp_path / "stale")
+
+    for names in (["stale", "earlier"], ["earlier", "stale"]):
+        wait_for_saved_position(cluster)
+        empty_nodes(cluster, NODE)
+        responses = [admin.restore_backup(tmp_path / name) for name in names]
+        assert read_state(loader, ids) == expected_state
+        assert responses[names.index("earlier")].unordered_count == 0
+        assert [admin.restore_backup(tmp_path / name).restored_count for name in (*names, "oldest")] == [
+            0,
+            0,
+            0,
+        ]
+        assert read_state(loader, ids) == expected_state
+
+
+def test_writes_to_a_rebuilt_site_count_for_its_restore(cluster, tmp_path):
+    admin, loader = create_clients(cluster)
+    ids = ["edited", "shared", "recreated", "in-case", "excepted"]
+    loader.put_documents({"id": each, "text": "first", "private": True} for each in ids[:3])
+    loader.put_documents({"id": each, "text": "first", "metadata": {"case_id": "case"}} for each in ids[3:])
+    admin.create_backup(tmp_path / "backup")
+    cluster.wipe(*cluster.list_names())
+    cluster.start()
+    admin, loader = create_clients(cluster)
+    assert admin.get_policy().closed_reason is None
+    loader.put_document("shared", "second", private=False)
+    loader.delete_document("recreated")
+    loader.put_documents({"id": each, "text": "third"} for each in ids[:3])
+    loader.delete_cases(["case"], except_ids=["excepted"])
+    admin.restore_backup(tmp_path / "backup")
+    assert read_state(loader, ids) == {
+        "edited": ("third", True),
+        "shared": ("third", False),
+        "recreated": ("third", False),
+        "excepted": ("first", False),
+    }
+
+
+def read_order(tmp_path, origin, backup):
+    """Term 1 is of an earlier release, term 2 follows the upgrade, and generation 90 follows a loss."""
+    state = ShardState(tmp_path, is_replicated=False)
+    state.apply_entry(1, 1, b"")
+    if isinstance(origin, BackupPosition):
+        write_backup_history(state.store, origin)
+        origin = get_backup_origin(origin)
+    for term in (2, get_first_term(90)):
+        state.apply_entry(state.applied_index + 1, term, encode_command(StartTermCommand(term)))
+    if is_superseded(state.store, origin, backup):
+        return "older"
+    return "unknown" if is_unordered(state.store, origin, backup) else "current"
+
+
+@pytest.mark.parametrize(("term", "expected_order"), [(0, "unknown"), (1, "unknown"), (2, "current")])
+def test_only_a_write_since_the_upgrade_is_newer_than_an_earlier_release(tmp_path, term, expected_order):
+    assert read_order(tmp_path, term, BackupPosition(0, 100, 5)) == expected_order
+
+
+FIRST_TERM, LATER_TERM = get_first_term(10), get_first_term(50)
+EARLIER = BackupPosition(10, 100, 2_000, [EntryId(FIRST_TERM, 100, 7)], FIRST_TERM)
+
+
+def create_later_backup(first_entry, write_term):
+    return BackupPosition(50, 300, 6_000, [EntryId(*first_entry), EntryId(LATER_TERM, 300, 8)], write_term)
+
+
+@pytest.mark.parametrize(
+    ("origin", "backup", "expected_order"),
+    [
+        (create_later_backup((FIRST_TERM, 40, 7), FIRST_TERM), EARLIER, "older"),
+        (create_later_backup((FIRST_TERM, 40, 7), None), EARLIER, "unknown"),
+        (create_later_backup((FIRST_TERM, 40, 7), LATER_TERM), EARLIER, "current"),
+        (create_later_backup((FIRST_TERM, 40, 99), FIRST_TERM), EARLIER, "unknown"),
+        (create_later_backup((FIRST_TERM, 150, 7), FIRST_TERM), EARLIER, "current"),
+        (EARLIER, create_later_backup((FIRST_TERM, 150, 7), FIRST_TERM), "older"),
+        (EARLIER, create_later_backup((FIRST_TERM, 40, 7), FIRST_TERM), "unknown"),
+        (EARLIER, create_later_backup((FIRST_TERM, 40, 7), LATER_TERM), "older"),
+        (replace(EARLIER, time_ms=7_000), create_later_backup((FIRST_TERM, 40, 7), LATER_TERM), "unknown"),
+    ],
+)
+def test_order_of_two_generations_depends_on_the_write(tmp_path, origin, backup, expected_order):
+    assert read_order(tmp_path, origin, backup) == expected_order
