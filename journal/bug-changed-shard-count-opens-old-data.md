@@ -17,7 +17,11 @@ which must start and close the site (`test_shard_that_is_lost_during_the_upgrade
 
 **Cost.** One new file, and a read of those ids at each start until it exists.
 
-**Still open.** The first start after the upgrade accepts another site's directory, because a shard's files name no site. It also accepts
-a lower count if only shard 0 is stored, because all ids of shard 0 map to it under every lower count. Other shards' nodes refuse that count.
+**A lower count.** All ids of shard 0 map to it under every lower count too, so a node with only that shard accepted one. It now refuses a count c
+if all its n ids also fit c + 1, and the chance of that, (c / (c + 1))^n, is below 10^-12. That takes 40 ids for c = 1, and 207 for c = 7.
+
+**Still open.** Fewer ids prove nothing, and the first start after the upgrade accepts another site's directory. A search of both stored clusters for
+the site's name found it only in the rollout record and in shard files, which hold that record with every member's name. Votes are not stored, the audit chain starts from zeros, and
+its records name own and foreign gateways alike. Only an access request names its owner, and a shard need not have one.
 
 **Test.** `tests/process/test_placement.py`, with an expected failure for the open cases.

@@ -27,8 +27,9 @@ Three traps:
 
 **Cost.** One log command, about 20 bytes per restored document, and one more pass over the file.
 
-**Still open.** A backup by an earlier release names no history, and a later one only its last 48 terms. A stale replica's state then stays,
-as does that of a backup from another generation.
+**Still open.** A backup by an earlier release names no history, and a later one only its last 48 terms. A stale replica's state then stays.
+[Backups of two generations](bug-restore-omits-unknown-order.md) are ordered, unless their clocks contradict their generations.
+Under an earlier release, a stale shard and one that was emptied and then loaded with newer texts can hold the same keys, terms and indexes, so no rule is right for both.
 Comparing log indexes instead was tried, and overwrote newer documents. The expected failure is `tests/known_issues/test_restore_order.py`.
 
 **Tests.** `tests/backup/test_newer_backup.py`, and `test_newer_backup_replaces_what_an_older_one_restored` in `tests/backup/test_outdated_state.py`.

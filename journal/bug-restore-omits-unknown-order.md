@@ -1,4 +1,4 @@
-# A restore keeps outdated documents without counting them
+# A restore kept outdated documents without counting them
 
 **Found by** an independent test of restores.
 
@@ -14,10 +14,23 @@
 
 **Fix.** The count includes origin 0. State from a backup of the same generation is always compared by position, also if that generation is the shard's.
 
-**Cost.** After a loss, the count also includes an earlier release's documents that equal the backup's.
+Documents that equal the backup's are not counted.
 
 **Tests.** `test_document_of_an_earlier_release_is_counted_as_unordered` and
 `test_backup_of_the_current_generation_supersedes_only_an_older_one_of_it` in `tests/backup/test_restore_order.py`.
 
-**Still open.** The third case needs each document's origin in the backup, which was not tried. The expected failure is
-`test_stale_state_of_a_later_backup_is_replaced_or_reported` in `tests/known_issues/test_restore_order.py`. It shows the cause, without processes.
+## The backup of a stale shard
+
+**Options.** Counting all state of a later generation as unordered would report the case, but keep the stale documents. The origins are in a backup's
+`state` section, but that follows the documents, and the SDK of 4c9f90c drops new fields of a document page.
+
+**Fix.** An export appends each document's origin to its key; a tombstone's value already is its origin. The gateway restores a page in groups of equal origin.
+A restored state keeps the term of its write and the backup that had supplied it, and the shard stores each restored backup's term history.
+Two backups on both sides of a loss now merge in either order.
+
+One trap: a backup also holds the tombstone of a document that was saved again, so a rule must not favour a tombstone over its later document.
+A symmetric comparison of two histories would have done that, so only an earlier backup replaces a shared write.
+
+**Cost.** About 9 bytes per document in a backup, or up to 50 for a restored one, and one more lookup. A page needs a log entry for each of its origins.
+
+**Tests.** `tests/backup/test_restore_origins.py`.

@@ -3,10 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from tenbridge.protocol.backup import BackupPosition, encode_frame, read_frames
-from tenbridge.protocol.generations import get_first_term
-from tenbridge.storage.origins import BackupOrigin, is_superseded, is_unordered
-from tenbridge.storage.shard_state import ShardState
+from tenbridge.protocol.backup import encode_frame, read_frames
 from tests.backup.support import wait_for_saved_position
 from tests.backup.test_generations import copy_disk, install_disk, reopen_closed_site
 from tests.backup.test_newer_backup import NODE, create_clients
@@ -33,11 +30,3 @@ def test_backup_without_a_term_history_replaces_a_stale_document(start_cluster, 
     assert admin.restore_backup(path).unordered_count == 1
     with detect_known_issue():
         assert read_texts(loader, "report") == ["new"]
-
-
-@pytest.mark.xfail(reason="the state counts as up to date", raises=AssertionError, strict=True)
-def test_stale_state_of_a_later_backup_is_replaced_or_reported(tmp_path):
-    state = ShardState(tmp_path, is_replicated=False)
-    state.apply_entry(1, get_first_term(5), b"")
-    origin, backup = BackupOrigin(3, 50, 6), BackupPosition(0, 100, 5)
-    assert is_superseded(state.store, origin, backup) or is_unordered(state.store, origin, backup)

@@ -4,14 +4,16 @@ import pytest
 
 from tenbridge.protocol.documents import Document, TrainingPair
 from tenbridge.storage.commands import AddPairsCommand
-from tenbridge.storage.compaction import Compaction
-from tenbridge.storage.database import open_database
-from tests.erasure.test_compaction import run_compaction
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.process.support import create_texts, get_data_directory
 from tests.storage.support import apply_command
 from tests.storage.test_shard_state import create_state, put_documents
-from tests.storage.test_training_pairs import add_pair_of_earlier_release, list_queries, put_document
+from tests.storage.test_training_pairs import (
+    add_pair_of_earlier_release,
+    erase_references,
+    list_queries,
+    put_document,
+)
 from tests.support.commands import run_command
 
 NODE, GATEWAY = "site-00-node-0", "site-00-gateway-0"
@@ -48,7 +50,7 @@ def test_erasure_removes_the_pairs_of_a_text_that_an_earlier_release_overwrote(t
     put_documents(state, b"first", [("a", "old text")])
     add_pair_of_earlier_release(state, TrainingPair("old query", "a"))
     put_documents(state, b"second", [("a", "redacted")])
-    state.store.erase_outdated_pairs()
+    erase_references(state)
     with detect_known_issue():
         assert list_queries(state) == []
 
@@ -68,29 +70,13 @@ def test_row_table_does_not_grow_with_unchanged_puts(tmp_path):
         assert final_bytes <= 2 * initial_bytes
 
 
-@pytest.mark.xfail(reason="each replica erases outside the log", raises=KnownIssueError, strict=True)
-def test_erasure_between_two_puts_of_a_reload_keeps_the_pairs_on_every_replica(tmp_path):
-    states = [create_state(tmp_path / name) for name in ("unerased", "erased")]
-    for state in states:
-        put_documents(state, b"load", [("a", "final text")])
-        apply_command(state, AddPairsCommand(b"pairs", [TrainingPair("query", "a")]))
-        put_document(state, Document("a", "draft"))
-    states[1].store.erase_outdated_pairs()
-    for state in states:
-        put_document(state, Document("a", "final text"))
-    assert list_queries(states[0]) == ["query"]
+@pytest.mark.xfail(reason="the draft equals a redaction", raises=KnownIssueError, strict=True)
+def test_forced_erasure_between_two_puts_of_a_reload_keeps_the_pairs(tmp_path):
+    state = create_state(tmp_path)
+    put_documents(state, b"load", [("a", "final text")])
+    apply_command(state, AddPairsCommand(b"pairs", [TrainingPair("query", "a")]))
+    put_document(state, Document("a", "draft"))
+    erase_references(state)
+    put_document(state, Document("a", "final text"))
     with detect_known_issue():
-        assert list_queries(states[1]) == ["query"]
-
-
-@pytest.mark.xfail(reason="the MANIFEST keeps former files' key ranges", raises=KnownIssueError, strict=True)
-def test_compaction_removes_the_id_of_an_earlier_tombstone_from_the_manifest(tmp_path):
-    database = open_database(tmp_path)
-    database.put(b"t" + MARKER.encode(), b"")
-    database.flush()
-    database.delete(b"t" + MARKER.encode())
-    run_compaction(Compaction(database))
-    names = [path.name for path in tmp_path.iterdir() if MARKER.encode() in path.read_bytes()]
-    assert all(name.startswith("MANIFEST") for name in names)
-    with detect_known_issue():
-        assert names == []
+        assert list_queries(state) == ["query"]

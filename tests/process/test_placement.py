@@ -5,6 +5,7 @@ import subprocess
 import tarfile
 from pathlib import Path
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -14,6 +15,7 @@ from tenbridge.config import NodeEntry, SiteEntry, encode_config, load_config
 from tenbridge.errors import ConfigurationError
 from tenbridge.node.state.placement import check_placement
 from tenbridge.protocol.documents import compute_shard
+from tenbridge.storage.database import open_database
 from tenbridge.storage.placement import read_placement, record_placement
 from tests.formats import content
 from tests.process.support import create_cluster, create_texts, get_data_directory, put_texts
@@ -132,8 +134,27 @@ def test_node_whose_ids_fit_a_wrong_shard_count_accepts_the_true_one_again(tmp_p
         assert wait_until(lambda: read_placement(get_data_directory(cluster, NODE))).shard_count == 2
 
 
-@pytest.mark.xfail(strict=True, reason="earlier releases recorded neither the site nor the shard count")
-@pytest.mark.parametrize(("name", "shard_count"), [("site-01", 2), ("site-00", 1)])
+@pytest.mark.parametrize("shard_count", [1, 2, 3, 8])
+def test_shard_0_alone_is_accepted_only_under_its_shard_count(tmp_path, shard_count):
+    ids = [each.encode() for each in create_texts("case", 3_000) if compute_shard(each, shard_count) == 0]
+    database = open_database(tmp_path / "documents/shard-0/0")
+    database.put(b"c" + bytes(8), msgspec.msgpack.encode(ids))
+    database.close()
+    check_placement(tmp_path, create_site("north", shard_count, (0,)), "node")
+    for other_count in set(range(1, 10)) - {shard_count}:
+        with pytest.raises(ConfigurationError, match="another shard_count"):
+            check_placement(tmp_path, create_site("north", other_count, (0,)), "node")
+
+
+@pytest.mark.parametrize(
+    ("name", "shard_count"),
+    [
+        pytest.param(
+            "site-01", 2, marks=pytest.mark.xfail(strict=True, reason="earlier releases recorded no site")
+        ),
+        ("site-00", 1),
+    ],
+)
 def test_shard_0_of_an_earlier_release_is_refused_by_another_site_or_a_lower_count(
     tmp_path, name, shard_count
 ):

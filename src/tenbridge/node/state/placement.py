@@ -23,6 +23,7 @@ from tenbridge.transport.network import SiteClient
 
 # Per shard. Hashes are uniform, so no other shard count fits this many ids by chance.
 MAX_CHECKED_IDS = 10_000
+MAX_FALSE_REFUSAL_PROBABILITY = 1e-12
 CONFIRMATION_INTERVAL_S = 1.0
 
 
@@ -57,7 +58,14 @@ def _fits_shard_count(data_directory: Path, shard: int, shard_count: int) -> boo
         checked_ids.add(document_id)
         if len(checked_ids) == MAX_CHECKED_IDS:
             break
-    return True
+    return shard != 0 or not _has_higher_shard_count(data_directory, shard_count, len(checked_ids))
+
+
+def _has_higher_shard_count(data_directory: Path, shard_count: int, id_count: int) -> bool:
+    """The ids of shard 0 fit every lower count too, but then leave the end of its hash range empty."""
+    if (shard_count / (shard_count + 1)) ** id_count > MAX_FALSE_REFUSAL_PROBABILITY:
+        return False
+    return all(compute_shard(each.decode(), shard_count + 1) == 0 for each in _scan_ids(data_directory, 0))
 
 
 def _scan_ids(data_directory: Path, shard: int) -> Iterator[bytes]:
