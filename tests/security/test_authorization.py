@@ -84,7 +84,7 @@ NODE_METHODS = {
         announce_policy report_quota_usage read_policy read_configured_training import_training_settings
         read_node_history announce_restore close_site verify_site_id search_shards_bulk cancel_backup
         add_access_request read_access_request list_access_requests list_requesters
-        ping_node forward_call serve_forwarded_call find_continuation read_verified_positions
+        ping_node forward_call serve_forwarded_call find_continuation erase_references read_verified_positions
     """,
     "own_gateway": """
         put_documents delete_documents delete_cases add_pairs get_document search_site ping_search
