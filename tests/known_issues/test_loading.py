@@ -1,14 +1,10 @@
 """Rows that the loader shares, loses or misreads."""
 
 from contextlib import suppress
-from unittest.mock import Mock
 
 import pytest
-from typer.testing import CliRunner
 
-from tenbridge.cli.documents import app
-from tenbridge.client import Client
-from tenbridge.errors import ConflictError, UnavailableError
+from tenbridge.errors import ConflictError
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.loading.memory_site import MemorySite, create_text
 from tests.loading.support import write_file
@@ -42,65 +38,21 @@ def test_case_deletion_keeps_a_caseless_row_of_an_earlier_release(start_cluster)
         assert client.read_documents(["7"])
 
 
-@pytest.mark.xfail(reason="a delete by id needs only its own shard", raises=KnownIssueError, strict=True)
-def test_delete_of_a_plain_id_fails_if_its_padded_copy_is_not_looked_up(start_cluster, monkeypatch):
-    cluster = start_cluster(settings=SETTINGS, sites=1, **SINGLE_NODE)
-    cluster.create_client(role="loader").put_document("q  ", "text")
-    monkeypatch.setattr(Client, "find_padded_ids", Mock(side_effect=UnavailableError("shard=1 is down")))
-    result = CliRunner().invoke(app, ["delete", "q", "--directory", str(cluster.directory)])
-    with detect_known_issue():
-        assert result.exit_code
-
-
-@pytest.mark.xfail(reason="the first reading finds no id or flag", raises=KnownIssueError, strict=True)
-@pytest.mark.parametrize("end", ['"private": true', '"private_flg": true}'])
-def test_unreadable_private_version_hides_an_earlier_row(tmp_path, end):
-    site, start = MemorySite(), '{"id": "a", "text": "secret", '
-    path = write_file(tmp_path / "a.jsonl", f'{start}"private": false}}\n{start}{end}\n')
+@pytest.mark.xfail(reason="the line may belong to any id", raises=KnownIssueError, strict=True)
+def test_private_version_without_a_readable_id_hides_an_earlier_row(tmp_path):
+    site, start = MemorySite(), '{"text": "secret", "private": '
+    path = write_file(tmp_path / "a.jsonl", f'{start}false, "id": "a"}}\n{start}true, "i')
     assert len(site.load_paths(path)) == 1
     with detect_known_issue():
         assert not site.shared_texts
 
 
-@pytest.mark.xfail(reason="each batch is compared with the stored row", raises=KnownIssueError, strict=True)
-def test_assumed_flag_of_another_batch_hides_no_unchanged_row(tmp_path):
-    site = MemorySite()
-    site.store_document("a", "new")
-    for index, text in enumerate(["old", "new"]):
-        write_file(tmp_path / f"{index}.csv", f"id,text,private\na,{text},")
-    assert site.load_paths(tmp_path, batch_size=1) == []
-    with detect_known_issue():
-        assert site.list_contents() == [("new", False)]
-
-
-@pytest.mark.xfail(reason="the first reading finds no id or flag", raises=KnownIssueError, strict=True)
-@pytest.mark.parametrize(
-    ("header", "first", "last"),
-    [
-        ("id,text,private", "a,secret,false", "a,secret\nclosed,true"),
-        ("id,text,private", "a,secret,false", "a,secret"),
-        ("name,id,text,private", "Doe,a,secret,false", "Doe, Jo,a,secret,true"),
-        ("id,text,private,amount", "a,secret,false,5", "a,secret, closed,true,5"),
-    ],
-)
-def test_broken_private_csv_row_hides_an_earlier_row(tmp_path, header, first, last):
-    site = MemorySite()
-    site.store_document("a", "secret", {}, True)
-    for index, row in enumerate([first, last]):
-        write_file(tmp_path / f"{index}.csv", f"{header}\n{row}\n")
-    assert site.load_paths(tmp_path)
-    with detect_known_issue():
-        assert not site.shared_texts
-
-
 @pytest.mark.xfail(reason="the file equals a truncated one", raises=KnownIssueError, strict=True)
-def test_complete_export_without_a_final_line_break_replaces_cases(tmp_path):
-    site, header = MemorySite(), "case_id,text,private\n"
-    assert site.load_paths(write_file(tmp_path / "0.csv", f"{header}K,old,\nK,withdrawn,\nL,last,\n")) == []
-    path = write_file(tmp_path / "1.csv", f"{header}K,corrected,\nL,last,")
-    rejections = site.load_paths(path, replace_cases=True)
+def test_new_last_row_with_an_empty_flag_and_no_line_break_is_shared(tmp_path):
+    site = MemorySite()
+    assert site.load_paths(write_file(tmp_path / "a.csv", "id,text,private\na,last,")) == []
     with detect_known_issue():
-        assert rejections == [] and site.list_contents() == [("corrected", False), ("last", False)]
+        assert site.shared_texts == {"last"}
 
 
 @pytest.mark.xfail(reason="an edited chunk equals a row ID#N", raises=KnownIssueError, strict=True)

@@ -48,25 +48,36 @@ def test_order_conflict_with_a_private_row_hides_the_stored_copy(tmp_path, flags
     assert site.list_contents() == [(each, any(flags) and not dry_run) for each in create_chunks("stored", 2)]
 
 
-@pytest.mark.parametrize("header", [HEADER, "id,case_id,text,private,amount\n"])
-def test_file_that_may_be_truncated_replaces_no_case(tmp_path, header):
-    end = "\n" if header == HEADER else ",100\n"
-    content = "".join(f"{start},text,false{end}" for start in ("a,A", "b,B", "c,A", "d,B"))
+@pytest.mark.parametrize(("column", "cell", "end"), [("", "", "text"), (",amount", ",100", "text,")])
+def test_file_that_ends_in_a_short_row_replaces_no_case(tmp_path, column, cell, end):
+    header = f"id,case_id,text,private{column}\n"
+    content = "".join(f"{start},text,false{cell}\n" for start in ("a,A", "b,B", "c,A", "d,B"))
     site = MemorySite()
     site.load_paths(*write_exports(tmp_path, content, header=header))
     expected = site.get_unversioned_documents()
-    write_exports(tmp_path, f"a,A,text,false{end}b,B,text,", header=header)
+    write_exports(tmp_path, f"a,A,text,false{cell}\nb,B,{end}", header=header)
     (rejection,) = site.load_paths(tmp_path, replace_cases=True)
-    assert "may be truncated" in rejection.detail and site.get_unversioned_documents() == expected
+    assert rejection.id == "b" and site.get_unversioned_documents() == expected
 
 
+@pytest.mark.parametrize("end", ["", "\n"])
+def test_complete_export_replaces_cases_with_or_without_a_final_line_break(tmp_path, end):
+    contents = ("K,old,\nK,withdrawn,\nL,last,\n", f"K,corrected,\nL,last,{end}")
+    site = MemorySite()
+    for path in write_exports(tmp_path, *contents, header="case_id,text,private\n"):
+        assert site.load_paths(path, replace_cases=True) == []
+    assert site.list_contents() == [("corrected", False), ("last", False)]
+
+
+@pytest.mark.parametrize("batch_size", [1, 10])
 @pytest.mark.parametrize("first", ["same,", "old,", "old,false\n"])
 @pytest.mark.parametrize("last", ["same,", "same,\n", "new,false\n"])
-def test_assumed_flag_hides_no_unchanged_or_explicitly_shared_row(tmp_path, first, last):
+def test_assumed_flag_hides_no_unchanged_or_explicitly_shared_row(tmp_path, first, last, batch_size):
     site = MemorySite()
     site.store_document("a", "same", {"case_id": "A"})
     write_exports(tmp_path, f"a,A,{first}", f"a,A,{last}")
-    assert site.load_paths(tmp_path) == [] and site.list_contents() == [(last.partition(",")[0], False)]
+    assert site.load_paths(tmp_path, batch_size=batch_size) == []
+    assert site.list_contents() == [(last.partition(",")[0], False)]
 
 
 @pytest.mark.parametrize("batch_size", [1, 10])
@@ -113,15 +124,29 @@ def test_report_of_a_kept_row_advises_no_partial_replacement_of_its_case():
     ("header", "first", "last"),
     [
         ("text,case_id,id,private\n", "valid,40,7,\n", "paid, late,7,9,true\n"),
-        ("amount,id,text,private\n", "5,200,valid,\n", "1,200,9,other,true\n"),
         ("id,private,priority,text\n", "p,,1,valid\n", "p,,1,valid, late\n"),
-        ("id,text,private,amount\n", "p,valid,,5\n", "p,valid,,1,200\n"),
+        ("id,text,private,amount\n", "p,valid,,5\n", "p,valid,,2,200\n"),
     ],
 )
 def test_shifted_cell_of_a_long_row_hides_no_valid_row(tmp_path, header, first, last):
     write_exports(tmp_path, first, last, header=header)
     site = MemorySite()
     assert len(site.load_paths(tmp_path)) == 1 and site.list_contents() == [("valid", False)]
+
+
+@pytest.mark.parametrize(
+    ("header", "first", "last"),
+    [
+        ("amount,id,text,private\n", "5,200,valid,\n", "1,200,9,other,true\n"),
+        ("id,text,private,amount\n", "p,valid,,5\n", "p,valid,,1,200\n"),
+    ],
+)
+def test_row_that_a_long_row_may_hide_is_rejected_until_that_is_quoted(tmp_path, header, first, last):
+    paths, site = write_exports(tmp_path, first, last, header=header), MemorySite()
+    rejection, _ = site.load_paths(tmp_path)
+    assert f"{paths[1]}:2" in rejection.detail and not site.documents
+    write_exports(tmp_path, first, last.replace("1,200", '"1,200"'), header=header)
+    assert site.load_paths(tmp_path) == [] and site.shared_texts == {"valid"}
 
 
 @pytest.mark.parametrize(("row_id", "other_id"), [("a  ", "a"), ("a", "a  "), ("7.0", "7")])

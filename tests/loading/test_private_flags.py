@@ -1,6 +1,7 @@
 """No row is shared whose input says that it may be private."""
 
 import json
+from itertools import permutations
 
 import pytest
 
@@ -78,3 +79,63 @@ def test_text_file_that_moves_to_the_private_partition(tmp_path, text, is_moved,
 def test_true_private_column_beside_an_empty_selected_one_rejects_its_row(tmp_path):
     path = write_file(tmp_path / "a.csv", "id,text,sealed,private\n1,a,,true\n2,b,,false\n")
     assert [each["id"] for each in map_input(path, private_column="sealed")[0]] == ["2"]
+
+
+@pytest.mark.parametrize("is_stored", [False, True])
+@pytest.mark.parametrize(
+    "line",
+    [
+        '{"id": "7", "text": "secret", "private": true',
+        '{"id": 7.0, "text": "sec',
+        '{"text": "a 5" disk", "ID":7,"private":true}',
+        '{"id": "\\u0037", "text": "secret", "private": true, "private": false}',
+        '{"id": "9", "text": "a"}{"id": "7 ", "text": "secret", "private": true}',
+        "{'id': '7', 'text': 'secret', 'private': True}",
+        '{"id": "7", "case_id": 8, "text": "secret", "amount": NaN, "private": true}',
+        '{"id": "7", "text": "secret", "private_flg": true}',
+        '{"id": "7", "text": "secret", "private": null, "metadata": {"private": true}}',
+    ],
+)
+def test_malformed_private_version_rejects_the_earlier_row(tmp_path, line, is_stored):
+    site = MemorySite()
+    if is_stored:
+        site.store_document("7", "secret", private=True)
+    lines = ['{"id": "7", "text": "secret", "private": false}', '{"id": "8", "text": "other"}', line]
+    rejections = site.load_paths(write_file(tmp_path / "a.jsonl", "\n".join(lines)), batch_size=1)
+    assert [each.line for each in rejections] == [1, 3] and "a.jsonl:3" in rejections[0].detail
+    assert "a.jsonl:3" not in rejections[1].detail and site.shared_texts == {"other"}
+
+
+@pytest.mark.parametrize("flag_name", ["private", "is_private"])
+@pytest.mark.parametrize("damage", [", x", ",x,z", "\nx", "\nx\nz"])
+@pytest.mark.parametrize("damaged_column", ["text", "name"])
+def test_broken_private_csv_row_shares_no_earlier_version(tmp_path, damaged_column, damage, flag_name):
+    first_path = write_file(tmp_path / "0.csv", "id,text,private\na,earlier,false\nb,other,false\n")
+    values = {"id": "a", "name": "Doe", "text": "secret", flag_name: "true"}
+    values[damaged_column] += damage
+    for columns in permutations(values):
+        content = f"{','.join(columns)}\n{','.join(map(values.get, columns))}\n"
+        site = MemorySite()
+        assert site.load_paths(first_path, write_file(tmp_path / "1.csv", content)), content
+        assert "earlier" not in site.shared_texts and "other" in site.shared_texts, content
+
+
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [
+        ("1.csv", "id,text,private\na,secret\n"),
+        ("1.csv", 'id|text|private\nb|"first|false\na|second"|true\n'),
+        ("private=true/1.csv", "id,text,private\na,secret,false\n"),
+        ("private=true/1.csv", "name,id,text\nDoe, Jo,a,secret\n"),
+    ],
+)
+def test_version_with_an_unknown_flag_shares_no_earlier_version(tmp_path, name, content):
+    site, first_path = MemorySite(), write_file(tmp_path / "0.csv", "id,text,private\na,secret,false\n")
+    assert site.load_paths(first_path, write_file(tmp_path / name, content)) and not site.shared_texts
+
+
+@pytest.mark.parametrize("flag", ["", "false"])
+def test_only_a_false_flag_shares_a_row_after_its_malformed_private_version(tmp_path, flag):
+    site = MemorySite()
+    site.load_paths(write_file(tmp_path / "a.csv", f"id,text,private\na,old, late,true\na,new,{flag}\n"))
+    assert site.shared_texts == ({"new"} if flag else set())

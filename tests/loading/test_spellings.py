@@ -9,6 +9,7 @@ from typer.testing import CliRunner
 from tenbridge.cli.documents import app
 from tenbridge.client import Client
 from tenbridge.errors import InvalidRequestError, UnavailableError
+from tenbridge.protocol.documents import compute_shard
 from tests.loading.memory_site import MemorySite
 from tests.loading.support import map_input, write_file
 from tests.support.commands import run_command
@@ -165,12 +166,19 @@ def test_delete_that_may_mean_another_document_fails(cluster, client, load_csv, 
     assert "id='901' is" in result.stderr and read_texts(client, "901", spelling) == ["a", None]
 
 
-def test_delete_does_not_need_the_lookup_of_other_spellings(cluster, client, monkeypatch):
-    client.put_document("81", "a")
-    with monkeypatch.context() as patch:
-        patch.setattr(Client, "read_documents", Mock(side_effect=UnavailableError("shard=1 is down")))
-        result = CliRunner().invoke(app, ["delete", "81", "--directory", str(cluster.directory)])
-    assert result.exit_code == 0 and read_texts(client, "81") == [None]
+def test_delete_with_another_shard_down_succeeds_only_for_stored_ids(start_cluster):
+    cluster = start_cluster(sites=1, shards=2, replicas=1, nodes_per_site=2)
+    client = cluster.create_client(role="loader")
+    stored_id, missing_id, *_ = (
+        each for each in map(str, range(100)) if [compute_shard(each + end, 2) for end in ("", " ")] == [0, 1]
+    )
+    client.put_documents({"id": each, "text": "a"} for each in (stored_id, f"{missing_id} "))
+    cluster.pause("site-00-node-1")
+    try:
+        assert invoke_delete(cluster, stored_id).exit_code == 0 and read_texts(client, stored_id) == [None]
+        assert f"id={missing_id!r} was not found" in str(invoke_delete(cluster, missing_id).exception)
+    finally:
+        cluster.resume("site-00-node-1")
 
 
 @pytest.mark.parametrize("option", ["--id", "--case-id", "--private"])
@@ -203,3 +211,9 @@ def test_lookup_that_failed_during_a_stall_is_repeated(cluster, client, monkeypa
     client.put_document("84.0", "text")
     monkeypatch.setattr(Client, "find_padded_ids", Mock(side_effect=[UnavailableError("timeout"), []]))
     assert "id='84.0' is stored" in str(invoke_delete(cluster, "84").exception)
+
+
+def test_repeated_lookup_knows_that_the_given_id_was_stored(cluster, client, monkeypatch):
+    client.put_documents({"id": each, "text": "text"} for each in ("85", "85.0"))
+    monkeypatch.setattr(Client, "find_padded_ids", Mock(side_effect=[UnavailableError("timeout"), []]))
+    assert invoke_delete(cluster, "85").exit_code == 0 and read_texts(client, "85", "85.0") == [None, "text"]

@@ -80,11 +80,16 @@ def delete_documents(
         raise InvalidRequestError("no document is selected: pass ids, --ids-file or --case")
     all_ids = [*(document_ids or ()), *(line for path in ids_file or () for line in read_lines(path))]
     lookup_error = None
+    stored_ids: set[str] = set()
     try:
-        spellings = _find_id_spellings(connection, all_ids)
+        spellings = _find_id_spellings(connection, all_ids, stored_ids)
     except TenbridgeError as error:
         spellings, lookup_error = [], error
     with connection.open_gateway("loader") as client:
+        if lookup_error:
+            # This read needs only the shards of the deletion.
+            with suppress(TenbridgeError):
+                stored_ids = {each.id for each in client.read_documents(filter(_is_valid_id, all_ids))}
         # A case deletion needs all shards too, so this lookup waits as long.
         spellings += _find_case_spellings(client, case_ids or [])
         if all_ids and case_ids:
@@ -94,13 +99,13 @@ def delete_documents(
         client.delete_cases(case_ids or [])
     if lookup_error:
         with suppress(TenbridgeError):
-            spellings += _find_id_spellings(connection, all_ids)
+            spellings += _find_id_spellings(connection, all_ids, stored_ids)
             lookup_error = None
     problems = [each.detail for each in spellings if each.is_error]
     for detail in [each.detail for each in spellings if not each.is_error][:_MAX_WARNINGS]:
         print_diagnostic(f"warning: {detail}")
     if lookup_error:
-        _report_failed_lookup(all_ids, lookup_error)
+        _report_failed_lookup([each for each in all_ids if each not in stored_ids], lookup_error)
     else:
         _warn_about_chunks(connection, all_ids)
     if problems:
@@ -123,23 +128,26 @@ def _warn_about_chunks(connection: Connection, ids: list[str]) -> None:
             )
 
 
-def _report_failed_lookup(ids: list[str], error: TenbridgeError) -> None:
-    if respelled_id := next((each for each in ids if normalize_case_id(_read_cell(each)) != each), None):
+def _report_failed_lookup(missing_ids: list[str], error: TenbridgeError) -> None:
+    """Another spelling can be the intended one only of an id that was not stored."""
+    if missing_ids:
         raise UnavailableError(
-            f"the ids are deleted as given, but id={respelled_id!r} may be stored in another spelling, "
-            f"whose lookup failed: {error}"
+            f"the ids are deleted as given, but id={missing_ids[0]!r} was not found, and may be stored in "
+            f"another spelling; repeat the command, because that lookup failed: {error}"
         ) from error
     print_diagnostic(f"warning: other spellings of the ids were not looked up: {error}")
 
 
-def _find_id_spellings(connection: Connection, ids: list[str]) -> list[_StoredSpelling]:
+def _find_id_spellings(
+    connection: Connection, ids: list[str], deleted_ids: set[str]
+) -> list[_StoredSpelling]:
     originals = {other: each for each in ids for other in _list_id_spellings(each) if _is_valid_id(other)}
     with connection.open_gateway("loader", **_LOOKUP_OPTIONS) as client:
         other_ids = {each.id for each in client.read_documents(originals.keys() - ids)}
         other_ids |= set(client.find_padded_ids(list(originals))).difference(ids)
         pairs = [(originals[remove_id_padding(each)], each) for each in sorted(other_ids)]
         given_ids = [given for given, _ in pairs if _is_valid_id(given)]
-        stored_ids = {each.id for each in client.read_documents(given_ids)}
+        stored_ids = deleted_ids | {each.id for each in client.read_documents(given_ids)}
     return [_describe_spelling("id", given, other, given not in stored_ids) for given, other in pairs]
 
 

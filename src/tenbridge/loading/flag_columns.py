@@ -7,6 +7,7 @@ from enum import Enum, auto
 from functools import lru_cache
 from typing import Any
 
+from tenbridge.loading.options import LoadOptions
 from tenbridge.loading.rows import read_nested_fields
 from tenbridge.loading.values import BOOLEANS
 
@@ -24,6 +25,14 @@ _MIN_NAME_SIMILARITY = 0.8
 class _Resemblance(Enum):
     WHOLE_NAME = auto()
     PART_OF_NAME = auto()
+
+
+def list_named_columns(options: LoadOptions) -> set[str]:
+    """Return the columns whose meaning `options` set."""
+    columns = {options.id_name, *options.text_names, options.case_name, options.private_name}
+    if options.metadata_columns:
+        columns.update(options.metadata_columns, options.number_columns, options.date_columns)
+    return columns
 
 
 def find_misplaced_flag(values: dict[str, Any], flag_name: str, named_columns: Container[str]) -> str | None:

@@ -16,6 +16,10 @@ CREATE TABLE rejected_rows (id TEXT PRIMARY KEY, may_be_private INTEGER NOT NULL
 CREATE TABLE deferred_rows (id TEXT NOT NULL, case_id TEXT, id_source INTEGER, reason INTEGER, content BLOB);
 CREATE INDEX deferred_rows_by_id ON deferred_rows (id);
 CREATE TABLE private_rows (id TEXT PRIMARY KEY, last_index INTEGER NOT NULL) WITHOUT ROWID;
+CREATE TABLE uncertain_rows (id TEXT PRIMARY KEY, last_index INTEGER, location TEXT) WITHOUT ROWID;
+CREATE TABLE version_conflicts (
+    id TEXT, directory INTEGER, file TEXT, detail TEXT, PRIMARY KEY (id, directory)
+);
 CREATE TABLE private_files (
     id TEXT, directory INTEGER, file TEXT, parsed_id TEXT, written_id TEXT, PRIMARY KEY (id, directory, file)
 );
@@ -52,6 +56,7 @@ class Inventory:
     def __init__(self) -> None:
         self.has_unattributed_rejection = False
         self.has_private_rows = False
+        self.has_uncertain_rows = False
         self._has_private_rejection = False
         self._pending_rows: list[tuple[str, str | None, int]] = []
         # SQLite keeps a database without a name in an unlinked temporary file.
@@ -108,6 +113,17 @@ class Inventory:
         statement = "SELECT 1 FROM private_rows WHERE id = ? AND last_index > ?"
         return self._database.execute(statement, [row_id, index]).fetchone() is not None
 
+    def add_uncertain_row(self, row_id: str, index: int, location: str) -> None:
+        """Record a rejected line that may be a private version of `row_id`."""
+        self.has_uncertain_rows = True
+        statement = "INSERT OR REPLACE INTO uncertain_rows VALUES (?, ?, ?)"
+        self._database.execute(statement, [row_id, index, location])
+
+    def find_uncertain_row(self, row_id: str, min_index: int) -> str | None:
+        """Return the location of the last such line, unless it precedes `min_index`."""
+        statement = "SELECT location FROM uncertain_rows WHERE id = ? AND last_index >= ?"
+        return next(map(itemgetter(0), self._database.execute(statement, [row_id, min_index])), None)
+
     def add_private_file(
         self, row_id: str, directory: int, file: str, parsed_id: str, written_id: str
     ) -> None:
@@ -141,6 +157,14 @@ class Inventory:
     def find_order_conflict(self, row_id: str, directory: int) -> str | None:
         statement = "SELECT detail FROM unordered_rows WHERE id = ? AND directory = ?"
         return next(map(itemgetter(0), self._database.execute(statement, [row_id, directory])), None)
+
+    def add_version_conflict(self, row_id: str, directory: int, last_file: str, detail: str) -> None:
+        statement = "INSERT INTO version_conflicts VALUES (?, ?, ?, ?)"
+        self._database.execute(statement, [row_id, directory, last_file, detail])
+
+    def find_version_conflict(self, row_id: str, directory: int, file: str) -> str | None:
+        statement = "SELECT detail FROM version_conflicts WHERE id = ? AND directory = ? AND file = ?"
+        return next(map(itemgetter(0), self._database.execute(statement, [row_id, directory, file])), None)
 
     def list_unordered_private_ids(self) -> Iterator[tuple[str, str]]:
         """Return the parsed and written id of each unsaved private row with an order conflict."""

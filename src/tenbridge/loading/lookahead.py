@@ -10,9 +10,11 @@ from tempfile import TemporaryFile
 from msgspec.structs import replace
 
 from tenbridge.errors import InvalidRequestError
-from tenbridge.loading.file_order import is_order_certain
+from tenbridge.loading.file_order import is_chronological, is_order_certain
+from tenbridge.loading.flag_columns import find_misplaced_flag, list_named_columns
 from tenbridge.loading.identifiers import (
     get_case_value,
+    normalize_case_id,
     normalize_row_id,
     read_case_id,
     read_row_id,
@@ -31,10 +33,12 @@ def hide_superseded_rows(
 
     The first reading also records the cases, and those whose stored rows may have other ids in the input.
     Rows with one id get a `defect` if an uncertain order of their files would decide between them.
+    A row is rejected if it would be shared although a rejected line may be its private version.
     An iterator cannot be read twice, so it is copied to a temporary file.
     """
     # By id, the index of the last row that may be truncated. A file has at most one.
     truncated_indexes: dict[str | None, int] = {}
+    named_columns = list_named_columns(options)
     with TemporaryFile() as file:
         is_copied, row_count, read_error = isinstance(rows, Iterator), 0, None
         with gzip.open(file, "wb", compresslevel=1) as copy:
@@ -53,6 +57,8 @@ def hide_superseded_rows(
                     else:
                         for private_id in row.private_ids:
                             inventory.add_private_row(normalize_row_id(private_id), row_count)
+                    for each in _list_uncertain_ids(row, options, named_columns):
+                        inventory.add_uncertain_row(each, row_count, f"{row.file}:{row.line}")
                     row_count += 1
             except InvalidRequestError as error:
                 read_error = error
@@ -60,18 +66,24 @@ def hide_superseded_rows(
         file.seek(0)
         with gzip.open(file) as copy:
             for index, row in enumerate((pickle.load(copy) for _ in range(row_count)) if is_copied else rows):
-                needs_id = inventory.has_private_rows or truncated_indexes
+                if isinstance(row, UnreadableRow):
+                    yield row
+                    continue
+                needs_id = inventory.has_private_rows or inventory.has_uncertain_rows or truncated_indexes
                 row_id = _find_row_id(row, options) if needs_id else None
                 flag_conflict = _check_flag_conflict(row, row_id, options, inventory)
-                if isinstance(row, Row) and (defect := _find_order_conflict(row, options, inventory)):
+                row.flag_conflict = _find_version_conflict(row, options, inventory)
+                if defect := _find_order_conflict(row, options, inventory):
                     yield replace(row, defect=defect)
-                elif isinstance(row, Row) and row_id and inventory.has_later_private_row(row_id, index):
+                elif row_id and inventory.has_later_private_row(row_id, index):
                     yield replace(row, flag_override=FlagOverride.PRIVATE)
-                elif isinstance(row, Row) and flag_conflict:
+                elif flag_conflict:
                     yield replace(row, flag_override=FlagOverride.PRIVATE, flag_conflict=flag_conflict)
-                elif isinstance(row, Row) and index < truncated_indexes.get(row_id, 0):
+                elif index < truncated_indexes.get(row_id, 0):
                     yield replace(row, flag_override=FlagOverride.ASSUME_PRIVATE)
-                elif isinstance(row, Row) and read_error:
+                elif row_id and (defect := _find_uncertain_version(row, row_id, index, options, inventory)):
+                    yield replace(row, flag_conflict=defect, flag_override=FlagOverride.REJECT)
+                elif read_error:
                     yield replace(row, flag_override=FlagOverride.KEEP_PRIVATE)
                 else:
                     yield row
@@ -79,14 +91,52 @@ def hide_superseded_rows(
         raise read_error
 
 
+def _list_uncertain_ids(row: Row | UnreadableRow, options: LoadOptions, named_columns: set[str]) -> set[str]:
+    """Return the ids of which a row that will be rejected may be a private version."""
+    row_ids = row.uncertain_ids
+    if isinstance(row, Row) and _has_unknown_flag(row, options, named_columns):
+        row_ids += (_find_row_id(row, options) or "",)
+    return {_normalize_spelling(each) for each in row_ids if each}
+
+
+def _normalize_spelling(row_id: str) -> str:
+    """Valid JSON has the id `7` where malformed JSON has the text `7.0`."""
+    return normalize_case_id(normalize_row_id(row_id))
+
+
+def _has_unknown_flag(row: Row, options: LoadOptions, named_columns: set[str]) -> bool:
+    name = options.private_name
+    if row.defect if name in row.values else options.private_column:
+        return True
+    try:
+        return row.values.get(name) in (None, "") and bool(
+            find_misplaced_flag(row.values, name, named_columns)
+        )
+    except RecursionError:
+        return True
+
+
+def _find_uncertain_version(
+    row: Row, row_id: str, index: int, options: LoadOptions, inventory: Inventory
+) -> str | None:
+    """Return why `row` must not be shared. Without a flag, it would keep that of an earlier line too."""
+    flag = row.values.get(options.private_name)
+    if not inventory.has_uncertain_rows or may_be_true(flag):
+        return None
+    location = inventory.find_uncertain_row(_normalize_spelling(row_id), 0 if flag in (None, "") else index)
+    return (
+        location and f"the rejected line {location} may be a private version of id={row_id!r}; fix that line"
+    )
+
+
 def _check_flag_conflict(
-    row: Row | UnreadableRow, row_id: str | None, options: LoadOptions, inventory: Inventory
+    row: Row, row_id: str | None, options: LoadOptions, inventory: Inventory
 ) -> str | None:
     """Record the flag. Return a defect if it shares a row that another file of the directory makes private.
 
     No name proves which file is newer: `01-04-2024` sorts before `15-03-2024`, and `feb` before `jan`.
     """
-    if not isinstance(row, Row) or not row_id or row.directory_index is None:
+    if not row_id or row.directory_index is None:
         return None
     if may_be_true(row.values.get(options.private_name)):
         parsed_id = read_row_id(row, options.id_name) or row_id
@@ -120,14 +170,25 @@ def _record_version(row: Row, options: LoadOptions, inventory: Inventory) -> Non
 def _record_order_conflicts(inventory: Inventory) -> None:
     for row_id, directory, digests in inventory.list_row_versions():
         last_file, last_digest = digests.popitem()
-        for file, digest in digests.items():
-            if digest != last_digest and not is_order_certain(file, last_file):
-                detail = (
-                    f"id={row_id!r} differs between {file} and {last_file}, whose names do not tell which is "
-                    "newer; list the files from the oldest to the newest"
-                )
-                inventory.add_unordered_row(row_id, directory, detail)
-                break
+        files = [file for file, digest in digests.items() if digest != last_digest]
+        if file := next((each for each in files if not is_order_certain(each, last_file)), None):
+            inventory.add_unordered_row(row_id, directory, _describe_conflict(row_id, file, last_file))
+        elif file := next((each for each in files if not is_chronological(each, last_file)), None):
+            detail = f"this row is saved, but may be outdated: {_describe_conflict(row_id, file, last_file)}"
+            inventory.add_version_conflict(row_id, directory, last_file, detail)
+
+
+def _describe_conflict(row_id: str, file: str, last_file: str) -> str:
+    return (
+        f"id={row_id!r} differs between {file} and {last_file}, whose names do not tell which is "
+        "newer; list the files from the oldest to the newest"
+    )
+
+
+def _find_version_conflict(row: Row, options: LoadOptions, inventory: Inventory) -> str | None:
+    if row.unordered_directory is not None and (row_id := _find_row_id(row, options)):
+        return inventory.find_version_conflict(row_id, row.unordered_directory, row.file)
+    return None
 
 
 def _find_order_conflict(row: Row, options: LoadOptions, inventory: Inventory) -> str | None:

@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 from tenbridge.errors import InvalidRequestError
 from tenbridge.loading.dates import parse_date
 from tenbridge.loading.documents import DocumentFactory, Item, encode_line
-from tenbridge.loading.flag_columns import find_misplaced_flag
+from tenbridge.loading.flag_columns import find_misplaced_flag, list_named_columns
 from tenbridge.loading.identifiers import read_case_id, read_row_id
 from tenbridge.loading.inventory import Inventory
 from tenbridge.loading.options import LoadOptions, normalize_name
@@ -41,7 +41,7 @@ class RowMapper:
             *options.number_columns,
             *options.date_columns,
         )
-        self._named_columns = {*self._used_columns, *self._selected_columns}
+        self._named_columns = list_named_columns(options)
 
     def map_row(self, row: Row | UnreadableRow) -> list[Item] | Rejection:
         if isinstance(row, UnreadableRow):
@@ -66,6 +66,8 @@ class RowMapper:
                 return [Item(row.file, row.line, row_id, None, encode_line(pair), written_id=written_id)]
             text, metadata = self._read_text(row.values), self._read_metadata(row)
             private = self._read_private_flag(row.values)
+            if row.flag_override is FlagOverride.REJECT:
+                raise ValueError(row.flag_conflict)
             if private is None and self._inventory.has_private_rejection(row_id):
                 raise ValueError("the row would keep the flag of a rejected row with its id; fix that row")
             if row.flag_override is not None:

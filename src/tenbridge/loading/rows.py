@@ -25,6 +25,8 @@ class FlagOverride(Enum):
     KEEP_PRIVATE = auto()
     # A later version may be truncated before its flag: the row is private unless it is stored unchanged.
     ASSUME_PRIVATE = auto()
+    # A rejected line may be a private version. Unlike PRIVATE, this has no effect once that line is fixed.
+    REJECT = auto()
 
 
 class Row(Struct, gc=False):
@@ -35,7 +37,8 @@ class Row(Struct, gc=False):
     `padded_id` is the CSV cell before its padding was dropped. Other formats keep it.
     `directory_index` is that of the directory argument that holds the row. `unordered_directory` equals it if
     the order of its files is uncertain. `may_be_truncated` says that the file ends in the row's empty flag.
-    `flag_conflict` says why the row is saved as private although its flag is false.
+    `flag_conflict` describes a conflict with the flag or the content of another version of the row.
+    `uncertain_ids` are as in `UnreadableRow`.
     """
 
     file: str
@@ -50,6 +53,7 @@ class Row(Struct, gc=False):
     unordered_directory: int | None = None
     may_be_truncated: bool = False
     flag_conflict: str | None = None
+    uncertain_ids: tuple[str, ...] = ()
 
 
 class Rejection(Struct, frozen=True):
@@ -70,6 +74,8 @@ class UnreadableRow(Struct, frozen=True):
     detail: str
     # The row's id, if the cells of its id and its flag are known, and the flag is true.
     private_ids: tuple[str, ...] = ()
+    # The ids of which the line may be a private version.
+    uncertain_ids: tuple[str, ...] = ()
 
 
 def read_nested_fields(value: object) -> dict[Any, Any]:
