@@ -10,11 +10,11 @@ from tests.loading.memory_site import MemorySite, create_text
 from tests.loading.support import write_file
 
 
-@pytest.mark.xfail(reason="only the input's cases are compared", raises=KnownIssueError, strict=True)
-def test_private_row_that_moves_from_a_case_outside_the_input_is_not_shared():
+@pytest.mark.xfail(reason="the row equals a new one", raises=KnownIssueError, strict=True)
+def test_edited_private_row_that_moves_from_a_case_outside_the_input_is_not_shared():
     site = MemorySite()
     assert site.load_rows({"case_id": "A", "text": "secret", "private": True}) == []
-    site.load_rows({"case_id": "B", "text": "secret"})
+    site.load_rows({"case_id": "B", "text": "edited secret"})
     with detect_known_issue():
         assert not site.shared_texts
 
