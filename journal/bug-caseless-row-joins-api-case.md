@@ -19,5 +19,9 @@ deleted with the case as they were then: their records equal those of a real cas
 Moving it was the attempt to fix that, and [lost writes](bug-row-move-overwrites-put.md). Grouping by the marker would list
 an edited chunk, which loses it, as a second hit of its case. Rejecting the case's rows would refuse ordinary exports.
 
+**Proof for searches.** 4c9f90c documents that the row is its own case, so the filter `case_id=7` must match it while no other document has that case.
+A note of the case `7` on another shard leaves the row's shard byte for byte the same, and that shard evaluates the filter alone.
+A fix must therefore rewrite the row, which was the failed attempt, or make each search ask the other shards about each of its cases.
+
 **Cost:** one read per case deletion, and the refusal. **Test:** `tests/loading/test_case_deletion.py`, and the expected failure
 `test_row_without_a_case_is_not_grouped_with_a_later_case`.

@@ -10,8 +10,18 @@
 
 **Options.** Keeping all stored private rows private after any unreadable line would ignore valid `false` flags of unrelated rows.
 
-**Open:** a line without cells, such as malformed JSON, or with a flag in a misspelled column, hides nothing. Nor does a CSV row with
-an unquoted line break, one that ends before its flag, or a long one with its id or flag in an inner column (independent loader test
-of c5aab1c). Expected failures are in `tests/known_issues/test_loading.py`.
+**Second fix.** Malformed JSON, a misspelled flag column, a short row, a fragment, and a long row with its id or flag in an inner
+column still hid nothing (independent loader test of c5aab1c). Each such line now lists every id that it may have. A version of
+those ids is rejected if it would share the row: an earlier one, or a later one without a flag.
 
-**Test:** `tests/loading/test_ambiguous_input.py`.
+Saving those versions as private [hid unrelated rows for good](bug-long-row-hides-unrelated-row.md). A rejection is reported, and
+has no effect once the line is fixed.
+
+**Cost:** `1,200,9,other,true` under `amount,id,text,private` also rejects the row `200`. The first reading looks for misspelled flags too.
+As after any rejection, a stored shared copy stays shared.
+
+**Still open.** A line that is truncated before its id has the same bytes for every id. The same holds for the unread input after an error
+that stops the load. Either would have to reject all rows, although `load` promises to save the valid ones.
+Both are expected failures in `tests/known_issues/test_loading.py`.
+
+**Test:** `tests/loading/test_private_flags.py`, over all orders of four columns, and `test_ambiguous_input.py`.

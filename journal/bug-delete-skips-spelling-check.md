@@ -10,8 +10,12 @@ and deleted nothing. Without the pause it fails and names `81`.
 **Fix.** A case deletion needs all shards anyway, so its lookup now has the deletion's retries, and its failure fails the command.
 The short lookup of ids is repeated after the deletion. If it fails again, a padded, quoted or `81.0` id gives exit code 1.
 
-**Options.** Failing for plain ids too would bring back the delete that needs an unrelated shard. So they still only
-warn (`test_delete_of_a_plain_id_fails_if_its_padded_copy_is_not_looked_up`, an expected failure).
+**Second fix.** A plain id still only warned, although its padded copy stayed. Another spelling is an error only if the given id
+was not stored, and reading that needs only the deletion's shards. So after a failed lookup the command reads the given ids, deletes
+them, and exits with 1 unless all were stored. The form of an id no longer matters.
+
+**Options.** Failing for every id would bring back the delete that needs an unrelated shard.
 
 **Cost:** while a shard is down, `delete --case` deletes nothing instead of a part, and a delete by id waits twice 3 s.
+A repeated delete exits with 1 until the shard is back.
 **Test:** `tests/loading/test_spellings.py`.

@@ -11,6 +11,6 @@
 **Options.** Assuming that the text holds the surplus delimiters misreads an amount such as `1,200`. Reading no cell would bring back
 the leak for the common layout `id,text,private`.
 
-**Cost:** with the id or flag in an inner column, `bug-damaged-private-row-is-shared.md` is open again.
+**Cost:** with the id or flag in an inner column, `bug-damaged-private-row-is-shared.md` needed a second fix.
 
 **Test:** `tests/loading/test_ambiguous_input.py`.

@@ -11,7 +11,6 @@ hid an unchanged row, and a later `false` was rejected.
 columns is rejected. The assumed flag is resolved after a batch's duplicates are merged. Earlier versions get the assumed flag too (`bug-truncated-private-row-is-shared.md`):
 without that, an earlier `false` would share a stored private row, which the truncated row would then find unchanged.
 
-**Cost:** `--replace-cases` needs the final line break after an empty flag.
-**Open:** versions in different batches are saved in turn, so the assumed flag can hide a row whose last version is unchanged.
+**Later.** This refused complete exports, so [only a short row blocks the replacement now](bug-complete-export-replaces-nothing.md).
 
 **Test:** `tests/loading/test_ambiguous_input.py`.

@@ -4,7 +4,7 @@ from contextlib import suppress
 
 import pytest
 
-from tenbridge.errors import ConflictError
+from tenbridge.errors import ConflictError, InvalidRequestError
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.loading.memory_site import MemorySite, create_text
 from tests.loading.support import write_file
@@ -45,6 +45,29 @@ def test_private_version_without_a_readable_id_hides_an_earlier_row(tmp_path):
     assert len(site.load_paths(path)) == 1
     with detect_known_issue():
         assert not site.shared_texts
+
+
+@pytest.mark.xfail(reason="the input after an error is not read", raises=KnownIssueError, strict=True)
+def test_private_version_that_stops_the_load_hides_a_new_row(tmp_path):
+    site, content = MemorySite(), "id,text,private\na,secret,false\n"
+    write_file(tmp_path / "1.csv", content)
+    write_file(tmp_path / "2.csv", content.replace("secret,false", '"secret,true'))
+    with pytest.raises(InvalidRequestError):
+        site.load_paths(tmp_path, batch_size=1)
+    with detect_known_issue():
+        assert not site.shared_texts
+
+
+@pytest.mark.xfail(reason="the file equals a complete one", raises=KnownIssueError, strict=True)
+@pytest.mark.parametrize("end", ["", "false", "false\n"])
+def test_file_that_is_truncated_after_a_valid_row_deletes_nothing(tmp_path, end):
+    site = MemorySite()
+    site.store_document("b", "second", {"case_id": "K"})
+    site.load_paths(
+        write_file(tmp_path / "a.csv", f"id,case_id,text,private\na,K,first,{end}"), replace_cases=True
+    )
+    with detect_known_issue():
+        assert "b" in site.documents
 
 
 @pytest.mark.xfail(reason="the file equals a truncated one", raises=KnownIssueError, strict=True)
