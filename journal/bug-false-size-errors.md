@@ -11,8 +11,10 @@ The gateway counts texts and metadata only.
 
 **Result.** The three reproductions and their controls pass.
 
-**Cost and limits.** A reply with identifier hits can be twice as large. A grouped search is still refused if one node's best chunks exceed
-17 MiB while smaller chunks of the same cases on another node win.
+**Cost and limits.** A reply with identifier hits can be twice as large.
 
-**Test.** `tests/search/test_response_limit.py`, where `test_large_chunks_that_lose_to_another_node_do_not_count` is an expected failure.
-A fix would have to fetch grouped hits' documents after the merge; it was not tried.
+**Second fix.** A grouped search was still refused if one node's best chunks exceeded 17 MiB while smaller chunks of the same cases won.
+Beyond its room, a bulk reply now holds only each hit's `case_id`, in up to 4 MiB more. The gateway groups by those, and fetches the documents of
+its own site's winners by row. That costs one round trip per 4 MiB.
+
+**Test.** `tests/search/test_response_limit.py`.

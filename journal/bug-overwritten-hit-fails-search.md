@@ -23,5 +23,10 @@ documents from its snapshot. Starting a second scan whenever the own site is slo
 **Test.** `test_own_hit_that_changes_during_the_wait_for_a_site_repeats_no_query`, `test_slow_scan_does_not_defer_its_documents` and
 `test_documents_beyond_one_reply_are_fetched_during_the_wait_for_a_slow_site`.
 
-**Expected failure.** `test_search_that_waits_for_a_slow_site_survives_an_overwritten_hit`: the hits of a fast node have no documents
-while their site waits for a slow node. If one changes then, `timeout_ms` may have no room for a second scan.
+**Third fix.** The hits of a fast node had no documents while their site waited for a slow node. After a quarter of its timeout, the routing
+node now repeats the fast scans with their documents, and does not wait for those repetitions. An earlier reply leaves time for a second search.
+Keeping the first scan's database snapshot was rejected, because it would keep deleted text. The cost is one more scan, only in slow searches
+of the own site, and only of shards that answered within 250 ms.
+
+**Test.** `tests/search/test_slow_node.py` and `test_hits_get_their_documents_while_the_site_waits_for_a_slow_node`. They replace an expected
+failure that scripted a late site reply without documents, which nodes no longer send.

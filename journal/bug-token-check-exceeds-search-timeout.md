@@ -20,5 +20,12 @@ answer is ready at most 50 ms before its deadline, so a healthy read of the toke
 the first. It now starts on arrival. A check that has taken 100 ms decodes the timeout from the bytes that aiohttp has already
 buffered. Reading the body before authentication was rejected, since anyone could then use the gateway's memory.
 
-**Open.** A body that awaits `100 Continue`, or exceeds that buffer, has not arrived, so its timeout cannot be known. The expected
-failure is in `test_first_token_check_finds_the_timeout_of_any_body`.
+**Third fix.** A body that awaited `100 Continue`, or exceeded that buffer, had not arrived. A check that has taken 100 ms now asks for the
+body and reads it, and the handler continues from there. Beyond 128 KiB each, such bodies share 32 MiB per process, decompressed bytes included.
+Bytes return to that budget 1 s after their request, which also bounds the decoding that clients without a token can cause.
+
+**Result.** With shard 0 paused and `timeout_ms=300`, the 503 came after 0.31 s instead of 1.0 to 2.0 s.
+
+**Cost.** During a slow check, `100 Continue` can precede a 401. Beyond the budget, a search waits for the check as before.
+
+**Test.** `test_first_token_check_finds_the_timeout_of_any_body` and `test_handler_gets_the_whole_body_after_a_slow_token_check`.

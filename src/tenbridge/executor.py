@@ -10,6 +10,7 @@ import math
 import threading
 from collections.abc import Callable, Generator
 from contextlib import suppress
+from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
 from tenbridge.clock import read_clock
@@ -26,6 +27,8 @@ SERVICE_LEVEL_FACTOR = 4
 # A job that reaches this level is refused if it would delay earlier jobs that were overdue when it
 # was submitted. Otherwise all of them share the threads until all miss their deadlines.
 SHEDDING_LEVEL = 2
+# Added to the level of a background job. No other job reaches it.
+BACKGROUND_LEVEL = 100
 
 
 class Job(Generic[ResultT]):
@@ -33,11 +36,15 @@ class Job(Generic[ResultT]):
 
     Unless the job is cancelled, `callback` gets the result or the exception in the event loop, with the time
     that the job waited for a thread, before and between its time slices.
+
+    Once a job `is_background`, it follows all others of its queue, and its wait is no sign of overload.
     """
 
     __slots__ = (
+        "__weakref__",
         "callback",
         "deadline",
+        "is_background",
         "max_wait_s",
         "queue_delay_s",
         "service_s",
@@ -64,9 +71,10 @@ class Job(Generic[ResultT]):
         self.submit_time = read_clock()
         self.max_wait_s = max_wait_fraction * (deadline - self.submit_time)
         self.service_s = self.queue_delay_s = 0.0
+        self.is_background = False
 
     def measure_wait(self, now: float) -> float:
-        return max(now - self.submit_time - self.service_s, 0.0)
+        return 0.0 if self.is_background else max(now - self.submit_time - self.service_s, 0.0)
 
     def cancel(self) -> None:
         self.callback = None
@@ -95,6 +103,14 @@ _Queue = list[tuple[int, int, Job[Any]]]
 _SHARED_QUEUE_KEY = b""
 
 
+@dataclass(slots=True)
+class _UserLoad:
+    """`peak_count` is the highest `job_count` since the user last had no queued or running job."""
+
+    job_count: int = 0
+    peak_count: int = 0
+
+
 class ScanExecutor:
     """Sites take turns, one time slice each, and so do the queues of a site. Threads start on demand.
 
@@ -108,6 +124,7 @@ class ScanExecutor:
         self._lock = threading.Lock()
         # The non-empty queues by site and user, both in the order of their turns.
         self._queues: dict[str, dict[bytes, _Queue]] = {}
+        self._user_loads: dict[tuple[str, bytes], _UserLoad] = {}
         self._sequence_numbers = itertools.count()
         # Each idle thread waits for its own lock. The last one to become idle has the warmest caches.
         self._idle_locks: list[threading.Lock] = []
@@ -124,10 +141,10 @@ class ScanExecutor:
                 error = OverloadedError(f"site={job.site} has {job_count} queued scans")
                 self._loop.call_soon(job.deliver_result, error)
                 return
-            has_queued_job = job.user in queues or any(
-                other.user == job.user for _, _, other in queues.get(_SHARED_QUEUE_KEY, ())
-            )
-            queue = queues.setdefault(job.user if has_queued_job else _SHARED_QUEUE_KEY, [])
+            load = self._user_loads.setdefault((job.site, job.user), _UserLoad())
+            load.job_count += 1
+            load.peak_count = max(load.peak_count, load.job_count)
+            queue = queues.setdefault(job.user if load.job_count > 1 else _SHARED_QUEUE_KEY, [])
             heapq.heappush(queue, (0, next(self._sequence_numbers), job))
             idle_lock = self._idle_locks.pop() if self._idle_locks else None
         if idle_lock is not None:
@@ -157,37 +174,58 @@ class ScanExecutor:
                 queues[queue_key] = queue
             if queues:
                 self._queues[job.site] = queues
+        result: object = None
         try:
             job.run_time_slice()
-        except StopIteration as stop:
-            self._loop.call_soon_threadsafe(job.deliver_result, stop.value)
-        except Exception as error:
-            self._loop.call_soon_threadsafe(job.deliver_result, error)
-        else:
             if job.callback is not None:
-                level = 1 + int(math.log(job.service_s / TIME_SLICE_S, SERVICE_LEVEL_FACTOR))
-                with self._lock:
-                    if previous_level < SHEDDING_LEVEL <= level and self._delays_overdue_job(job, queue_key):
-                        refusal = OverloadedError("earlier scans have waited for too long")
-                        self._loop.call_soon_threadsafe(job.deliver_result, refusal)
-                    else:
-                        queue = self._queues.setdefault(job.site, {}).setdefault(queue_key, [])
-                        heapq.heappush(queue, (level, sequence_number, job))
+                self._requeue_job(job, queue_key, previous_level, sequence_number)
+                return True
+        except StopIteration as stop:
+            result = stop.value
+        except Exception as error:
+            self._finish_job(job, error)
+            return True
+        self._finish_job(job, result)
         return True
+
+    def _requeue_job(
+        self, job: Job[Any], queue_key: bytes, previous_level: int, sequence_number: int
+    ) -> None:
+        level = 1 + int(math.log(job.service_s / TIME_SLICE_S, SERVICE_LEVEL_FACTOR))
+        level += BACKGROUND_LEVEL if job.is_background else 0
+        with self._lock:
+            if previous_level < SHEDDING_LEVEL <= level and self._delays_overdue_job(job, queue_key):
+                raise OverloadedError("earlier scans have waited for too long")
+            queue = self._queues.setdefault(job.site, {}).setdefault(queue_key, [])
+            heapq.heappush(queue, (level, sequence_number, job))
+
+    def _finish_job(self, job: Job[Any], result: object) -> None:
+        with self._lock:
+            load = self._user_loads[job.site, job.user]
+            load.job_count -= 1
+            if not load.job_count:
+                del self._user_loads[job.site, job.user]
+        self._loop.call_soon_threadsafe(job.deliver_result, result)
 
     def _delays_overdue_job(self, job: Job[Any], queue_key: bytes) -> bool:
         """No site or user with more jobs, and no job with a short timeout, causes the refusal of `job`."""
         own_queues = self._queues.get(job.site, {})
         site_job_count, user_job_count = _count_jobs(own_queues) + 1, len(own_queues.get(queue_key, ())) + 1
-        return any(
-            other.callback is not None
-            and other.measure_wait(job.submit_time) > max(other.max_wait_s, job.max_wait_s)
+        peak_count = self._user_loads[job.site, job.user].peak_count
+        overdue_users = {
+            (other.site, other.user)
             for queues in self._queues.values()
             if _count_jobs(queues) <= site_job_count
             for key, queue in queues.items()
             if key == _SHARED_QUEUE_KEY or len(queue) <= user_job_count
             for level, _, other in queue
             if level >= SHEDDING_LEVEL
+            and other.callback is not None
+            and other.measure_wait(job.submit_time) > max(other.max_wait_s, job.max_wait_s)
+        }
+        # The jobs of a single larger batch may have waited only for each other.
+        return len(overdue_users) > 1 or any(
+            self._user_loads[key].peak_count <= peak_count for key in overdue_users
         )
 
 

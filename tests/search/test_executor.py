@@ -1,16 +1,18 @@
 import asyncio
 import threading
 import time
+from itertools import islice
 
 from tenbridge import executor
 from tenbridge.clock import read_clock
 from tenbridge.errors import DeadlineExceededError, OverloadedError
 from tenbridge.executor import Job, ScanExecutor
+from tests.support.async_waiting import wait_until
 
 
-def submit_steps(scan_executor, steps, site="site-00", timeout_s=600):
+def submit_steps(scan_executor, steps, site="site-00", timeout_s=600, user=b""):
     future = asyncio.get_running_loop().create_future()
-    job = Job(steps, site, read_clock() + timeout_s, lambda result, _: future.set_result(result))
+    job = Job(steps, site, read_clock() + timeout_s, lambda result, _: future.set_result(result), user=user)
     scan_executor.submit_job(job)
     return job, future
 
@@ -90,5 +92,41 @@ def test_unexpected_exception_fails_only_its_job():
         futures = [submit_steps(scan_executor, call_function(lambda n=n: 1 / n))[1] for n in (0, 1)]
         error, result = await asyncio.gather(*futures)
         assert isinstance(error, ZeroDivisionError) and result == 1
+
+    asyncio.run(submit_jobs())
+
+
+def test_waiting_background_job_neither_delays_nor_refuses_another():
+    async def submit_jobs():
+        scan_executor, started, step_names = ScanExecutor(1), threading.Event(), []
+
+        def record_steps(name, step_count):
+            for _ in range(step_count):
+                started.set()
+                step_names.append(name)
+                time.sleep(0.001)
+                yield
+
+        background_job = submit_steps(scan_executor, record_steps("background", 10**9))[0]
+        background_job.is_background = True
+        assert await asyncio.to_thread(started.wait, 60)
+        background_job.submit_time -= 3_600
+        assert await submit_steps(scan_executor, record_steps("other", 200))[1] is None
+        background_job.cancel()
+        assert step_names[step_names.index("other") :][:200] == ["other"] * 200
+
+    asyncio.run(submit_jobs())
+
+
+def test_overdue_jobs_of_one_users_batch_refuse_no_other_user():
+    async def submit_jobs():
+        scan_executor = ScanExecutor(1)
+        batch_jobs = [submit_steps(scan_executor, run_forever(), user=b"ana")[0] for _ in range(4)]
+        await wait_until(lambda: all(job.service_s > 8 * executor.TIME_SLICE_S for job in batch_jobs))
+        for job in batch_jobs:
+            job.submit_time -= 3_600
+        while batch_jobs:
+            assert await submit_steps(scan_executor, islice(run_forever(), 20), user=b"bo")[1] is None
+            batch_jobs.pop().cancel()
 
     asyncio.run(submit_jobs())

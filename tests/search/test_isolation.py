@@ -6,6 +6,7 @@ from tenbridge.errors import LimitExceededError
 from tenbridge.limits import MAX_RESPONSE_DOCUMENT_BYTES
 from tenbridge.protocol.api import IdentifierSite
 from tenbridge.terms.scan import MAX_READ_COUNT
+from tests.process.support import apply_patches
 from tests.support import LocalCluster
 
 ACCOUNT = "5500-2211-7788-3344"
@@ -65,7 +66,7 @@ def test_large_texts_are_returned_whole_up_to_the_response_limit(cluster):
     assert len(results[2].response.hits) == 1
 
 
-def test_read_limit_fails_only_the_search_that_exceeds_it(cluster):
+def test_read_limit_fails_only_the_search_that_exceeds_it_without_time_left(cluster):
     documents = [
         {
             "id": f"giant-{index}",
@@ -81,6 +82,11 @@ def test_read_limit_fails_only_the_search_that_exceeds_it(cluster):
         {"query": "mule ring", "k": 3},
         {"query": "mule ring", "k": 3, "terms": ["ring mule"]},
     ]
+    assert cluster.create_client().search_batch(searches, **options)[2].response.hits == []
+    cluster.terminate(*cluster.list_names("node", "site-00"))
+    with apply_patches("forbid_extra_reads"):
+        cluster.start()
+    cluster.wait_until_healthy()
     result, grouped, failed = cluster.create_client().search_batch(searches, **options)
     assert [hit.metadata.get("case_id") for hit in grouped.response.hits] == ["giant", None]
     assert [hit.id for hit in result.response.hits] == ["small"]

@@ -403,3 +403,22 @@ def test_backlog_beyond_one_turn_is_refused_and_the_rest_is_answered(run_scenari
         node.check_reply(await node.start_search().future)
 
     run_scenario(scenario)
+
+
+@pytest.mark.parametrize("is_peer_slow", [False, True])
+def test_hits_get_their_documents_while_the_site_waits_for_a_slow_node(
+    run_scenario, monkeypatch, is_peer_slow
+):
+    monkeypatch.setattr(local, "MAX_DEFERRING_SCAN_S", math.inf)
+
+    async def scenario(node):
+        node.replicas[1].is_leased, timeout_s = False, 20
+        for peer in node.network.sites["site-00"]:
+            peer.latency_s = 0.5 * timeout_s * is_peer_slow
+        batch = QueryBatch(1, "digest-1", QUERY.tobytes(), (10,), SearchOptions(defers_documents=True))
+        call = node.network.start_incoming_call(SEARCH_SITE, SiteRequest(batch), "site-00", timeout_s)
+        node.check_reply(reply := await call.future)
+        fast_ids = set(node.expected_ids).intersection(node.shards.ids[0])
+        assert fast_ids and set(reply.hits.documents or ()) == (fast_ids if is_peer_slow else set())
+
+    run_scenario(scenario)

@@ -199,6 +199,12 @@ def test_batch_above_the_capacity_does_not_fail_another_user(monkeypatch, arriva
     assert [result for result, _ in results].count(b"other") == 2
 
 
+@pytest.mark.xfail(reason="the batch's first scan precedes it in the shared queue", strict=True)
+def test_batch_leaves_half_of_the_capacity_to_another_user(monkeypatch):
+    results = simulate_scans(monkeypatch, [0] * 9, step_count=75, users=[b"batch"] * 8 + [b"other"])
+    assert b"other" in [result for result, _ in results]
+
+
 @pytest.mark.parametrize("user_count", [1, 2, 5, 10, 300])
 def test_overload_by_several_users_leaves_most_of_the_capacity(monkeypatch, user_count):
     users = [b"%d" % (index % user_count) for index in range(300)]

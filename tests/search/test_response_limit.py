@@ -95,15 +95,32 @@ def test_grouped_identifier_hits_beyond_the_reply_limit_keep_their_documents(clu
     assert [hit.id for hit in hits if (hit.text, hit.metadata) != documents[hit.id]] == []
 
 
-@pytest.mark.xfail(reason="a node cannot tell which of its hits lose", raises=LimitExceededError, strict=True)
 def test_large_chunks_that_lose_to_another_node_do_not_count(cluster):
     texts, documents = ["layering appendix ".ljust(250_000, "."), "layering"], []
     for case in range(80):
         ids = {compute_shard(each, 2): each for each in (f"layer-{case:02}-{index}" for index in range(32))}
         metadata = {"case_id": f"layer-{case}"}
         documents += [{"id": each, "text": texts[shard], "metadata": metadata} for shard, each in ids.items()]
+    # These rank below the 20 MB of losing chunks, on both nodes. One has no case.
+    last_texts = {
+        f"last-{index}": f"layering of funds in report {index} ".ljust(250_000, ".") for index in range(40)
+    }
+    for index, (key, text) in enumerate(last_texts.items()):
+        documents.append({"id": key, "text": text, "metadata": {"case_id": key} if index else {}})
     assert not cluster.create_client(role="loader").put_documents(documents).errors
     response = cluster.create_client().search(
-        "layering", terms=["layering"], k=100, group_by="case_id", ranking="dense", timeout_ms=TIMEOUT_MS
+        "layering", terms=["layering"], k=200, group_by="case_id", ranking="dense", timeout_ms=TIMEOUT_MS
     )
-    assert [hit.text for hit in response.hits] == ["layering"] * 80
+    assert [hit.text for hit in response.hits[:80]] == ["layering"] * 80
+    assert sorted(hit.id for hit in response.hits[80:] if hit.text == last_texts[hit.id]) == sorted(
+        last_texts
+    )
+
+
+def test_winning_chunks_beyond_the_limit_are_refused(cluster):
+    text = "oversized".ljust(250_000, ".")
+    documents = [{"id": f"big-{case}", "text": text, "metadata": {"case_id": case}} for case in range(150)]
+    assert not cluster.create_client(role="loader").put_documents(documents).errors
+    search = {"terms": ["oversized"], "k": 150, "group_by": "case_id", "timeout_ms": TIMEOUT_MS}
+    with pytest.raises(LimitExceededError, match="lower k"):
+        cluster.create_client().search("oversized", **search)

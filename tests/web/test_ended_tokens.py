@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from contextlib import asynccontextmanager
 from unittest.mock import AsyncMock, Mock
 
 import msgspec
@@ -13,6 +14,7 @@ from tenbridge.config import Principal
 from tenbridge.errors import AuthenticationError
 from tenbridge.gateway.routes.search import SearchRoute
 from tenbridge.gateway.writes.bodies import ByteBudget, WriteAdmission
+from tenbridge.web import prefetch
 from tenbridge.web.routes import Route, create_application, read_body
 from tests.audit.support import open_log, read_records
 
@@ -120,28 +122,59 @@ def test_token_check_ends_at_the_search_deadline(route_index, body, stalled_chec
     assert fetch_status(authenticator, "POST", route.handler, body=body, **options) == 503
 
 
-@pytest.mark.parametrize(
-    "options",
-    [
-        {"compress": "gzip"},
-        {"compress": "deflate"},
-        pytest.param(
-            {"expect100": True},
-            marks=pytest.mark.xfail(reason="the body follows the check", raises=TimeoutError, strict=True),
-        ),
-    ],
-    ids=str,
-)
-def test_first_token_check_finds_the_timeout_of_any_body(options):
+@asynccontextmanager
+async def open_client(routes, authenticate_token):
+    server = TestServer(create_application(routes, Mock(authenticate=authenticate_token), "test"))
+    await server.start_server(auto_decompress=False)
+    async with TestClient(server, headers={"Authorization": "Bearer a"}) as client, asyncio.timeout(30):
+        yield client
+
+
+BODY_OPTIONS = [{}, {"compress": "gzip"}, {"compress": "deflate"}, {"expect100": True}, {"chunked": True}]
+
+
+@pytest.mark.parametrize("padding_bytes", [0, 1_000_000])
+@pytest.mark.parametrize("options", BODY_OPTIONS, ids=str)
+def test_first_token_check_finds_the_timeout_of_any_body(options, padding_bytes):
     async def authenticate_token(secret, allowed_roles):
         await asyncio.Event().wait()
 
     async def exchange_request():
         routes = SearchRoute(Mock(), Mock(), Mock()).list_routes()
-        server = TestServer(create_application(routes, Mock(authenticate=authenticate_token), "test"))
-        await server.start_server(auto_decompress=False)
-        async with TestClient(server, headers={"Authorization": "Bearer a"}) as client:
-            request = client.post("/v1/search", json={"query": "a", "timeout_ms": 1}, **options)
-            return (await asyncio.wait_for(request, 5)).status
+        async with open_client(routes, authenticate_token) as client:
+            body = b'{"query": "a",%b"timeout_ms": 1}' % (b" " * padding_bytes)
+            return (await client.post("/v1/search", data=body, **options)).status
 
     assert asyncio.run(exchange_request()) == 503
+
+
+@pytest.mark.parametrize("budget_bytes", [0, prefetch.PREFETCH_BUDGET_BYTES])
+@pytest.mark.parametrize("body_delay_s", [0, 0.5], ids=["complete", "partial"])
+@pytest.mark.parametrize("options", [{"compress": "gzip"}, {"expect100": True}], ids=str)
+def test_handler_gets_the_whole_body_after_a_slow_token_check(
+    monkeypatch, options, body_delay_s, budget_bytes
+):
+    parts, decode_timeout = [b"a" * 400_000, b"b" * 400_000], Mock(return_value=60)
+    monkeypatch.setattr(prefetch, "PREFETCH_BUDGET_BYTES", budget_bytes)
+    check_delays_s = iter([0.3])
+
+    async def authenticate_token(secret, allowed_roles):
+        if delay_s := next(check_delays_s, 0):
+            await asyncio.sleep(delay_s)
+        return Principal(name="ana", role="loader")
+
+    async def echo_body(request):
+        return web.Response(body=await read_body(request))
+
+    async def generate_parts():
+        for part in parts:
+            yield part
+            await asyncio.sleep(body_delay_s)
+
+    async def exchange_request():
+        route = Route("POST", "/", echo_body, "", ["loader"], decode_timeout=decode_timeout)
+        async with open_client([route], authenticate_token) as client:
+            return await (await client.post("/", data=generate_parts(), **options)).read()
+
+    assert asyncio.run(exchange_request()) == b"".join(parts)
+    assert budget_bytes or not decode_timeout.called

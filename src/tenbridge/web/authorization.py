@@ -2,29 +2,25 @@
 
 import asyncio
 import math
-import zlib
 from collections.abc import Awaitable, Callable
-from contextlib import closing, suppress
+from contextlib import aclosing, suppress
 from dataclasses import dataclass
 
-from aiohttp import hdrs, web
+from aiohttp import web
 
 from tenbridge.clock import read_clock
 from tenbridge.config import Principal
-from tenbridge.errors import DeadlineExceededError, InvalidRequestError
+from tenbridge.errors import DeadlineExceededError, TenbridgeError
 
 # A response that is ready only at its deadline may still need one read of the named tokens.
 MIN_CHECK_TIMEOUT_S = 0.1
-# Bounds what a client without a valid token can have decompressed.
-MAX_DECOMPRESSED_BYTES = 256 * 1024
-# zlib's `wbits` for a stream with a gzip or a zlib header.
-_ANY_HEADER_WINDOW_BITS = 32 + zlib.MAX_WBITS
 
 
 @dataclass(slots=True)
 class _Authorization:
     authorize: Callable[[], Awaitable[Principal]]
     decode_timeout: Callable[[bytes], float] | None
+    prefetch_body: Callable[[], Awaitable[bytes]]
     arrival_time: float
     deadline: float = math.inf
 
@@ -36,8 +32,9 @@ async def start_authorization(
     request: web.Request,
     authorize: Callable[[], Awaitable[Principal]],
     decode_timeout: Callable[[bytes], float] | None,
+    prefetch_body: Callable[[], Awaitable[bytes]],
 ) -> Principal:
-    request[_AUTHORIZATION_KEY] = _Authorization(authorize, decode_timeout, read_clock())
+    request[_AUTHORIZATION_KEY] = _Authorization(authorize, decode_timeout, prefetch_body, read_clock())
     return await _check_token(request, None)
 
 
@@ -73,7 +70,7 @@ async def _check_token(request: web.Request, body: bytes | None) -> Principal:
         return await state.authorize()
     try:
         async with asyncio.timeout(None) as timeout:
-            with closing(_DeadlineTimer(request, body, timeout)):
+            async with aclosing(_DeadlineTimer(request, body, timeout)):
                 return await state.authorize()
     except TimeoutError:
         raise DeadlineExceededError("timeout_ms elapsed while named tokens or OIDC keys were read") from None
@@ -85,26 +82,24 @@ class _DeadlineTimer:
     def __init__(self, request: web.Request, body: bytes | None, timeout: asyncio.Timeout) -> None:
         self._request, self._body, self._timeout = request, body, timeout
         self._loop = asyncio.get_running_loop()
-        self._timer = self._loop.call_later(MIN_CHECK_TIMEOUT_S, self._apply_deadline)
+        self._timer = self._loop.call_later(MIN_CHECK_TIMEOUT_S, self._start_task)
+        self._task: asyncio.Task[None] | None = None
 
-    def close(self) -> None:
+    async def aclose(self) -> None:
         self._timer.cancel()
+        if self._task is not None and self._task.cancel():
+            # The body's stream allows one reader at a time.
+            await asyncio.wait([self._task])
 
-    def _apply_deadline(self) -> None:
-        request, state = self._request, self._request[_AUTHORIZATION_KEY]
-        if state.decode_timeout is not None and not request.content.is_eof():
-            self._timer = self._loop.call_later(MIN_CHECK_TIMEOUT_S, self._apply_deadline)
-        elif state.decode_timeout is not None:
-            with suppress(InvalidRequestError, zlib.error):
-                timeout_s = state.decode_timeout(self._body or _peek_body(request))
-                set_authorization_deadline(request, state.arrival_time + timeout_s)
+    def _start_task(self) -> None:
+        self._task = self._loop.create_task(self._apply_deadline())
+
+    async def _apply_deadline(self) -> None:
+        state = self._request[_AUTHORIZATION_KEY]
+        if state.decode_timeout is not None:
+            # The handler reports an invalid body, after the token has been accepted.
+            with suppress(TenbridgeError, OSError, web.RequestPayloadError):
+                body = await state.prefetch_body() if self._body is None else self._body
+                set_authorization_deadline(self._request, state.arrival_time + state.decode_timeout(body))
         if state.deadline < math.inf:
             self._timeout.reschedule(self._loop.time() + state.deadline - read_clock())
-
-
-def _peek_body(request: web.Request) -> bytes:
-    """Return what aiohttp has buffered. Reading more would let anyone use the server's memory."""
-    body = b"".join(getattr(request.content, "_buffer", ()))
-    if request.headers.get(hdrs.CONTENT_ENCODING, "identity").lower() == "identity":
-        return body
-    return zlib.decompressobj(_ANY_HEADER_WINDOW_BITS).decompress(body, MAX_DECOMPRESSED_BYTES)

@@ -21,6 +21,10 @@ _WINDOW_BITS = {
 # Deflate expands at most 1,032-fold, so one slice yields about 8 MiB at most.
 _COMPRESSED_SLICE_BYTES = 8 * 1024
 
+# The part of the body that was received before `read_body`, still compressed.
+PREFETCHED_BODY_KEY = web.RequestKey("prefetched_body", io.BytesIO)
+_HAS_SENT_CONTINUE_KEY = web.RequestKey("has_sent_continue", bool)
+
 
 class UnsupportedEncodingError(InvalidRequestError):
     http_status = 415
@@ -31,8 +35,11 @@ async def defer_continue(request: web.Request) -> None:
 
 
 async def send_continue(request: web.Request) -> None:
-    """Ask a client that sent `Expect: 100-continue` for the body."""
+    """Ask a client that sent `Expect: 100-continue` for the body, once."""
+    if _HAS_SENT_CONTINUE_KEY in request:
+        return
     if request.headers.get(hdrs.EXPECT, "").lower() == "100-continue" and request.version == HttpVersion11:
+        request[_HAS_SENT_CONTINUE_KEY] = True
         await request.writer.write(b"HTTP/1.1 100 Continue\r\n\r\n")
         # aiohttp takes any output for the start of the final response.
         request.writer.output_size = 0
@@ -48,6 +55,21 @@ async def read_body(
     `reserve_memory` is awaited with each size that the body is known to reach, starting with Content-Length.
     The client decides how long the body takes, so its token is checked again afterwards.
     """
+    # Closing a buffer frees it, even while the traceback of an error refers to it.
+    with request.pop(PREFETCHED_BODY_KEY, None) or io.BytesIO() as buffer:
+        body = await receive_body(request, buffer, max_bytes, reserve_memory)
+    await confirm_authorization(request, body)
+    return body
+
+
+async def receive_body(
+    request: web.Request,
+    buffer: io.BytesIO,
+    max_bytes: int,
+    reserve_memory: Callable[[int], Awaitable[None]] | None,
+    slice_bytes: int = _COMPRESSED_SLICE_BYTES,
+) -> bytes:
+    """Append the rest of the body to `buffer`, and return it decompressed. A cancellation loses no byte."""
 
     async def admit_size(byte_count: int) -> None:
         if byte_count > max_bytes:
@@ -56,25 +78,21 @@ async def read_body(
             await reserve_memory(byte_count)
 
     window_bits = _get_window_bits(request)
-    await admit_size(request.content_length or 0)
+    await admit_size(request.content_length or buffer.tell())
     await send_continue(request)
-    # Closing a buffer frees it, even while the traceback of an error refers to it.
-    with io.BytesIO() as buffer:
-        while chunk := await request.content.readany():
-            await admit_size(buffer.tell() + len(chunk))
-            buffer.write(chunk)
-        body = buffer.getvalue()
+    while chunk := await request.content.readany():
+        buffer.write(chunk)
+        await admit_size(buffer.tell())
     if (error := request.content.exception()) is not None:
         raise error
-    if window_bits is not None:
-        with io.BytesIO() as buffer:
-            for chunk in _decompress_slices(body, window_bits):
-                await admit_size(buffer.tell() + len(chunk))
-                buffer.write(chunk)
-                await asyncio.sleep(0)
-            body = buffer.getvalue()
-    await confirm_authorization(request, body)
-    return body
+    if window_bits is None:
+        return buffer.getvalue()
+    with io.BytesIO() as output:
+        for chunk in _decompress_slices(buffer.getvalue(), window_bits, slice_bytes):
+            await admit_size(output.tell() + len(chunk))
+            output.write(chunk)
+            await asyncio.sleep(0)
+        return output.getvalue()
 
 
 def _get_window_bits(request: web.Request) -> int | None:
@@ -89,11 +107,11 @@ def _get_window_bits(request: web.Request) -> int | None:
     return _WINDOW_BITS[encoding]
 
 
-def _decompress_slices(body: bytes, window_bits: int) -> Iterator[bytes]:
+def _decompress_slices(body: bytes, window_bits: int, slice_bytes: int) -> Iterator[bytes]:
     """`body` may hold several concatenated streams. The last must be complete, including its checksum."""
     decompressor = zlib.decompressobj(window_bits)
-    for offset in range(0, len(body), _COMPRESSED_SLICE_BYTES):
-        remaining, chunks = body[offset : offset + _COMPRESSED_SLICE_BYTES], []
+    for offset in range(0, len(body), slice_bytes):
+        remaining, chunks = body[offset : offset + slice_bytes], []
         while remaining:
             if decompressor.eof:
                 decompressor = zlib.decompressobj(window_bits)

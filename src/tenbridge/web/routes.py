@@ -1,7 +1,7 @@
 """Builds an application from routes: authorization, `/livez`, `/metrics` and `/openapi.json`."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import replace
 from functools import cache, partial
 from typing import Any
@@ -18,6 +18,7 @@ from tenbridge.web.authorization import confirm_authorization, get_earliest_dead
 from tenbridge.web.bodies import defer_continue, read_body
 from tenbridge.web.json import create_json_response
 from tenbridge.web.openapi import create_openapi_document
+from tenbridge.web.prefetch import PrefetchBudget
 from tenbridge.web.problems import problem_middleware
 from tenbridge.web.request_ids import add_request_id_header, get_request_id
 from tenbridge.web.route import Route
@@ -86,18 +87,27 @@ def create_application(
     application = web.Application(middlewares=[problem_middleware])
     application.on_response_prepare.append(add_request_id_header)
     head_routes = [replace(route, method="HEAD") for route in all_routes if route.method == "GET"]
+    budget = PrefetchBudget()
     for route in all_routes + head_routes:
-        handler = _require_role(route, authenticator, audit) if route.roles else route.handler
+        handler = _require_role(route, authenticator, audit, budget) if route.roles else route.handler
         application.router.add_route(route.method, route.path, handler, expect_handler=defer_continue)
     return application
 
 
-def _require_role(route: Route, authenticator: Authenticator, audit: AuditRecorder | None) -> Handler:
+def _require_role(
+    route: Route, authenticator: Authenticator, audit: AuditRecorder | None, budget: PrefetchBudget
+) -> Handler:
     """A request that the audit log admits leaves one record, also when it fails or its client disconnects."""
     route_name = f"{route.method} {route.template}"
     is_read_only = route.is_read_only or route.method in ("GET", "HEAD")
 
     async def handle_request(request: web.Request) -> web.StreamResponse:
+        with budget.open_prefetch(request) as prefetch_body:
+            return await run_handler(request, prefetch_body)
+
+    async def run_handler(
+        request: web.Request, prefetch_body: Callable[[], Awaitable[bytes]]
+    ) -> web.StreamResponse:
         token, is_admitted, is_authorized = None, False, False
         refused_user: str | None = None
         fields = request[_AUDIT_FIELDS_KEY] = {"route": route_name, "status": None}
@@ -108,7 +118,9 @@ def _require_role(route: Route, authenticator: Authenticator, audit: AuditRecord
             is_admitted = True
             secret = parse_authorization(request.headers.get("Authorization"))
             authorize = partial(authenticator.authenticate, secret, route.roles)
-            token = request[_TOKEN_KEY] = await start_authorization(request, authorize, route.decode_timeout)
+            token = request[_TOKEN_KEY] = await start_authorization(
+                request, authorize, route.decode_timeout, prefetch_body
+            )
             if token.role not in route.roles:
                 raise PermissionDeniedError(
                     f"role={token.role!r} may not call {route_name}; "

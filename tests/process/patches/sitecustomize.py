@@ -84,6 +84,28 @@ def simulate_fast_disk():
     os.fsync = os.fdatasync = lambda file: None
 
 
+def delay_scans():
+    """Every scan takes 6 s longer."""
+    from tenbridge.terms.scan import ShardScan
+
+    find_hits = ShardScan.find_hits
+
+    def find_hits_slowly(self, batch):
+        for _ in range(60):
+            time.sleep(0.1)
+            yield
+        return (yield from find_hits(self, batch))
+
+    ShardScan.find_hits = find_hits_slowly
+
+
+def forbid_extra_reads():
+    """A scan has no time left at the read limit, whatever the machine's speed."""
+    from tenbridge.node.search import local
+
+    local.EXTRA_READ_FRACTION = 0
+
+
 def simulate_low_disk():
     """A directory that holds a file named `low-disk` reports one free megabyte."""
     read_disk_usage = shutil.disk_usage

@@ -50,6 +50,17 @@ class DocumentFetcher:
         outcome.site_hits[site_index] = replace(outcome.site_hits[site_index], documents=documents)
         return set(rows_by_query), self._fetch_rows(rows, documents, deadline)
 
+    async def fetch_documents(
+        self, outcome: Outcome, query_index: int, document_ids: list[str], deadline: float
+    ) -> bool:
+        """Replace the own site's reduced records, as far as one reply has room. Return whether any was."""
+        site_index = outcome.covered_sites.index(self._site.name)
+        rows, hits = _find_surviving_rows(outcome, site_index)[query_index], outcome.site_hits[site_index]
+        fetch = self._fetch_rows({key: rows[key] for key in document_ids}, {}, deadline)
+        await fetch.wait_for_result()
+        outcome.site_hits[site_index] = replace(hits, documents=(hits.documents or {}) | fetch.documents)
+        return bool(fetch.documents)
+
     async def prefetch_documents(self, scatter: Scatter, limits: tuple[int, ...]) -> None:
         """Add the documents to the own site's reply. Cancel this when `scatter` has its result.
 
@@ -70,10 +81,7 @@ class DocumentFetcher:
         # One reply may have room for only a part of the documents.
         while rows := {key: row for key, row in rows.items() if key not in documents}:
             fetch = self._fetch_rows(rows, documents, scatter.deadline)
-            try:
-                await fetch.finished.wait()
-            finally:
-                fetch.stop_fanout()
+            await fetch.wait_for_result()
             if fetch.has_dead_rows:
                 await scatter.repeat_with_documents(site)
                 return
@@ -126,6 +134,13 @@ class DocumentFetch(FanoutDriver[_Rows, list[bytes | None]]):
         self.documents = documents
         self.has_dead_rows = False
         self.finished = asyncio.Event()
+
+    async def wait_for_result(self) -> None:
+        """A cancellation stops the fetch."""
+        try:
+            await self.finished.wait()
+        finally:
+            self.stop_fanout()
 
     def send_attempt(self, attempt: Attempt[_Rows]) -> Callable[[], object]:
         return self.call_target(attempt, READ_ROWS, list(attempt.subrequest.unit.values()))

@@ -35,6 +35,7 @@ from tenbridge.gateway.search.queries import (
 )
 from tenbridge.gateway.search.responses import (
     DocumentOmittedError,
+    ReducedDocumentsError,
     ResponseBudget,
     ResponseBuilder,
     create_size_error,
@@ -155,7 +156,14 @@ class SearchEngine:
                 raise VersionNotReadyError(
                     f"too few sites had retired the versions below model_version={version} at the deadline"
                 )
-            return self._responses.create_response(query, outcome, index, budget)
+            while True:
+                try:
+                    return self._responses.create_response(query, outcome, index, budget)
+                except ReducedDocumentsError as error:
+                    document_ids = error.document_ids
+                if not await self._fetcher.fetch_documents(outcome, index, document_ids, query.deadline):
+                    query.mark_as_bulk()
+                    return None
         except DocumentOmittedError:
             if query.scope.options.is_bulk:
                 raise create_size_error() from None

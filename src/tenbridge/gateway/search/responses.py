@@ -22,6 +22,14 @@ class DocumentOmittedError(Exception):
     """A site's reply had no room for the document of a hit."""
 
 
+class ReducedDocumentsError(Exception):
+    """The own site's reply has only the `case_id` of the grouped hits with `document_ids`."""
+
+    def __init__(self, document_ids: list[str]) -> None:
+        super().__init__()
+        self.document_ids = document_ids
+
+
 def create_size_error() -> LimitExceededError:
     return LimitExceededError(
         f"the hits' texts and metadata exceed the limit of {MAX_RESPONSE_DOCUMENT_BYTES} bytes per response; "
@@ -44,7 +52,7 @@ class ResponseBuilder:
     def create_response(
         self, query: Query, outcome: Outcome, index: int, budget: ResponseBudget
     ) -> SearchResponse:
-        """Raises DocumentOmittedError or LimitExceededError, and then leaves `budget` unchanged."""
+        """DocumentOmittedError, ReducedDocumentsError and LimitExceededError leave `budget` unchanged."""
         request, remaining_bytes = query.request, budget.remaining_bytes
         hits, remaining_bytes = self._create_hits(query, outcome, outcome.rankings[index], remaining_bytes)
         identifier_hits, identifier_sites = None, []
@@ -111,6 +119,7 @@ class ResponseBuilder:
         request, words = query.request, query.lexical.words if query.lexical else ()
         hits: list[Hit] = []
         listed_cases = set()
+        reduced_ids: list[str] = []
         for site_index, document_id, score, dense_score, term_mask in ranking:
             if len(hits) == request.k:
                 break
@@ -129,15 +138,19 @@ class ResponseBuilder:
             if request.group_by is not None and (case_id := get_case_id(document.metadata)) is not None:
                 if (site, case_id) in listed_cases:
                     continue
-                if not document.id:
-                    # The reply has only the `case_id`, for another list in which the hit repeats a case.
-                    raise DocumentOmittedError
                 listed_cases.add((site, case_id))
-            remaining_bytes -= len(document.text.encode()) + len(document.metadata)
+            if request.group_by is None or document.id:
+                remaining_bytes -= len(document.text.encode()) + len(document.metadata)
+            elif site == self._own_site:
+                reduced_ids.append(document_id)
+            else:
+                raise DocumentOmittedError
             if remaining_bytes < 0:
                 raise create_size_error()
             text = document.text if site == self._own_site else None
             hits.append(
                 Hit(site, document_id, score, _decode_metadata(document.metadata), text, dense_score, terms)
             )
+        if reduced_ids:
+            raise ReducedDocumentsError(reduced_ids)
         return hits, remaining_bytes

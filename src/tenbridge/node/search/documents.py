@@ -9,8 +9,9 @@ from tenbridge.errors import UnavailableError
 from tenbridge.index.hits import list_hit_rows, split_hit_block
 from tenbridge.limits import MAX_K, MAX_RESPONSE_DOCUMENT_BYTES
 from tenbridge.node.state.shards import LocalShards
-from tenbridge.protocol.documents import decode_document
+from tenbridge.protocol.documents import Document, decode_document
 from tenbridge.protocol.search import BatchHits, QueryBatch
+from tenbridge.storage.cases import CASE_FIELD, get_case_id
 from tenbridge.storage.document_store import DocumentStore
 from tenbridge.terms.release import release_document
 from tenbridge.terms.scan import ShardRow, ShardScan, Steps
@@ -36,21 +37,38 @@ def select_documents(
     max_bytes = MAX_BULK_DOCUMENT_BYTES if batch.options.is_bulk else MAX_REPLY_DOCUMENT_BYTES
     bytes_per_hit = max_bytes / sum(batch.limits)
     blocks = [split_hit_block(block) for block in (hits.block, hits.identifier_block) if block]
+    selection = batch.options.selection
+    reduces_excess = batch.options.is_bulk and selection is not None and selection.group_by_case
+    max_reduced_bytes = MAX_REPLY_DOCUMENT_BYTES // len(batch.limits) if reduces_excess else 0
     documents: dict[str, bytes] = {}
     for limit, query_blocks in zip(batch.limits, zip(*blocks, strict=True), strict=True):
         # At least an equal share, so that another query's large k takes none of it.
         share_bytes = max(limit * bytes_per_hit, max_bytes / len(batch.limits))
         # Each list has the whole share, because the hits of the other may all lose the gateway's merge.
         for block in query_blocks:
-            remaining_bytes = share_bytes
-            for document_id, document in read_documents(block):
-                if (remaining_bytes := remaining_bytes - len(document)) < 0:
-                    break
+            for document_id, document in _limit_size(read_documents(block), share_bytes, max_reduced_bytes):
                 # One list may need only the `case_id` of a document that the other returns. Such a
                 # record has an empty `id`.
                 if documents.setdefault(document_id, document) != document and decode_document(document).id:
                     documents[document_id] = document
     return documents
+
+
+def create_reduced_record(case_id: str | None) -> bytes:
+    """The empty `id` marks such a record, so that the gateway never returns it as a document."""
+    return _encode(Document("", "", msgspec.json.encode({CASE_FIELD: case_id})))
+
+
+def _limit_size(
+    records: Iterable[tuple[str, bytes]], remaining_bytes: float, remaining_reduced_bytes: int
+) -> Iterator[tuple[str, bytes]]:
+    """Yield whole records, then reduced ones. Only the gateway knows which grouped hits win their case."""
+    for document_id, record in records:
+        if (remaining_bytes := remaining_bytes - len(record)) < 0:
+            record = create_reduced_record(get_case_id(decode_document(record).metadata))
+            if (remaining_reduced_bytes := remaining_reduced_bytes - len(record) - len(document_id)) < 0:
+                return
+        yield document_id, record
 
 
 def read_hit_documents(

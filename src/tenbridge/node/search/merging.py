@@ -5,14 +5,13 @@ from collections.abc import Iterable, Iterator, Sequence
 from functools import reduce
 from itertools import chain
 
-import msgspec
 from msgspec.structs import replace
 
 from tenbridge.index.hits import NO_HITS, join_hit_blocks, merge_hit_blocks, select_hits
-from tenbridge.node.search.documents import select_documents
-from tenbridge.protocol.documents import Document, decode_document
+from tenbridge.node.search.documents import create_reduced_record, select_documents
+from tenbridge.protocol.documents import decode_document
 from tenbridge.protocol.search import BatchHits, QueryBatch
-from tenbridge.storage.cases import CASE_FIELD, get_case_id
+from tenbridge.storage.cases import get_case_id
 
 
 def join_queries(parts: Sequence[BatchHits]) -> BatchHits:
@@ -65,15 +64,12 @@ def merge_shards(batch: QueryBatch, parts: Sequence[BatchHits], shard_count: int
 
 
 def _strip_repeated_cases(records: Iterable[tuple[str, bytes]]) -> Iterator[tuple[str, bytes]]:
-    """Reduce each further hit of a case to its `case_id`, by which the gateway drops it.
-
-    The empty `id` marks such a record, so that the gateway never returns it as a document.
-    """
+    """Reduce each further hit of a case to its `case_id`, by which the gateway drops it."""
     case_ids: set[str | None] = set()
     for document_id, record in records:
         case_id = get_case_id(decode_document(record).metadata)
         if case_id is not None and case_id in case_ids:
-            record = msgspec.msgpack.encode(Document("", "", msgspec.json.encode({CASE_FIELD: case_id})))
+            record = create_reduced_record(case_id)
         case_ids.add(case_id)
         yield document_id, record
 
