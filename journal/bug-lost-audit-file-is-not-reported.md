@@ -9,8 +9,10 @@ of the missing one.
 **Fix.** Readers compare each file's end with its digests, and report digests that follow the newest file. The writer creates an empty
 file for those and continues after them. Such a file is archived and expires like any other; otherwise it would be reported forever.
 
-**Cost.** A plain copy of a running log is reported as incomplete if its `.digests` file was copied after further writes. The removal of
-the oldest files still looks like retention.
+**Cost.** A plain copy of a running log is reported as incomplete if its `.digests` file was copied after further writes.
+
+**Second fix.** Another tester removed the oldest file, which looked like retention. Digests without their file or an `.archived` marker are now
+reported at any position (`test_missing_oldest_file_is_reported_unless_it_was_archived`). Removing the digests too still looks like retention.
 
 **Test.** `test_lost_file_is_reported_before_and_after_restarts` in `tests/audit/test_damage_and_paging.py`, and
 `test_lost_file_is_archived_and_expires_like_any_other` in `tests/audit/test_retention.py`.

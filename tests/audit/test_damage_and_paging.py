@@ -282,6 +282,38 @@ def test_loss_of_the_running_file_is_reported_as_missing_blocks(tmp_path, remain
     assert read_indexes(tmp_path) == [*range(remaining_block_count or 0), 4, 5]
 
 
+@pytest.mark.parametrize("is_archived", [False, True])
+def test_missing_oldest_file_is_reported_unless_it_was_archived(tmp_path, is_archived):
+    write_blocks(tmp_path, [0])
+    write_blocks(tmp_path, [1])
+    path = list_files(tmp_path)[0]
+    if is_archived:
+        path.with_suffix(chain.ARCHIVED_SUFFIX).touch()
+    path.unlink()
+    for index in (2, 3):
+        assert ("missing" in (read_problem(tmp_path) or "")) != is_archived
+        write_blocks(tmp_path, [index])
+
+
+@pytest.mark.parametrize(("record_count", "padding_bytes"), [(50_000, 0), (100, 100_000)])
+def test_large_block_spans_several_pages(tmp_path, record_count, padding_bytes):
+    async def read_pages():
+        audit, pages, cursor = open_log(tmp_path), [], {"node": 0}
+        for index in range(record_count):
+            audit.record_event("test", None, None, index=index, padding=" " * padding_bytes)
+            if index in (0, record_count - 3):
+                await audit.flush()
+        while cursor["node"] is not None:
+            chunk = await audit.read_chunk(AuditQuery(cursor=cursor))
+            pages.append([record.fields["index"] for record in chunk.records])
+            cursor = {"node": chunk.next_block, "node/offset": chunk.next_offset}
+        return pages
+
+    pages = asyncio.run(read_pages())
+    assert [index for page in pages for index in page] == list(range(record_count))
+    assert max(map(len, pages)) < record_count / 2
+
+
 def test_pages_do_not_reread_earlier_blocks(tmp_path, monkeypatch):
     write_blocks(tmp_path, range(55))
     write_blocks(tmp_path, range(55, 100))

@@ -3,14 +3,17 @@
 import contextlib
 import shutil
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import pytest
+from aiohttp import web
 
 from tenbridge.errors import InsufficientCoverageError, NotFoundError, UnavailableError
-from tests.audit.support import read_records
+from tests.audit.support import open_log, read_records
 from tests.operations.support import read_gateway_metric
 from tests.security.support import get_config_path, open_http_client
 from tests.support import LocalCluster, wait_until
+from tests.web.test_ended_tokens import RevocableAuthenticator, fetch_status
 
 GATEWAY = "site-00-gateway-0"
 
@@ -116,6 +119,20 @@ def test_access_is_not_granted_when_its_record_is_the_first_failed_write(cluster
         cluster.resume(GATEWAY)
         wait_until(admin.get_policy)
     assert (admin.list_tokens(), admin.get_policy()) == expected_state
+
+
+@pytest.mark.parametrize("is_search", [False, True], ids=["write", "search"])
+def test_request_is_refused_when_its_record_is_the_first_failed_write(tmp_path, monkeypatch, is_search):
+    audit, handler = open_log(tmp_path), AsyncMock(return_value=web.Response())
+
+    async def fail_flush():
+        audit.write_failure = "No space left on device"
+        raise OSError(audit.write_failure)
+
+    monkeypatch.setattr(audit, "flush", fail_flush)
+    options = {"is_read_only": True, "decode_timeout": lambda body: 60} if is_search else {}
+    assert fetch_status(RevocableAuthenticator(), "POST", handler, audit, **options) == 503
+    assert handler.called == is_search
 
 
 def test_nodes_refuse_other_sites_but_serve_their_own_gateway(cluster):

@@ -422,3 +422,13 @@ def test_hits_get_their_documents_while_the_site_waits_for_a_slow_node(
         assert fast_ids and set(reply.hits.documents or ()) == (fast_ids if is_peer_slow else set())
 
     run_scenario(scenario)
+
+
+def test_foreign_search_gets_no_hits_if_its_audit_write_fails(run_scenario):
+    async def scenario(node):
+        call = node.start_search()
+        node.is_writable = False
+        reply = await call.future
+        assert (reply.failure, reply.hits.block) == ("incomplete", b"")
+
+    run_scenario(scenario)

@@ -64,17 +64,18 @@ def list_files(directory: Path) -> list[Path]:
 
 
 def list_missing_files(directory: Path) -> list[Path]:
-    """Return the files that had durable blocks and would follow the newest existing file."""
-    missing_paths: list[Path] = []
-    for digests_path in sorted(directory.glob("[0-9]" * 16 + DIGESTS_SUFFIX), reverse=True):
-        # A new file is created before its first digest is written, so the size is read first.
-        path, has_digests = digests_path.with_suffix(".audit"), count_digests(digests_path) > 0
-        if path.exists():
-            break
-        if has_digests:
-            missing_paths.insert(0, path)
+    """Return the files that had durable blocks, except the archived ones before the newest existing file."""
+    digests_paths = sorted(directory.glob("[0-9]" * 16 + DIGESTS_SUFFIX))
+    # A new file is created before its first digest is written, so the size is read first.
+    paths = [each.with_suffix(".audit") for each in digests_paths if count_digests(each)]
+    missing_paths = [path for path in paths if not path.exists()]
     newest_path = max(list_files(directory), default=directory)
-    return [path for path in missing_paths if path > newest_path]
+    # Retention removes the marker last, so the digests are checked again after it.
+    return [
+        path
+        for path in missing_paths
+        if path > newest_path or (not path.with_suffix(ARCHIVED_SUFFIX).exists() and count_digests(path))
+    ]
 
 
 def read_first_write_time(path: Path) -> float:

@@ -24,7 +24,7 @@ from tenbridge.clock import read_clock
 from tenbridge.config import Principal, SiteProcessConfig
 from tenbridge.errors import ConfigurationError, UnavailableError
 from tenbridge.protocol.admin_api import AuditQuery
-from tenbridge.protocol.audit import CURSOR_END_SUFFIX, AuditChunk, Event, ServedBatch
+from tenbridge.protocol.audit import CURSOR_END_SUFFIX, CURSOR_OFFSET_SUFFIX, AuditChunk, Event, ServedBatch
 from tenbridge.service import TaskSet
 
 logger = logging.getLogger(__name__)
@@ -82,6 +82,11 @@ class AuditRecorder(ABC):
         self._refused_count += 1
         cause = self.write_failure or f"unwritten records exceed {MAX_PENDING_BYTES} bytes"
         raise self._create_refusal(cause)
+
+    def check_last_write(self) -> None:
+        """Raise UnavailableError if it failed. An admitted request's own record may be the first to fail."""
+        if self.write_failure is not None:
+            raise self._create_refusal(self.write_failure)
 
     def record_event(
         self, kind: str, token: Principal | str | None, request_id: str | None, **fields: Any
@@ -206,7 +211,14 @@ class AuditLog(AuditRecorder):
             end_sequence = self._writer.next_sequence
         async with self._read_lock:
             chunk = await asyncio.to_thread(
-                read_chunk, self.directory, name, query, cursor.get(name, 0), end_sequence, self._page_starts
+                read_chunk,
+                self.directory,
+                name,
+                query,
+                cursor.get(name, 0),
+                end_sequence,
+                self._page_starts,
+                cursor.get(name + CURSOR_OFFSET_SUFFIX, 0),
             )
         if is_complete or chunk.problem is not None:
             return chunk

@@ -25,6 +25,9 @@ from tenbridge.protocol.audit import AuditChunk, Event, QueryOrigin, ServedBatch
 # These bound the time that one page takes from a process that also serves searches.
 MAX_SCANNED_BYTES = 64 * 1024 * 1024
 MAX_DECODED_BYTES = 1024 * 1024
+# A stalled disk makes blocks of up to 64 MiB. Beyond either of these, a page ends inside its block.
+MAX_BLOCK_PART_BYTES = 4 * 1024 * 1024
+MAX_PAGE_RECORDS = 20_000
 # What reading only a block's header counts toward `MAX_SCANNED_BYTES`.
 SKIPPED_BLOCK_BYTES = 4_096
 # A record is at most this much older than the first one of its block, as when a child process was paused.
@@ -113,7 +116,7 @@ def verify_chain(directory: Path, expected_head: str | None = None) -> ChainSumm
         summary.block_count += 1
         summary.head = block.digest.hex()
         has_expected_head |= expected_head in (summary.head, block.previous_digest.hex())
-        for record in _decode_block(block):
+        for record, _ in _decode_block(block):
             summary.record_count += 1
             if isinstance(record, Event) and record.kind in ("start", "stop"):
                 summary.unclean_stop_count += is_running and record.kind == "start"
@@ -136,8 +139,12 @@ def read_chunk(
     first_sequence: int,
     end_sequence: int | None = None,
     page_starts: PageStarts | None = None,
+    first_offset: int | None = None,
 ) -> AuditChunk:
-    """Return one page of the matching records from block `first_sequence` to before `end_sequence`."""
+    """Return one page of the matching records from block `first_sequence` to before `end_sequence`.
+
+    `first_offset` is the previous page's `next_offset`. With None, a page holds only whole blocks.
+    """
     records: list[AuditRecord] = []
     problem: str | None = None
     scanned_bytes = decoded_bytes = 0
@@ -172,33 +179,42 @@ def read_chunk(
         scanned_bytes += len(block.payload) or SKIPPED_BLOCK_BYTES
         if block.payload and any(pattern in block.payload for pattern in patterns):
             decoded_bytes += len(block.payload)
-            records += (record for record in _expand_block(block, process) if _is_match(record, query))
+            start, part_bytes = (first_offset or 0) if block.sequence == first_sequence else 0, 0
+            for offset, (stored_record, byte_count) in enumerate(_decode_block(block, start), start):
+                is_full = part_bytes > MAX_BLOCK_PART_BYTES or len(records) >= MAX_PAGE_RECORDS
+                if is_full and first_offset is not None:
+                    page_starts.add_block(block)
+                    return AuditChunk(records, block.sequence, end_sequence, problem, offset)
+                part_bytes += byte_count
+                expanded_records = _expand_record(stored_record, block.sequence, process)
+                records += (record for record in expanded_records if _is_match(record, query))
     if problem is None and end_sequence is not None and next_sequence < end_sequence:
         problem = f"{directory}: the written blocks {next_sequence} to {end_sequence - 1} are missing"
     return AuditChunk(records, None, end_sequence, problem)
 
 
-def _decode_block(block: Block) -> list[Event | ServedBatch]:
+def _decode_block(block: Block, start: int = 0) -> Iterator[tuple[Event | ServedBatch, int]]:
+    """Yield the records from index `start` on, each with its size."""
     try:
         # One call for the whole block would hold the GIL, and so the event loop, for milliseconds.
-        return [_decode_record(content) for content in _decode_payload(block.payload)]
+        for content in _decode_payload(block.payload)[start:]:
+            yield _decode_record(content), len(content)
     except (ValueError, RecursionError) as error:
         raise CorruptionError(f"block={block.sequence} holds a malformed record: {error}") from error
 
 
-def _expand_block(block: Block, process: str) -> Iterator[AuditRecord]:
-    for record in _decode_block(block):
-        for event in [record] if isinstance(record, Event) else _expand_batch(record):
-            yield AuditRecord(
-                time=datetime.fromtimestamp(event.time, UTC),
-                process=process,
-                block=block.sequence,
-                kind=event.kind,
-                request_id=event.request_id,
-                user=event.user,
-                role=event.role,
-                fields=event.fields,
-            )
+def _expand_record(record: Event | ServedBatch, sequence: int, process: str) -> Iterator[AuditRecord]:
+    for event in [record] if isinstance(record, Event) else _expand_batch(record):
+        yield AuditRecord(
+            time=datetime.fromtimestamp(event.time, UTC),
+            process=process,
+            block=sequence,
+            kind=event.kind,
+            request_id=event.request_id,
+            user=event.user,
+            role=event.role,
+            fields=event.fields,
+        )
 
 
 def _expand_batch(batch: ServedBatch) -> list[Event]:

@@ -103,7 +103,8 @@ class AuditRecord(Struct, frozen=True, kw_only=True, gc=False):
 class AuditQuery(RequestBody, frozen=True, kw_only=True):
     """`since` is inclusive and `until` exclusive. `cursor` continues an earlier query with the same filters.
 
-    A page ends with the block in which a log reaches `limit` records, so it can be longer.
+    A page ends with the block in which a log reaches `limit` records, so it can be longer. A very large block
+    spans several pages.
     """
 
     request_id: Annotated[str, Meta(pattern=r"^[0-9a-f]{32}(?![\s\S])")] | None = None

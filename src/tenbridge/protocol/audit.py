@@ -9,6 +9,8 @@ from tenbridge.protocol.method import Caller, Method
 
 # A cursor holds a log's next block under its process's name, and its end under the name with this suffix.
 CURSOR_END_SUFFIX = "/end"
+# With this suffix, the value is the number of stored records of the next block that earlier pages have read.
+CURSOR_OFFSET_SUFFIX = "/offset"
 
 
 class Event(Struct, array_like=True, gc=False, tag=1):
@@ -54,12 +56,14 @@ class AuditChunk(Struct, frozen=True):
     """One process's part of a page. `next_block` is None at the end of its log.
 
     `end_block` is where the log ended at the first page. `problem` says why records may be missing.
+    `next_offset` counts the stored records of `next_block` that have been read.
     """
 
     records: list[AuditRecord]
     next_block: int | None
     end_block: int | None
     problem: str | None
+    next_offset: int = 0
 
 
 READ_AUDIT = Method("read_audit", AuditQuery, AuditChunk, Caller.OWN_GATEWAY, bulk=True)

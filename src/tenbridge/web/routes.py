@@ -51,6 +51,7 @@ async def record_write_attempt(request: web.Request) -> None:
     del fields["status"]
     audit.record_event("write_attempt", get_token(request), get_request_id(request), **fields)
     await audit.wait_for_records()
+    audit.check_last_write()
     await confirm_authorization(request)
 
 
@@ -180,6 +181,7 @@ def _add_record_wait(handler: Handler, audit: AuditRecorder, is_read: bool, has_
         try:
             if has_timeout:
                 await audit.wait_for_records(get_earliest_deadline(request))
+                audit.check_last_write()
             else:
                 await audit.persist_records()
             await confirm_authorization(request)

@@ -9,7 +9,7 @@ from aiohttp import web
 
 from tenbridge.errors import InvalidRequestError, TenbridgeError
 from tenbridge.protocol.admin_api import AuditPage, AuditQuery, AuditRecord
-from tenbridge.protocol.audit import CURSOR_END_SUFFIX, READ_AUDIT, AuditChunk
+from tenbridge.protocol.audit import CURSOR_END_SUFFIX, CURSOR_OFFSET_SUFFIX, READ_AUDIT, AuditChunk
 from tenbridge.transport.network import SiteClient
 from tenbridge.web.json import create_json_response, decode_json
 from tenbridge.web.routes import Route, annotate_request, read_body
@@ -72,12 +72,16 @@ class AuditRoutes:
                 cursor[process] = chunk.next_block
                 if chunk.end_block is not None:
                     cursor[process + CURSOR_END_SUFFIX] = chunk.end_block
+                if chunk.next_offset:
+                    cursor[process + CURSOR_OFFSET_SUFFIX] = chunk.next_offset
             if chunk.problem is not None:
                 problems[process] = chunk.problem
 
         processes = [self._gateway_name, *(self._peers if query.include_nodes else ())]
         if query.cursor:
-            processes = [name for name in query.cursor if not name.endswith(CURSOR_END_SUFFIX)]
+            processes = [
+                name for name in query.cursor if not name.endswith((CURSOR_END_SUFFIX, CURSOR_OFFSET_SUFFIX))
+            ]
         await asyncio.gather(*map(read_log, processes))
         page = AuditPage(records=records, cursor=cursor or None, problems=problems)
         return create_json_response(await asyncio.to_thread(_encode_records, page))

@@ -230,7 +230,7 @@ class SearchService:
         is_foreign = call.caller.site != self._site_name
         if result.hits.has_lost_data or (checks_readiness and self._is_refusing(call.caller.site)):
             result = ShardReply(queue_delay_s=result.queue_delay_s, failure="refused")
-        elif checks_readiness and is_foreign and not self._audit.is_writable:
+        elif (checks_readiness or result.hits.block) and is_foreign and not self._audit.is_writable:
             result = ShardReply(queue_delay_s=result.queue_delay_s, failure="incomplete")
         hits, record = result.hits, self._shards.record
         if hits.block and refused_count:
