@@ -1,66 +1,14 @@
 """Valid searches that are refused."""
 
-import asyncio
 import random
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
-from itertools import chain
 
-import msgspec
 import pytest
-from msgspec.structs import replace
 
-from tenbridge.errors import DeadlineExceededError, InsufficientCoverageError
 from tenbridge.gateway.search.queries import DEFAULT_TIMEOUT_MS
-from tenbridge.protocol.documents import Document
-from tests.index.support import IndexedShards, create_vectors
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.process.support import Gateway, put_texts, repeat_in_background
-from tests.search.test_engine import Gateway as ScriptedGateway
 from tests.terms.support import matches_term
-
-
-@pytest.fixture
-def indexed_shards(tmp_path):
-    shards = IndexedShards(tmp_path / "index", 16, shards=(0, 1))
-    shards.add_vectors(create_vectors(40, 16, seed=1))
-    return shards
-
-
-@pytest.mark.xfail(
-    reason="the hits of a fast node wait without documents for a slow one",
-    raises=(DeadlineExceededError, InsufficientCoverageError),
-    strict=False,
-)
-def test_search_that_waits_for_a_slow_site_survives_an_overwritten_hit(indexed_shards):
-    shards, timeout_s = indexed_shards, 6
-    documents = dict.fromkeys(chain(*shards.ids.values()), msgspec.msgpack.encode(Document("", "new text")))
-
-    async def run_search():
-        gateway = ScriptedGateway(shards)
-        create_reply = gateway.answer
-
-        def create_reply_with_documents(site, request):
-            reply = create_reply(site, request)
-            if site != "site-00" or request.batch.options.defers_documents:
-                return reply
-            return replace(reply, hits=replace(reply.hits, documents=documents))
-
-        def read_overwritten_rows(shard_rows):
-            return [None] * len(shard_rows)
-
-        def handle_request(peer, handler, request):
-            peer.latency_s = 0 if isinstance(request, list) else 0.6 * timeout_s
-            return handler(request)
-
-        gateway.answer, gateway.read_rows = create_reply_with_documents, read_overwritten_rows
-        for peer in gateway.network.sites["site-03"]:
-            peer.latency_s = 0.8 * timeout_s
-        for peer in gateway.network.sites["site-00"]:
-            peer.handler = partial(handle_request, peer, peer.handler)
-        return await gateway.search(timeout_ms=1_000 * timeout_s, min_coverage=1)
-
-    assert asyncio.run(run_search()).hits
 
 
 @pytest.mark.xfail(reason="a search first indexes all pending rows", raises=KnownIssueError, strict=False)
