@@ -6,7 +6,7 @@ from tenbridge.errors import LimitExceededError
 from tenbridge.limits import MAX_RESPONSE_DOCUMENT_BYTES
 from tenbridge.protocol.api import IdentifierSite
 from tenbridge.terms.scan import MAX_READ_COUNT
-from tests.process.support import apply_patches
+from tests.process.support import Gateway, apply_patches
 from tests.support import LocalCluster
 
 ACCOUNT = "5500-2211-7788-3344"
@@ -61,9 +61,16 @@ def test_large_texts_are_returned_whole_up_to_the_response_limit(cluster):
     assert [hit.text for hit in client.search(k=max_count, **search).hits] == [LARGE_TEXT] * max_count
     with pytest.raises(LimitExceededError, match="lower k"):
         client.search(k=1_000, **search)
-    results = client.search_batch([search | {"k": max_count - 5}] * 2 + [search | {"k": 1}])
-    assert [result.error.code for result in results if result.error] == ["limit_exceeded"]
-    assert len(results[2].response.hits) == 1
+    searches = [search | {"k": max_count - 5}] * 2 + [search | {"k": 1}]
+    results = (
+        Gateway(cluster).send("POST", "/v1/search/batch", "analyst", {"searches": searches}).json()["results"]
+    )
+    errors = [result["error"] for result in results if result.get("error")]
+    assert [(error["code"], error["retryable"]) for error in errors] == [("limit_exceeded", True)]
+    assert len(results[2]["response"]["hits"]) == 1
+    *results, oversized = client.search_batch([*searches, search | {"k": 1_000}])
+    assert [len(result.response.hits) for result in results] == [each["k"] for each in searches]
+    assert (oversized.error.code, oversized.error.retryable) == ("limit_exceeded", False)
 
 
 def test_read_limit_fails_only_the_search_that_exceeds_it_without_time_left(cluster):

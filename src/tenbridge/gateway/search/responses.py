@@ -30,6 +30,12 @@ class ReducedDocumentsError(Exception):
         self.document_ids = document_ids
 
 
+class SharedSizeLimitError(LimitExceededError):
+    """Other searches of the batch have taken a part of the limit, so a smaller request can succeed."""
+
+    retryable = True
+
+
 def create_size_error() -> LimitExceededError:
     return LimitExceededError(
         f"the hits' texts and metadata exceed the limit of {MAX_RESPONSE_DOCUMENT_BYTES} bytes per response; "
@@ -43,6 +49,11 @@ class ResponseBudget:
     def __init__(self) -> None:
         self.remaining_bytes = MAX_RESPONSE_DOCUMENT_BYTES
 
+    def create_error(self) -> LimitExceededError:
+        if self.remaining_bytes == MAX_RESPONSE_DOCUMENT_BYTES:
+            return create_size_error()
+        return SharedSizeLimitError(f"{create_size_error().detail}, or repeat this search in a smaller batch")
+
 
 class ResponseBuilder:
     def __init__(self, own_site: str, min_coverage: float) -> None:
@@ -54,11 +65,15 @@ class ResponseBuilder:
     ) -> SearchResponse:
         """DocumentOmittedError, ReducedDocumentsError and LimitExceededError leave `budget` unchanged."""
         request, remaining_bytes = query.request, budget.remaining_bytes
-        hits, remaining_bytes = self._create_hits(query, outcome, outcome.rankings[index], remaining_bytes)
+        hits, remaining_bytes = self._create_hits(
+            query, outcome, outcome.rankings[index], budget, remaining_bytes
+        )
         identifier_hits, identifier_sites = None, []
         if query.identifiers.hashes:
             ranking = outcome.identifier_rankings[index]
-            identifier_hits, remaining_bytes = self._create_hits(query, outcome, ranking, remaining_bytes)
+            identifier_hits, remaining_bytes = self._create_hits(
+                query, outcome, ranking, budget, remaining_bytes
+            )
             identifier_sites = [
                 IdentifierSite(site, count)
                 for site, site_hits in zip(outcome.covered_sites, outcome.site_hits, strict=True)
@@ -113,7 +128,12 @@ class ResponseBuilder:
         )
 
     def _create_hits(
-        self, query: Query, outcome: Outcome, ranking: list[DetailedHit], remaining_bytes: int
+        self,
+        query: Query,
+        outcome: Outcome,
+        ranking: list[DetailedHit],
+        budget: ResponseBudget,
+        remaining_bytes: int,
     ) -> tuple[list[Hit], int]:
         """With `group_by`, keep each case's best hit. A hit without a visible `case_id` stands alone."""
         request, words = query.request, query.lexical.words if query.lexical else ()
@@ -146,7 +166,7 @@ class ResponseBuilder:
             else:
                 raise DocumentOmittedError
             if remaining_bytes < 0:
-                raise create_size_error()
+                raise budget.create_error()
             text = document.text if site == self._own_site else None
             hits.append(
                 Hit(site, document_id, score, _decode_metadata(document.metadata), text, dense_score, terms)
