@@ -69,37 +69,41 @@ def test_creation_on_a_fast_clock_removes_only_the_tokens_that_it_displaces(monk
         assert list(state.tokens) == expected_digests
 
 
+def count_admitted_queries(ledger):
+    usage = ledger.report_usage(SitePolicy(default_quota=60), now=60)
+    return {site: each.admitted_counts["a"] for site, each in usage.items()}
+
+
 def test_quota_refills_at_its_rate_and_is_per_member():
-    ledger = QuotaLedger()
+    ledger = QuotaLedger("a")
     assert [ledger.admit_queries("north", 30, 60, now=0) for _ in range(3)] == [30, 30, 0]
     assert ledger.admit_queries("south", 60, 60, now=0)
     assert ledger.admit_queries("north", 11, 60, now=10.5) == 10
-    assert ledger.take_unreported_usage() == {"north": 70, "south": 60}
-    assert ledger.take_unreported_usage() == {}
+    assert count_admitted_queries(ledger) == {"north": 70, "south": 60}
 
 
 @settings(derandomize=True)
 @given(st.lists(st.tuples(st.integers(0, 2), st.integers(1, 64), st.floats(0, 5)), max_size=200))
 def test_nodes_that_report_their_usage_stay_within_one_quota(batches):
-    policy, ledgers = SitePolicy(default_quota=100), [QuotaLedger() for _ in range(3)]
+    policy, ledgers = SitePolicy(default_quota=100), [QuotaLedger(name) for name in "abc"]
     now = admitted_count = 0
     for node, query_count, delay_s in batches:
         now += delay_s
         admitted_count += ledgers[node].admit_queries("north", query_count, 100, now)
-        usage = ledgers[node].take_unreported_usage()
+        usage = ledgers[node].report_usage(policy, now)
         for peer in ledgers[:node] + ledgers[node + 1 :]:
             peer.add_peer_usage(usage, policy, now)
         assert admitted_count <= 100 * (1 + now / 60) + 1e-6
 
 
 def test_batch_above_the_quota_is_admitted_and_charged_in_part():
-    ledger = QuotaLedger()
+    ledger = QuotaLedger("a")
     assert [ledger.admit_queries("north", count, 3, now=0) for count in (1, 64, 4, 1)] == [1, 2, 0, 0]
-    assert ledger.take_unreported_usage() == {"north": 3}
+    assert count_admitted_queries(ledger) == {"north": 3}
 
 
 def test_changed_quota_turns_no_permitted_query_into_debt():
-    ledger = QuotaLedger()
+    ledger = QuotaLedger("a")
     assert ledger.admit_queries("north", 6_000, 6_000, now=0)
     assert ledger.admit_queries("north", 16, 30, now=30) == 15
     assert ledger.admit_queries("north", 5_970, 6_000, now=30) == 5_970
@@ -107,7 +111,7 @@ def test_changed_quota_turns_no_permitted_query_into_debt():
 
 def test_damaged_quota_usage_file_is_ignored(tmp_path):
     (tmp_path / "usage").write_bytes(b'{"north": {"used": 1, "quota": 0')
-    ledger = QuotaLedger()
+    ledger = QuotaLedger("a")
     ledger.load_usage(tmp_path / "usage")
     assert ledger.admit_queries("north", 1, 1, now=0)
 

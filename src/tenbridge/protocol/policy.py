@@ -81,6 +81,18 @@ class StoredToken(Struct, frozen=True, kw_only=True):
     is_suspended: bool = False
 
 
+class QuotaUsage(Struct):
+    """One member's bucket, as one node knows it.
+
+    `used` drains at the quota's rate. It exceeds the quota when several nodes admitted at once.
+    `admitted_counts` has the running total of queries per node that `used` accounts for.
+    """
+
+    used: float
+    quota: Quota
+    admitted_counts: dict[str, int] = {}
+
+
 class TokensReply(Struct, frozen=True):
     """`tokens` is None when the caller already has `token_revision`."""
 
@@ -90,7 +102,7 @@ class TokensReply(Struct, frozen=True):
 
 ANNOUNCE_POLICY = Method("announce_policy", SitePolicy, Empty, Caller.OWN_NODE)
 # The queries that the sender has answered since its last report, by member with a quota.
-REPORT_QUOTA_USAGE = Method("report_quota_usage", dict[str, int], Empty, Caller.OWN_NODE)
+REPORT_QUOTA_USAGE = Method("report_quota_usage", dict[str, QuotaUsage], Empty, Caller.OWN_NODE)
 READ_CONFIGURED_TRAINING = Method("read_configured_training", Empty, TrainingSettings, Caller.OWN_NODE)
 # Returns the node's time of day, in seconds since the epoch.
 READ_WALL_TIME = Method("read_wall_time", Empty, float, Caller.OWN_GATEWAY)

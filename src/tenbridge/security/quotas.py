@@ -3,14 +3,16 @@
 import asyncio
 import logging
 import time
+from collections import Counter
 from collections.abc import Mapping
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from tenbridge.clock import read_clock
 from tenbridge.files import write_atomically
-from tenbridge.protocol.policy import Quota, SitePolicy
+from tenbridge.protocol.policy import QuotaUsage, SitePolicy
 
 logger = logging.getLogger(__name__)
 
@@ -19,11 +21,7 @@ QUOTA_PERIOD_S = 60.0
 RESERVED_FRACTION = 0.1
 
 
-class _Bucket(msgspec.Struct):
-    """`used` drains at the quota's rate. It exceeds the quota when several nodes admitted at once."""
-
-    used: float
-    quota: Quota
+class _Bucket(QuotaUsage, kw_only=True):
     update_time: float
 
     @property
@@ -34,30 +32,44 @@ class _Bucket(msgspec.Struct):
 class QuotaLedger:
     """`needs_save` is set when the usage exceeds what `save_usage` has last written."""
 
-    def __init__(self) -> None:
+    def __init__(self, node_name: str) -> None:
         self.needs_save = asyncio.Event()
+        self._node_name = node_name
         self._buckets: dict[str, _Bucket] = {}
         self._saved_buckets: dict[str, _Bucket] = {}
-        self._unreported: dict[str, int] = {}
 
     def admit_queries(self, site: str, query_count: int, quota: int, now: float) -> int:
         """Charge as many of `query_count` queries as the bucket has room for, and return their number."""
         bucket = self._drain_bucket(site, quota, now)
         if (admitted_count := min(query_count, int(quota - bucket.used))) <= 0:
             return 0
-        self._charge_bucket(site, admitted_count)
-        self._unreported[site] = self._unreported.get(site, 0) + admitted_count
+        bucket.used += admitted_count
+        counts = bucket.admitted_counts
+        bucket.admitted_counts = counts | {self._node_name: counts.get(self._node_name, 0) + admitted_count}
+        self._request_save(site)
         return admitted_count
 
-    def take_unreported_usage(self) -> dict[str, int]:
-        usage, self._unreported = self._unreported, {}
+    def report_usage(self, policy: SitePolicy, now: float) -> dict[str, QuotaUsage]:
+        usage = {}
+        for site in self._buckets:
+            if (quota := policy.get_quota(site)) is not None:
+                bucket = self._drain_bucket(site, quota, now)
+                usage[site] = QuotaUsage(bucket.used, quota, bucket.admitted_counts)
         return usage
 
-    def add_peer_usage(self, usage: Mapping[str, int], policy: SitePolicy, now: float) -> None:
-        for site, query_count in usage.items():
-            if (quota := policy.get_quota(site)) is not None:
-                self._drain_bucket(site, quota, now)
-                self._charge_bucket(site, query_count)
+    def add_peer_usage(self, usage: Mapping[str, QuotaUsage], policy: SitePolicy, now: float) -> None:
+        """A report holds the peer's whole state, so it may be late, repeated or lost."""
+        for site, report in usage.items():
+            if report.quota != policy.get_quota(site):
+                continue
+            bucket = self._drain_bucket(site, report.quota, now)
+            counts = Counter(bucket.admitted_counts) | Counter(report.admitted_counts)
+            # Each state bounds the usage once the queries that it lacks are added, and so does their sum.
+            bounds = [
+                each.used + (counts.total() - sum(each.admitted_counts.values())) for each in (bucket, report)
+            ]
+            bucket.used, bucket.admitted_counts = min(*bounds, bucket.used + report.used), dict(counts)
+            self._request_save(site)
 
     def load_usage(self, path: Path) -> None:
         try:
@@ -74,12 +86,12 @@ class QuotaLedger:
         if all(map(self._is_saved, self._buckets)):
             return
         self._saved_buckets = {
-            site: _Bucket(each.used + RESERVED_FRACTION * each.quota, each.quota, each.update_time)
+            site: replace(each, used=each.used + RESERVED_FRACTION * each.quota)
             for site, each in self._buckets.items()
         }
         offset_s = time.time() - read_clock()
         stored_buckets = {
-            site: _Bucket(each.used, each.quota, each.update_time + offset_s)
+            site: replace(each, update_time=each.update_time + offset_s)
             for site, each in self._saved_buckets.items()
         }
         await asyncio.to_thread(write_atomically, path, msgspec.json.encode(stored_buckets))
@@ -90,15 +102,14 @@ class QuotaLedger:
             saved is not None and saved.quota == bucket.quota and bucket.empty_time <= saved.empty_time
         )
 
-    def _charge_bucket(self, site: str, query_count: int) -> None:
-        self._buckets[site].used += query_count
+    def _request_save(self, site: str) -> None:
         if not self._is_saved(site):
             self.needs_save.set()
 
     def _drain_bucket(self, site: str, quota: int, now: float) -> _Bucket:
         bucket = self._buckets.get(site)
         if bucket is None:
-            bucket = self._buckets[site] = _Bucket(0.0, quota, now)
+            bucket = self._buckets[site] = _Bucket(0.0, quota, update_time=now)
         # A lowered quota keeps the used fraction, since the queries were permitted when they were sent.
         used = bucket.used * min(1.0, quota / bucket.quota)
         bucket.used = max(0.0, used - (now - bucket.update_time) * quota / QUOTA_PERIOD_S)

@@ -30,6 +30,7 @@ from tenbridge.protocol.policy import (
     READ_WALL_TIME,
     REPORT_QUOTA_USAGE,
     RESTORE_REASON,
+    QuotaUsage,
     SitePolicy,
     TokensReply,
 )
@@ -47,7 +48,7 @@ class PolicyService:
         self._shards = shards
         self._site_name = network.identity.site
         self._tasks = tasks
-        self._quotas = QuotaLedger()
+        self._quotas = QuotaLedger(network.identity.name)
         usage_file = directory / "quota-usage.json"
         self._quotas.load_usage(usage_file)
         tasks.run_periodically(
@@ -123,7 +124,7 @@ class PolicyService:
         tokens = None if state.token_revision == known_token_revision else list(state.tokens.values())
         return TokensReply(state.token_revision, tokens)
 
-    def _add_peer_usage(self, call: IncomingCall, usage: dict[str, int]) -> None:
+    def _add_peer_usage(self, call: IncomingCall, usage: dict[str, QuotaUsage]) -> None:
         self._quotas.add_peer_usage(usage, self._shards.policy, read_clock())
 
     def _get_interval(self) -> float:
@@ -131,7 +132,8 @@ class PolicyService:
         return SPREAD_INTERVAL_S if self._shards.policy.revision else 2 * SPREAD_INTERVAL_S
 
     async def _notify_peers(self) -> None:
-        policy, usage = self._shards.policy, self._quotas.take_unreported_usage()
+        policy = self._shards.policy
+        usage = {} if self.may_be_outdated() else self._quotas.report_usage(policy, read_clock())
         for peer in self._peers:
             # Not only the leader announces, so that a restarted node also learns during an election.
             if policy.revision and 0 in self._shards.replicas and not self.may_be_outdated():
