@@ -281,8 +281,35 @@ def test_batch_returns_its_errors_after_the_retry_timeout(start_server, create_c
     assert result.error.code == "overloaded" and len(server.requests) <= 4
 
 
+def create_coverage_fields(required_count):
+    return {
+        "coverage": {"fraction": 1 / 3, "covered_site_count": 1, "site_count": 3},
+        "missing_sites": [{"site": "b", "reason": "refused"}, {"site": "c", "reason": "unreachable"}],
+        "required_site_count": required_count,
+    }
+
+
+@pytest.mark.parametrize(("required_count", "expected_count"), [(2, 2), (3, 1)])
+def test_search_is_repeated_only_if_it_can_succeed_despite_refusals(
+    start_server, create_client, required_count, expected_count
+):
+    reply = (503, {"code": "insufficient_coverage", **create_coverage_fields(required_count)})
+    server = start_server(reply, reply)
+    with pytest.raises(errors.InsufficientCoverageError):
+        create_client(server, server, read_retry_timeout_s=0).search("a", exact=True)
+    assert len(server.requests) == expected_count
+
+
+def test_batch_outlasts_an_outage_beside_a_dispensable_refusal(start_server, create_client):
+    fields = create_coverage_fields(required_count=2)
+    error = {"code": "insufficient_coverage", "detail": "too few", "retryable": True, "fields": fields}
+    results = [{"error": error}] * 4 + [{"response": create_search_reply(1)[1]}]
+    server = start_server(*[(200, {"results": [result]}) for result in results])
+    assert create_client(server, read_retry_timeout_s=600).search_batch(["a"])[0].error is None
+
+
 def test_batch_does_not_wait_for_a_site_that_refuses_it(start_server, create_client):
-    fields = {"missing_sites": [{"site": "site-01", "reason": "refused"}]}
+    fields = create_coverage_fields(required_count=3)
     error = {"code": "insufficient_coverage", "detail": "refused", "retryable": True, "fields": fields}
 
     def answer_searches():
@@ -291,7 +318,7 @@ def test_batch_does_not_wait_for_a_site_that_refuses_it(start_server, create_cli
     server = start_server(*[answer_searches] * 50)
     results = create_client(server, read_retry_timeout_s=5).search_batch(["a"] * 8)
     assert [result.error.code for result in results] == ["insufficient_coverage"] * 8
-    assert len(server.requests) == 3
+    assert len(server.requests) == 1
 
 
 def test_audit_query_with_reversed_times_is_refused(start_server, create_client):
@@ -305,3 +332,25 @@ def test_shared_iterator_and_binary_dataclass_field_are_refused(start_server, cr
         create_client(start_server()).search_batch(["a", "b"], terms=iter(["cash"]))
     with pytest.raises(errors.InvalidRequestError, match="decode it"):
         encode_json(make_dataclass("Row", ["id"])(b"abc"))
+
+
+@pytest.mark.parametrize(
+    ("value", "expected"),
+    [
+        (np.datetime64("2024-02-01"), "2024-02-01"),
+        (np.datetime64("2024-02-01", "ns"), "2024-02-01T00:00:00"),
+        (np.array([["2024-02-01", "NaT"]], "datetime64[ns]"), [["2024-02-01T00:00:00", None]]),
+        (np.array([(1, "2024-02-01")], "i4,datetime64[ns]"), [[1, "2024-02-01T00:00:00"]]),
+        (np.timedelta64(10**9, "ns"), "PT1S"),
+    ],
+)
+def test_numpy_time_is_encoded_as_a_time_in_any_unit(value, expected):
+    assert json.loads(encode_json(value)) == expected
+
+
+@pytest.mark.parametrize(
+    "value", [np.datetime64(1, "ns"), np.datetime64("12024"), np.inf, np.float32("-inf")]
+)
+def test_value_that_json_would_change_is_refused(value):
+    with pytest.raises(errors.InvalidRequestError, match="value="):
+        encode_json({"field": [value]})

@@ -10,6 +10,12 @@ def test_rejected_round_and_rollout_timeout_are_named(open_console):
         overview["models"].insert(0, overview["models"][0] | model)
         outcome = {"state": "committed", "model_version": 2, "training_skip_reason": "no training pairs"}
         overview["rounds"] = [{"round": 1, "contributors": [], **outcome}]
+        overview["rounds"].insert(
+            0, {"round": 2, "state": "running", "contributors": [], "awaited_sites": ["site-02"]}
+        )
+        overview["sites"][0]["builds"] = [
+            {"version": 1, "ready": False, "fraction": 1, "estimated_remaining_s": None}
+        ]
         route.fulfill(json=overview | {"building_version": 3, "estimated_remaining_s": 19_800})
 
     page = open_console("site-00", "analyst")
@@ -19,6 +25,8 @@ def test_rejected_round_and_rollout_timeout_are_named(open_console):
     expect(rounds.locator(".badge.bad")).to_have_text("rejected")
     expect(rounds).to_contain_text("Statistics only: no training pairs")
     expect(page.get_by_text("The rollout timeout ends that in 5 h 30 min")).to_be_visible()
+    expect(page.get_by_text("It waits for site-02")).to_be_visible()
+    expect(page.get_by_text("v1 not ready")).to_be_visible()
     page.unroute_all(behavior="ignoreErrors")
 
 

@@ -6,6 +6,7 @@ from playwright.sync_api import expect
 from tenbridge.errors import InvalidRequestError
 from tenbridge.integrations.langchain import TenbridgeRetriever
 from tests.console.support import add_filter, click_button, submit_query
+from tests.support import wait_until
 from tests.support.commands import run_command
 
 CARD_NUMBER = "5500-2211-7788-3344"
@@ -54,8 +55,9 @@ def list_notices(cluster, site, **options):
         ([("kind", "is", "aml, fraud")], "was read as one value"),
         ([("kind", "is", "aml OR fraud")], "was read as one value"),
         ([("kind", "is", "aml|fraud")], "was read as one value"),
-        ([("kind", "is", "!=aml")], "was read as literal text"),
-        ([("kind", "is", "NOT aml")], "was read as literal text"),
+        ([("kind", "is", "!=aml")], "was read as one value"),
+        ([("kind", "is", "NOT aml")], "was read as one value"),
+        ([("kind", "is", "aml/fraud")], "was read as one value"),
         ([("kind", "is", "Fraud")], "only in letter case"),
         ([("knid", "is", "fraud")], "no document has a value in the field 'knid'"),
     ],
@@ -99,6 +101,33 @@ def test_console_lists_every_holder_of_an_identifier(open_console):
     expect(section.locator("li bdi")).to_have_text(["site-02-note-0"])
     holders.first.click()
     expect(section.locator("li bdi")).to_have_count(12)
+
+
+def test_holder_list_after_a_cutover_changes_the_version_of_the_whole_page(open_console):
+    def set_version(route):
+        body = route.request.post_data_json | {"min_version": None}
+        route.fulfill(json=route.fetch(post_data=body).json() | {"model_version": 2})
+
+    page = open_console("site-00", "analyst")
+    submit_query(page, CARD_NUMBER)
+    expect(page.get_by_role("status")).to_contain_text("Model version 1")
+    page.route("**/v1/search", set_version)
+    click_button(page, "site-01: 1 document")
+    expect(page.get_by_text("1 document at site-01.")).to_be_visible()
+    expect(page.get_by_role("status")).to_contain_text("Model version 2")
+
+
+def test_console_waits_for_a_bank_that_was_unresponsive(cluster, open_console):
+    page, names = open_console("site-00", "analyst"), cluster.list_names("node", "site-02")
+    cluster.pause(*names)
+    try:
+        analyst = cluster.create_client("site-00")
+        wait_until(lambda: analyst.search("card", timeout_ms=8_000).took_ms < 4_000)
+        submit_query(page, "card")
+        expect(page.get_by_role("status")).to_contain_text("Incomplete: searched 2 of 3 banks")
+    finally:
+        cluster.resume(*names)
+    expect(page.get_by_role("status")).to_contain_text("Searched 3 of 3 banks")
 
 
 def test_console_shows_the_hits_of_a_sentence_with_a_number_first(open_console):
@@ -175,6 +204,9 @@ def test_holder_of_large_documents_is_listed(cluster, open_console):
     section = page.get_by_role("region", name="Documents with this identifier")
     expect(section.locator("li bdi").nth(30)).to_be_visible()
     expect(section.locator("p.content").first).to_contain_text("x\u2026")
+    searches = [{"query": "77665544", "k": k} for k in (20, 70, 20, 20)]
+    results = cluster.create_client("site-00").search_batch(searches, timeout_ms=TIMEOUT_MS)
+    assert [result.error and result.error.code for result in results] == [None, "limit_exceeded", None, None]
     loader.delete_documents(f"large-{index}" for index in range(70))
 
 
@@ -196,6 +228,7 @@ def test_command_lists_every_holder_of_an_identifier(cluster):
         (["cash", "--term", "depos*"], "NOTICE: '*' is not a wildcard"),
         (["cash", "--filter", "knid=fraud", "--only-site", "site-00"], "NOTICE: At site-00, no document has"),
         (["cash", "--filter", "amount=9.000"], "warning: 9.000 is read as 9;"),
+        (["cash", "--filter", "kind=aml,fraud"], "NOTICE: 'aml,fraud' was read as one value"),
         (["cash", "--min-coverage", 0.5], "NOTICE: min_coverage=0.5 has no effect"),
         (["card", "--group-by-case"], "has no effect at site-01, site-02"),
     ],
@@ -203,6 +236,17 @@ def test_command_lists_every_holder_of_an_identifier(cluster):
 def test_command_explains_its_result(cluster, arguments, expected_text):
     result = run_search(cluster, *arguments)
     assert expected_text in result.stdout + result.stderr
+
+
+def test_empty_token_and_cursor_are_refused(cluster):
+    assert "needs a token" in run_search(cluster, "cash", "--token", "", expected_exit_code=1).stderr
+    with pytest.raises(InvalidRequestError, match="cursor"):
+        cluster.create_client("site-00", "approver").list_access_inbox(cursor="")
+
+
+def test_policy_command_names_a_list_in_one_argument(cluster):
+    result = run_command("policy", "exclude", "Ames,Boyd", "--directory", cluster.directory)
+    assert "'Ames,Boyd' is read as one entry" in result.stderr
 
 
 def test_command_refuses_alternative_phrases(cluster):
@@ -228,6 +272,7 @@ def test_retriever_returns_no_empty_list_for_a_filter_that_cannot_match(cluster)
     with pytest.raises(InvalidRequestError, match="At every searched site, the field 'opened' holds dates"):
         retriever.invoke("card", filter={"opened": {"gte": 2024}})
     assert retriever.invoke("card", filter={"opened": {"gte": "2025-01-01"}}, min_coverage=0.1) == []
+    assert retriever.invoke("card", filter={"kind": "money mule"}) == []
     metadata = retriever.invoke(f"{CARD_NUMBER} OR refund")[0].metadata
     assert [notice["code"] for notice in metadata["notices"]] == ["operator_ignored"]
     assert [holder["document_count"] for holder in metadata["identifier_sites"]] == [12, 1, 1]

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tenbridge.errors import InsufficientCoverageError
 from tests.support import wait_until
 
 QUOTAS = {"site-00": 5, "site-01": 2}
@@ -39,3 +40,14 @@ def test_sites_answer_the_part_of_a_batch_that_fits_their_quotas(start_cluster, 
         for index in range(5):
             assert ((str(index), True) in outcomes) == (index < quota)
             assert index < quota or (str(index), False) in outcomes
+
+
+def test_refused_search_is_charged_once_by_the_other_sites(start_cluster):
+    settings = {"encoder_buckets": 4096, "max_hedges": 0}
+    cluster = start_cluster(settings=settings, sites=3, shards=1, replicas=1, nodes_per_site=1)
+    cluster.create_client("site-01", "admin").change_policy(block_sites=["site-02"])
+    analyst = cluster.create_client("site-02")
+    with pytest.raises(InsufficientCoverageError):
+        analyst.search("cash", timeout_ms=30_000)
+    assert all(result.error for result in analyst.search_batch(["cash"] * 3, timeout_ms=30_000))
+    assert len(cluster.create_client("site-00", "auditor").query_audit(kind="foreign_search").records) == 4

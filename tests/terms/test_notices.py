@@ -12,21 +12,22 @@ from tenbridge.terms.syntax import find_quoted_phrases
 from tenbridge.terms.text import find_identifiers
 
 
-def list_notices(request, field_kinds=None, ungrouped_sites=()):
+def list_notices(request, field_kinds=None, ungrouped_sites=(), has_hits=True):
     return explain_search(
         request,
         min_coverage=0.9,
         field_kinds=field_kinds or {},
         ungrouped_sites=ungrouped_sites,
         searched_sites=["north", "south"],
+        has_hits=has_hits,
     )
 
 
-def list_filter_notices(shard, conditions, sites=("north",)):
+def list_filter_notices(shard, conditions, sites=("north",), has_hits=True):
     request = SearchRequest("query", filter=conditions)
     view = shard.terms.get_view()
     masks = [find_field_kinds(view, shard.rows, clause) for clause in create_selection(request).clauses]
-    return list_notices(request, dict.fromkeys(sites, masks))
+    return list_notices(request, dict.fromkeys(sites, masks), has_hits=has_hits)
 
 
 @pytest.mark.parametrize(
@@ -39,6 +40,9 @@ def list_filter_notices(shard, conditions, sites=("north",)):
         (["9500"], {"gte": 9000}, ["type_mismatch"]),
         (["9500", 100], {"gte": 9000}, ["type_mismatch"]),
         ([str(10**20 + 1)], 10**20 + 1, ["type_mismatch"]),
+        ([10000], [5000, "10000"], ["type_mismatch"]),
+        (["2024-03-31"], ["2024-01-31", "31.03.2024"], ["type_mismatch"]),
+        ([10000], [5000, "5000.00", 10**20 + 1, f"{10**20 + 1}.0", 1.5, "1.50"], []),
         ([True], "True", ["type_mismatch"]),
         (["fraud"], "Fraud", ["other_spelling"]),
         (["fraud\r\n"], "fraud", ["other_spelling"]),
@@ -69,6 +73,19 @@ def test_filter_notice_names_the_cause(shard, values, condition, expected_codes)
     for notice in notices:
         assert "'field'" in notice.detail
         assert ("At north" in notice.detail) == (notice.code not in ("rounded_number", "wildcard_ignored"))
+
+
+@pytest.mark.parametrize(
+    "value", ["aml,fraud", "aml fraud", "aml/fraud", "aml+fraud", "am%", "am_", "-aml", "aml AND amount>=1"]
+)
+def test_empty_result_names_a_value_with_a_space_or_symbol(shard, value):
+    shard.put_text(metadata={"kind": "aml", "opened": "2024-01-01"}, document_id="a")
+    notices = list_filter_notices(shard, {"kind": value}, has_hits=False)
+    assert "literal_value" in [notice.code for notice in notices]
+    assert "literal_value" not in [notice.code for notice in list_filter_notices(shard, {"kind": value})]
+    assert not list_filter_notices(
+        shard, {"kind": "case-7", "opened": "2024-03-31T09:30:00Z"}, has_hits=False
+    )
 
 
 def test_deleted_rows_cause_no_notice(shard):

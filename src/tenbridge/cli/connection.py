@@ -90,7 +90,7 @@ class Connection:
         urls = _split_urls(self.url or "") or defaults.urls
         if not urls:
             raise ConfigurationError(f"no server is selected: pass --directory or --url, or set {prefix}URL")
-        if not (token := (self.token or defaults.token).strip()):
+        if not (token := (defaults.token if self.token is None else self.token).strip()):
             raise ConfigurationError(f"url={urls[0]} needs a token: pass --token or set {prefix}TOKEN")
         return Endpoint(urls, token, self.ca_file or defaults.ca_file)
 

@@ -1,11 +1,12 @@
 """Commands for a site's policy."""
 
+from collections.abc import Iterable
 from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
 from tenbridge.cli.connection import Connection, JsonFlag, add_connection_options
-from tenbridge.cli.output import print_json, print_table, print_text
+from tenbridge.cli.output import print_diagnostic, print_json, print_table, print_text
 from tenbridge.cli.search_options import warn_about_field_names
 from tenbridge.errors import InvalidRequestError
 
@@ -37,6 +38,7 @@ def release_fields(
     if bool(fields) == release_none:
         raise InvalidRequestError("pass either field names or --none")
     warn_about_field_names(fields or ())
+    _warn_about_separators(fields or ())
     _change_policy(connection, as_json, released_fields=fields or [])
 
 
@@ -129,6 +131,7 @@ def exclude_terms(
     as_json: JsonFlag = False,
 ) -> None:
     """Add words and phrases, such as customer names, to those that are removed from training text."""
+    _warn_about_separators(terms)
     with connection.open_gateway("admin") as client:
         policy = client.get_policy()
         excluded_terms = set(policy.excluded_terms)
@@ -161,6 +164,12 @@ def _check_selection(members: list[str] | None, all_members: bool) -> None:
 def _change_policy(connection: Connection, as_json: bool, **change: Any) -> None:
     with connection.open_gateway("admin") as client:
         _print_policy(client.change_policy(**change), as_json)
+
+
+def _warn_about_separators(entries: Iterable[str]) -> None:
+    for entry in entries:
+        if any(separator in entry for separator in ",;\n"):
+            print_diagnostic(f"warning: {entry!r} is read as one entry; pass several as separate arguments")
 
 
 def _print_policy(policy: "PolicyResponse", as_json: bool) -> None:

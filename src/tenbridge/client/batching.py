@@ -1,5 +1,6 @@
 """Splits an iterable of any length into NDJSON request bodies, holding one body at a time."""
 
+import math
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field, fields, is_dataclass
 from typing import Any
@@ -91,7 +92,10 @@ def _encode_line(item: object) -> bytes:
 
 def _convert_value(value: object) -> Any:
     """Data frames yield NumPy scalars and arrays, which are recognised without importing NumPy."""
-    if hasattr(value, "tolist"):
+    dtype = getattr(value, "dtype", None)
+    if getattr(dtype, "kind", None) in ("m", "M") or getattr(dtype, "names", None):
+        converted_value = _convert_times(value)
+    elif hasattr(value, "tolist"):
         converted_value = value.tolist()
     elif isinstance(value, Mapping):
         converted_value = dict(value)
@@ -101,8 +105,23 @@ def _convert_value(value: object) -> Any:
     return converted_value
 
 
+def _convert_times(value: Any) -> Any:
+    """`tolist` gives an integer for a time that `datetime` cannot hold, such as one in nanoseconds.
+
+    The encoder converts the elements of an array or record in turn.
+    """
+    if value.ndim or value.dtype.names:
+        return list(value)
+    for candidate in (value, value.astype(f"{value.dtype.kind}8[us]")):
+        if (item := candidate.tolist()) is None or (not isinstance(item, int) and candidate == value):
+            return item
+    raise ValueError(f"value={value!r} exceeds the range or precision of datetime; convert it to str")
+
+
 def _reject_binary_values(value: object) -> None:
-    """The encoder would send them as Base64, which is another id or text."""
+    """The encoder would send them as Base64, which is another id or text. It would send infinity as null."""
+    if isinstance(value, float) and math.isinf(value):
+        raise ValueError(f"value={value} is not a finite number")
     if isinstance(value, bytes | bytearray | memoryview):
         raise TypeError(f"type={type(value).__name__} is not supported; decode it to str")
     if isinstance(value, msgspec.Struct):

@@ -15,7 +15,15 @@ from tenbridge.client import access_requests, administration, backup, erasure
 from tenbridge.client.batching import DEFAULT_BATCH_SIZE, check_bulk_arguments, encode_json, split_batches
 from tenbridge.client.drivers import AsyncDriver, SyncDriver, create_async_method, create_sync_method
 from tenbridge.client.pacing import BatchPacer
-from tenbridge.client.session import Call, Operation, Session, Sleep, create_write, generate_backoff_delays
+from tenbridge.client.session import (
+    Call,
+    Operation,
+    Session,
+    Sleep,
+    create_write,
+    generate_backoff_delays,
+    is_refused_search,
+)
 from tenbridge.errors import InvalidRequestError, TenbridgeError, UnavailableError
 from tenbridge.limits import (
     MAX_BATCH_BODY_BYTES,
@@ -346,7 +354,7 @@ def _retry_searches(session: Session, batch: list[SearchRequest]) -> Operation[l
             replies = yield from _send_searches(session, [batch[index] for index in indexes])
             new_results = dict(zip(indexes, replies, strict=False))
             results |= new_results
-            failed_indexes = [key for key, each in new_results.items() if each.error and each.error.retryable]
+            failed_indexes = _list_retryable_indexes(new_results)
             if completed_count := len(indexes) - len(failed_indexes):
                 break
             session.prefer_next_server()
@@ -355,9 +363,7 @@ def _retry_searches(session: Session, batch: list[SearchRequest]) -> Operation[l
             progress_time, backoff_delays_s = time.monotonic(), generate_backoff_delays()
         else:
             delay_s = next(backoff_delays_s)
-            # Repetitions until one site's quota has refilled would use up the quotas of the others.
-            is_refused = any(map(_has_refusing_site, replies))
-            if not is_refused and time.monotonic() + delay_s - progress_time <= session.read_retry_timeout_s:
+            if time.monotonic() + delay_s - progress_time <= session.read_retry_timeout_s:
                 yield Sleep(delay_s)
             elif failure_count >= _MAX_FAILED_BATCH_REQUESTS:
                 break
@@ -369,9 +375,16 @@ def _retry_searches(session: Session, batch: list[SearchRequest]) -> Operation[l
     return list(results.values())
 
 
-def _has_refusing_site(result: BatchSearchResult) -> bool:
-    missing_sites = result.error.fields.get("missing_sites", ()) if result.error else ()
-    return any(each["reason"] == "refused" for each in missing_sites)
+def _list_retryable_indexes(results: Mapping[int, BatchSearchResult]) -> list[int]:
+    """`results` are those of one request, whose responses share one size limit."""
+    has_response = any(result.response for result in results.values())
+    return [
+        index
+        for index, result in results.items()
+        if (error := result.error)
+        and (error.retryable or (has_response and "max_response_bytes" in error.fields))
+        and not is_refused_search(error.fields)
+    ]
 
 
 def _send_searches(session: Session, batch: list[SearchRequest]) -> Operation[list[BatchSearchResult]]:

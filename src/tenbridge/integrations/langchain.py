@@ -14,7 +14,9 @@ from tenbridge.errors import ConfigurationError, InsufficientCoverageError, Inva
 from tenbridge.protocol.api import Hit, SearchResponse
 
 # With any other notice, matching documents may have been excluded.
-_INFORMATIONAL_CODES = frozenset(("quotes_ignored", "min_coverage_ignored", "phrase_required"))
+_INFORMATIONAL_CODES = frozenset(
+    ("quotes_ignored", "min_coverage_ignored", "phrase_required", "literal_value")
+)
 
 
 class TenbridgeRetriever(BaseRetriever, extra="forbid"):

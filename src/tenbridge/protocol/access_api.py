@@ -48,7 +48,7 @@ class PageQuery(RequestBody, frozen=True):
 
     state: AccessRequestState | None = None
     limit: Annotated[int, Meta(ge=1, le=MAX_PAGE_SIZE)] = 50
-    cursor: Annotated[str, Meta(max_length=200)] | None = None
+    cursor: Annotated[str, Meta(min_length=1, max_length=200)] | None = None
 
 
 class ReleasedContent(Struct, frozen=True):

@@ -4,6 +4,9 @@ import re
 import reprlib
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
+
+import msgspec
 
 from tenbridge.encoder.folding import fold_text
 from tenbridge.protocol.api import Notice, SearchRequest
@@ -27,6 +30,9 @@ _KIND_HINTS = {
     FieldKinds.DATE: "Write a date as 2024-03-31.",
     FieldKinds.BOOLEAN: "Write true or false, in lower case and without quotes.",
 }
+_SINGLE_WORD = re.compile(r"[^\W_]++(?:[-_.][^\W_]++)*+")
+_ZERO_FRACTION = re.compile(r"\.0+$")
+_decode_scalar = msgspec.json.Decoder(int | float | bool | None).decode
 
 # These apply to the folded spelling of an identifier.
 _CHECK_CHARACTER = re.compile(r"\w\(\w\)$")
@@ -46,11 +52,12 @@ def explain_search(
     field_kinds: Mapping[str, Sequence[int]],
     ungrouped_sites: Sequence[str],
     searched_sites: Sequence[str],
+    has_hits: bool,
 ) -> list[Notice]:
     """`field_kinds` maps sites to one FieldKinds per clause. `min_coverage` is the consortium's."""
     notices = list(_explain_syntax(request.query, request.terms or ()))
     if request.filter and field_kinds:
-        notices += _explain_filter(request, field_kinds, searched_sites)
+        notices += _explain_filter(request, field_kinds, searched_sites, has_hits)
     if request.group_by is not None and ungrouped_sites:
         detail = (
             f"group_by={request.group_by!r} has no effect at {', '.join(ungrouped_sites)}, where "
@@ -130,7 +137,10 @@ def _explain_syntax(query: str, terms: Sequence[str]) -> Iterator[Notice]:
 
 
 def _explain_filter(
-    request: SearchRequest, field_kinds: Mapping[str, Sequence[int]], searched_sites: Sequence[str]
+    request: SearchRequest,
+    field_kinds: Mapping[str, Sequence[int]],
+    searched_sites: Sequence[str],
+    has_hits: bool,
 ) -> list[Notice]:
     """Return one notice per cause, which names all the sites that it applies to."""
     sites_by_cause: dict[Notice, set[str]] = defaultdict(set)
@@ -139,8 +149,12 @@ def _explain_filter(
         field = reprlib.repr(field_name)
         notices += _explain_rounding(field, operands.values() if isinstance(operands, dict) else operands)
         notices += _explain_wildcard(field, operands)
-        for mask in sorted({masks[index] for masks in field_kinds.values()}):
-            for cause in _explain_clause(field, *split_field_kinds(mask)):
+        texts = [] if isinstance(operands, dict) else _list_texts(operands)
+        kinds = {masks[index]: split_field_kinds(masks[index]) for masks in field_kinds.values()}
+        if not has_hits and any(FieldKinds.STRING in clause & stored for clause, stored in kinds.values()):
+            notices += _explain_literal_value(field, texts)
+        for mask in sorted(kinds):
+            for cause in _explain_clause(field, *kinds[mask], has_text=bool(texts)):
                 sites_by_cause[cause] |= {site for site, masks in field_kinds.items() if masks[index] == mask}
     return notices + [
         Notice(cause.code, f"At {_format_sites(sites, searched_sites)}, {cause.detail}")
@@ -165,7 +179,34 @@ def _explain_wildcard(field: str, values: Iterable[object]) -> Iterator[Notice]:
         )
 
 
-def _explain_clause(field: str, clause_kinds: FieldKinds, stored_kinds: FieldKinds) -> Iterator[Notice]:
+def _list_texts(values: Sequence[object]) -> list[str]:
+    """Return the strings of `values`, except those that spell another of them, such as "81" beside 81."""
+    texts, value_set = [], set(values)
+    for value in values:
+        if isinstance(value, str):
+            with suppress(msgspec.DecodeError):
+                if _decode_scalar(_ZERO_FRACTION.sub("", value.strip())) in value_set:
+                    continue
+            texts.append(value)
+    return texts
+
+
+def _explain_literal_value(field: str, texts: Iterable[str]) -> Iterator[Notice]:
+    """Any space or symbol may be meant as a separator or an operator."""
+    if compound_texts := [
+        text for text in map(str.strip, texts) if text and not _SINGLE_WORD.fullmatch(text)
+    ]:
+        yield Notice(
+            "literal_value",
+            f"{reprlib.repr(compound_texts[0])} was read as one value, which the field {field} must equal. "
+            "Lists, operators, ranges, wildcards and quotes have no effect in a value. "
+            "Give each alternative or condition separately.",
+        )
+
+
+def _explain_clause(
+    field: str, clause_kinds: FieldKinds, stored_kinds: FieldKinds, *, has_text: bool
+) -> Iterator[Notice]:
     if clause_kinds and not stored_kinds:
         yield Notice(
             "unknown_field",
@@ -179,6 +220,9 @@ def _explain_clause(field: str, clause_kinds: FieldKinds, stored_kinds: FieldKin
             f"spaces, punctuation or decimal zeros, and did not match. {_KIND_HINTS[FieldKinds.STRING]}",
         )
     clause_kinds &= VALUE_KINDS
+    if has_text and FieldKinds.STRING in clause_kinds & ~stored_kinds:
+        # That alternative cannot match, even if the others can.
+        clause_kinds = FieldKinds.STRING
     skipped_kinds = stored_kinds & VALUE_KINDS & ~clause_kinds
     # A field of codes may mix strings and integers, and a filter on one of its strings is complete.
     if clause_kinds and skipped_kinds and FieldKinds.STRING not in clause_kinds & stored_kinds:

@@ -116,6 +116,10 @@ function describeCutover({ sites, building_version: version, estimated_remaining
   return `The cutover waits for late banks. The rollout timeout ends that ${formatFinish(remainingSeconds)}`;
 }
 
+function describeRunningRound({ phase, awaited_sites: awaitedSites = [] }) {
+  return `Running: ${phase ?? "starting"}${awaitedSites.length ? `. It waits for ${awaitedSites.join(", ")}` : ""}`;
+}
+
 function createTiles(overview) {
   const createTile = (name, value, detail) =>
     createText(
@@ -145,7 +149,7 @@ function createTiles(overview) {
         )
       : createTile("Next version", "None", "No index is being built"),
     running
-      ? createTile("Training", `Round ${running.round}`, `Running: ${running.phase ?? "starting"}`)
+      ? createTile("Training", `Round ${running.round}`, describeRunningRound(running))
       : createTile(
           "Training",
           "Idle",
@@ -174,6 +178,7 @@ function createBankRow(site, rounds, identity) {
 
 function createBuild({ version, ready, fraction }) {
   if (ready) return createBadge("neutral", `v${version} ready`);
+  if (fraction >= 1) return createBadge("warning", `v${version} not ready`);
   const progress = createElement("progress", {
     value: fraction,
     "aria-label": `Build of version ${version}`,

@@ -6,8 +6,6 @@ const OPERATOR_LABELS = { in: "is", gte: "at least", gt: "above", lte: "at most"
 const JSON_SCALAR = /^(true|false|null|-?(0|[1-9]\d*)(\.\d+)?)$/;
 const AMBIGUOUS_NUMBER = /^-?[1-9]\d{0,2}\.\d{3}$/;
 const ZERO_FRACTION = /\.0+$/;
-const LIST_SEPARATOR = /[,;|\n\t]|\s(or|and|&&?|\/)\s/i;
-const OPERATOR_SYNTAX = /^([!<>=≠≤≥~]|not\s|-\p{L})|\*|^%|\d\s*(\.\.|\s-\s|\sto\s)\s*\d|^["'“].*["'”]$/iu;
 const FIELD_LIST_ID = "field-names";
 
 export function createFilterControls() {
@@ -55,16 +53,6 @@ export function createFilterControls() {
         code: "ambiguous_number",
         detail: `${text} was read as ${Number(text)}. If you mean ${text.replace(".", "")}, omit the point.`,
       })),
-    listEmptyResultNotices: () => [
-      ...findValues(LIST_SEPARATOR).map((text) => ({
-        code: "value_list",
-        detail: `"${text}" was read as one value. For alternatives, add one "is" filter for each.`,
-      })),
-      ...findValues(OPERATOR_SYNTAX).map((text) => ({
-        code: "value_operator",
-        detail: `"${text}" was read as literal text. Operators, ranges, wildcards and quotes have no effect in a value.`,
-      })),
-    ],
     suggestFields(hits) {
       for (const hit of hits) Object.keys(hit.metadata).forEach((name) => fieldNames.add(name));
       setChildren(

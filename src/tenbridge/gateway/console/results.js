@@ -45,7 +45,7 @@ export function createFailure(error) {
   );
 }
 
-export function createResults(response, request, identity) {
+export function createResults(response, request, identity, holderOptions) {
   const { identifiers = [], identifier_hits: identifierHits = [] } = response;
   const getKey = ({ site, id, metadata: { case_id: caseId } }) =>
     request.group_by && isCaseId(caseId) ? `${site} ${formatValue(caseId)}` : `${site}/${id}`;
@@ -63,7 +63,7 @@ export function createResults(response, request, identity) {
     return createSection(title, identifiers.length > 0 && createText("p.muted", note), similarHits);
   }
   return [
-    createIdentifierSection(response, request, identity),
+    createIdentifierSection(response, request, identity, holderOptions),
     (otherHits.length > 0 || !shownKeys.size) && createSection(title, similarHits),
   ];
 }
@@ -110,7 +110,7 @@ async function searchWithinSizeLimit(body) {
 }
 
 /** One bank can fill the top k, so every holder has a button that lists its own documents. */
-function createIdentifierSection(response, request, identity) {
+function createIdentifierSection(response, request, identity, { selectedHolder, onVersionChange }) {
   const holders = response.identifier_sites ?? [];
   const container = createElement("div");
 
@@ -133,7 +133,14 @@ function createIdentifierSection(response, request, identity) {
     setChildren(container, listing);
     const body = { ...request, filter: { ...request.filter, site }, k: MAX_HIT_COUNT };
     try {
-      setChildren(listing, createListing(await searchWithinSizeLimit(body), body));
+      const holderResponse = await searchWithinSizeLimit({ ...body, min_version: response.model_version });
+      if (holderResponse.model_version === response.model_version) {
+        const banner = holderResponse.notices?.length > 0 && createCoverage(holderResponse, body);
+        setChildren(listing, banner, createListing(holderResponse, body));
+      } else if (listing.isConnected) {
+        // Scores of two model versions are not comparable, so the whole page changes to the new one.
+        onVersionChange(holderResponse.model_version, site);
+      }
     } catch (error) {
       setChildren(listing, createFailure(error));
     }
@@ -142,6 +149,7 @@ function createIdentifierSection(response, request, identity) {
   const createHolderButton = ({ site, document_count: documentCount }) =>
     createButton(`${site}: ${formatCount(documentCount, "document")}`, () => showHolder(site));
   setChildren(container, createText("div.stack", createListing(response, request)));
+  if (selectedHolder) showHolder(selectedHolder);
   return createSection(
     "Documents with this identifier",
     createText("p.name", response.identifiers?.join(" or ")),

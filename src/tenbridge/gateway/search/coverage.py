@@ -56,6 +56,7 @@ def check_coverage(outcome: Outcome, required_count: int) -> None:
         raise InsufficientCoverageError(
             f"covered_site_count={coverage.covered_site_count} of site_count={coverage.site_count} "
             f"is below the required {required_count}",
+            required_site_count=required_count,
             **fields,
         )
     if len(outcome.replies) < record.confirmation_count:

@@ -39,7 +39,8 @@ class SharedSizeLimitError(LimitExceededError):
 def create_size_error() -> LimitExceededError:
     return LimitExceededError(
         f"the hits' texts and metadata exceed the limit of {MAX_RESPONSE_DOCUMENT_BYTES} bytes per response; "
-        "lower k"
+        "lower k",
+        max_response_bytes=MAX_RESPONSE_DOCUMENT_BYTES,
     )
 
 
@@ -100,6 +101,7 @@ class ResponseBuilder:
                 for site in outcome.covered_sites
                 if site not in withheld_sites and site not in outcome.failures
             ],
+            has_hits=bool(hits),
         )
         notices += explain_identifiers(query.identifiers, bool(identifier_hits))
         if limited_sites := list_limited_sites(outcome):

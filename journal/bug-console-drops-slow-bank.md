@@ -1,0 +1,15 @@
+# The console dropped a slow bank early, and did not name the bank that a round waits for
+
+**Found by** an independent test of the clients. A bank that resumed 1.5 s into a search was dropped after 0.5 s, although the manual promises 5 s.
+A running round showed only its phase, and an unavailable complete index read "building 100%".
+
+**Cause.** The gateway spends a tenth of the timeout on a bank that an earlier search waited for in vain, unless the coverage needs it.
+The consortium page ignored `awaited_sites`.
+
+**Fix.** The console shows the incomplete answer, and repeats the search for the remaining time with a `min_coverage` that needs one more bank. A success
+replaces the answer. Changing the gateway was rejected, because it would slow every client during an outage. The consortium page names the awaited banks, and
+calls that index "not ready".
+
+**Cost.** While a bank is silent, a console search counts twice in quotas and audit logs. Of several silent banks, the repetition waits for the first that answers.
+
+**Tests.** `test_console_waits_for_a_bank_that_was_unresponsive` and `tests/console/test_consortium_page.py`.
