@@ -15,4 +15,6 @@ def test_leader_that_has_not_applied_its_generation_closes_the_site():
 
     replica.log.confirm_read = apply_first_entry
     asyncio.run(guard.detect_shard_loss(replica, Mock()))
-    guard.close_site.assert_awaited_once_with("shard 1 may have lost acknowledged writes")
+    guard.close_site.assert_awaited_once_with(
+        "shard 1 may have lost acknowledged writes", loss_id="shard-1-8"
+    )

@@ -68,10 +68,14 @@ class DataLossGuard:
                 shards.create_change_event(),
             )
 
-    async def close_site(self, reason: str, *, resets_policy: bool = False) -> None:
-        """Return once the site is closed, with `reason` among the causes."""
-        if reason not in (await self._read_policy()).list_closed_reasons():
-            loss = DataLoss(reason, resets_policy=resets_policy)
+    async def close_site(self, reason: str, *, resets_policy: bool = False, loss_id: str = "") -> None:
+        """Return once the site is closed, with `reason` among the causes. A new `loss_id` closes it again."""
+        policy = await self._read_policy()
+        is_new_loss = loss_id and loss_id not in policy.loss_ids
+        if is_new_loss or reason not in policy.list_closed_reasons():
+            loss = DataLoss(
+                reason, loss_id if is_new_loss else create_random_id(), resets_policy=resets_policy
+            )
             await self._site.call_leader(0, CLOSE_SITE, loss, CALL_TIMEOUT_S)
 
     async def read_closed_reason(self, replica: ShardReplica) -> str | None:
@@ -123,13 +127,15 @@ class DataLossGuard:
         replica.require_leadership()
         # A new leader may not yet have applied the record that its predecessor committed.
         await replica.log.confirm_read()
+        # Shard 0 loses its earlier closures together with its entries.
+        loss_id = f"shard-{replica.shard}-{replica.log.generation}" if replica.shard else ""
         if replica.shard and replica.record is None and replica.rows.row_count:
-            await self.close_site(f"shard {replica.shard} may have lost acknowledged writes")
+            await self.close_site(f"shard {replica.shard} may have lost acknowledged writes", loss_id=loss_id)
         elif await self._was_initialized(replica, record):
             await replica.log.confirm_read()
             if replica.record is None:
                 await self.close_site(
-                    TOTAL_LOSS_REASON.format(replica.shard), resets_policy=not replica.shard
+                    TOTAL_LOSS_REASON.format(replica.shard), resets_policy=not replica.shard, loss_id=loss_id
                 )
                 await replica.commit_command(RecordLossCommand())
 
