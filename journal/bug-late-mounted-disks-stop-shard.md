@@ -20,5 +20,7 @@ compares whole histories; the comparison by entry id runs only on real processes
 
 **Still open.** If the third node had missed an entry, as when it stopped first, the histories diverge. Each may hold the only copy of
 acknowledged writes, so no automatic choice is safe. Emptying the third node keeps the writes from before the late mount.
+`test_either_choice_after_late_mounts_loses_an_acknowledged_entry` tries both choices in the simulator. A third node without a client's write in
+the new generation could empty its replica by itself. That was not built: only its log shows this, and only until its compaction after 5 to 10 minutes.
 
 **Tests.** `tests/backup/test_late_mounts.py`, and an expected failure in `tests/known_issues/test_shard_losses.py`.

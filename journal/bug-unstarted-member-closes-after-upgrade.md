@@ -10,6 +10,8 @@ the fix for [emptied sites](bug-emptied-site-counts-as-covered.md).
 
 **Fix.** None is safe. A member that never started and one that lost every disk both have empty disks, and the record of the earlier
 release is the same for both. Opening the first would also count the second as covered, which gives wrong answers.
+The registry's checkpoint of that release names no site besides the record's members. A manifest's contributors prove that a site has run, but a site
+that is absent from them can have held documents too.
 
 **Expected failure.** `test_record_of_an_earlier_release_does_not_count_an_unstarted_member_as_initialized` in
 `tests/known_issues/test_recovery.py`. It shows the cause, without an upgrade.

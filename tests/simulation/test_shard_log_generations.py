@@ -61,6 +61,41 @@ def test_readmission_of_a_diverged_disk_violates_agreement(monkeypatch):
     pytest.fail("no seed violates agreement")
 
 
+def commit_entry(cluster):
+    cluster.run_until(lambda: has_converged(cluster))
+    write_count = cluster.counters["writes"]
+    cluster.submit_write()
+    cluster.run_until(lambda: cluster.counters["writes"] > write_count)
+    return cluster.list_leaders()[0].applied_entries[-1]
+
+
+def restart_with_disks(disks):
+    for node, disk in disks.items():
+        node.replace_disk(disk)
+    for node in disks:
+        node.start()
+
+
+@pytest.mark.parametrize("keeps_mounted_disks", [False, True])
+def test_either_choice_after_late_mounts_loses_an_acknowledged_entry(keeps_mounted_disks):
+    cluster = create_cluster(0)
+    *late_nodes, lagging_node = cluster.nodes.values()
+    commit_entry(cluster)
+    lagging_disk = lagging_node.disk
+    first_entry = commit_entry(cluster)
+    mounted_disks = {node: node.disk for node in late_nodes}
+    restart_with_disks(dict.fromkeys(late_nodes, Disk()) | {lagging_node: lagging_disk})
+    second_entry = commit_entry(cluster)
+    cluster.run_for(1)
+    restart_with_disks(mounted_disks)
+    cluster.run_for(10)
+    assert not any(node.has_lease() for node in cluster.nodes.values())
+    restart_with_disks(dict.fromkeys([lagging_node] if keeps_mounted_disks else late_nodes, Disk()))
+    commit_entry(cluster)
+    kept_entries = [each for each in (first_entry, second_entry) if each in lagging_node.applied_entries]
+    assert kept_entries == [first_entry if keeps_mounted_disks else second_entry]
+
+
 def return_old_disk_during_first_election(has_voted):
     """All disks are lost. One returns after the others have chosen a generation, before it has a leader."""
     cluster = create_cluster(0)

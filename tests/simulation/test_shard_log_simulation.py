@@ -1,11 +1,14 @@
 """A fixed set of seeds, and proof that the checkers catch a disabled safety rule."""
 
+from dataclasses import replace
+
 import pytest
 
+from tenbridge.replication.messages import Position
 from tests.simulation import shard_log_mutations as mutations
 from tests.simulation.shard_log_checkers import GuaranteeViolationError
 from tests.simulation.shard_log_node import Disk
-from tests.simulation.shard_log_simulation import run_seed
+from tests.simulation.shard_log_simulation import RandomWorkload, run_seed
 from tests.simulation.test_shard_log_scenarios import SEEDS, start_cluster, write_entry
 
 
@@ -14,6 +17,22 @@ def test_guarantees_hold_under_random_faults(first_seed):
     counters = [run_seed(seed) for seed in range(first_seed, first_seed + 60)]
     for event in ("writes", "barriers", "lease_reads", "confirmed_reads", "snapshots", "damage_disk"):
         assert sum(counter[event] for counter in counters) > 20
+
+
+class UndetectedDamageWorkload(RandomWorkload):
+    """`log.synced` gets no fsync, so after a power loss it need not reveal a cut log."""
+
+    def damage_disk(self, node):
+        previous_disk = node.disk
+        super().damage_disk(node)
+        if node.disk is not previous_disk:
+            node.disk = replace(node.disk, synced_position=Position(0, 0))
+
+
+@pytest.mark.parametrize("first_seed", range(0, 240, 60))
+def test_guarantees_hold_if_no_synced_position_reveals_the_damage(first_seed):
+    counters = [run_seed(seed, UndetectedDamageWorkload) for seed in range(first_seed, first_seed + 60)]
+    assert sum(counter["damage_disk"] for counter in counters) > 20
 
 
 @pytest.mark.parametrize("needs_snapshot", [False, True])
