@@ -29,14 +29,14 @@ limits the node's indexing rate. Whenever the node led no shard, the load ran at
 **Fix.** A node is not writable while its backlog is at least half the limit and its threads spend over 0.9 s per second in file writes. After three
 such checks, the existing rule hands its shards to a writable follower. If all disks are as slow, there is none.
 
-| Variant, one run each at a load average of 19 to 34 | Node's fsync | Documents | Seconds |
+| Variant, one run each at a load average of 12 to 34 | Node's fsync | Documents | Seconds |
 |---|---|---|---|
 | The node is dead | | 16,000; 32,000 | 23 and 21; 44 |
 | Unchanged; the node lost its shards after 8 s | 300 ms | 16,000 | 29 |
 | No flush of term segments at all, which would leave up to 256 MiB of dirty pages ahead of the log's fsync | 300 ms | 16,000 | 22 |
 | No final fsync below 32 MiB; the node kept its shards | 300 ms | 32,000 | 233 |
 | Resigning while one write has run for 0.1 s | 300 ms; 100 ms | 16,000 | 32; 64 |
-| **The fix** | 100 ms; no delay | 16,000 | 24; 22 |
+| **The fix** | 300 ms; 100 ms; no delay | 16,000 | 24; 24; 22 |
 | All nodes slow, with and without the fix | 30 ms | 16,000 | 41 and 38 |
 
 No concurrent search failed in the runs with the fix.
