@@ -165,7 +165,13 @@ def test_document_of_an_earlier_release_is_counted_as_unordered(tmp_path):
     service._shards.get_replica.return_value = Mock(log=AsyncMock(), state=Mock(store=store))
     service._restore_documents.return_value = 0
     backup = BackupPosition(0, 100, 5)
-    request = Mock(backup=backup, documents=[Document("report", "new")], pairs=[], deleted_digests=[])
+    request = Mock(
+        backup=backup,
+        documents=[Document("report", "new")],
+        pairs=[],
+        idempotency_keys=[],
+        deleted_digests=[],
+    )
     assert is_unordered(store, read_origin(store, b"report"), backup)
     response = asyncio.run(BackupService._restore_entries(service, Mock(), request))
     assert response.unordered_count == 1

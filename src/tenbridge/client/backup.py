@@ -100,7 +100,9 @@ def _split_frames(
                         yield backup.encode_frame(replace(page, content=part)), cost
                         start, cost = stop, 0
             case ShardEntries(section="state", entries=entries) as content:
-                if entries := [entry for entry in entries if entry[0] == backup.CONTROL_KEY]:
+                if entries := [
+                    entry for entry in entries if entry[0].startswith(backup.RESTORED_STATE_PREFIXES)
+                ]:
                     yield backup.encode_frame(replace(page, content=replace(content, entries=entries))), 0
             case ShardEntries() as content:
                 part = replace(content, position=positions.get(content.shard))

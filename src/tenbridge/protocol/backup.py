@@ -26,6 +26,8 @@ Section = Literal["documents", "pairs", "tombstones", "state"]
 SECTIONS: tuple[Section, ...] = get_args(Section)
 # The keys of `state` that a restore into a running site reads.
 CONTROL_KEY, POSITION_KEY = b"mcontrol", b"mposition"
+RESULT_PREFIX = b"k"
+RESTORED_STATE_PREFIXES = (CONTROL_KEY, RESULT_PREFIX)
 
 # The index and term of a log entry.
 LogPosition = tuple[int, int]
@@ -248,6 +250,7 @@ class RestoreRequest(Struct, frozen=True):
     # The `hash_document_id` of each deleted id.
     deleted_digests: list[bytes] = []
     private_chunk_ids: list[str] = []
+    idempotency_keys: list[bytes] = []
 
 
 class LoadedRowsRequest(Struct, frozen=True):

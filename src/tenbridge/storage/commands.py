@@ -182,6 +182,12 @@ class EraseReferencesCommand(BaseCommand, tag=44):
     start_key: bytes = b""
 
 
+class RestoreKeysCommand(BaseCommand, tag=45):
+    """Marks a backup's idempotency keys as applied."""
+
+    keys: list[bytes]
+
+
 class StartTermCommand(BaseCommand, tag=60):
     """The first entry of a term. That of an earlier release is empty."""
 
@@ -262,6 +268,7 @@ Command = (
     | MarkDeletedCasesCommand
     | RestorePrivateFlagCommand
     | EraseReferencesCommand
+    | RestoreKeysCommand
 )
 
 encode_command = msgspec.msgpack.Encoder().encode

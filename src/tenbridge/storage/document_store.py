@@ -19,7 +19,7 @@ from msgspec.structs import asdict, replace
 from rocksdict import Rdict, WriteBatch
 
 from tenbridge.errors import ConfigurationError
-from tenbridge.protocol.backup import PLAIN_TOMBSTONE_PREFIX, POSITION_KEY
+from tenbridge.protocol.backup import PLAIN_TOMBSTONE_PREFIX, POSITION_KEY, RESULT_PREFIX
 from tenbridge.protocol.data_loss import EntryId
 from tenbridge.protocol.documents import Document, StoredPair, TrainingPair, decode_document, hash_document_id
 from tenbridge.protocol.generations import get_first_term, get_generation
@@ -49,7 +49,7 @@ PAIRS_PER_ERASURE_PAGE = 1_024
 LAST_ENTRY_PREFIX = b"L"  # past term -> its last EntryId
 _IDS = b"c"  # first row of a put -> ids of its rows, empty once erased
 _FEATURES = b"f"  # backbone id, live row -> int8 features of its text
-_RESULT = b"k"  # key epoch, idempotency key -> result, or {epoch of the write: result}
+_RESULT = RESULT_PREFIX  # key epoch, idempotency key -> result, or {epoch of the write: result}
 _VALUE = b"m"  # name -> small value
 _OUTDATED_PAIR = b"o"  # hash of id, hash of query, hash of an overwritten text -> _OutdatedPair
 _PAIR = b"p"  # hash of id, hash of query -> StoredPair
@@ -117,6 +117,10 @@ def _read_value(database: Rdict, name: str, value_type: type[T], default: T) -> 
 
 def _read_position(database: Rdict) -> tuple[int, int]:
     return _read_value(database, "position", tuple[int, int], (0, 0))
+
+
+def parse_idempotency_key(result_key: bytes) -> bytes:
+    return result_key[len(_RESULT + _pack_number(0)) :]
 
 
 def read_applied_index(directory: Path) -> int:

@@ -42,6 +42,7 @@ from tenbridge.storage.origins import (
 from tenbridge.storage.term_history import read_first_generation
 
 _ASSUMED_FLAG = b"U"  # hash of id -> origin of the state that supplied the flag, or None
+_CASE_MEMBER = b"C"  # hash of id -> origin of the possibly stale row that a case deletion removed
 _DELETED_CASE = b"D"  # hash of case id, generation, deletion key -> generation, deletion key
 _EXCEPTED_ID = b"E"  # deletion key, hash of id -> nothing
 _SHARED_FLAG = b"S"  # hash of an id that was put with `private` false -> nothing
@@ -58,6 +59,15 @@ def _get_case_prefix(case_id: str) -> bytes:
     return _DELETED_CASE + _hash_id(case_id.encode())
 
 
+def _read_origin_before_case_deletion(store: DocumentStore, document_id: bytes) -> Origin | None:
+    """As `read_origin`, but disregard a case deletion that has selected a possibly stale row."""
+    origin = read_origin(store, document_id)
+    if is_current_write(store, origin) and store.find_row(document_id.decode()) is None:
+        mark = store.read_entry(_CASE_MEMBER + _hash_id(document_id))
+        return origin if mark is None else _decode_flag_origin(mark)
+    return origin
+
+
 def mark_assumed_flags(command: PutKeepingFlagsCommand, store: DocumentStore) -> None:
     """Mark the ids whose flag comes from state that a backup may supersede. An explicit flag unmarks."""
     absent_indexes = set(command.absent_flag_indexes)
@@ -71,7 +81,7 @@ def mark_assumed_flags(command: PutKeepingFlagsCommand, store: DocumentStore) ->
         if document_id in explicit_ids:
             store.write_entry(key, None)
         elif store.find_row(document_id.decode()) is None or store.read_entry(key) is None:
-            origin = read_origin(store, document_id)
+            origin = _read_origin_before_case_deletion(store, document_id)
             store.write_entry(
                 key, None if is_current_write(store, origin) else msgspec.msgpack.encode(origin)
             )
@@ -99,6 +109,16 @@ def mark_deleted_cases(command: MarkDeletedCasesCommand, store: DocumentStore) -
         store.write_entry(_get_case_prefix(case_id) + mark, mark)
 
 
+def mark_deleted_documents(ids: list[bytes], store: DocumentStore, *, is_case_deletion: bool) -> None:
+    """A lost write may have moved a document out of the deleted case. Any other delete unmarks it."""
+    for document_id in ids if store.loss_generation else ():
+        origin = read_origin(store, document_id) if is_case_deletion else None
+        may_be_stale = origin is not None and not is_current_write(store, origin)
+        store.write_entry(
+            _CASE_MEMBER + _hash_id(document_id), msgspec.msgpack.encode(origin) if may_be_stale else None
+        )
+
+
 def is_deleted_with_case(
     store: DocumentStore, document_id: bytes, case_id: str | None, backup: BackupPosition
 ) -> bool:
@@ -114,11 +134,11 @@ def is_deleted_with_case(
 
 def is_outdated(store: DocumentStore, document_id: bytes, backup: BackupPosition) -> bool:
     """Return whether the document in `backup` is newer than the shard's state of its id."""
-    origin = read_origin(store, document_id)
+    origin = _read_origin_before_case_deletion(store, document_id)
+    is_deleted = store.find_row(document_id.decode()) is None
     # A backup also holds the tombstone of a document that was saved again.
     is_own_origin = isinstance(origin, BackupOrigin) and origin.position == get_backup_origin(backup).position
-    is_own_tombstone = is_own_origin and store.find_row(document_id.decode()) is None
-    return is_own_tombstone or is_superseded(store, origin, backup)
+    return (is_own_origin and is_deleted) or is_superseded(store, origin, backup)
 
 
 def is_restorable(store: DocumentStore, command: RestoreDocumentsCommand) -> bool:

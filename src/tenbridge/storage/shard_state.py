@@ -42,6 +42,7 @@ from tenbridge.storage.commands import (
     ReinstatePolicyCommand,
     ReserveCommand,
     RestoreDocumentsCommand,
+    RestoreKeysCommand,
     RestoreOriginsCommand,
     RestorePrivateFlagCommand,
     RestoreReferencesCommand,
@@ -67,6 +68,7 @@ from tenbridge.storage.restore_marks import (
     is_restorable,
     mark_assumed_flags,
     mark_deleted_cases,
+    mark_deleted_documents,
     restore_origins,
     restore_references,
 )
@@ -75,6 +77,8 @@ from tenbridge.storage.term_history import TermHistory
 logger = logging.getLogger(__name__)
 
 _MANIFEST = b"M"  # version -> signed manifest
+# Replaces the result of a key from a backup, whose row numbers are those of another history.
+_RESTORED_RESULT = "restored"
 
 KeyedCommand = PutCommand | DeleteCommand | DeleteRowsCommand | AddPairsCommand
 
@@ -157,6 +161,8 @@ class ShardState:
             elif isinstance(command, EraseReferencesCommand):
                 if (result := self.store.erase_outdated_pairs(command.log_index, command.start_key)) is None:
                     self.access_requests.erase_document_ids()
+            elif isinstance(command, RestoreKeysCommand):
+                self._restore_keys(command.keys)
             elif isinstance(command, StartTermCommand):
                 self.term_history.start_term(command.leader_id)
             elif isinstance(command, RecordLossCommand):
@@ -243,6 +249,8 @@ class ShardState:
 
     def _apply_once(self, command: KeyedCommand | AdminCommand) -> object:
         if (earlier := self.store.read_result(self.control.key_epoch, command.key)) is not None:
+            if earlier[0] == _RESTORED_RESULT:
+                return self._answer_restored_key(command)
             if self.is_key_expired(command.key) and not self._is_result_current(command, earlier[0]):
                 return create_expired_key_error()
             return earlier[0]
@@ -285,6 +293,30 @@ class ShardState:
         self.store.write_result(self.control.key_epoch, command.key, result)
         return result
 
+    def _answer_restored_key(self, command: KeyedCommand | AdminCommand) -> object:
+        """The retry changes nothing, and succeeds if the shard still has its effect."""
+        if isinstance(command, PutCommand):
+            if isinstance(command, PutKeepingFlagsCommand):
+                command = resolve_private_flags(command, self.store)
+            expected = {each.id: each for each in map(decode_document, command.records)}
+            rows = list(self.store.find_rows(list(expected)).values())
+            if rows and self.store.open_reader().read_documents(rows) == list(expected.values()):
+                return rows[0]
+        elif isinstance(command, AddPairsCommand):
+            if self._is_result_current(command, []):
+                return []
+        elif self._is_result_current(command, None):
+            return None
+        return ConflictError(
+            "a restored backup holds this Idempotency-Key, and applying the request now could undo later "
+            "writes; send a new key to apply it again"
+        )
+
+    def _restore_keys(self, keys: list[bytes]) -> None:
+        for key in keys:
+            if not self.is_key_applied(key):
+                self.store.write_result(self.control.key_epoch, key, _RESTORED_RESULT)
+
     def _is_result_current(self, command: KeyedCommand | AdminCommand, result: Any) -> bool:
         """Return whether the `result` of the command's first application still describes the shard."""
         if isinstance(command, PutCommand) and result is not None:
@@ -312,7 +344,7 @@ class ShardState:
                         deleted_ids.append(encoded_id)
                     elif self.store.find_row(encoded_id.decode()) is not None:
                         kept_indexes.append(index)
-        self._delete_documents(deleted_ids)
+        self._delete_documents(deleted_ids, is_case_deletion=bool(command.case_ids))
         self.access_requests.end_requests(selected_ids, "document_deleted")
         return kept_indexes
 
@@ -327,7 +359,8 @@ class ShardState:
                 write_row_origin(self.store, row, origin)
         return result
 
-    def _delete_documents(self, ids: list[bytes]) -> None:
+    def _delete_documents(self, ids: list[bytes], *, is_case_deletion: bool = False) -> None:
+        mark_deleted_documents(ids, self.store, is_case_deletion=is_case_deletion)
         self.store.delete_documents(ids)
         self.access_requests.end_requests(ids, "document_deleted")
 

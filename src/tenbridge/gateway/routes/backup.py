@@ -38,6 +38,7 @@ from tenbridge.protocol.document_limits import check_id, check_metadata_size, cr
 from tenbridge.protocol.documents import Document, StoredPair, compute_digest_shard, hash_document_id
 from tenbridge.protocol.generations import get_generation
 from tenbridge.protocol.versions import READ_MODEL, ReadModelRequest
+from tenbridge.storage.document_store import parse_idempotency_key
 from tenbridge.storage.origins import parse_entry_origin
 from tenbridge.storage.shard_state import ControlState
 from tenbridge.transport.network import SiteClient
@@ -47,6 +48,8 @@ from tenbridge.web.routes import Route, annotate_request
 BINARY_MEDIA_TYPE = "application/octet-stream"
 NEXT_CURSOR_HEADER = "X-Next-Cursor"
 CALL_TIMEOUT_S = 20.0
+KEYS_PER_ENTRY = 1_024
+MAX_KEY_BYTES = 256
 
 
 class _Cursor(msgspec.Struct, frozen=True, array_like=True):
@@ -224,7 +227,24 @@ class BackupRoutes:
                     _parse_policy(value) for key, value in content.entries if key == backup.CONTROL_KEY
                 ]:
                     await self._site.call_leader(0, EXCHANGE_POLICY_COPY, copies, CALL_TIMEOUT_S)
+        if isinstance(content, ShardEntries) and content.section == "state":
+            await self._restore_keys(content, _get_backup_position(content, page.next_cursor))
         return RestoreResponse(0, 0)
+
+    async def _restore_keys(self, content: ShardEntries, position: BackupPosition) -> None:
+        """An idempotency key is derived from its shard's number, so it matches only under that number."""
+        if not 0 <= content.shard < self._site.entry.shard_count:
+            return
+        keys = [
+            parse_idempotency_key(key) for key, _ in content.entries if key.startswith(backup.RESULT_PREFIX)
+        ]
+        if any(len(key) > MAX_KEY_BYTES for key in keys):
+            raise InvalidRequestError(f"an idempotency key in section=state exceeds {MAX_KEY_BYTES} bytes")
+        for start in range(0, len(keys), KEYS_PER_ENTRY):
+            request = RestoreRequest(
+                content.shard, position, idempotency_keys=keys[start : start + KEYS_PER_ENTRY]
+            )
+            await self._site.call_leader(content.shard, backup.RESTORE_ENTRIES, request, BULK_WRITE_TIMEOUT_S)
 
     async def _send_groups(
         self,

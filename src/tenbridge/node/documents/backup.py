@@ -39,6 +39,7 @@ from tenbridge.service import TaskSet
 from tenbridge.storage.cases import get_case_id
 from tenbridge.storage.commands import (
     RestoreDocumentsCommand,
+    RestoreKeysCommand,
     RestoreOriginsCommand,
     RestorePrivateFlagCommand,
     RestoreReferencesCommand,
@@ -155,6 +156,8 @@ class BackupService:
         # A new leader may not yet have applied the entry that starts its generation.
         await replica.log.confirm_read()
         replica.require_witnessed_entries(caller.name)
+        if request.idempotency_keys:
+            await replica.commit_command(RestoreKeysCommand(request.idempotency_keys))
         if request.pairs:
             await replica.commit_command(RestoreReferencesCommand(request.pairs, []))
         if request.deleted_digests:
