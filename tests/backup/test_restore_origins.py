@@ -70,7 +70,6 @@ def test_backup_of_a_stale_shard_merges_with_an_earlier_backup(cluster, tmp_path
         assert read_state(loader, ids) == expected_state
 
 
-@pytest.mark.xfail(strict=True, reason="only a shard with a loss marks case deletions")
 def test_writes_to_a_rebuilt_site_count_for_its_restore(cluster, tmp_path):
     admin, loader = create_clients(cluster)
     ids = ["edited", "shared", "recreated", "in-case", "excepted"]

@@ -82,7 +82,9 @@ class CaseDeletionService:
             await self._control.update_shard_record(replica)
             if replica.record is None:
                 raise VersionNotReadyError("the site has not yet received its first model")
-            if replica.state.store.loss_generation and not (request.dry_run or request.moved_chunks_only):
+            # A rebuilt site knows of no loss, but its logs have a later generation than its backups.
+            may_lack_documents = replica.state.store.loss_generation or replica.log.generation
+            if may_lack_documents and not (request.dry_run or request.moved_chunks_only):
                 await _mark_deleted_cases(replica, request)
             document_count = await _delete_candidates(replica, request)
             if document_count and request.moved_chunks_only:
