@@ -30,7 +30,8 @@ _KIND_HINTS = {
     FieldKinds.DATE: "Write a date as 2024-03-31.",
     FieldKinds.BOOLEAN: "Write true or false, in lower case and without quotes.",
 }
-_SINGLE_WORD = re.compile(r"[^\W_]++(?:[-_.][^\W_]++)*+")
+# Any space or symbol, except one "-", "_" or "." inside a word.
+_VALUE_SYMBOL = re.compile(r"[^\w.-]|(?<![^\W_])[-_.]|[-_.]$")
 _ZERO_FRACTION = re.compile(r"\.0+$")
 _decode_scalar = msgspec.json.Decoder(int | float | bool | None).decode
 
@@ -193,9 +194,7 @@ def _list_texts(values: Sequence[object]) -> list[str]:
 
 def _explain_literal_value(field: str, texts: Iterable[str]) -> Iterator[Notice]:
     """Any space or symbol may be meant as a separator or an operator."""
-    if compound_texts := [
-        text for text in map(str.strip, texts) if text and not _SINGLE_WORD.fullmatch(text)
-    ]:
+    if compound_texts := [text for text in map(str.strip, texts) if _VALUE_SYMBOL.search(text)]:
         yield Notice(
             "literal_value",
             f"{reprlib.repr(compound_texts[0])} was read as one value, which the field {field} must equal. "
