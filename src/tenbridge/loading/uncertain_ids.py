@@ -12,7 +12,7 @@ from tenbridge.loading.values import BOOLEANS, may_be_true
 # Each field is matched by itself, because a stray quote inverts all strings after it.
 _JSON_FIELD = re.compile(
     r"""["'{,]([^"'{},:]{1,1000}+)["']?\s*+:\s*+"""
-    r"""(?="((?:[^"\\]|\\.){0,4096}+)|'([^']{0,4096}+)|([^\s,:{}]{1,4096}+))"""
+    r"""(?="((?:[^"\\]|\\.){0,4096})|'([^']{0,4096}+)|([^\s,:{}]{1,4096}+))"""
 )
 
 
