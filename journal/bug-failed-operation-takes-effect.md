@@ -14,6 +14,7 @@ own list at a majority, so that an old registry cannot abandon a version that ha
 
 A coordinator also keeps its list in memory across its terms, where it counts like an old registry's. Before, a running leader forgot it with the
 registry. A takeover treats the listed numbers as used, because sites that were restored from backups no longer refuse them.
+It [ignores those that only its memory holds](bug-takeover-abandons-committed-versions.md).
 
 **Rejected.**
 - A mark in the registry alone: after a loss and then a restore of an old registry, it would drop a committed version.

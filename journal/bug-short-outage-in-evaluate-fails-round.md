@@ -12,6 +12,10 @@ and the reservation of the version number, only once.
 **Fix.** A node reports a step whose call found another process unavailable as `round_step_unavailable`. The coordinator resends it, to the
 next node where the phase allows that, and drops the site only at such an error 10 s or more after the phase's first. It repeats its own two calls for 10 s.
 
+A tester then reset a slow download twice, 11 s apart, which counted as one outage. A drop now also needs four errors, because the coordinator cannot tell a download
+that advances from one that times out. A site whose downloads time out is therefore awaited for four attempts.
+The test is `test_round_survives_resets_that_are_further_apart_than_the_reply_timeout`.
+
 **Rejected.** Retries within the node delay the failover to a node with a working link. Counting the error only as silence never drops a site whose
 downloads time out, because its polls are answered in between.
 

@@ -18,7 +18,11 @@ and resign to recover them, without end.
 
 **Result.** The original case led after 9 s, and its variant with lost weights after 6 s; one run each.
 
-**Cost.** Those seconds are the download's timeouts, 3 s per silent node. A version that only a minority of backups holds and that no record has
-reached looks like an interrupted one, so it is abandoned if its download fails in that way.
+**Cost.** Those seconds are the download's timeouts, 3 s per silent node. An interrupted version whose download needs over 10 s is abandoned too.
+After a restore the takeover [waits instead](bug-takeover-abandons-committed-versions.md); the first fix abandoned a committed version there.
+
+**A slow holder.** A tester found that the 3 s bounded only failures. No coordinator led for 40 s while 17 MB arrived at 4 Mbit/s, and for 147 s at 1 Mbit/s.
+After 10 s the download now counts as failed, and continues in the background. The first case led after 12.8 s, in one run.
+Its tests are `test_slow_holder_*` and `test_takeover_waits_*` in `tests/coordinator/test_restores.py`.
 
 **Tests.** `test_takeover_abandons_*` and `test_takeover_keeps_the_versions_of_a_restored_site_that_delivers_no_weights` in `tests/coordinator/test_recovery.py`.

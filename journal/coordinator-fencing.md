@@ -11,7 +11,7 @@ backup at any moment, also under a running leader. Failover must take under 10 s
 |---|---|
 | An etcd lease, with writes conditional on a revision | Not built. A wiped or restored etcd reuses revisions, and SQLite would need its own lease mechanism. |
 | One key whose random value changes with every write of the leader | Chosen. One compare-and-swap detects a takeover, a wipe and a rollback, on both registries. A swap with an unknown outcome can be repeated at another etcd member, because finding the new value proves success. |
-| Confirm the epoch at a majority of sites for every request | Not built. It costs a log write at every site per status request. It is used only after an interruption (below). |
+| Confirm the epoch at a majority of sites for every request | At first used only after an interruption (below), because it cost a log write at every site. [Now always used](bug-deposed-coordinator-lists-old-versions.md), as a read. |
 
 The chosen option writes once per second for ever, and etcd keeps every revision until it is compacted, so
 the client compacts to the last 10,000 revisions.
@@ -27,10 +27,10 @@ authentication by common name. The contract suite ran against etcd 3.4.23 only.
 unlikely to matter. The simulation of the whole coordinator produced it within its first 500 runs: the leader
 pauses, a backup is taken, a standby commits two versions, the backup is restored, and the old leader resumes
 with a valid fence and lists only version 1. Its writes were harmless, because the sites refuse its epoch,
-but the answer was wrong. A leader now counts gaps of over 2 s between checks of its fence, and after one it
-confirms its epoch at a majority before it answers. Stepping down instead would have been simpler, but an
-etcd election would then fail the running round. Remaining assumption: no takeover, commit and restore all
-happen within 2 s.
+but the answer was wrong. A leader then counted gaps of over 2 s between checks of its fence, and after one it
+confirmed its epoch at a majority before it answered. Stepping down instead would have been simpler, but an
+etcd election would then fail the running round. That assumed that no takeover, commit and restore all
+happen within 2 s, which a tester disproved.
 
 **A progress report cannot confirm the active version.** After a takeover, an activation may be known only
 to a lost registry and one site. So while a committed version newer than the active one predates the term,

@@ -206,6 +206,36 @@ async def test_paused_leader_is_not_revived_by_a_restored_registry(world):
 
 
 @in_consortium(coordinator_count=3)
+async def test_briefly_paused_leader_is_not_revived_by_a_restored_registry(world):
+    await world.wait_for_active_version(1)
+    old_process, backup = world.find_leading_process(), dict(world.registry)
+    while world.registry == backup:
+        await asyncio.sleep(0.001)
+    await old_process.service.get_leader()
+    old_process.is_running.clear()
+    backup, world.registry, pause_time = world.registry, {}, read_time()
+    assert await (await world.get_leader()).roll_back(1) == 2
+    world.registry = backup
+    # No poll of a site reveals the later term.
+    old_process.is_isolated = True
+    old_process.is_running.set()
+    assert read_time() - pause_time < 1.5
+    with contextlib.suppress(UnavailableError):
+        assert 2 in (await old_process.service.get_leader()).history.manifests
+
+
+@in_consortium(coordinator_count=3)
+async def test_concurrent_requests_share_a_confirmation_that_begins_after_them(world):
+    await asyncio.sleep(10)
+    witnesses = (await world.get_leader())._witnesses
+    await asyncio.sleep(1)
+    with patch.object(world, "handle_call", wraps=world.handle_call) as handle_call:
+        await asyncio.gather(*(witnesses.confirm_epoch() for _ in range(50)))
+        await asyncio.sleep(1)
+    assert sum(call.args[1] == "reserve_number" for call in handle_call.call_args_list) == 2 * 3
+
+
+@in_consortium(coordinator_count=3)
 async def test_leader_that_is_cut_off_from_the_sites_resigns(world):
     await world.get_leader()
     isolated_process = world.find_leading_process()

@@ -199,16 +199,3 @@ def test_slow_read_of_all_entries_does_not_block_renewals(run_contract, monkeypa
         assert (await lease.read_entries())["value"] == b"1"
 
     run_contract(renew_during_read)
-
-
-def test_suspension_of_the_machine_counts_as_an_interruption(tmp_path, monkeypatch):
-    async def suspend_machine():
-        monkeypatch.setattr(leadership, "read_clock", lambda: clock_s)
-        clock_s = 0
-        lease = await Election(SqliteRegistry(tmp_path / "registry.sqlite"), "leader").acquire_lease()
-        await lease.commit({})
-        clock_s = 60
-        await lease.commit({})
-        assert lease.interruption_count == 1
-
-    asyncio.run(suspend_machine())

@@ -505,3 +505,21 @@ async def test_site_whose_downloads_keep_failing_is_dropped_before_the_deadline(
         consortium.nodes[0][0].models.fetch = fail_download
         with pytest.raises(RoundFailedError, match=r"\(site-00: TrainStep failed with UnavailableError\)$"):
             await asyncio.wait_for(consortium.run_round(), 60)
+
+
+@run_in_event_loop
+async def test_round_survives_resets_that_are_further_apart_than_the_reply_timeout(tmp_path):
+    delays_s = [0, coordinator_round.MAX_REPLY_TIMEOUT_S + 0.5, 0]
+
+    async def fetch_after_resets(sha256):
+        if delays_s and consortium.recorded_phases[-1] == "evaluate":
+            await asyncio.sleep(delays_s.pop())
+            raise UnavailableError("the connection was reset")
+        return await fetch(sha256)
+
+    async with start_consortium(tmp_path, 3) as consortium:
+        models = consortium.nodes[0][0].models
+        fetch, models.fetch = models.fetch, fetch_after_resets
+        outcome = await consortium.run_round()
+    assert not delays_s
+    assert outcome.training_skip_reason is None

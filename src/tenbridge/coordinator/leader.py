@@ -12,7 +12,7 @@ from tenbridge.coordinator.history import History
 from tenbridge.coordinator.rollout_driver import RolloutDriver
 from tenbridge.coordinator.rounds import RoundScheduler
 from tenbridge.coordinator.uploads import MAX_INDEX_DIMENSION
-from tenbridge.coordinator.witnesses import Witnesses
+from tenbridge.coordinator.witnesses import CALL_TIMEOUT_S, Witnesses
 from tenbridge.errors import ConflictError, NotFoundError, OverloadedError, TenbridgeError
 from tenbridge.protocol.backup import VersionHistory
 from tenbridge.protocol.coordinator_api import (
@@ -64,7 +64,6 @@ class Leader:
         self._tasks = tasks
         self._command_lock = asyncio.Lock()
         self._pending_command_count = 0
-        self._checked_interruption_count = 0
 
     async def start(self) -> None:
         await self.rollout.advance_rollout()
@@ -82,10 +81,9 @@ class Leader:
     async def confirm_leadership(self) -> None:
         """Return only if this term was the newest, and its registry intact, when the call began."""
         await self.history.lease.confirm_leadership()
-        interruption_count = self.history.lease.interruption_count
-        if self._context.has_standby and interruption_count > self._checked_interruption_count:
+        if self._context.has_standby:
+            # A registry that was restored after another leader's term holds this leader's fence again.
             await self._witnesses.confirm_epoch()
-            self._checked_interruption_count = interruption_count
 
     def reaches_witness_quorum(self) -> bool:
         reports = self.rollout.state.reports
@@ -108,7 +106,12 @@ class Leader:
         async def publish() -> int:
             await self.rounds.cancel_round("cancelled by a rollback or an uploaded model")
             version = await self._witnesses.reserve_next_number("version")
-            manifest = replace(draft, model=replace(draft.model, version=version), request_key=request_key)
+            manifest = replace(
+                draft,
+                model=replace(draft.model, version=version),
+                request_key=request_key,
+                previous_version=max(self.history.manifests),
+            )
             signed = sign_message(self._context.signing_key, manifest)
             try:
                 await self._witnesses.store_at_quorum(signed)
@@ -226,7 +229,7 @@ class Leader:
             return
         for target, manifest in sorted(self.history.manifests.items(), reverse=True):
             is_accepted = _find_rollback_conflict(manifest) is None
-            if is_accepted and await self._witnesses.can_fetch_weights(manifest.model.sha256):
+            if is_accepted and await self._witnesses.fetch_unless_lost(manifest.model.sha256, CALL_TIMEOUT_S):
                 logger.warning("no site holds the active version=%d; rolling back to %d", version, target)
                 await self.roll_back(target)
                 return

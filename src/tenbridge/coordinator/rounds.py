@@ -112,15 +112,25 @@ class Round:
             await self._history.commit(manifests=[signed], rounds=[info])
             logger.info("round=%d committed version=%d", info.round, manifest.model.version)
 
+    async def _fetch_planned_weights(self) -> None:
+        """Backups omit retired weights. The newest model replaces a reference that a restore has lost."""
+        witnesses, manifests = self._witnesses, self._history.manifests
+        newest, reference = select_newest_model(manifests), self._plan.reference.model
+        fetch_unless_lost = partial(witnesses.fetch_unless_lost, timeout_s=MAX_REPLY_TIMEOUT_S)
+        if reference != newest.model and not await fetch_unless_lost(reference.sha256):
+            logger.warning("the weights of the reference version=%d are lost", reference.version)
+            self._plan = plan_round(manifests, replace(newest, best_version=None))
+            self._info = replace(self._info, base_version=newest.model.version)
+        download = partial(witnesses.fetch_weights, self._plan.base.model.sha256)
+        await retry_while_unavailable(download, MAX_REPLY_TIMEOUT_S)
+        origin = find_origin(manifests, self._plan.base)
+        if origin is not None and await fetch_unless_lost(origin.model.sha256):
+            self._plan = replace(self._plan, origin=origin)
+
     async def _produce_model(self) -> tuple[Manifest, Signed]:
         context = self._context
         settings = context.consortium.settings
-        for needed in (self._plan.base, self._plan.reference):
-            download = partial(self._witnesses.fetch_weights, needed.model.sha256)
-            await retry_while_unavailable(download, MAX_REPLY_TIMEOUT_S)
-        origin = find_origin(self._history.manifests, self._plan.base)
-        if origin is not None and await self._witnesses.can_fetch_weights(origin.model.sha256):
-            self._plan = replace(self._plan, origin=origin)
+        await self._fetch_planned_weights()
         outcome = await execute_round(
             round_number=self._info.round,
             plan=self._plan,
@@ -148,6 +158,7 @@ class Round:
             training_skip_reason=outcome.training_skip_reason,
             best_version=outcome.best_version,
             request_key=self._request_key,
+            previous_version=max(self._history.manifests),
         )
         signed = sign_message(context.signing_key, manifest)
         await self._witnesses.store_at_quorum(signed)

@@ -43,6 +43,7 @@ class CoordinatorService:
         self.leader: Leader | None = None
         self._takeover_failure = ""
         self._history: History | None = None
+        self._previous_abandoned = AbandonedVersions()
 
     async def run(self) -> None:
         """Run until cancelled."""
@@ -103,8 +104,8 @@ class CoordinatorService:
         history = History(lease, await lease.read_entries(), self.context.verifier)
         if self._history is not None:
             # The registry may have been lost before a majority of sites received the previous term's list.
-            history.abandoned = max(
-                history.abandoned, self._history.abandoned, key=AbandonedVersions.get_sort_key
+            self._previous_abandoned = max(
+                self._previous_abandoned, self._history.abandoned, key=AbandonedVersions.get_sort_key
             )
         self._history = history
         witnesses = Witnesses(self.context, lease, tasks)
@@ -131,7 +132,7 @@ class CoordinatorService:
         self, history: History, witnesses: Witnesses, tasks: TaskSet
     ) -> Leader | None:
         try:
-            state = await take_over(self.context, history, witnesses)
+            state = await take_over(self.context, history, witnesses, self._previous_abandoned)
         except TenbridgeError as error:
             if error.detail != self._takeover_failure:
                 logger.warning("the takeover failed and will be repeated: %s", error)

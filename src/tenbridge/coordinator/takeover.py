@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-from functools import partial
 
 from msgspec.structs import replace
 
@@ -27,6 +26,7 @@ from tenbridge.rollout.recovery import (
     recover_checkpoint,
     select_newest_record,
     select_recovered_manifests,
+    select_referenced_manifests,
 )
 from tenbridge.rollout.signing import decode_signed, sign_message
 from tenbridge.rollout.state import RolloutState, get_epoch
@@ -35,10 +35,17 @@ logger = logging.getLogger(__name__)
 
 # How long a takeover repeats the download of weights that only a minority of sites holds.
 HOLDER_RETRY_TIMEOUT_S = 3.0
+# How long it waits for that download in total. The download then continues in the background.
+HOLDER_DOWNLOAD_TIMEOUT_S = 10.0
 
 
-async def take_over(context: CoordinatorContext, history: History, witnesses: Witnesses) -> RolloutState:
-    """Raises UnavailableError without a majority of sites; it can then be called again."""
+async def take_over(
+    context: CoordinatorContext, history: History, witnesses: Witnesses, previous_abandoned: AbandonedVersions
+) -> RolloutState:
+    """Raises UnavailableError without a majority of sites; it can then be called again.
+
+    `previous_abandoned` is the list of this process's earlier terms.
+    """
     reports, record = await _read_witnesses(context, history, witnesses)
     revision = context.consortium.revision
     if record is not None and revision < record.consortium_revision:
@@ -47,11 +54,13 @@ async def take_over(context: CoordinatorContext, history: History, witnesses: Wi
             f"revision={record.consortium_revision}; install the current file"
         )
     await history.clear_foreign_entries()
-    await _recover_manifests(context, history, witnesses, reports, record)
+    await _recover_manifests(context, history, witnesses, reports, record, previous_abandoned)
     if not history.manifests:
         await _publish_initial_model(context, history, witnesses)
     # A site that did not answer may hold the manifest of an interrupted operation, which now has failed.
-    unused_versions = range(max(history.manifests) + 1, witnesses.highest_numbers["version"] + 1)
+    # Unknown versions up to the record's stay undecided: a site that awaits its restore may hold them.
+    committed_version = max(*history.manifests, _get_newest_version(record))
+    unused_versions = range(committed_version + 1, witnesses.highest_numbers["version"] + 1)
     await history.commit(abandoned=witnesses.abandon_versions(unused_versions))
     await _recover_rounds(history, witnesses.highest_numbers["round"], context.read_wall_time())
     for number, request_key in sorted(witnesses.round_keys.items(), reverse=True):
@@ -63,6 +72,10 @@ async def take_over(context: CoordinatorContext, history: History, witnesses: Wi
         history.checkpoint, record, history.manifests, context.sites, settings.min_coverage, now
     )
     return RolloutState(witnesses.epoch, context.sites, settings, history.manifests, checkpoint, revision)
+
+
+def _get_newest_version(record: RolloutRecord | None) -> int:
+    return 0 if record is None else record.models[-1].version
 
 
 async def _convert_start_times(history: History, clock: ClockReading) -> None:
@@ -111,6 +124,7 @@ async def _recover_manifests(
     witnesses: Witnesses,
     reports: dict[str, WitnessReport],
     record: RolloutRecord | None,
+    previous_abandoned: AbandonedVersions,
 ) -> None:
     # Each distinct manifest is decoded once, however many sites hold it.
     opened = {signed: history.manifests[version] for version, signed in history.signed_manifests.items()}
@@ -121,14 +135,25 @@ async def _recover_manifests(
         site: {opened[signed].model.version: opened[signed] for signed in report.manifests}
         for site, report in reports.items()
     }
-    failed_rounds = {number for number, info in history.rounds.items() if info.state == "failed"}
+    # Without `start_time`, the failure was inferred from a number, which a backup may hold without its model.
+    failed_rounds = {
+        number
+        for number, info in history.rounds.items()
+        if info.state == "failed" and info.start_time is not None
+    }
+    # Restored sites lack the higher numbers, and also the committed versions between those numbers.
+    highest_version = witnesses.highest_numbers["version"]
+    reserved_versions = tuple(each for each in previous_abandoned.versions if each <= highest_version)
     abandoned = max(
-        history.abandoned, *(each.abandoned for each in reports.values()), key=AbandonedVersions.get_sort_key
+        history.abandoned,
+        replace(previous_abandoned, versions=reserved_versions),
+        *(each.abandoned for each in reports.values()),
+        key=AbandonedVersions.get_sort_key,
     )
-    # A record names only committed versions, whatever was decided while their sites awaited a restore.
-    in_record = [each for each in opened.values() if record and each.model in record.models]
-    failed_rounds.difference_update(each.round for each in in_record)
-    committed_versions = {*history.manifests, *(each.model.version for each in in_record)}
+    # These were committed, whatever was decided while their sites awaited a restore.
+    referenced = select_referenced_manifests(opened.values(), record)
+    failed_rounds.difference_update(each.round for each in referenced)
+    committed_versions = {*history.manifests, *(each.model.version for each in referenced)}
     witnesses.abandoned_versions = tuple(sorted(set(abandoned.versions) - committed_versions))
     # Restored sites may no longer refuse these numbers.
     witnesses.observe_number("version", max(abandoned.versions, default=0))
@@ -140,11 +165,10 @@ async def _recover_manifests(
         holders = [site for site in reports if model.version in site_manifests[site]]
         if witnesses.is_quorum(holders):
             continue
-        download = partial(_recover_weights, context, witnesses, model.sha256, holders)
         try:
-            weight_flags[model.version] = await retry_while_unavailable(download, HOLDER_RETRY_TIMEOUT_S)
+            weight_flags[model.version] = await _recover_weights(witnesses, model.sha256, holders)
         except UnavailableError as error:
-            if record is not None and model.version <= record.models[-1].version:
+            if model.version in committed_versions or model.version <= _get_newest_version(record):
                 # It was committed before a restore. The archive's repair fetches its weights later.
                 weight_flags[model.version] = False
             else:
@@ -163,23 +187,25 @@ async def _recover_manifests(
         logger.info("recovered %d versions from the sites, up to version=%d", len(versions), versions[-1])
 
 
-async def _recover_weights(
-    context: CoordinatorContext, witnesses: Witnesses, sha256: str, holders: list[str]
-) -> bool:
-    """Return False if the weights are lost. Raises UnavailableError if one of `holders` may still have them.
+async def _recover_weights(witnesses: Witnesses, sha256: str, holders: list[str]) -> bool:
+    """Return False if the weights are lost. Raises UnavailableError if one of `holders` may have them."""
 
-    A site stores weights at a majority of shard 0's nodes before it holds their manifest.
-    """
-    try:
-        await witnesses.fetch_weights(sha256)
-    except UnavailableError as error:
-        silent_names = error.fields.get("silent_sources", ())
-        for site in holders:
-            nodes = context.consortium.get_site(site).get_replica_nodes(0)
-            if 2 * sum(node.name in silent_names for node in nodes) > len(nodes):
+    async def download_weights() -> bool:
+        try:
+            await witnesses.fetch_weights(sha256)
+        except UnavailableError as error:
+            if not witnesses.find_answering_sites(error).issuperset(holders):
                 raise
-        return False
-    return True
+            return False
+        return True
+
+    try:
+        async with asyncio.timeout(HOLDER_DOWNLOAD_TIMEOUT_S):
+            return await retry_while_unavailable(download_weights, HOLDER_RETRY_TIMEOUT_S)
+    except TimeoutError:
+        raise UnavailableError(
+            f"the download of sha256={sha256} exceeded {HOLDER_DOWNLOAD_TIMEOUT_S:g} s"
+        ) from None
 
 
 async def _publish_initial_model(context: CoordinatorContext, history: History, witnesses: Witnesses) -> None:

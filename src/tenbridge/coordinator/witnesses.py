@@ -77,6 +77,8 @@ class Witnesses:
         self._tasks = tasks
         self._verified_manifests: set[Signed] = set()
         self._nonce = secrets.token_bytes(16)
+        self._check_lock = asyncio.Lock()
+        self._started_check_count = self._confirmed_check_count = 0
 
     def is_quorum(self, sites: Collection[str]) -> bool:
         return is_witness_quorum(sites, self._context.sites, self.members)
@@ -125,18 +127,30 @@ class Witnesses:
         return await self._call_quorum("read the version history", self.read_site, STRAGGLER_TIMEOUT_S)
 
     async def confirm_uncommitted(self, version: int) -> None:
-        """Return only if a majority lacks `version`, and has fenced the leaders that could store it."""
+        """Return only if a majority lacks `version`, and has fenced the leaders that could store it.
 
-        async def confirm_at_site(site: str) -> None:
+        A majority reserved the number. If none of the confirming sites did, they were restored from backups
+        and may have held the version.
+        """
+
+        async def confirm_at_site(site: str) -> int:
             report = await self.read_site(site)
             if any(decode_signed(signed, Manifest).model.version == version for signed in report.manifests):
                 raise ConflictError(f"site={site} holds version={version}")
+            return report.highest_numbers["version"]
 
-        await self._call_quorum(f"abandon the undelivered version={version}", confirm_at_site)
+        numbers = await self._call_quorum(f"abandon the undelivered version={version}", confirm_at_site)
+        if max(numbers.values()) < version:
+            raise UnavailableError(f"the restored sites await the weights of version={version}")
 
     async def confirm_epoch(self) -> None:
-        """Return only if no later leader has taken over."""
-        await self._call_quorum(f"confirm epoch={self.epoch}", self._fence_site)
+        """Return only if no later leader had taken over when the call began. Waiting calls share a check."""
+        earlier_count = self._started_check_count
+        async with self._check_lock:
+            if self._confirmed_check_count <= earlier_count:
+                self._started_check_count += 1
+                await self._call_quorum(f"confirm epoch={self.epoch}", self._fence_site)
+                self._confirmed_check_count = self._started_check_count
 
     async def confirm_epoch_at_site(self, site: str) -> None:
         """Return only if every later leader reads `site` after this call began."""
@@ -221,6 +235,38 @@ class Witnesses:
         except UnavailableError:
             return False
         return True
+
+    async def fetch_unless_lost(self, sha256: str, timeout_s: float) -> bool:
+        """Return False if the weights are lost, and raise UnavailableError if an outage leaves that unknown.
+
+        They are lost if every source lacks them or, after `timeout_s`, if a majority of sites does.
+        """
+
+        async def download_weights() -> bool:
+            try:
+                await self.fetch_weights(sha256)
+            except UnavailableError as error:
+                if error.fields.get("silent_sources"):
+                    raise
+                return False
+            return True
+
+        try:
+            return await retry_while_unavailable(download_weights, timeout_s)
+        except UnavailableError as error:
+            if not self.is_quorum(self.find_answering_sites(error)):
+                raise
+            return False
+
+    def find_answering_sites(self, download_error: UnavailableError) -> set[str]:
+        """A site stores weights at a majority of shard 0's nodes, so half of those nodes answer for it."""
+        silent_names = download_error.fields.get("silent_sources", ())
+        sites = set()
+        for site in self._context.consortium.sites:
+            nodes = site.get_replica_nodes(0)
+            if 2 * sum(node.name in silent_names for node in nodes) <= len(nodes):
+                sites.add(site.name)
+        return sites
 
     async def _send_round_key(self, site: str, number: int, request_key: str) -> None:
         reservation = Reservation("round", number, self._nonce, request_key)

@@ -27,6 +27,7 @@ class Manifest(Struct, frozen=True, kw_only=True, tag=True):
     `counted_document_count` is the size of the statistics' sample; it is None in manifests that predate it.
     `best_version` is the release gate's reference for the next round, unless that is this version.
     `request_key` is the digest of the idempotency key of the request that created the version.
+    `previous_version` was the highest committed version at that time, which this manifest therefore proves.
     """
 
     model: ModelReference
@@ -42,6 +43,7 @@ class Manifest(Struct, frozen=True, kw_only=True, tag=True):
     training_skip_reason: str | None = None
     best_version: int | None = None
     request_key: str | None = None
+    previous_version: int | None = None
 
 
 class RolloutRecord(Struct, frozen=True, kw_only=True, tag=True):

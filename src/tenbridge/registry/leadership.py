@@ -22,7 +22,6 @@ RENEWAL_INTERVAL_S = 1.0
 POLL_INTERVAL_S = 0.25
 TAKEOVER_TIMEOUT_S = 3.5
 COMMIT_TIMEOUT_S = 10.0
-INTERRUPTION_THRESHOLD_S = 2.0
 
 _FENCE_MISMATCH = "the registry was taken over, wiped or rolled back"
 
@@ -39,18 +38,12 @@ def _create_fence(lease_id: str) -> bytes:
 
 
 class Lease:
-    """The right to write to the registry. After one LeadershipLostError, every method raises it.
-
-    `interruption_count` counts long gaps between two checks of the fence. During one, another leader may
-    have come and the registry may have been restored to its earlier state, which the fence cannot reveal.
-    """
+    """The right to write to the registry. After one LeadershipLostError, every method raises it."""
 
     def __init__(self, registry: Registry, lease_id: str, fence: bytes) -> None:
-        self.interruption_count = 0
         self._registry = registry
         self._id = lease_id
         self._fence = fence
-        self._check_time = read_clock()
         self._lock = asyncio.Lock()
         self._is_lost = asyncio.Event()
         self._loss_reason = ""
@@ -66,11 +59,9 @@ class Lease:
     async def confirm_leadership(self) -> None:
         """Return only if nobody else has changed the registry since this leader's last write."""
         async with self._lock:
-            start_time = read_clock()
             entries = await self._registry.read_prefix(LEADER_KEY)
             if self._is_lost.is_set() or entries.get(LEADER_KEY) != self._fence:
                 raise self.revoke(_FENCE_MISMATCH)
-            self._record_check(start_time)
 
     async def commit(self, writes: Mapping[str, bytes]) -> None:
         """Apply `writes` atomically. If cancelled, they are still applied, before those of later calls."""
@@ -96,10 +87,6 @@ class Lease:
         self._is_lost.set()
         return LeadershipLostError(self._loss_reason)
 
-    def _record_check(self, start_time: float) -> None:
-        self.interruption_count += read_clock() - self._check_time > INTERRUPTION_THRESHOLD_S
-        self._check_time = start_time
-
     async def _commit_in_order(self, writes: Mapping[str, bytes]) -> None:
         async with self._lock:
             start_time = read_clock()
@@ -109,7 +96,6 @@ class Lease:
                     if not await self._registry.compare_and_swap(LEADER_KEY, self._fence, fenced_writes):
                         break
                     self._fence = fenced_writes[LEADER_KEY]
-                    self._record_check(start_time)
                     return
                 except UnavailableError as error:
                     if read_clock() - start_time >= COMMIT_TIMEOUT_S:

@@ -21,6 +21,18 @@ def is_record_rolled_back(registered: RolloutRecord | None, site_records: Iterab
     return registered is not None and any(get_epoch(each) > get_epoch(registered) for each in site_records)
 
 
+def select_referenced_manifests(
+    manifests: Collection[Manifest], record: RolloutRecord | None
+) -> list[Manifest]:
+    """Return the manifests that `record` or another manifest names. Both name only committed versions."""
+    previous_versions = {each.previous_version for each in manifests}
+    return [
+        each
+        for each in manifests
+        if each.model.version in previous_versions or (record is not None and each.model in record.models)
+    ]
+
+
 def select_recovered_manifests(
     decided_versions: Collection[int],
     failed_rounds: Collection[int],

@@ -38,6 +38,9 @@ class WitnessState(Struct):
             reservation = replace(reservation, request_key=None)
         if reservation.number > self.get_highest_number(reservation.kind):
             self.reservations[reservation.kind] = reservation
+        return self.check_reservation(reservation)
+
+    def check_reservation(self, reservation: Reservation) -> ReservationReply:
         accepted = self.reservations.get(reservation.kind) == reservation
         return ReservationReply(accepted, self.get_highest_number(reservation.kind))
 

@@ -49,6 +49,8 @@ ResultT = TypeVar("ResultT", bound=StepResult)
 MAX_REPLY_TIMEOUT_S = 10.0
 # A failing attempt can itself take many seconds, for example when a shard has no quorum.
 MAX_STEP_FAILURES = 2
+# Fewer errors may be separate resets, between which a slow download advanced.
+MIN_OUTAGE_ERRORS = 4
 
 
 class Phase(enum.Enum):
@@ -102,6 +104,7 @@ class CoordinatorRound:
         self._aggregate: tuple[NDArray[np.float32], NDArray[np.uint32]] | None = None
         self._failure_counts: Counter[str] = Counter()
         self._outage_start_times: dict[str, float] = {}
+        self._outage_counts: Counter[str] = Counter()
 
     @property
     def awaited_sites(self) -> list[str]:
@@ -138,6 +141,7 @@ class CoordinatorRound:
         }
         self._failure_counts.clear()
         self._outage_start_times.clear()
+        self._outage_counts.clear()
 
     def create_step(self, site: str) -> Step:
         match self.phase:
@@ -171,9 +175,11 @@ class CoordinatorRound:
             )
 
     def record_outage(self, site: str, error: StepUnavailableError, now: float) -> None:
-        """A failure of the site's own calls is tolerated for as long as its silence."""
+        """A failure of the site's own calls is tolerated for at least as long as its silence."""
         self.record_progress(site, now)
-        if now - self._outage_start_times.setdefault(site, now) >= self.reply_timeout_s:
+        self._outage_counts[site] += 1
+        duration_s = now - self._outage_start_times.setdefault(site, now)
+        if duration_s >= self.reply_timeout_s and self._outage_counts[site] >= MIN_OUTAGE_ERRORS:
             self._drop_site(site, error.detail, is_interrupted=True)
 
     def record_result(self, phase: Phase, site: str, result: StepResult) -> None:

@@ -179,9 +179,12 @@ class SiteControl:
         self._shards.learn_record(signed, self._verifier.open_record(signed))
 
     async def _commit_reservation(self, caller: Identity, reservation: Reservation) -> ReservationReply:
-        reply: ReservationReply = await self._shards.get_replica(0).commit_command(
-            ReserveCommand(reservation)
-        )
+        """A leader repeats its epoch before every answer. That changes nothing, so a read suffices."""
+        replica = self._shards.get_replica(0)
+        if replica.state.control.witness.reservations.get(reservation.kind) == reservation:
+            await replica.log.confirm_read()
+            return replica.state.control.witness.check_reservation(reservation)
+        reply: ReservationReply = await replica.commit_command(ReserveCommand(reservation))
         return reply
 
     async def _store_model(self, caller: Identity, request: StoreModelRequest) -> Empty:
