@@ -56,7 +56,8 @@ def test_disks_with_the_only_copies_of_writes_stay_excluded_until_their_peer_is_
     check_each_node(cluster, texts)
 
 
-def test_stopped_node_with_the_only_copy_of_lost_writes_is_not_replaced(cluster):
+@pytest.mark.parametrize("restarted_names", [(), NODES[1:], NODES])
+def test_stopped_node_with_the_only_copy_of_lost_writes_is_not_replaced(cluster, restarted_names):
     put_texts(cluster, create_texts("only-copy", 1))
     old_disk = copy_disk(cluster, NODES[0])
     cluster.wipe(*NODES)
@@ -64,6 +65,12 @@ def test_stopped_node_with_the_only_copy_of_lost_writes_is_not_replaced(cluster)
     admin = cluster.create_client(role="admin", read_retry_timeout_s=60)
     wait_until(lambda: admin.get_policy().closed_reason)
     install_disk(cluster, NODES[0], old_disk)
+    if restarted_names:
+        cluster.kill(*NODES[1:])
+        cluster.restart(*restarted_names)
+        wait_until(
+            lambda: {node.name for node in admin.get_status().nodes if node.replicas} == set(restarted_names)
+        )
     assert "the only copy" in replace_node(cluster, NODES[0], expected_exit_code=1)
     replace_node(cluster, NODES[0], "--accept-data-loss")
 

@@ -1,8 +1,11 @@
 import asyncio
 from unittest.mock import AsyncMock, Mock
 
+import pytest
+
 from tenbridge.node.state.data_loss import DataLossGuard
 from tenbridge.protocol.generations import get_first_term
+from tenbridge.storage.access_state import AccessState
 
 
 def test_leader_that_has_not_applied_its_generation_closes_the_site():
@@ -18,3 +21,16 @@ def test_leader_that_has_not_applied_its_generation_closes_the_site():
     guard.close_site.assert_awaited_once_with(
         "shard 1 may have lost acknowledged writes", loss_id="shard-1-8"
     )
+
+
+@pytest.mark.parametrize(
+    ("restore_time_ms", "generation", "closure_count"), [(1_000, 0, 0), (0, 0, 1), (1_000, 20, 1)]
+)
+def test_other_site_id_is_no_loss_after_a_downgrade(restore_time_ms, generation, closure_count):
+    replica = Mock(log=AsyncMock(generation=generation))
+    replica.state.control.access = AccessState(site_id="second upgrade")
+    shards = Mock(replicas={}, get_replica=lambda _: replica, generation=Mock(number=restore_time_ms))
+    guard = DataLossGuard(Mock(), shards, Mock())
+    guard._commit_closure = AsyncMock()
+    asyncio.run(guard._verify_site_id(Mock(), "first upgrade"))
+    assert guard._commit_closure.await_count == closure_count

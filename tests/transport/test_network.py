@@ -37,7 +37,7 @@ class Testbed:
 
     def __init__(self, directory, ports):
         self.directory = directory
-        self.networks = []
+        self.networks, self.configs = [], {}
         self.authorities = {name: CertificateAuthority.create(name) for name in ("a", "b", OPERATOR)}
         pems = {name: encode_certificate(ca.certificate).decode() for name, ca in self.authorities.items()}
         self.addresses = {name: f"127.0.0.1:{ports.pop()}" for names in NODE_NAMES.values() for name in names}
@@ -70,6 +70,7 @@ class Testbed:
         )
         config.certificate_file.write_bytes(encode_certificate(certificate))
         config.key_file.write_bytes(encode_private_key(key))
+        self.configs[name] = config
         self.networks.append(Network(config, consortium or self.consortium))
         return self.networks[-1]
 
@@ -264,5 +265,21 @@ def test_changed_address_ends_the_connection_to_the_previous_one(run_scenario, i
                     break
                 except UnreachableError:
                     await asyncio.sleep(0.01)
+
+    run_scenario(scenario)
+
+
+def test_calls_follow_the_changed_placement_of_another_site(run_scenario):
+    async def scenario(testbed):
+        method = Method("read_name", bytes, bytes, Caller.FOREIGN_NODE)
+        await testbed.start_server("a-2", lambda *_: asyncio.sleep(0, b"a-2"), method)
+        await testbed.start_server("a-0", lambda *_: asyncio.sleep(0, b"a-0"), method)
+        network = testbed.create_network("b-0")
+        site, own_site = testbed.consortium.sites
+        nodes = tuple(replace(node, shards=(2 - index,)) for index, node in enumerate(site.nodes))
+        sites = (replace(site, shard_count=3, nodes=nodes), own_site)
+        network.update_trust(testbed.configs["b-0"], replace(testbed.consortium, sites=sites))
+        assert await network.get_site("a").call_leader(0, method, b"", 30) == b"a-2"
+        assert await network.get_site("a").call_any(method, b"", 30, 2) == b"a-0"
 
     run_scenario(scenario)

@@ -93,11 +93,14 @@ class OrganisationDirectory:
             write_atomically(
                 self.ca_file, certificates.encode_certificate(authority.certificate), PUBLIC_MODE
             )
+        self.check_owner(organisation)
+        return self.ca_file.read_text()
+
+    def check_owner(self, organisation: str) -> None:
         if self.authority.organisation != organisation:
             raise ConfigurationError(
                 f"directory={self.path} belongs to {self.authority.organisation!r}, not to {organisation!r}"
             )
-        return self.ca_file.read_text()
 
     def ensure_signing_key(self) -> str:
         """Return the PEM public key that verifies the operator's manifests and rollout records."""
@@ -155,15 +158,9 @@ class OrganisationDirectory:
         Existing files may hold manual edits. So they stay, and a changed description is refused.
         """
         kit = self.kits_directory / process.name
+        self.check_kit_description(organisation, process)
         kit.mkdir(mode=0o700, parents=True, exist_ok=True)
-        paths = {name: getattr(organisation, name) for name in OrganisationDescription.__struct_fields__}
-        description = encode_config(process) + encode_config(OrganisationDescription(**paths))
-        description_file = kit / _DESCRIPTION_FILE
-        if description_file.exists() and description_file.read_bytes() != description:
-            raise ConfigurationError(
-                f"name={process.name!r} is described differently in {description_file}; "
-                "delete that kit to generate it again"
-            )
+        description = _encode_description(organisation, process)
         files = {_DESCRIPTION_FILE: description, CA_FILE: self.read_authorities(), **files}
         for name, content in files.items():
             if not (kit / name).exists():
@@ -171,6 +168,16 @@ class OrganisationDirectory:
         if not (kit / CERTIFICATE_FILE).exists():
             hosts = [split_address(address)[0] for address in process.addresses]
             self._write_credentials(kit, process.role, hosts, certificates.PROCESS_VALIDITY)
+
+    def check_kit_description(
+        self, organisation: OrganisationDescription, process: ProcessDescription
+    ) -> None:
+        path = self.kits_directory / process.name / _DESCRIPTION_FILE
+        if path.exists() and path.read_bytes() != _encode_description(organisation, process):
+            raise ConfigurationError(
+                f"name={process.name!r} is described differently in {path}; "
+                "delete that kit to generate it again"
+            )
 
     def list_kits(self) -> list[Path]:
         return sorted(path.parent for path in self.kits_directory.glob(f"*/{CERTIFICATE_FILE}"))
@@ -269,6 +276,11 @@ class OrganisationDirectory:
         write_atomically(kit / KEY_FILE, certificates.encode_private_key(key))
         write_atomically(kit / CERTIFICATE_FILE, pem, PUBLIC_MODE)
         return certificate
+
+
+def _encode_description(organisation: OrganisationDescription, process: ProcessDescription) -> bytes:
+    paths = {name: getattr(organisation, name) for name in OrganisationDescription.__struct_fields__}
+    return encode_config(process) + encode_config(OrganisationDescription(**paths))
 
 
 def _read_table(path: Path) -> dict[str, Any]:

@@ -8,7 +8,6 @@
 import time
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
-from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -63,20 +62,16 @@ def provision_site(
     site: SiteDescription, directory: OrganisationDirectory, consortium_file: Path = Path(CONSORTIUM_FILE)
 ) -> SiteEntry:
     """Create a site's authority, tokens and kits. `consortium_file` is relative to each kit."""
-    _check_distinct_processes(site.processes)
-    placement = place_shards(site.shard_count, site.replica_count, len(site.nodes))
+    check_site_description(site, directory)
     entry = SiteEntry(
         name=site.name,
         ca_certificate=directory.ensure_authority(site.name),
         shard_count=site.shard_count,
-        nodes=tuple(
-            NodeEntry(name=node.name, address=node.address, shards=shards)
-            for node, shards in zip(site.nodes, placement, strict=True)
-        ),
+        nodes=_create_node_entries(site),
         revoked_serials=directory.list_revoked_serials(),
     )
     if directory.entry_file.exists():
-        _check_same_placement(load_config(directory.entry_file, SiteEntry), entry)
+        _check_same_placement(load_config(directory.entry_file, SiteEntry), entry.nodes)
     else:
         # Before any certificate is issued, so that an interrupted first run can be resumed.
         directory.write_entry(entry)
@@ -106,6 +101,30 @@ def provision_site(
     return entry
 
 
+def check_site_description(
+    site: SiteDescription, directory: OrganisationDirectory, replaced_name: str | None = None
+) -> None:
+    """Refuse `site` without changing `directory`. The description of `replaced_name` may differ."""
+    _check_distinct_processes(site.processes)
+    nodes = _create_node_entries(site)
+    if directory.entry_file.exists() and directory.list_kits():
+        directory.check_owner(site.name)
+        _check_same_placement(load_config(directory.entry_file, SiteEntry), nodes)
+    for process in site.processes:
+        if process.name != replaced_name:
+            directory.check_kit_description(site, process)
+        if (config_file := directory.kits_directory / process.name / CONFIG_FILE).exists():
+            load_config(config_file, NodeConfig if process.role == "node" else GatewayConfig)
+
+
+def _create_node_entries(site: SiteDescription) -> tuple[NodeEntry, ...]:
+    placement = place_shards(site.shard_count, site.replica_count, len(site.nodes))
+    return tuple(
+        NodeEntry(name=node.name, address=node.address, shards=shards)
+        for node, shards in zip(site.nodes, placement, strict=True)
+    )
+
+
 def _compute_cpu_share(site: SiteDescription, process: ProcessDescription) -> float:
     """The site's processes on one host get equal shares."""
     hosts = [split_address(each.address)[0] for each in site.processes]
@@ -119,6 +138,8 @@ def provision_operator(
 ) -> Consortium:
     """Create the operator's authority, signing key, token and kits. Its entry lists no sites yet."""
     _check_distinct_processes(operator.processes)
+    for process in operator.processes:
+        directory.check_kit_description(operator, process)
     entry = Consortium(
         ca_certificate=directory.ensure_authority(OPERATOR),
         signing_public_key=directory.ensure_signing_key(),
@@ -187,6 +208,7 @@ def write_consortium_file(
         override_settings(previous.settings if previous else Settings(), overrides),
     )
     consortium = msgspec.structs.replace(consortium, revision=_select_revision(previous, consortium))
+    check_consortium_trust(directory, consortium)
     write_atomically(path, encode_config(consortium), PUBLIC_MODE)
     return path
 
@@ -218,28 +240,41 @@ def install_consortium(directory: OrganisationDirectory, consortium: Consortium)
         raise ConfigurationError(
             f"the consortium file's entry for {organisation!r} differs from {directory.entry_file}"
         )
-    kits = sorted(path.parent for path in directory.kits_directory.glob(f"*/{CONFIG_FILE}"))
-    for kit in kits:
-        if part := _find_outdated_part(consortium, kit / CONSORTIUM_FILE):
-            raise ConfigurationError(
-                f"the consortium file's {part} is older than that in {kit / CONSORTIUM_FILE}, and could undo "
-                f"a removal, revocation or rotation; if that is intended, delete each kit's {CONSORTIUM_FILE}"
-            )
+    check_consortium_trust(directory, consortium)
+    kits = _list_configured_kits(directory)
     for kit in kits:
         write_atomically(kit / CONSORTIUM_FILE, encode_config(consortium), PUBLIC_MODE)
     return kits
 
 
+def check_consortium_trust(directory: OrganisationDirectory, consortium: Consortium) -> None:
+    """Refuse a `consortium` with a damaged certificate, or a part that is older than in any kit."""
+    for name, entry in _get_entries(consortium).items():
+        load_authorities(name, entry.ca_certificate)
+    for kit in _list_configured_kits(directory):
+        if part := _find_outdated_part(consortium, kit / CONSORTIUM_FILE):
+            raise ConfigurationError(
+                f"the consortium file's {part} is older than that in {kit / CONSORTIUM_FILE}, and could undo "
+                f"a removal, revocation or rotation; if that is intended, delete each kit's {CONSORTIUM_FILE}"
+            )
+
+
+def _list_configured_kits(directory: OrganisationDirectory) -> list[Path]:
+    return sorted(path.parent for path in directory.kits_directory.glob(f"*/{CONFIG_FILE}"))
+
+
 def _find_outdated_part(consortium: Consortium, installed_file: Path) -> str | None:
     """A revocation or rotation keeps the revision. An absent or damaged file can always be replaced."""
     entries = _get_entries(consortium)
-    with suppress(ConfigurationError):
+    try:
         installed = load_config(installed_file, Consortium)
-        if consortium.revision < installed.revision:
-            return f"revision={consortium.revision}"
-        for name, installed_entry in _get_entries(installed).items():
-            if name in entries and _restores_trust(name, entries[name], installed_entry):
-                return f"entry for {name!r}"
+    except ConfigurationError:
+        return None
+    if consortium.revision < installed.revision:
+        return f"revision={consortium.revision}"
+    for name, installed_entry in _get_entries(installed).items():
+        if name in entries and _restores_trust(name, entries[name], installed_entry):
+            return f"entry for {name!r}"
     return None
 
 
@@ -250,12 +285,15 @@ def _get_entries(consortium: Consortium) -> dict[str, SiteEntry | Consortium]:
 def _restores_trust(name: str, entry: SiteEntry | Consortium, installed: SiteEntry | Consortium) -> bool:
     """A rotation appends the next authority, and then removes the first."""
     authorities = load_authorities(name, entry.ca_certificate)
-    installed_authorities = load_authorities(name, installed.ca_certificate)
+    lacks_revocation = not set(entry.revoked_serials).issuperset(installed.revoked_serials)
+    try:
+        installed_authorities = load_authorities(name, installed.ca_certificate)
+    except ConfigurationError:
+        return lacks_revocation
     if authorities[-1].not_valid_before_utc < installed_authorities[-1].not_valid_before_utc:
         return True
     return not set(authorities).isdisjoint(installed_authorities) and (
-        authorities[0] not in installed_authorities
-        or not set(entry.revoked_serials).issuperset(installed.revoked_serials)
+        authorities[0] not in installed_authorities or lacks_revocation
     )
 
 
@@ -303,12 +341,12 @@ def _check_site_entry(site: SiteEntry) -> None:
     site.check_placement()
 
 
-def _check_same_placement(previous: SiteEntry, entry: SiteEntry) -> None:
-    previous_shards, shards = ({node.name: node.shards for node in site.nodes} for site in (previous, entry))
+def _check_same_placement(previous: SiteEntry, nodes: Sequence[NodeEntry]) -> None:
+    previous_shards, shards = ({node.name: node.shards for node in each} for each in (previous.nodes, nodes))
     if shards != previous_shards:
         raise ConfigurationError(
-            f"site={entry.name!r} was provisioned with shards={previous_shards}, but the description gives "
-            f"shards={shards}; shards cannot move between node names"
+            f"site={previous.name!r} was provisioned with shards={previous_shards}, but the description "
+            f"gives shards={shards}; shards cannot move between node names"
         )
 
 

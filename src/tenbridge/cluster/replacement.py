@@ -9,7 +9,12 @@ from tenbridge.client import Client
 from tenbridge.cluster.descriptions import SiteDescription
 from tenbridge.cluster.launcher import Launcher
 from tenbridge.cluster.organisation import CONFIG_FILE, CONSORTIUM_FILE, OrganisationDirectory
-from tenbridge.cluster.provisioning import install_consortium, provision_site
+from tenbridge.cluster.provisioning import (
+    check_consortium_trust,
+    check_site_description,
+    install_consortium,
+    provision_site,
+)
 from tenbridge.cluster.restore import discard_shard_data
 from tenbridge.cluster.rotation import revoke_certificates
 from tenbridge.cluster.state import load_cluster_state
@@ -75,6 +80,10 @@ def replace_deployed_node(
     if node is None or name not in [each.name for each in previous.nodes]:
         raise ConfigurationError(f"name={name!r} is not a provisioned node of site={description.name!r}")
     consortium = load_config(kit / CONSORTIUM_FILE, Consortium)
+    _check_other_addresses(previous, description, name)
+    check_site_description(description, directory, replaced_name=name)
+    other_sites = tuple(site for site in consortium.sites if site.name != description.name)
+    check_consortium_trust(directory, msgspec.structs.replace(consortium, sites=other_sites))
     urls = [gateway.url for gateway in description.gateways]
     with Client(urls, directory.load_tokens().secrets["admin"], directory.ca_file) as client:
         config_changes = _plan_replacement(client, previous, name, accept_data_loss)
@@ -84,6 +93,16 @@ def replace_deployed_node(
     entry = provision_site(description, directory)
     sites = tuple(entry if site.name == entry.name else site for site in consortium.sites)
     install_consortium(directory, msgspec.structs.replace(consortium, sites=sites))
+
+
+def _check_other_addresses(previous: SiteEntry, description: SiteDescription, name: str) -> None:
+    addresses = {node.name: node.address for node in previous.nodes if node.name != name}
+    for node in description.nodes:
+        if addresses.get(node.name, node.address) != node.address:
+            raise ConfigurationError(
+                f"the description also moves name={node.name!r}; keep its address={addresses[node.name]!r} "
+                f"until name={name!r} is replaced, and then replace that node"
+            )
 
 
 def _update_config(kit: Path, changes: Mapping[str, int | str]) -> None:
@@ -103,9 +122,23 @@ def _holds_earlier_generation(status: StatusResponse, name: str) -> bool:
     )
 
 
-def _is_site_closed(status: StatusResponse) -> bool:
-    """The policy cannot be read while shard 0 waits for the replacement."""
-    return any(node.closed_reason is not None for node in status.nodes)
+def _is_site_proven_open(site: SiteEntry, status: StatusResponse, name: str) -> bool:
+    """The policy cannot be read while shard 0 waits for the replacement, so this uses applied state.
+
+    A restarted replica that waits has only applied what it had flushed, which may precede a closure.
+    """
+    if any(node.closed_reason is not None for node in status.nodes):
+        return False
+    replicas = [replica for node in status.nodes if node.name != name for replica in node.replicas]
+    is_policy_current = any(each.shard == 0 and each.caught_up and each.is_initialized for each in replicas)
+    for shard in next(node.shards for node in site.nodes if node.name == name):
+        peers = [each for each in replicas if each.shard == shard]
+        generation = max((each.generation for each in peers), default=0)
+        if not any(each.is_initialized and each.generation == generation for each in peers):
+            return False
+        if not is_policy_current and any(each.has_lost_data for each in peers):
+            return False
+    return True
 
 
 def _plan_replacement(client: Client, site: SiteEntry, name: str, accept_data_loss: bool) -> dict[str, int]:
@@ -117,7 +150,8 @@ def _plan_replacement(client: Client, site: SiteEntry, name: str, accept_data_lo
     own_replicas = next(node.replicas for node in status.nodes if node.name == name)
     if any(replica.caught_up for replica in own_replicas):
         raise ConflictError(f"name={name!r} is serving; stop it first if it must be replaced")
-    if not accept_data_loss and _holds_earlier_generation(status, name) and _is_site_closed(status):
+    may_discard_disk = accept_data_loss or _is_site_proven_open(site, status, name)
+    if not may_discard_disk and _holds_earlier_generation(status, name):
         raise ConflictError(
             f"name={name!r} has a disk from before the loss of data, which may hold the only copy of the "
             "lost writes. Bring back its peers' disks of that time too, or pass --accept-data-loss"
@@ -127,10 +161,10 @@ def _plan_replacement(client: Client, site: SiteEntry, name: str, accept_data_lo
             f"replacing name={name!r} could lose acknowledged writes: {'; '.join(risks)}. "
             "Bring those copies back, restore a backup, or pass --accept-data-loss"
         )
-    if not accept_data_loss and not own_replicas and _is_site_closed(status):
+    if not may_discard_disk and not own_replicas:
         raise ConflictError(
-            f"the site has lost data, and name={name!r} does not answer, so its disk may hold the only copy "
-            "of the lost writes. Start it, reopen the site, or pass --accept-data-loss"
+            f"the site is closed or may have lost data, and name={name!r} does not answer, so its disk may "
+            "hold the only copy of the lost writes. Start it, reopen the site, or pass --accept-data-loss"
         )
     generations = [replica.generation + 1 for node in status.nodes for replica in node.replicas]
     return {"min_generation": max([read_clock_generation(), *generations])} if risks else {}

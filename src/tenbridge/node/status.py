@@ -14,6 +14,7 @@ from tenbridge.node.maintenance.stalls import StallMonitor
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.node.state.versions import VersionSlots
 from tenbridge.operations.metrics import ProcessMonitor
+from tenbridge.protocol.generations import get_generation
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.protocol.status import (
     GATEWAY_TIMEOUT_S,
@@ -170,6 +171,9 @@ class StatusService:
             and not self._shards.generation.is_outdated,
             generation=replica.log.generation,
             lacks_committed_entry=replica.lacks_witnessed_entry,
+            is_initialized=replica.record is not None
+            and get_generation(replica.state.applied_term) == replica.log.generation,
+            has_lost_data=bool(replica.state.store.loss_generation),
             has_term_index=replica.terms.get_view().is_searchable,
             document_count=replica.rows.live_count,
             missing_vector_counts={

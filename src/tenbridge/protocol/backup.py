@@ -27,7 +27,8 @@ SECTIONS: tuple[Section, ...] = get_args(Section)
 # The keys of `state` that a restore into a running site reads.
 CONTROL_KEY, POSITION_KEY = b"mcontrol", b"mposition"
 RESULT_PREFIX = b"k"
-RESTORED_STATE_PREFIXES = (CONTROL_KEY, RESULT_PREFIX)
+ACCESS_REQUEST_PREFIX = b"Ah"
+RESTORED_STATE_PREFIXES = (CONTROL_KEY, RESULT_PREFIX, ACCESS_REQUEST_PREFIX)
 
 # The index and term of a log entry.
 LogPosition = tuple[int, int]

@@ -52,10 +52,15 @@ class DataLoss(Struct, frozen=True):
 
 
 class PolicyCopy(Struct, frozen=True):
-    """The policy as a node, a gateway or a backup holds it. A node has no `training`."""
+    """The policy as a node, a gateway or a backup holds it. A node has no `training`.
+
+    Only a backup's copy has `revoked_digests`, those of its revoked tokens.
+    """
 
     policy: SitePolicy
     training: TrainingSettings | None = None
+    is_backup: bool = False
+    revoked_digests: tuple[str, ...] = ()
 
 
 class NodeHistory(Struct, frozen=True):

@@ -56,6 +56,10 @@ class ReplicaStatus(Struct, frozen=True, kw_only=True):
     generation: int = 0
     # True for a replica without the newest entry that a gateway has seen committed.
     lacks_committed_entry: bool = False
+    # True once the replica has applied a rollout record in its generation, which follows any closure.
+    is_initialized: bool = True
+    # True if the shard has ever lost acknowledged writes.
+    has_lost_data: bool = False
 
 
 class ProcessFigures(Struct, frozen=True, kw_only=True):

@@ -21,6 +21,7 @@ from tenbridge.protocol.access_api import (
     ReleasedContent,
 )
 from tenbridge.protocol.access_requests import Decision, create_unknown_request_error
+from tenbridge.protocol.backup import ACCESS_REQUEST_PREFIX
 from tenbridge.protocol.documents import Document, decode_document
 from tenbridge.storage.commands import AddAccessRequestCommand, DecideAccessRequestCommand, PutCommand
 from tenbridge.storage.document_store import DocumentStore
@@ -31,7 +32,7 @@ from tenbridge.storage.released_content import contains_excerpt, is_content_unch
 MAX_PENDING_REQUESTS = 128
 MAX_STORED_REQUESTS = 512
 
-_HEADER = b"Ah"  # request id -> _Header
+_HEADER = ACCESS_REQUEST_PREFIX  # request id -> _Header
 _REMARKS = b"Ar"  # request id -> justification, note
 _CONTENT = b"Ac"  # request id -> ReleasedContent as JSON, which keeps numbers of any size
 
@@ -46,6 +47,12 @@ class _Header(msgspec.Struct, frozen=True, array_like=True):
     decision_digest: bytes = b""
     record_digest: bytes = b""
     approver: str | None = None
+
+
+def parse_stored_requests(entries: Iterable[tuple[bytes, bytes]]) -> list[AccessRequest]:
+    """Return the requests among the entries of a shard's database, without remarks and content."""
+    values = (value for key, value in entries if key.startswith(_HEADER))
+    return [msgspec.msgpack.decode(value, type=_Header).request for value in values]
 
 
 def _check_state(header: _Header, decision: Decision) -> None:

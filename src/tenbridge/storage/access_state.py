@@ -33,6 +33,7 @@ class AccessState(msgspec.Struct):
     """`tokens` is keyed by digest. A revoked token stays until it expires, so no late retry restores it.
 
     `import_digests` identifies, by node name, the configured training settings that were imported last.
+    `default_revision` is the policy's settings revision for as long as no administrator has changed it.
     """
 
     policy: SitePolicy = msgspec.field(default_factory=SitePolicy)
@@ -42,6 +43,7 @@ class AccessState(msgspec.Struct):
     import_digests: dict[str, bytes] = {}
     site_id: str = ""
     policy_recovery: PolicyRecovery | None = None
+    default_revision: int = 0
 
     def apply_action(self, action: AdminAction) -> AdminOutcome:
         """A refused action changes nothing."""
@@ -110,14 +112,29 @@ class AccessState(msgspec.Struct):
             self.training = replace(self.training, train=False)
 
     def needs_policy_copy(self, copy: PolicyCopy) -> bool:
+        return (
+            self._precedes_loss(copy)
+            or self._restrict_default_policy(copy) != (self.policy, self.training)
+            or any(not self.tokens[key].is_revoked for key in copy.revoked_digests if key in self.tokens)
+        )
+
+    def _precedes_loss(self, copy: PolicyCopy) -> bool:
         """The restrictions of a reset policy are nobody's choice, so they must not replace a real copy."""
         if (recovery := self.policy_recovery) is None or recovery.loss_id in copy.policy.loss_ids:
             return False
         return not copy.policy.is_reset
 
     def reinstate_policy(self, copy: PolicyCopy) -> None:
-        """Continue from a copy that precedes the loss, unless the policy was changed since."""
-        if self.policy_recovery is not None and self.needs_policy_copy(copy):
+        """Continue from a copy that precedes the loss, unless the policy was changed since.
+
+        A revocation is final, so it applies whatever the age of the copy.
+        """
+        for sha256 in copy.revoked_digests:
+            self.revoke_token(sha256)
+        if (restricted := self._restrict_default_policy(copy)) != (self.policy, self.training):
+            self.policy, self.training = restricted
+            self._advance_policy_revision()
+        elif self.policy_recovery is not None and self._precedes_loss(copy):
             policy = self.policy_recovery.merge_policy(self.policy, copy)
             self.training = self.policy_recovery.merge_training(self.training, copy)
             # The nodes' configured restrictions are imported again.
@@ -131,6 +148,29 @@ class AccessState(msgspec.Struct):
                 closure_revision=self.policy.closure_revision,
             )
 
+    def _restrict_default_policy(self, copy: PolicyCopy) -> tuple[SitePolicy, TrainingSettings]:
+        """A rebuilt site has detected no loss, so only a backup shows that it had a policy."""
+        if (
+            not copy.is_backup
+            or copy.policy.is_reset
+            or self.policy_recovery
+            or not self._has_default_policy()
+        ):
+            return self.policy, self.training
+        recovery = PolicyRecovery("", 0, 0)
+        return recovery.merge_policy(self.policy, copy), recovery.merge_training(self.training, copy)
+
+    def _has_default_policy(self) -> bool:
+        return self.policy.get_settings_revision() == self.default_revision
+
+    def _advance_policy_revision(self) -> None:
+        """Record a change that no administrator has made."""
+        has_default_policy = self._has_default_policy()
+        self.policy = replace(self.policy, revision=self.policy.revision + 1)
+        if has_default_policy and self.policy_recovery is None:
+            self.policy = replace(self.policy, settings_revision=None)
+            self.default_revision = self.policy.revision
+
     def has_imported(self, node_name: str, settings: TrainingSettings) -> bool:
         return self.import_digests.get(node_name) == _hash_settings(settings)
 
@@ -143,7 +183,7 @@ class AccessState(msgspec.Struct):
         strictest = TrainingSettings(self.training.train and settings.train, terms)
         if strictest != self.training:
             self.training = strictest
-            self.policy = replace(self.policy, revision=self.policy.revision + 1)
+            self._advance_policy_revision()
 
     def add_token(self, token: StoredToken, keeps_expired: bool = False) -> TenbridgeError | None:
         if token.sha256 in self.tokens:

@@ -98,7 +98,12 @@ class Network:
                 known_peer.update_endpoint(address, context)
         for site in self.consortium.sites:
             peers = [self._peers[node.name] for node in site.nodes]
-            if site.name not in self._sites or self._sites[site.name].peers != peers:
+            client = self._sites.get(site.name)
+            if (
+                client is None
+                or client.peers != peers
+                or [node.shards for node in client.entry.nodes] != [node.shards for node in site.nodes]
+            ):
                 self._sites[site.name] = SiteClient(site, peers)
 
     def _list_connections(self) -> list[Connection]:

@@ -17,6 +17,7 @@ from tenbridge.errors import CorruptionError, InvalidRequestError, TenbridgeErro
 from tenbridge.gateway.parsing import SLICE_BYTES, SLICE_LINES, check_query
 from tenbridge.gateway.writes.bodies import Budget, WriteAdmission
 from tenbridge.gateway.writes.pipeline import Chunk, ItemT, WritePipeline
+from tenbridge.gateway.writes.restored_denials import restore_denials
 from tenbridge.gateway.writes.restored_rows import reconcile_rows
 from tenbridge.gateway.writes.writer import BULK_WRITE_TIMEOUT_S, MAX_CHUNKS_IN_FLIGHT
 from tenbridge.protocol import backup
@@ -222,10 +223,10 @@ class BackupRoutes:
                         chunk.shard, position, deleted_digests=chunk.items
                     ),
                 )
-            case ShardEntries(section="state", shard=0):
-                if copies := [
-                    _parse_policy(value) for key, value in content.entries if key == backup.CONTROL_KEY
-                ]:
+            case ShardEntries(section="state"):
+                await restore_denials(self._site, content)
+                values = [value for key, value in content.entries if key == backup.CONTROL_KEY]
+                if content.shard == 0 and (copies := list(map(_parse_policy, values))):
                     await self._site.call_leader(0, EXCHANGE_POLICY_COPY, copies, CALL_TIMEOUT_S)
         if isinstance(content, ShardEntries) and content.section == "state":
             await self._restore_keys(content, _get_backup_position(content, page.next_cursor))
@@ -343,7 +344,8 @@ def _parse_policy(value: bytes) -> PolicyCopy:
         access = msgspec.msgpack.decode(value, type=ControlState).access
     except (ValueError, RecursionError) as error:
         raise InvalidRequestError("the policy in section=state is invalid") from error
-    return PolicyCopy(access.policy, access.training)
+    revoked_digests = tuple(sha256 for sha256, token in access.tokens.items() if token.is_revoked)
+    return PolicyCopy(access.policy, access.training, is_backup=True, revoked_digests=revoked_digests)
 
 
 def _parse_pair(key: bytes, value: bytes) -> tuple[str, StoredPair]:

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from tenbridge.clock import read_clock
 from tenbridge.encoder.base import Encoder
 from tenbridge.encoder.head import Features
-from tenbridge.errors import ConflictError, OverloadedError, VersionNotReadyError
+from tenbridge.errors import ConflictError, OverloadedError, UnavailableError, VersionNotReadyError
 from tenbridge.node.documents.shared_jobs import SharedJobs
 from tenbridge.node.state.backlog import BacklogLimiter
 from tenbridge.node.state.data_loss import DataLossGuard
@@ -195,7 +195,12 @@ class DocumentService:
         replica = self._shards.get_replica(request.shard)
         await replica.log.confirm_read()
         if request.requires_open_site:
+            may_be_lost = replica.record is None and replica.state.store.find_row(request.id) is None
             await self._loss_guard.require_open_site(replica)
+            if may_be_lost:
+                raise UnavailableError(
+                    f"shard={replica.shard} has no rollout record, so it may have lost data"
+                )
         row = replica.state.store.find_row(request.id)
         if row is None:
             return GetReply(None, 0)

@@ -185,9 +185,14 @@ class DataLossGuard:
         return self._get_site_id()
 
     def _is_expected_id(self, stored_id: str) -> bool:
-        """After a recorded loss, gateways keep the id from before it."""
-        access = self._shards.get_replica(0).state.control.access
-        return stored_id == access.site_id or bool(access.policy.loss_ids)
+        """After a recorded loss, gateways keep the id from before it.
+
+        A restore by release 0.1.0, as in a downgrade, drops the id without recording a loss.
+        """
+        replica = self._shards.get_replica(0)
+        access = replica.state.control.access
+        is_legacy_restore = replica.record and self._shards.generation.number and not replica.log.generation
+        return stored_id == access.site_id or bool(access.policy.loss_ids or is_legacy_restore)
 
     async def _commit_closure(self, loss: DataLoss) -> Empty:
         replica = self._shards.get_replica(0)
