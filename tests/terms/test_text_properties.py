@@ -46,7 +46,7 @@ def is_card_number(digits):
 
 def is_optional_digit(query, index):
     """Whether a documented reading omits the digit at `index`: of a country code, or beside a card number."""
-    groups = re.findall("[0-9]+", fold_text(query))
+    groups = re.findall("[0-9]+", fold_text(query).text)
     for start in range(len(groups)):
         card_groups, offset = groups[start : start + 4], len("".join(groups[:start]))
         is_card = list(map(len, card_groups)) == [4] * 4 and is_card_number("".join(card_groups))
