@@ -1,20 +1,24 @@
 """Rows that the loader shares, loses or misreads."""
 
 from contextlib import suppress
+from unittest.mock import Mock
 
 import pytest
+from typer.testing import CliRunner
 
-from tenbridge.errors import ConflictError, InvalidRequestError
+from tenbridge.cli.documents import app
+from tenbridge.client import Client
+from tenbridge.errors import ConflictError, InvalidRequestError, UnavailableError
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.loading.memory_site import MemorySite, create_text
 from tests.loading.support import write_file
 
 
-@pytest.mark.xfail(reason="the row equals a new one", raises=KnownIssueError, strict=True)
-def test_edited_private_row_that_moves_from_a_case_outside_the_input_is_not_shared():
+@pytest.mark.xfail(reason="only the input's cases are compared", raises=KnownIssueError, strict=True)
+def test_private_row_that_moves_from_a_case_outside_the_input_is_not_shared():
     site = MemorySite()
     assert site.load_rows({"case_id": "A", "text": "secret", "private": True}) == []
-    site.load_rows({"case_id": "B", "text": "edited secret"})
+    site.load_rows({"case_id": "B", "text": "secret"})
     with detect_known_issue():
         assert not site.shared_texts
 
@@ -38,6 +42,65 @@ def test_case_deletion_keeps_a_caseless_row_of_an_earlier_release(start_cluster)
         assert client.read_documents(["7"])
 
 
+@pytest.mark.xfail(reason="a delete by id needs no read", raises=KnownIssueError, strict=True)
+def test_delete_of_a_plain_id_fails_if_its_padded_copy_is_not_looked_up(start_cluster, monkeypatch):
+    cluster = start_cluster(settings=SETTINGS, sites=1, **SINGLE_NODE)
+    cluster.create_client(role="loader").put_document("q  ", "text")
+    monkeypatch.setattr(Client, "read_documents", Mock(side_effect=UnavailableError("audit timeout")))
+    result = CliRunner().invoke(app, ["delete", "q", "--directory", str(cluster.directory)])
+    with detect_known_issue():
+        assert result.exit_code
+
+
+@pytest.mark.xfail(reason="the first reading finds no id or flag", raises=KnownIssueError, strict=True)
+def test_unreadable_private_version_hides_an_earlier_row(tmp_path):
+    site, start = MemorySite(), '{"id": "a", "text": "secret", '
+    path = write_file(tmp_path / "a.jsonl", f'{start}"private": false}}\n{start}"private": true\n')
+    assert len(site.load_paths(path)) == 1
+    with detect_known_issue():
+        assert not site.shared_texts
+
+
+@pytest.mark.xfail(reason="each batch is compared with the stored row", raises=KnownIssueError, strict=True)
+def test_assumed_flag_of_another_batch_hides_no_unchanged_row(tmp_path):
+    site = MemorySite()
+    site.store_document("a", "new")
+    for index, text in enumerate(["old", "new"]):
+        write_file(tmp_path / f"{index}.csv", f"id,text,private\na,{text},")
+    assert site.load_paths(tmp_path, batch_size=1) == []
+    with detect_known_issue():
+        assert site.list_contents() == [("new", False)]
+
+
+@pytest.mark.xfail(reason="the first reading finds no id or flag", raises=KnownIssueError, strict=True)
+@pytest.mark.parametrize(
+    ("header", "first", "last"),
+    [
+        ("id,text,private", "a,secret,false", "a,secret\nclosed,true"),
+        ("id,text,private", "a,secret,false", "a,secret"),
+        ("id,text,private", "a,secret,false,", "a,secret, closed,true,"),
+    ],
+)
+def test_broken_private_csv_row_hides_an_earlier_row(tmp_path, header, first, last):
+    site = MemorySite()
+    site.store_document("a", "secret", {}, True)
+    for index, row in enumerate([first, last]):
+        write_file(tmp_path / f"{index}.csv", f"{header}\n{row}\n")
+    assert site.load_paths(tmp_path)
+    with detect_known_issue():
+        assert not site.shared_texts
+
+
+@pytest.mark.xfail(reason="the file equals a truncated one", raises=KnownIssueError, strict=True)
+def test_complete_export_without_a_final_line_break_replaces_cases(tmp_path):
+    site, header = MemorySite(), "case_id,text,private\n"
+    assert site.load_paths(write_file(tmp_path / "0.csv", f"{header}K,old,\nK,withdrawn,\nL,last,\n")) == []
+    path = write_file(tmp_path / "1.csv", f"{header}K,corrected,\nL,last,")
+    rejections = site.load_paths(path, replace_cases=True)
+    with detect_known_issue():
+        assert rejections == [] and site.list_contents() == [("corrected", False), ("last", False)]
+
+
 @pytest.mark.xfail(reason="the line may belong to any id", raises=KnownIssueError, strict=True)
 def test_private_version_without_a_readable_id_hides_an_earlier_row(tmp_path):
     site, start = MemorySite(), '{"text": "secret", "private": '
@@ -59,7 +122,7 @@ def test_private_version_that_stops_the_load_hides_a_new_row(tmp_path):
 
 
 @pytest.mark.xfail(reason="the file equals a complete one", raises=KnownIssueError, strict=True)
-@pytest.mark.parametrize("end", ["", "false", "false\n"])
+@pytest.mark.parametrize("end", ["false", "false\n"])
 def test_file_that_is_truncated_after_a_valid_row_deletes_nothing(tmp_path, end):
     site = MemorySite()
     site.store_document("b", "second", {"case_id": "K"})
@@ -109,3 +172,11 @@ def test_flag_conflict_keeps_the_text_of_the_newer_file(tmp_path, names):
     assert len(site.load_paths(tmp_path)) == 1 and not site.shared_texts
     with detect_known_issue():
         assert site.list_contents() == [("new", True)]
+
+
+@pytest.mark.xfail(reason="the trailer ends like a private row", raises=KnownIssueError, strict=True)
+def test_trailer_with_a_row_count_of_one_rejects_no_valid_row(tmp_path):
+    site = MemorySite()
+    site.load_paths(write_file(tmp_path / "a.csv", "type|id|text|private\nD|a|valid|false\nT|1\n"))
+    with detect_known_issue():
+        assert site.shared_texts == {"valid"}

@@ -73,13 +73,12 @@ class MemorySite:
 
     def list_case_documents(self, case_ids, private_only=False, ignore_padding=False):
         normalize = str.strip if ignore_padding else str
-        case_ids = case_ids and set(map(normalize, case_ids))
+        case_ids = set(map(normalize, case_ids))
         with self._lock:
             return [
                 CaseDocument(each.id, each.metadata["case_id"], each.is_chunk, each.source)
                 for each in self.documents.values()
-                if each.metadata.get("case_id")
-                and (case_ids is None or normalize(each.metadata["case_id"]) in case_ids)
+                if normalize(each.metadata.get("case_id") or "") in case_ids
                 and (each.private or not private_only)
             ]
 

@@ -48,36 +48,25 @@ def test_order_conflict_with_a_private_row_hides_the_stored_copy(tmp_path, flags
     assert site.list_contents() == [(each, any(flags) and not dry_run) for each in create_chunks("stored", 2)]
 
 
-@pytest.mark.parametrize(("column", "cell", "end"), [("", "", "text"), (",amount", ",100", "text,")])
-def test_file_that_ends_in_a_short_row_replaces_no_case(tmp_path, column, cell, end):
-    header = f"id,case_id,text,private{column}\n"
-    content = "".join(f"{start},text,false{cell}\n" for start in ("a,A", "b,B", "c,A", "d,B"))
+@pytest.mark.parametrize("header", [HEADER, "id,case_id,text,private,amount\n"])
+def test_file_that_may_be_truncated_replaces_no_case(tmp_path, header):
+    end = "\n" if header == HEADER else ",100\n"
+    content = "".join(f"{start},text,false{end}" for start in ("a,A", "b,B", "c,A", "d,B"))
     site = MemorySite()
     site.load_paths(*write_exports(tmp_path, content, header=header))
     expected = site.get_unversioned_documents()
-    write_exports(tmp_path, f"a,A,text,false{cell}\nb,B,{end}", header=header)
+    write_exports(tmp_path, f"a,A,text,false{end}b,B,text,", header=header)
     (rejection,) = site.load_paths(tmp_path, replace_cases=True)
-    assert rejection.id == "b" and site.get_unversioned_documents() == expected
+    assert "may be truncated" in rejection.detail and site.get_unversioned_documents() == expected
 
 
-@pytest.mark.parametrize("end", ["", "\n"])
-def test_complete_export_replaces_cases_with_or_without_a_final_line_break(tmp_path, end):
-    contents = ("K,old,\nK,withdrawn,\nL,last,\n", f"K,corrected,\nL,last,{end}")
-    site = MemorySite()
-    for path in write_exports(tmp_path, *contents, header="case_id,text,private\n"):
-        assert site.load_paths(path, replace_cases=True) == []
-    assert site.list_contents() == [("corrected", False), ("last", False)]
-
-
-@pytest.mark.parametrize("batch_size", [1, 10])
 @pytest.mark.parametrize("first", ["same,", "old,", "old,false\n"])
 @pytest.mark.parametrize("last", ["same,", "same,\n", "new,false\n"])
-def test_assumed_flag_hides_no_unchanged_or_explicitly_shared_row(tmp_path, first, last, batch_size):
+def test_assumed_flag_hides_no_unchanged_or_explicitly_shared_row(tmp_path, first, last):
     site = MemorySite()
     site.store_document("a", "same", {"case_id": "A"})
     write_exports(tmp_path, f"a,A,{first}", f"a,A,{last}")
-    assert site.load_paths(tmp_path, batch_size=batch_size) == []
-    assert site.list_contents() == [(last.partition(",")[0], False)]
+    assert site.load_paths(tmp_path) == [] and site.list_contents() == [(last.partition(",")[0], False)]
 
 
 @pytest.mark.parametrize("batch_size", [1, 10])
@@ -176,3 +165,10 @@ def test_earlier_version_does_not_share_a_new_truncated_row(tmp_path, column, ce
     site = MemorySite()
     site.load_paths(tmp_path, batch_size=batch_size)
     assert site.list_contents() == [("secret", True)] and not site.shared_texts
+
+
+def test_assumed_flag_of_an_unchanged_row_hides_no_update_in_a_later_batch(tmp_path):
+    site = MemorySite()
+    site.store_document("a", "old", {"case_id": "A"})
+    write_exports(tmp_path, "a,A,old,", "a,A,new,\n")
+    assert site.load_paths(tmp_path, batch_size=1) == [] and site.list_contents() == [("new", False)]

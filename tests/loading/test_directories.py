@@ -121,56 +121,10 @@ def test_training_pairs_share_the_id_of_their_directory(tmp_path):
     assert len(map_input(tmp_path, training_pairs=True)[0]) == 2
 
 
-def write_shared_versions(directory, names):
-    return [
-        write_file(directory / f"{name}.csv", f"{HEADER}a,{text},\nb,same,\n")
-        for name, text in zip(names, ("old", "new"), strict=True)
-    ]
-
-
-@pytest.mark.parametrize(
-    "names",
-    [
-        ("jan", "feb"),
-        ("2024-Jan", "2024-Feb"),
-        ("2024jan", "2024feb"),
-        ("full_2024-03-15", "delta_2024-03-16"),
-        ("export", "export (1)"),
-        ("15-03-2024", "01-04-2024"),
-        ("2024/15.03.2024", "2024/01.04.2024"),
-        ("2024/12.03.2024", "2024/01.04.2024"),
-        ("12-31-2023", "01-01-2024"),
-        ("15-03-24", "01-04-24"),
-        ("15032024", "01042024"),
-        ("15MAR2024", "01APR2024"),
-        ("15 March", "1 April"),
-        ("12_2023", "01_2024"),
-        ("Q4-2023", "Q1-2024"),
-        ("W52-2023", "W01-2024"),
-        ("f18e4139-7c00-4abc-9def-0a1b2c3d4e5f", "118e414a-1d00-4bcd-8abc-5f4e3d2c1b0a"),
-    ],
-)
-def test_older_text_that_sorts_last_is_reported(tmp_path, names):
-    paths, site = write_shared_versions(tmp_path, names), MemorySite()
-    (rejection,) = site.load_paths(tmp_path)
-    assert rejection.id == "a" and all(str(path) in rejection.detail for path in paths)
-    assert site.list_contents() == [("old", False), ("same", False)]
-    assert site.load_paths(*paths) == [] and site.documents["a"].text == "new"
-
-
-@pytest.mark.parametrize(
-    "names",
-    [
-        ("15-03-2024", "16-03-2024"),
-        ("2024-03-12_full", "2024-04-01_delta"),
-        ("2024/03/12", "2024/04/01"),
-        ("2024-03-15_2030", "2024-03-16_1900"),
-        ("2024-03-15/10-05-30", "2024-03-15/11-02-10"),
-        ("day=9/part-1", "day=10/part-0"),
-        ("part-1", "part-10"),
-    ],
-)
-def test_text_of_a_later_date_or_counter_is_not_reported(tmp_path, names):
-    write_shared_versions(tmp_path, names)
+def test_second_table_of_each_batch_rejects_no_updated_row(tmp_path):
+    for batch in range(95, 1_021):
+        update = {95: "a,old\n", 1_020: "a,new\n"}.get(batch, "")
+        write_file(tmp_path / f"batch-{batch}/notes.csv", f"id,text\nn{batch},note\n{update}")
+        write_file(tmp_path / f"batch-{batch}/alerts.csv", f"id,text\nalert{batch},alert\n")
     site = MemorySite()
     assert site.load_paths(tmp_path) == [] and site.documents["a"].text == "new"

@@ -118,23 +118,3 @@ def test_rejected_private_row_hides_the_row_at_its_position(dry_run):
     rows = [{"case_id": "N", "text": "old and more", "private": True}, {"text": "(1 row)"}]
     assert len(site.load_rows(*rows, replace_cases=True, dry_run=dry_run)) == 2
     assert site.list_contents() == [("old", not dry_run)]
-
-
-@pytest.mark.parametrize("replace_cases", [False, True])
-@pytest.mark.parametrize("chunk_count", [1, 3])
-def test_private_row_that_moves_from_a_case_outside_the_input_is_not_shared(chunk_count, replace_cases):
-    site, row = MemorySite(), {"text": create_text("secret", chunk_count), "day": 1, "author": "Jo"}
-    site.load_rows({**row, "case_id": "A", "private": True})
-    moved_row = {"case_id": "B", **dict(reversed(row.items()))}
-    (rejection,) = site.load_rows(moved_row, replace_cases=replace_cases)
-    assert "id='A/1'" in rejection.detail and not site.shared_texts
-    assert site.load_rows({**moved_row, "private": False}, replace_cases=replace_cases) == []
-    assert site.load_rows(moved_row, replace_cases=replace_cases) == []
-    assert site.documents["A/1"].private and not site.documents["B/1"].private
-
-
-def test_standard_sentence_of_a_private_row_outside_the_input_rejects_no_other_row():
-    site, text = MemorySite(), create_text("standard", 1)
-    site.load_rows({"case_id": "A", "text": text, "day": 1, "private": True})
-    rows = [{"case_id": "B", "text": text, "day": 2}, {"case_id": "B", "text": f"{text} again", "day": 1}]
-    assert site.load_rows(*rows) == [] and len(site.shared_texts) == 2

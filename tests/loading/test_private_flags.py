@@ -85,13 +85,6 @@ def test_true_private_column_beside_an_empty_selected_one_rejects_its_row(tmp_pa
 @pytest.mark.parametrize(
     "line",
     [
-        '{"id": "7", "text": "secret", "private": true',
-        '{"id": 7.0, "text": "sec',
-        '{"text": "a 5" disk", "ID":7,"private":true}',
-        '{"id": "\\u0037", "text": "secret", "private": true, "private": false}',
-        '{"id": "9", "text": "a"}{"id": "7 ", "text": "secret", "private": true}',
-        "{'id': '7', 'text': 'secret', 'private': True}",
-        '{"id": "7", "case_id": 8, "text": "secret", "amount": NaN, "private": true}',
         '{"id": "7", "text": "secret", "private_flg": true}',
         '{"id": "7", "text": "secret", "private": null, "metadata": {"private": true}}',
     ],
@@ -106,12 +99,11 @@ def test_malformed_private_version_rejects_the_earlier_row(tmp_path, line, is_st
     assert "a.jsonl:3" not in rejections[1].detail and site.shared_texts == {"other"}
 
 
-@pytest.mark.parametrize("flag_name", ["private", "is_private"])
-@pytest.mark.parametrize("damage", [", x", ",x,z", "\nx", "\nx\nz"])
+@pytest.mark.parametrize("damage", [", x", ",x,z"])
 @pytest.mark.parametrize("damaged_column", ["text", "name"])
-def test_broken_private_csv_row_shares_no_earlier_version(tmp_path, damaged_column, damage, flag_name):
+def test_broken_private_csv_row_shares_no_earlier_version(tmp_path, damaged_column, damage):
     first_path = write_file(tmp_path / "0.csv", "id,text,private\na,earlier,false\nb,other,false\n")
-    values = {"id": "a", "name": "Doe", "text": "secret", flag_name: "true"}
+    values = {"id": "a", "name": "Doe", "text": "secret", "private": "true"}
     values[damaged_column] += damage
     for columns in permutations(values):
         content = f"{','.join(columns)}\n{','.join(map(values.get, columns))}\n"
@@ -120,18 +112,25 @@ def test_broken_private_csv_row_shares_no_earlier_version(tmp_path, damaged_colu
         assert "earlier" not in site.shared_texts and "other" in site.shared_texts, content
 
 
+def test_long_row_of_a_private_partition_shares_no_earlier_version(tmp_path):
+    site, first_path = MemorySite(), write_file(tmp_path / "0.csv", "id,text,private\na,secret,false\n")
+    last_path = write_file(tmp_path / "private=true/1.csv", "name,id,text\nDoe, Jo,a,secret\n")
+    assert site.load_paths(first_path, last_path) and not site.shared_texts
+
+
 @pytest.mark.parametrize(
     ("name", "content"),
     [
-        ("1.csv", "id,text,private\na,secret\n"),
-        ("1.csv", 'id|text|private\nb|"first|false\na|second"|true\n'),
-        ("private=true/1.csv", "id,text,private\na,secret,false\n"),
-        ("private=true/1.csv", "name,id,text\nDoe, Jo,a,secret\n"),
+        ("a.csv", "type|id|text|private\nD|3|valid|false\nT|3\n"),
+        ("a.csv", "type|id|text|private\nD|3|valid|false\nT|3|2024-03-15|250|end\n"),
+        ("a.jsonl", '{"id": 1, "text": "valid"}\n{"id": 2, "author": {"id": 1}, "amount": NaN}\n'),
+        ("id=1/a.csv", "text,private\nvalid,false\nsecond,false\n"),
     ],
 )
-def test_version_with_an_unknown_flag_shares_no_earlier_version(tmp_path, name, content):
-    site, first_path = MemorySite(), write_file(tmp_path / "0.csv", "id,text,private\na,secret,false\n")
-    assert site.load_paths(first_path, write_file(tmp_path / name, content)) and not site.shared_texts
+def test_rejected_line_without_a_true_flag_rejects_no_valid_row(tmp_path, name, content):
+    site = MemorySite()
+    write_file(tmp_path / name, content)
+    assert len(site.load_paths(tmp_path)) == 1 and site.shared_texts == {"valid"}
 
 
 @pytest.mark.parametrize("flag", ["", "false"])

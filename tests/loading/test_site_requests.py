@@ -7,7 +7,7 @@ import pytest
 
 from tenbridge.client.batching import encode_json
 from tenbridge.client.session import create_write
-from tenbridge.errors import ConflictError, InvalidRequestError
+from tenbridge.errors import ConflictError
 from tenbridge.loading.pending_writes import PendingWrites
 from tenbridge.node.documents.case_deletion import MAX_PAGE_ROWS
 from tenbridge.protocol.api import CancellationRequest
@@ -157,21 +157,3 @@ def test_put_is_applied_only_over_its_revision(client):
     client.delete_document("revised")
     with pytest.raises(ConflictError):
         client.put_documents([line | {"if_revision": document.revision}])
-
-
-def test_private_documents_of_all_cases_are_listed_in_several_pages(client, load_csv):
-    client.put_documents(
-        {
-            "id": f"all-{index}/1",
-            "text": f"note {index}",
-            "metadata": {"case_id": f"all-{index}"},
-            "private": index % 4 > 0,
-        }
-        for index in range(3_000)
-    )
-    ids = {each.id for each in client.list_case_documents(None, private_only=True) if "all-" in each.id}
-    assert ids == {f"all-{index}/1" for index in range(3_000) if index % 4}
-    with pytest.raises(InvalidRequestError, match="private_only"):
-        client.list_case_documents(None)
-    (error,) = load_csv("case_id,text\nmoved,note 4\nmoved,note 2999\n", expected_exit_code=1)["errors"]
-    assert error["id"] == "moved/2" and "id='all-2999/1'" in error["detail"]

@@ -166,6 +166,14 @@ def test_delete_that_may_mean_another_document_fails(cluster, client, load_csv, 
     assert "id='901' is" in result.stderr and read_texts(client, "901", spelling) == ["a", None]
 
 
+def test_delete_does_not_need_the_lookup_of_other_spellings(cluster, client, monkeypatch):
+    client.put_document("81", "a")
+    with monkeypatch.context() as patch:
+        patch.setattr(Client, "read_documents", Mock(side_effect=UnavailableError("shard=1 is down")))
+        result = CliRunner().invoke(app, ["delete", "81", "--directory", str(cluster.directory)])
+    assert result.exit_code == 0 and read_texts(client, "81") == [None]
+
+
 def test_delete_with_another_shard_down_succeeds_only_for_stored_ids(start_cluster):
     cluster = start_cluster(sites=1, shards=2, replicas=1, nodes_per_site=2)
     client = cluster.create_client(role="loader")
@@ -176,7 +184,7 @@ def test_delete_with_another_shard_down_succeeds_only_for_stored_ids(start_clust
     cluster.pause("site-00-node-1")
     try:
         assert invoke_delete(cluster, stored_id).exit_code == 0 and read_texts(client, stored_id) == [None]
-        assert f"id={missing_id!r} was not found" in str(invoke_delete(cluster, missing_id).exception)
+        assert f"id={missing_id!r} may be stored" in str(invoke_delete(cluster, missing_id).exception)
     finally:
         cluster.resume("site-00-node-1")
 

@@ -80,16 +80,15 @@ def delete_documents(
         raise InvalidRequestError("no document is selected: pass ids, --ids-file or --case")
     all_ids = [*(document_ids or ()), *(line for path in ids_file or () for line in read_lines(path))]
     lookup_error = None
-    stored_ids: set[str] = set()
+    stored_ids = None
     try:
-        spellings = _find_id_spellings(connection, all_ids, stored_ids)
+        spellings = _find_id_spellings(connection, all_ids, set())
     except TenbridgeError as error:
         spellings, lookup_error = [], error
+        # This read needs only the shards of the deletion, but it also waits for its audit record.
+        with suppress(TenbridgeError), connection.open_gateway("loader", **_LOOKUP_OPTIONS) as client:
+            stored_ids = {each.id for each in client.read_documents(filter(_is_valid_id, all_ids))}
     with connection.open_gateway("loader") as client:
-        if lookup_error:
-            # This read needs only the shards of the deletion.
-            with suppress(TenbridgeError):
-                stored_ids = {each.id for each in client.read_documents(filter(_is_valid_id, all_ids))}
         # A case deletion needs all shards too, so this lookup waits as long.
         spellings += _find_case_spellings(client, case_ids or [])
         if all_ids and case_ids:
@@ -99,13 +98,13 @@ def delete_documents(
         client.delete_cases(case_ids or [])
     if lookup_error:
         with suppress(TenbridgeError):
-            spellings += _find_id_spellings(connection, all_ids, stored_ids)
+            spellings += _find_id_spellings(connection, all_ids, stored_ids or set())
             lookup_error = None
     problems = [each.detail for each in spellings if each.is_error]
     for detail in [each.detail for each in spellings if not each.is_error][:_MAX_WARNINGS]:
         print_diagnostic(f"warning: {detail}")
     if lookup_error:
-        _report_failed_lookup([each for each in all_ids if each not in stored_ids], lookup_error)
+        _report_failed_lookup(all_ids, stored_ids, lookup_error)
     else:
         _warn_about_chunks(connection, all_ids)
     if problems:
@@ -128,12 +127,16 @@ def _warn_about_chunks(connection: Connection, ids: list[str]) -> None:
             )
 
 
-def _report_failed_lookup(missing_ids: list[str], error: TenbridgeError) -> None:
-    """Another spelling can be the intended one only of an id that was not stored."""
-    if missing_ids:
+def _report_failed_lookup(ids: list[str], stored_ids: set[str] | None, error: TenbridgeError) -> None:
+    """Fail if another spelling of an id may be the intended one. `stored_ids` is None if its read failed."""
+    if stored_ids is None:
+        uncertain_ids = [each for each in ids if normalize_case_id(_read_cell(each)) != each]
+    else:
+        uncertain_ids = [each for each in ids if each not in stored_ids]
+    if uncertain_ids:
         raise UnavailableError(
-            f"the ids are deleted as given, but id={missing_ids[0]!r} was not found, and may be stored in "
-            f"another spelling; repeat the command, because that lookup failed: {error}"
+            f"the ids are deleted as given, but id={uncertain_ids[0]!r} may be stored in another spelling; "
+            f"repeat the command, because that lookup failed: {error}"
         ) from error
     print_diagnostic(f"warning: other spellings of the ids were not looked up: {error}")
 

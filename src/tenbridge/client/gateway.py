@@ -243,24 +243,13 @@ def _find_ids(
 
 
 def list_case_documents(
-    session: Session,
-    /,
-    case_ids: Iterable[str] | None,
-    *,
-    private_only: bool = False,
-    ignore_padding: bool = False,
+    session: Session, /, case_ids: Iterable[str], *, private_only: bool = False, ignore_padding: bool = False
 ) -> Operation[list[CaseDocument]]:
-    """Return the ids and markers of the documents of `case_ids`, in any order. Retries as a write.
-
-    With `private_only`, `case_ids` may be None for all cases.
-    """
-    batches: Iterable[list[str] | None] = [None]
-    if case_ids is not None:
-        check_bulk_arguments(case_ids, MAX_LOOKUP_IDS)
-        remaining_ids = iter(case_ids)
-        batches = iter(lambda: list(islice(remaining_ids, MAX_LOOKUP_IDS)), [])
+    """Return the ids and markers of the documents of `case_ids`, in any order. Retries as a write."""
+    check_bulk_arguments(case_ids, MAX_LOOKUP_IDS)
+    remaining_ids = iter(case_ids)
     documents: dict[str, CaseDocument] = {}
-    for batch in batches:
+    while batch := list(islice(remaining_ids, MAX_LOOKUP_IDS)):
         cursor = None
         while True:
             body = encode_json(CaseDocumentsRequest(batch, private_only, cursor, ignore_padding))

@@ -8,7 +8,6 @@ from itertools import chain, compress, islice, pairwise, zip_longest
 
 from tenbridge.errors import InvalidRequestError
 from tenbridge.limits import MAX_BODY_BYTES
-from tenbridge.loading.flag_columns import find_misplaced_flag, list_named_columns
 from tenbridge.loading.fragments import reject_fragments
 from tenbridge.loading.options import LoadOptions, normalize_name
 from tenbridge.loading.records import (
@@ -21,7 +20,7 @@ from tenbridge.loading.records import (
 )
 from tenbridge.loading.rows import InputFile, Row, UnreadableRow, check_columns
 from tenbridge.loading.uncertain_ids import list_record_ids
-from tenbridge.loading.values import BOOLEANS, may_be_true
+from tenbridge.loading.values import BOOLEANS
 
 DELIMITERS = ",;\t|"
 MAX_HEADER_LINE = 50
@@ -45,11 +44,6 @@ def read_csv(file: InputFile, lines: Iterator[str], options: LoadOptions) -> Ite
     may_be_dump = options.quoting is None and header.delimiter in DUMP_DELIMITERS
     is_text_column = [name in options.text_names for name in header.columns]
     path_flag = file.partitions.get(options.private_name)
-    has_external_flag = may_be_true(path_flag) or bool(
-        find_misplaced_flag(
-            dict.fromkeys(header.columns, True), options.private_name, list_named_columns(options)
-        )
-    )
     previous = boundary = Record(0, [])
     for record, following in pairwise(chain(records, [boundary])):
         defect = record.defect
@@ -65,7 +59,7 @@ def read_csv(file: InputFile, lines: Iterator[str], options: LoadOptions) -> Ite
             defect = "the row has an escape such as \\n; export it as CSV, or pass --quoting none to keep it"
         if defect:
             private_ids = _list_private_ids(record.cells, header, path_flag)
-            uncertain_ids = list_record_ids(record, header, has_external_flag)
+            uncertain_ids = list_record_ids(record.cells, header, path_flag)
             yield UnreadableRow(file.name, record.line, defect, private_ids, uncertain_ids)
         else:
             if len(record.cells) < header.min_width:
@@ -80,7 +74,6 @@ def read_csv(file: InputFile, lines: Iterator[str], options: LoadOptions) -> Ite
                 defect=defect,
                 padded_id=_get_padded_cell(record, header.id_index),
                 may_be_truncated=record.may_be_truncated,
-                uncertain_ids=list_record_ids(record, header, has_external_flag) if defect else (),
             )
         previous = record
 

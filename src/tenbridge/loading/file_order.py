@@ -1,11 +1,8 @@
 """The order of a directory's files. It may select a row's text, but never shares a private row."""
 
 import re
-from contextlib import suppress
-from functools import lru_cache
 from pathlib import Path
 from string import hexdigits
-from time import strptime
 
 _NUMBER = re.compile(r"([0-9]+)")
 _TOKEN = re.compile(r"([0-9A-Za-z]+)")
@@ -15,21 +12,6 @@ _SORTED_PART = re.compile(
     r"|(?<=[0-9]T)(?P<time>[0-9]+)|(?P<number>[0-9]+)"
 )
 _YEAR_AND_MONTH = re.compile(r"(19|20)[0-9]{2}(0[1-9]|1[0-2])")
-# Only the named alternative is a date that does not start with its year.
-_DATE = re.compile(
-    r"(?<![0-9])((19|20)[0-9]{2}[-._]?[01]?[0-9]([-._/T ]?[0-9]{1,2}){1,4}(?![0-9])"
-    r"|(?P<date>([0-9]{1,2}[-._ ]){1,2}(19|20)[0-9]{2}|[0-9]{4}(19|20)[0-9]{2}|([0-9]{2}[-._]){2}[0-9]{2}"
-    r"|[0-9]{1,2}[-._ ]?(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*"
-    r"([-._ ]?[0-9]{2,4})?)(?![0-9]))",
-    re.IGNORECASE,
-)
-_DATE_FIELD = re.compile(r"[0-9]+|(?<![a-z])[a-z]{3}", re.IGNORECASE)
-# `%j` also stands for a month, a week or a quarter.
-_DATE_FORMATS = (
-    *(f"{start} {year}" for start in ("%d %m", "%m %d", "%d %b") for year in ("%Y", "%y")),
-    *("%d%m%Y", "%m%d%Y", "%j %Y", "%d %b"),
-)
-_UUID_VERSION_INDEX = 14
 
 
 def get_sort_key(path: Path) -> tuple[str, str]:
@@ -41,37 +23,6 @@ def _pad_number(match: re.Match[str]) -> str:
     if match["time"]:
         return "0" * (len(match[0]) in (1, 3, 5)) + match[0]
     return match[0].zfill(len("YYYYMM")) if match["number"] else match[0]
-
-
-@lru_cache(maxsize=4_096)
-def is_chronological(path: str, later_path: str) -> bool:
-    """Return whether the paths first differ in a counter or a time that rises. Words have no age."""
-    if not is_order_certain(path, later_path):
-        return False
-    offset = next(
-        (index for index, each in enumerate(path) if each != later_path[index : index + 1]), len(path)
-    )
-    date, later_date = (_find_match(_DATE, each, offset) for each in (path, later_path))
-    if date and later_date and date["date"] and _may_be_later(date[0], later_date[0]):
-        return False
-    part, later_part = (_find_match(_SORTED_PART, each, offset) for each in (path, later_path))
-    if not part or not later_part or part[0] == later_part[0]:
-        return False
-    # Only a UUID of version 7 starts with a time.
-    return "-" not in part[0] or part[0][_UUID_VERSION_INDEX] == "7"
-
-
-def _find_match(pattern: re.Pattern[str], path: str, offset: int) -> re.Match[str] | None:
-    return next((each for each in pattern.finditer(path) if each.start() <= offset <= each.end()), None)
-
-
-def _may_be_later(date: str, other: str) -> bool:
-    date, other = (" ".join(_DATE_FIELD.findall(each)) for each in (date, other))
-    for date_format in _DATE_FORMATS:
-        with suppress(ValueError):
-            if strptime(date, date_format) > strptime(other, date_format):
-                return True
-    return False
 
 
 def is_order_certain(path: str, later_path: str) -> bool:

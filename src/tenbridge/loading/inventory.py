@@ -17,9 +17,6 @@ CREATE TABLE deferred_rows (id TEXT NOT NULL, case_id TEXT, id_source INTEGER, r
 CREATE INDEX deferred_rows_by_id ON deferred_rows (id);
 CREATE TABLE private_rows (id TEXT PRIMARY KEY, last_index INTEGER NOT NULL) WITHOUT ROWID;
 CREATE TABLE uncertain_rows (id TEXT PRIMARY KEY, last_index INTEGER, location TEXT) WITHOUT ROWID;
-CREATE TABLE version_conflicts (
-    id TEXT, directory INTEGER, file TEXT, detail TEXT, PRIMARY KEY (id, directory)
-);
 CREATE TABLE private_files (
     id TEXT, directory INTEGER, file TEXT, parsed_id TEXT, written_id TEXT, PRIMARY KEY (id, directory, file)
 );
@@ -157,14 +154,6 @@ class Inventory:
     def find_order_conflict(self, row_id: str, directory: int) -> str | None:
         statement = "SELECT detail FROM unordered_rows WHERE id = ? AND directory = ?"
         return next(map(itemgetter(0), self._database.execute(statement, [row_id, directory])), None)
-
-    def add_version_conflict(self, row_id: str, directory: int, last_file: str, detail: str) -> None:
-        statement = "INSERT INTO version_conflicts VALUES (?, ?, ?, ?)"
-        self._database.execute(statement, [row_id, directory, last_file, detail])
-
-    def find_version_conflict(self, row_id: str, directory: int, file: str) -> str | None:
-        statement = "SELECT detail FROM version_conflicts WHERE id = ? AND directory = ? AND file = ?"
-        return next(map(itemgetter(0), self._database.execute(statement, [row_id, directory, file])), None)
 
     def list_unordered_private_ids(self) -> Iterator[tuple[str, str]]:
         """Return the parsed and written id of each unsaved private row with an order conflict."""

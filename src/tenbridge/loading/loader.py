@@ -4,7 +4,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing
 from dataclasses import dataclass, field
-from itertools import chain, islice
+from itertools import islice
 from multiprocessing.pool import AsyncResult, ThreadPool
 from operator import itemgetter
 
@@ -94,6 +94,8 @@ class Loader:
         )
         if not options.training_pairs:
             rows = hide_superseded_rows(rows, options, self._inventory)
+        if options.replace_cases:
+            rows = map(self._check_truncation, rows)
         groups = _group_rows(map(RowMapper(options, self._inventory).map_row, rows), options.batch_size)
         # Unlike an executor, this pool does not delay Ctrl-C until the requests in flight have ended.
         with closing(self._inventory), ThreadPool(options.concurrency) as pool:
@@ -111,6 +113,17 @@ class Loader:
             if options.replace_cases:
                 self._replace_cases(pool)
         return self.summary
+
+    def _check_truncation(self, row: Row | UnreadableRow) -> Row | UnreadableRow:
+        """The rows that a truncated file lacks may belong to any case. A `defect` has the same effect."""
+        if isinstance(row, Row) and row.may_be_truncated and not row.defect:
+            self._inventory.has_unattributed_rejection = True
+            detail = (
+                f"no case is replaced: the file may be truncated before the flag of line={row.line}; "
+                "end it with a line break if it is complete"
+            )
+            self._report_rejections([Rejection(row.file, 0, None, InvalidRequestError.code, detail)])
+        return row
 
     def _list_rows_to_retry(self) -> Iterator[MappedRow]:
         """The unmarked documents that are rows of the input have been replaced by now."""
@@ -225,23 +238,14 @@ def _create_batch(rows: list[MappedRow]) -> _Batch:
 
 
 def _group_rows(rows: Iterable[MappedRow], max_items: int) -> Iterator[list[MappedRow]]:
-    """A row is never divided, because its chunks are replaced together.
-
-    A row with an assumed flag waits for its next version, so that only the last is compared with the site.
-    """
+    """A row is never divided, because its chunks are replaced together."""
     group: list[MappedRow] = []
-    pending_versions: dict[str, list[MappedRow]] = {}
     item_count = byte_count = 0
     for row in rows:
-        if isinstance(row, list):
-            if row[0].is_flag_assumed:
-                pending_versions.setdefault(row[0].id, []).append(row)
-                continue
-            group += pending_versions.pop(row[0].id, ())
         group.append(row)
         item_count += len(row) if isinstance(row, list) else 1
         byte_count += sum([len(item.content) for item in row]) if isinstance(row, list) else 0
         if item_count >= max_items or byte_count >= BATCH_BYTES:
             yield group
             group, item_count, byte_count = [], 0, 0
-    yield list(chain(group, *pending_versions.values()))
+    yield group

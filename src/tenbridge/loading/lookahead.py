@@ -10,7 +10,7 @@ from tempfile import TemporaryFile
 from msgspec.structs import replace
 
 from tenbridge.errors import InvalidRequestError
-from tenbridge.loading.file_order import is_chronological, is_order_certain
+from tenbridge.loading.file_order import is_order_certain
 from tenbridge.loading.flag_columns import find_misplaced_flag, list_named_columns
 from tenbridge.loading.identifiers import (
     get_case_value,
@@ -72,7 +72,6 @@ def hide_superseded_rows(
                 needs_id = inventory.has_private_rows or inventory.has_uncertain_rows or truncated_indexes
                 row_id = _find_row_id(row, options) if needs_id else None
                 flag_conflict = _check_flag_conflict(row, row_id, options, inventory)
-                row.flag_conflict = _find_version_conflict(row, options, inventory)
                 if defect := _find_order_conflict(row, options, inventory):
                     yield replace(row, defect=defect)
                 elif row_id and inventory.has_later_private_row(row_id, index):
@@ -93,20 +92,20 @@ def hide_superseded_rows(
 
 def _list_uncertain_ids(row: Row | UnreadableRow, options: LoadOptions, named_columns: set[str]) -> set[str]:
     """Return the ids of which a row that will be rejected may be a private version."""
-    row_ids = row.uncertain_ids
+    row_ids = row.uncertain_ids if isinstance(row, UnreadableRow) else ()
     if isinstance(row, Row) and _has_unknown_flag(row, options, named_columns):
         row_ids += (_find_row_id(row, options) or "",)
     return {_normalize_spelling(each) for each in row_ids if each}
 
 
 def _normalize_spelling(row_id: str) -> str:
-    """Valid JSON has the id `7` where malformed JSON has the text `7.0`."""
+    """A JSON number gives the id `7` where a CSV cell has the text `7.0`."""
     return normalize_case_id(normalize_row_id(row_id))
 
 
 def _has_unknown_flag(row: Row, options: LoadOptions, named_columns: set[str]) -> bool:
     name = options.private_name
-    if row.defect if name in row.values else options.private_column:
+    if options.private_column and name not in row.values:
         return True
     try:
         return row.values.get(name) in (None, "") and bool(
@@ -170,25 +169,14 @@ def _record_version(row: Row, options: LoadOptions, inventory: Inventory) -> Non
 def _record_order_conflicts(inventory: Inventory) -> None:
     for row_id, directory, digests in inventory.list_row_versions():
         last_file, last_digest = digests.popitem()
-        files = [file for file, digest in digests.items() if digest != last_digest]
-        if file := next((each for each in files if not is_order_certain(each, last_file)), None):
-            inventory.add_unordered_row(row_id, directory, _describe_conflict(row_id, file, last_file))
-        elif file := next((each for each in files if not is_chronological(each, last_file)), None):
-            detail = f"this row is saved, but may be outdated: {_describe_conflict(row_id, file, last_file)}"
-            inventory.add_version_conflict(row_id, directory, last_file, detail)
-
-
-def _describe_conflict(row_id: str, file: str, last_file: str) -> str:
-    return (
-        f"id={row_id!r} differs between {file} and {last_file}, whose names do not tell which is "
-        "newer; list the files from the oldest to the newest"
-    )
-
-
-def _find_version_conflict(row: Row, options: LoadOptions, inventory: Inventory) -> str | None:
-    if row.unordered_directory is not None and (row_id := _find_row_id(row, options)):
-        return inventory.find_version_conflict(row_id, row.unordered_directory, row.file)
-    return None
+        for file, digest in digests.items():
+            if digest != last_digest and not is_order_certain(file, last_file):
+                detail = (
+                    f"id={row_id!r} differs between {file} and {last_file}, whose names do not tell which is "
+                    "newer; list the files from the oldest to the newest"
+                )
+                inventory.add_unordered_row(row_id, directory, detail)
+                break
 
 
 def _find_order_conflict(row: Row, options: LoadOptions, inventory: Inventory) -> str | None:

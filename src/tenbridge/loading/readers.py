@@ -28,11 +28,10 @@ from tenbridge.loading.directories import (
     read_partitions,
     remove_gzip_suffix,
 )
-from tenbridge.loading.file_order import is_chronological
+from tenbridge.loading.file_order import is_order_certain
 from tenbridge.loading.identifiers import get_case_value
 from tenbridge.loading.options import InputFormat, LoadOptions, normalize_name
 from tenbridge.loading.rows import InputFile, Row, UnreadableRow, read_nested_fields
-from tenbridge.loading.uncertain_ids import list_json_ids
 from tenbridge.loading.values import BOOLEANS
 from tenbridge.validation import check_unique_field
 
@@ -89,7 +88,7 @@ class InputReader:
                 yield UnreadableRow(_format_path(root), 1, detail)
                 continue
             is_directory = root != STDIN_PATH and root.is_dir()
-            is_ordered = all(starmap(is_chronological, pairwise(map(_format_path, list_files(root)))))
+            is_ordered = all(starmap(is_order_certain, pairwise(map(_format_path, list_files(root)))))
             for path in list_files(root):
                 name = remove_gzip_suffix(path.relative_to(root) if is_directory else PurePath(path.name))
                 input_format = self._options.input_format or find_format(path)
@@ -301,8 +300,7 @@ def _read_json_lines(file: str, lines: Iterator[str], options: LoadOptions) -> I
         except (ValueError, RecursionError) as error:
             if line_number == 1 and line.lstrip().startswith("["):
                 raise InvalidRequestError("the file is a JSON array; expected one object per line") from error
-            detail = f"expected one JSON object per line: {error}"
-            yield UnreadableRow(file, line_number, detail, uncertain_ids=list_json_ids(line, options.id_name))
+            yield UnreadableRow(file, line_number, f"expected one JSON object per line: {error}")
         else:
             yield Row(file, line_number, values, has_explicit_nulls=True)
 

@@ -91,7 +91,7 @@ def read_records(lines: Iterator[str], header: Header, quoting: Quoting | None) 
             rows = _split_lines(record_lines, header)
         else:
             if len(record_lines) > 1 and quoting is None and _absorbs_rows(rows[0], record_lines, header):
-                yield from _reject_lines(first_line, _split_lines(record_lines, header))
+                yield from _reject_lines(range(first_line, first_line + len(record_lines)))
                 continue
             if may_be_dump and len(rows[0]) < header.min_width:
                 literal_rows = _split_lines(record_lines, header)
@@ -142,15 +142,12 @@ def _contains_private_line(quoted_cells: list[str], header: Header) -> bool:
     return False
 
 
-def _reject_lines(first_line: int, rows: list[list[str]]) -> Iterator[Record]:
-    last_line = first_line + len(rows) - 1
+def _reject_lines(line_numbers: range) -> Iterator[Record]:
     defect = (
-        f"lines {first_line} to {last_line} are either separate rows with plain quotes or one "
+        f"lines {line_numbers[0]} to {line_numbers[-1]} are either separate rows with plain quotes or one "
         "row with a quoted value; pass --quoting none or --quoting standard"
     )
-    return (
-        Record(line_number, [], defect, raw_cells) for line_number, raw_cells in enumerate(rows, first_line)
-    )
+    return (Record(line_number, [], defect) for line_number in line_numbers)
 
 
 def _split_lines(lines: list[str], header: Header) -> list[list[str]]:

@@ -37,8 +37,7 @@ class Row(Struct, gc=False):
     `padded_id` is the CSV cell before its padding was dropped. Other formats keep it.
     `directory_index` is that of the directory argument that holds the row. `unordered_directory` equals it if
     the order of its files is uncertain. `may_be_truncated` says that the file ends in the row's empty flag.
-    `flag_conflict` describes a conflict with the flag or the content of another version of the row.
-    `uncertain_ids` are as in `UnreadableRow`.
+    `flag_conflict` says why the row is rejected, or saved as private although its flag is false.
     """
 
     file: str
@@ -53,7 +52,6 @@ class Row(Struct, gc=False):
     unordered_directory: int | None = None
     may_be_truncated: bool = False
     flag_conflict: str | None = None
-    uncertain_ids: tuple[str, ...] = ()
 
 
 class Rejection(Struct, frozen=True):

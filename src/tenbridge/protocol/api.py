@@ -276,10 +276,9 @@ class CaseDocumentsRequest(RequestBody, frozen=True):
     """Lists the documents whose `metadata.case_id` is in `case_ids`. `cursor` is from the previous page.
 
     With `ignore_padding`, it may differ from one of them in the spaces at its ends.
-    With `private_only`, `case_ids` may be null for all cases.
     """
 
-    case_ids: Annotated[list[str], Meta(max_length=MAX_LOOKUP_IDS)] | None
+    case_ids: Annotated[list[str], Meta(max_length=MAX_LOOKUP_IDS)]
     private_only: bool = False
     cursor: list[Annotated[int, Meta(ge=0, le=2**53)] | None] | None = None
     ignore_padding: bool = False

@@ -102,14 +102,11 @@ class DeleteCasesRequest(Struct, frozen=True):
 
 
 class CaseListRequest(Struct, frozen=True):
-    """`all_cases` selects the private documents of every case instead of `case_ids`."""
-
     shard: int
     case_ids: list[str]
     private_only: bool
     start_row: int
     ignore_padding: bool = False
-    all_cases: bool = False
 
 
 class CaseDocument(Struct, frozen=True, gc=False):

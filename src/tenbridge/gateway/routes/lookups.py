@@ -122,21 +122,18 @@ class LookupRoutes:
         """The cursor holds the next row of each shard, or None for a shard that has no more."""
         async with self._admission.read_request(request, request.path, MAX_CASE_LIST_BYTES) as admitted:
             query = decode_json(admitted.body, CaseDocumentsRequest)
-        case_ids, all_cases = query.case_ids or [], query.case_ids is None
-        if all_cases and not query.private_only:
-            raise InvalidRequestError("case_ids=null requires private_only=true")
-        for index, case_id in enumerate(case_ids):
+        for index, case_id in enumerate(query.case_ids):
             check_id(case_id, f"case_ids[{index}]")
-        annotate_request(request, id_count=len(case_ids))
+        annotate_request(request, id_count=len(query.case_ids))
         shard_count = self._site.entry.shard_count
         if query.cursor is not None and len(query.cursor) != shard_count:
             raise InvalidRequestError(f"cursor has {len(query.cursor)} values; expected {shard_count}")
 
         async def list_page(shard: int) -> CaseListReply:
-            if (start_row := query.cursor[shard] if query.cursor else 0) is None or query.case_ids == []:
+            if (start_row := query.cursor[shard] if query.cursor else 0) is None or not query.case_ids:
                 return CaseListReply([], None)
             page_request = CaseListRequest(
-                shard, case_ids, query.private_only, start_row, query.ignore_padding, all_cases
+                shard, query.case_ids, query.private_only, start_row, query.ignore_padding
             )
             return await self._site.call_leader(shard, LIST_CASE_DOCUMENTS, page_request, LOOKUP_TIMEOUT_S)
 

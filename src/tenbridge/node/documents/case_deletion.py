@@ -35,7 +35,6 @@ from tenbridge.transport.network import Network
 # These entries share one fsync.
 MAX_ENTRIES_IN_FLIGHT = 8
 MAX_PAGE_ROWS = 1_024
-_SCAN_BLOCK_ROWS = 65_536
 
 _decode_ids = msgspec.msgpack.Decoder(list[str]).decode
 
@@ -56,16 +55,12 @@ class CaseDeletionService:
         shared_rows, reader = replica.shared_rows, replica.open_reader()
         if request.private_only and shared_rows.live_count == replica.rows.live_count:
             return CaseListReply([], None)
-        if request.all_cases:
-            rows = await asyncio.to_thread(_find_private_rows, replica.rows, shared_rows, request.start_row)
-            case_ids = None
-        else:
-            rows = await _find_candidates(replica, request)
-            case_ids = set(map(str.strip, request.case_ids) if request.ignore_padding else request.case_ids)
+        rows = await _find_candidates(replica, request)
         rows = rows[rows >= request.start_row]
         if request.private_only:
             rows = rows[~shared_rows.get_live_mask(rows)]
         page = rows[:MAX_PAGE_ROWS].tolist()
+        case_ids = set(map(str.strip, request.case_ids) if request.ignore_padding else request.case_ids)
         documents = await asyncio.to_thread(_verify_rows, reader, page, case_ids, request.ignore_padding)
         next_row = int(rows[MAX_PAGE_ROWS]) if len(rows) > MAX_PAGE_ROWS else None
         return CaseListReply(list(documents.values()), next_row)
@@ -175,17 +170,6 @@ async def _find_candidates(
     return await asyncio.to_thread(_select_rows, view, snapshot, request)
 
 
-def _find_private_rows(rows: RowSnapshot, shared_rows: RowSnapshot, start_row: int) -> NDArray[np.int64]:
-    """Return more than MAX_PAGE_ROWS rows from `start_row`, or all of them."""
-    private_rows = np.empty(0, np.int64)
-    for start in range(start_row, rows.row_count, _SCAN_BLOCK_ROWS):
-        block = rows.find_live_rows(start, start + _SCAN_BLOCK_ROWS)
-        private_rows = np.concatenate([private_rows, block[~shared_rows.get_live_mask(block)]])
-        if len(private_rows) > MAX_PAGE_ROWS:
-            break
-    return private_rows
-
-
 def _select_rows(
     view: TermView, snapshot: RowSnapshot, request: DeleteCasesRequest | CaseListRequest
 ) -> NDArray[np.int64]:
@@ -205,7 +189,7 @@ def _select_rows(
 
 
 def _verify_rows(
-    reader: DocumentReader, rows: list[int], case_ids: set[str] | None, ignore_padding: bool = False
+    reader: DocumentReader, rows: list[int], case_ids: set[str], ignore_padding: bool = False
 ) -> dict[int, CaseDocument]:
     """The term index also matches hash collisions and list elements."""
     documents = {}
@@ -213,8 +197,6 @@ def _verify_rows(
         part = rows[start : start + MAX_ENTRY_ITEMS]
         for row, document in zip(part, reader.read_documents(part), strict=True):
             case_id = get_case_id(document.metadata)
-            if case_id is None:
-                continue
-            if case_ids is None or (case_id.strip() if ignore_padding else case_id) in case_ids:
+            if case_id is not None and (case_id.strip() if ignore_padding else case_id) in case_ids:
                 documents[row] = CaseDocument(document.id, case_id, document.is_chunk, document.source)
     return documents
