@@ -1,21 +1,17 @@
-# A complete export without a final line break replaced nothing
+# A complete export without a final line break replaces nothing (open)
 
-**Found by** an independent loader test of commit c5aab1c. The [fix for truncated files](bug-truncated-file-deletes-rows.md) caused it.
+**Found by** an independent loader test of commit c5aab1c.
 
-**Symptom.** A CSV file ended in `L,last,`. `--replace-cases` deleted nothing, rejected the changed rows, and exited with 1.
-With an earlier version of that row in another batch, the unchanged row became private.
+**Symptom.** `--replace-cases` of a CSV file that ends in an empty flag without a line break exits with 1. Withdrawn rows stay, and changed rows without ids are rejected. 4c9f90c replaced them.
 
-**Cause.** A valid last record of RFC 4180 counted as evidence of missing rows. Each batch compared its version with the stored row,
-which the previous batch had changed.
+**Cause.** The file is treated as possibly truncated.
 
-**Fix.** The check is removed: only a row that lacks columns blocks the replacement. A version with an assumed flag waits for the
-next version of its row, so only the last one is compared.
+**Why it is open.** Its bytes equal those of a longer export that is truncated at that flag, so no rule separates them. Accepting it, as
+5f03416 did, deleted the rows after a truncation with exit code 0 (`bug-truncated-file-deletes-rows.md`). Overwriting only the numbered
+rows could lose a row that has moved into the missing part. The refusal loses nothing and names its remedy.
 
-**Options.** Removing the assumed flag too gives exactly the result of a file with the line break, but shares a private row
-whose file is truncated before `true`. Trusting the empty flag if another row has one is a guess, and fails for exports that write only `true`.
+**Test:** `tests/known_issues/test_loading.py`.
 
-**Still open, with proof.** `a,K,first,` is, byte for byte, a complete export and a truncation of `a,K,first,true` and further rows.
-The first needs `a` shared and the case replaced, the second neither. A leak cannot be undone, so a new or changed `a` stays private,
-with a warning. Loading the whole export undoes the deletion, which a truncation at any line end causes as well.
-
-**Test:** `tests/loading/test_ambiguous_input.py`, and an expected failure for each side in `tests/known_issues/test_loading.py`.
+**Failed attempt (e525c26, undone).** It removed the check, on the wrong assumption that loading the whole file undoes a deletion.
+An independent loader test showed, in 2 of 2 runs, that the deletion discards a flag that was set through the API, so the reload
+shared that row. That leak is worse than the refusal. A truncation at a line end still has this effect, and the README's remedy says so.

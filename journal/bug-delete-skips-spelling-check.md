@@ -12,7 +12,13 @@ The short lookup of ids is repeated after the deletion. If it fails again, a pad
 
 **Second fix.** A plain id still only warned, although its padded copy stayed. Another spelling is an error only if the given id
 was not stored, and reading that needs only the deletion's shards. So after a failed lookup the command reads the given ids, deletes
-them, and exits with 1 unless all were stored. The form of an id no longer matters.
+them, and exits with 1 unless all were stored.
+
+**Regression.** That read had the retries of a write, and reads wait for their audit record. In an audit stall of 200 s, a delete took 211 s
+instead of 6.5 s, and falsely reported a missing id (independent loader test). The read now has the lookup's 3 s, and the same delete takes 9.5 s.
+
+**Still open.** If that read fails too, the form of the id decides as in the first fix, because a delete must not depend on reads
+(`test_delete_of_a_plain_id_fails_if_its_padded_copy_is_not_looked_up`, an expected failure).
 
 **Options.** Failing for every id would bring back the delete that needs an unrelated shard.
 

@@ -10,18 +10,22 @@ wait in the inventory until the input ends, and a case with a rejected row overw
 the same 45 characters as a missing private row of the input's cases is rejected. A moved file replaces its shared copy.
 
 **Options and limits.** Rejecting every row without a flag in a case with private rows would refuse ordinary first
-loads, depending on batch boundaries. A private row that changes both its case and its start is a new row to the loader.
+loads, depending on batch boundaries. A private row that moves from a case outside the input, or changes both its case
+and its start, is a new row to the loader.
 
 **Cost:** a lookup per batch of numbered rows, and temporary disk for changed ones. **Test:**
 `tests/loading/test_numbered_rows.py`, which compares 500 generated interruptions with clean runs.
 
-**Second fix.** A row that moved from a case outside the input was still shared. `/v1/case-documents` now lists the private documents of
-all cases. A numbered row without a flag is rejected if its first chunk and its other metadata equal those of a private numbered row.
-Comparing only 45 characters, or only the text, would let a standard sentence in one private row reject rows of every other case.
+**Expected failure.** `test_private_row_that_moves_from_a_case_outside_the_input_is_not_shared` in
+`tests/known_issues/test_loading.py`. No rule is right for it: the same stored data and the same input also arise when a new row
+of the second case starts with the same standard sentence, and an absent flag is documented to share that row. A moved row that was
+also edited has nothing in common with its stored copy.
 
-**Cost:** a load with a new or changed numbered row without a flag reads all private numbered rows once, and holds the ids of all private documents in memory.
-Beside 50,000 such rows of 350 characters on 2 shards, a load of one row took 2.1 and 2.2 s instead of 0.7 s.
+**Failed attempt (057b895, undone).** `/v1/case-documents` listed the private documents of all cases, and a numbered row without a flag was
+rejected if its first chunk and other metadata equalled one of them. An independent loader test found:
 
-**Still open.** A moved row that was also edited, or is split at another size, is not found. The stored data and the input of an edited one
-also arise from a new row of the second case, which an absent flag is documented to share.
-See `test_edited_private_row_that_moves_from_a_case_outside_the_input_is_not_shared` in `tests/known_issues/test_loading.py`.
+- Beside 600,000 private rows, a load of one row took 16.9 and 22.8 s instead of 0.5 and 0.7 s, 234 instead of 66 MiB, and 8 MB instead of 2 KB of audit log.
+- A private `Case closed.` rejected that sentence in every other case, and with `--replace-cases` that case's corrections too.
+- The row was still shared if its case column was also stored as metadata.
+
+An index of digests in the shards would remove only the first.

@@ -11,6 +11,10 @@ hid an unchanged row, and a later `false` was rejected.
 columns is rejected. The assumed flag is resolved after a batch's duplicates are merged. Earlier versions get the assumed flag too (`bug-truncated-private-row-is-shared.md`):
 without that, an earlier `false` would share a stored private row, which the truncated row would then find unchanged.
 
-**Later.** This refused complete exports, so [only a short row blocks the replacement now](bug-complete-export-replaces-nothing.md).
+**Cost:** `--replace-cases` needs the final line break after an empty flag.
+**Open:** versions in different batches are saved in turn, so the assumed flag can hide a row whose last version is unchanged.
 
 **Test:** `tests/loading/test_ambiguous_input.py`.
+
+**Failed attempt for the open part (e525c26, undone).** A version with an assumed flag waited for the next version of its row. The merge then
+passed the assumed flag on, so an unchanged last row made its update 2,100 rows later private (independent loader test, 2 of 2 runs).

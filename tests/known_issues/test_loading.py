@@ -79,6 +79,7 @@ def test_assumed_flag_of_another_batch_hides_no_unchanged_row(tmp_path):
         ("id,text,private", "a,secret,false", "a,secret\nclosed,true"),
         ("id,text,private", "a,secret,false", "a,secret"),
         ("id,text,private", "a,secret,false,", "a,secret, closed,true,"),
+        ("id|text|private", "a|secret|false", 'b|"first|false\na|second"|true'),
     ],
 )
 def test_broken_private_csv_row_hides_an_earlier_row(tmp_path, header, first, last):
