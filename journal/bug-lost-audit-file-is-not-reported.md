@@ -14,5 +14,14 @@ file for those and continues after them. Such a file is archived and expires lik
 **Second fix.** Another tester removed the oldest file, which looked like retention. Digests without their file or an `.archived` marker are now
 reported at any position (`test_missing_oldest_file_is_reported_unless_it_was_archived`). Removing the digests too still looks like retention.
 
+**Third fix.** A tester of that fix found two more silent cases, both with a running gateway that had lost its oldest file.
+
+- An export of several pages exited with 0. The errors for missing files followed the last block, and a query stops before the blocks that were
+  written after its first page. They now precede the first block, so every page reports them, for one more directory listing per page
+  (`test_lost_file_is_reported_by_a_query_that_ends_before_the_newest_block`).
+- `audit archive` listed only existing files, so the archive looked complete. It now copies a lost file's digests
+  (`test_archive_shows_lost_files_until_they_are_recovered`). Archiving an empty file in its place was rejected: its marker would let retention delete a
+  recovered file without a copy.
+
 **Test.** `test_lost_file_is_reported_before_and_after_restarts` in `tests/audit/test_damage_and_paging.py`, and
 `test_lost_file_is_archived_and_expires_like_any_other` in `tests/audit/test_retention.py`.

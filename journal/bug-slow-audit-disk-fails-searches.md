@@ -26,3 +26,4 @@ process as not ready has the same limit. Reserving time for an fsync in each fan
 **Test.** `tests/audit/test_slow_disk.py`. It replaces the test that required a 503 from a stalled disk. `test_durable_records.py` first
 extended the bound to 30 s, which left the default untested. It now keeps the default, and acts only after it has measured a write below 50 ms.
 Its assertions on time are lower bounds, which a busy machine cannot break.
+Those cases stub fsync and lack the kill during a stalled write, so `test_crash_durability.py` keeps the original ones, with the extended bound.

@@ -336,3 +336,12 @@ def test_pages_do_not_reread_earlier_blocks(tmp_path, monkeypatch):
     monkeypatch.setattr(chain, "read_blocks", record_sequences)
     assert asyncio.run(read_pages()) == list(range(100))
     assert 100 <= len(sequences) <= 120
+
+
+@pytest.mark.parametrize("limit", [1, 100])
+def test_lost_file_is_reported_by_a_query_that_ends_before_the_newest_block(tmp_path, limit):
+    write_blocks(tmp_path, [0])
+    write_blocks(tmp_path, range(1, 5))
+    list_files(tmp_path)[0].unlink()
+    chunk = read_chunk(tmp_path, "node", AuditQuery(limit=limit), 0, end_sequence=4)
+    assert "is missing" in (chunk.problem or "")

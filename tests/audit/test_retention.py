@@ -9,7 +9,7 @@ from tenbridge.audit.retention import archive_files, enforce_retention
 from tenbridge.config import AuditConfig
 from tenbridge.errors import ConflictError, CorruptionError
 from tests.audit.support import read_indexes, write_blocks
-from tests.support.commands import run_json_command
+from tests.support.commands import run_command, run_json_command
 
 EXPIRED = AuditConfig(retention_s=1e-6)
 
@@ -95,3 +95,28 @@ def test_size_limit_counts_the_digests(tmp_path, directory):
     archive_files(directory, tmp_path / "archive")
     enforce_retention(directory, AuditConfig(max_total_bytes=max_total_bytes))
     assert max_total_bytes / 2 < sum(path.stat().st_size for path in directory.iterdir()) <= max_total_bytes
+
+
+@pytest.mark.parametrize("lost_files", [slice(1), slice(-2, -1), slice(-1)], ids=["oldest", "last", "all"])
+def test_archive_shows_lost_files_until_they_are_recovered(tmp_path, directory, lost_files):
+    destination, paths = tmp_path / "archive", list_files(directory)
+    contents = {path: path.read_bytes() for path in paths[lost_files]}
+    for path in contents:
+        path.unlink()
+    archive_files(directory, destination)
+    with pytest.raises(CorruptionError, match=f"{min(contents).name} is missing"):
+        verify_chain(destination)
+    assert "is missing" in run_command("audit", "export", destination, expected_exit_code=1).stderr
+    for path, content in contents.items():
+        path.write_bytes(content)
+    assert archive_files(directory, destination) == len(contents)
+    assert verify_chain(destination).block_count == int(paths[-1].stem)
+
+
+def test_archiving_continues_after_a_loss_and_a_restart(tmp_path, directory):
+    list_files(directory)[0].unlink()
+    archive_files(directory, tmp_path / "archive")
+    write_blocks(directory, [60])
+    assert archive_files(directory, tmp_path / "archive") == 2
+    with pytest.raises(CorruptionError, match="missing"):
+        verify_chain(tmp_path / "archive")

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from tenbridge.audit import log
+from tenbridge.audit import chain, log
 from tenbridge.clock import read_clock
 from tests.audit.support import open_log, read_log, stall_audit_disk
 from tests.audit.test_durable_records import GATEWAY, OWNER_NODE, REQUEST_COUNT
@@ -55,6 +55,29 @@ def test_crash_with_a_slow_disk_loses_no_record_of_an_answered_search(cluster, g
         cluster.kill(name)
     request_ids = {response["request_id"] for response in responses if "hits" in response}
     assert request_ids <= {record.request_id for record in read_log(cluster, name)}
+
+
+@pytest.mark.xfail(reason="a write does not wait for a slow disk", raises=AssertionError, strict=True)
+def test_crash_with_a_slow_disk_loses_no_record_of_an_answered_put(cluster, gateway):
+    with stall_audit_disk(cluster, GATEWAY):
+        responses = [
+            gateway.send("PUT", "/v1/documents/case", "loader", {"text": "cash"}).raise_for_status()
+            for _ in range(REQUEST_COUNT)
+        ]
+        cluster.kill(GATEWAY)
+    request_ids = {response.headers["X-Request-Id"] for response in responses}
+    assert request_ids <= {record.request_id for record in read_log(cluster, GATEWAY)}
+
+
+@pytest.mark.xfail(reason="the wait for a record ends at the deadline", raises=AssertionError, strict=False)
+def test_record_of_a_search_at_its_deadline_is_durable(tmp_path):
+    async def count_durable_blocks():
+        audit = open_log(tmp_path)
+        audit.record_event("test", None, None)
+        await audit.wait_for_records(read_clock())
+        return sum(map(chain.count_digests, chain.list_files(tmp_path)))
+
+    assert asyncio.run(count_durable_blocks()) == 1
 
 
 def test_wait_ends_at_the_deadline_and_is_skipped_until_the_disk_recovers(tmp_path, monkeypatch):

@@ -73,6 +73,9 @@ def iterate_chain(
 
     The last file may end in a partial block.
     """
+    # These errors come first, because a caller may stop at any block.
+    for path in list_missing_files(directory):
+        yield CorruptionError(f"{path} is missing, although it had durable blocks")
     paths = list_files(directory)
     previous: Block | None = None
     for path, next_path in zip(paths, [*paths[1:], None], strict=False):
@@ -98,13 +101,11 @@ def iterate_chain(
                 )
             previous = block
             yield block
-    for path in list_missing_files(directory):
-        yield CorruptionError(f"{path} is missing, although it had durable blocks")
 
 
 def verify_chain(directory: Path, expected_head: str | None = None) -> ChainSummary:
     """`expected_head` is the head of an earlier verification. It exposes truncation and rewriting."""
-    if not list_files(directory):
+    if not (list_files(directory) or list_missing_files(directory)):
         raise NotFoundError(f"directory={directory} holds no audit file")
     summary = ChainSummary()
     is_running = has_expected_head = False

@@ -10,6 +10,7 @@ from tenbridge.audit.chain import (
     TRUNCATED_SUFFIX,
     count_digests,
     list_files,
+    list_missing_files,
     read_first_write_time,
 )
 from tenbridge.config import AuditConfig
@@ -23,15 +24,14 @@ _CONTENT_SUFFIXES = (".audit", DIGESTS_SUFFIX, TRUNCATED_SUFFIX)
 
 def archive_files(directory: Path, destination: Path) -> int:
     """Copy the final files that are not marked as archived, then mark them. Return their count."""
+    newest_path = max(list_files(directory), default=directory)
     paths = [path for path, _ in _list_final_files(directory) if not _is_archived(path)]
+    for path in list_missing_files(directory):
+        if path < newest_path:
+            # Its digests show the loss. Without a marker, the file is still archived if it is recovered.
+            _copy_content(path, destination)
     for path in paths:
-        _create_directory(destination)
-        for source in _list_content_paths(path):
-            content, target = source.read_bytes(), destination / source.name
-            if not target.exists():
-                write_atomically(target, content)
-            if target.samefile(source) or target.read_bytes() != content:
-                raise ConflictError(f"{target} is not a separate copy of {source}; use another destination")
+        _copy_content(path, destination)
         path.with_suffix(ARCHIVED_SUFFIX).touch()
     return len(paths)
 
@@ -64,6 +64,16 @@ def _list_final_files(directory: Path) -> list[tuple[Path, Path]]:
         if has_block:
             next_path = path
     return final_files[::-1]
+
+
+def _copy_content(path: Path, destination: Path) -> None:
+    _create_directory(destination)
+    for source in _list_content_paths(path):
+        content, target = source.read_bytes(), destination / source.name
+        if not target.exists():
+            write_atomically(target, content)
+        if target.samefile(source) or target.read_bytes() != content:
+            raise ConflictError(f"{target} is not a separate copy of {source}; use another destination")
 
 
 def _list_content_paths(path: Path) -> list[Path]:

@@ -79,6 +79,13 @@ def simulate_disk_faults():
     os.fsync, os.fdatasync = partial(sync_file, os.fsync), partial(sync_file, os.fdatasync)
 
 
+def extend_audit_record_timeout():
+    """No fsync of a busy machine counts as slow."""
+    from tenbridge.audit import log
+
+    log.RECORD_TIMEOUT_S = log.DEFERRABLE_TIMEOUT_S = log.WRITE_TIMEOUT_S
+
+
 def simulate_fast_disk():
     """No fsync waits for a busy machine's disk. A killed process's writes stay in the page cache."""
     os.fsync = os.fdatasync = lambda file: None
@@ -97,13 +104,6 @@ def delay_scans():
         return (yield from find_hits(self, batch))
 
     ShardScan.find_hits = find_hits_slowly
-
-
-def forbid_extra_reads():
-    """A scan has no time left at the read limit, whatever the machine's speed."""
-    from tenbridge.node.search import local
-
-    local.EXTRA_READ_FRACTION = 0
 
 
 def simulate_low_disk():
