@@ -20,12 +20,20 @@ answer is ready at most 50 ms before its deadline, so a healthy read of the toke
 the first. It now starts on arrival. A check that has taken 100 ms decodes the timeout from the bytes that aiohttp has already
 buffered. Reading the body before authentication was rejected, since anyone could then use the gateway's memory.
 
-**Third fix.** A body that awaited `100 Continue`, or exceeded that buffer, had not arrived. A check that has taken 100 ms now asks for the
-body and reads it, and the handler continues from there. Beyond 128 KiB each, such bodies share 32 MiB per process, decompressed bytes included.
+**Third fix.** A body that exceeded that buffer had not arrived. A check that has taken 100 ms now reads what the client sends, and the
+handler continues from there. Beyond 128 KiB each, such bodies share 32 MiB per process, decompressed bytes included.
 Bytes return to that budget 1 s after their request, which also bounds the decoding that clients without a token can cause.
 
 **Result.** With shard 0 paused and `timeout_ms=300`, the 503 came after 0.31 s instead of 1.0 to 2.0 s.
 
-**Cost.** During a slow check, `100 Continue` can precede a 401. Beyond the budget, a search waits for the check as before.
+**Undone.** That fix also sent `100 Continue` during a slow check, so it could precede a 401 or 403. The released manual says that it follows
+the acceptance of the token, and it does again.
 
-**Test.** `test_first_token_check_finds_the_timeout_of_any_body` and `test_handler_gets_the_whole_body_after_a_slow_token_check`.
+**Open, with no possible fix.** A client that awaits `100 Continue` has sent only headers, and these can be equal for `timeout_ms=100` and
+`timeout_ms=900`. If the check takes 500 ms, the first search must be refused before it ends and the second must not. Telling them apart needs
+the body, which the server may not request yet. Likewise, a body beyond the budget is unread, and a server without a budget would let
+clients without a token use any amount of memory.
+
+**Test.** `test_first_token_check_finds_the_timeout_of_any_body`, `test_handler_gets_the_whole_body_after_a_slow_token_check` and
+`test_100_continue_follows_the_acceptance_of_a_slowly_checked_token`. The expected failures are
+`test_search_that_expects_100_continue_ends_at_its_timeout` and `test_search_beyond_the_prefetch_budget_ends_at_its_timeout`.

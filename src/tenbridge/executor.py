@@ -27,8 +27,6 @@ SERVICE_LEVEL_FACTOR = 4
 # A job that reaches this level is refused if it would delay earlier jobs that were overdue when it
 # was submitted. Otherwise all of them share the threads until all miss their deadlines.
 SHEDDING_LEVEL = 2
-# Added to the level of a background job. No other job reaches it.
-BACKGROUND_LEVEL = 100
 
 
 class Job(Generic[ResultT]):
@@ -36,15 +34,11 @@ class Job(Generic[ResultT]):
 
     Unless the job is cancelled, `callback` gets the result or the exception in the event loop, with the time
     that the job waited for a thread, before and between its time slices.
-
-    Once a job `is_background`, it follows all others of its queue, and its wait is no sign of overload.
     """
 
     __slots__ = (
-        "__weakref__",
         "callback",
         "deadline",
-        "is_background",
         "max_wait_s",
         "queue_delay_s",
         "service_s",
@@ -71,10 +65,9 @@ class Job(Generic[ResultT]):
         self.submit_time = read_clock()
         self.max_wait_s = max_wait_fraction * (deadline - self.submit_time)
         self.service_s = self.queue_delay_s = 0.0
-        self.is_background = False
 
     def measure_wait(self, now: float) -> float:
-        return 0.0 if self.is_background else max(now - self.submit_time - self.service_s, 0.0)
+        return max(now - self.submit_time - self.service_s, 0.0)
 
     def cancel(self) -> None:
         self.callback = None
@@ -192,7 +185,6 @@ class ScanExecutor:
         self, job: Job[Any], queue_key: bytes, previous_level: int, sequence_number: int
     ) -> None:
         level = 1 + int(math.log(job.service_s / TIME_SLICE_S, SERVICE_LEVEL_FACTOR))
-        level += BACKGROUND_LEVEL if job.is_background else 0
         with self._lock:
             if previous_level < SHEDDING_LEVEL <= level and self._delays_overdue_job(job, queue_key):
                 raise OverloadedError("earlier scans have waited for too long")

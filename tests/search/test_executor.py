@@ -96,28 +96,6 @@ def test_unexpected_exception_fails_only_its_job():
     asyncio.run(submit_jobs())
 
 
-def test_waiting_background_job_neither_delays_nor_refuses_another():
-    async def submit_jobs():
-        scan_executor, started, step_names = ScanExecutor(1), threading.Event(), []
-
-        def record_steps(name, step_count):
-            for _ in range(step_count):
-                started.set()
-                step_names.append(name)
-                time.sleep(0.001)
-                yield
-
-        background_job = submit_steps(scan_executor, record_steps("background", 10**9))[0]
-        background_job.is_background = True
-        assert await asyncio.to_thread(started.wait, 60)
-        background_job.submit_time -= 3_600
-        assert await submit_steps(scan_executor, record_steps("other", 200))[1] is None
-        background_job.cancel()
-        assert step_names[step_names.index("other") :][:200] == ["other"] * 200
-
-    asyncio.run(submit_jobs())
-
-
 def test_overdue_jobs_of_one_users_batch_refuse_no_other_user():
     async def submit_jobs():
         scan_executor = ScanExecutor(1)

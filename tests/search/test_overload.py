@@ -37,6 +37,15 @@ def test_user_who_fills_the_limit_leaves_others_an_equal_share():
     assert count_admissions(controller, 0) == 0
 
 
+@pytest.mark.xfail(reason="an equal share of the limit is below 1", raises=OverloadedError, strict=True)
+def test_long_searches_of_six_users_do_not_refuse_a_seventh():
+    controller = AdmissionController(0.05, 4_096, MIN_LONG_LIMIT)
+    for index in range(12):
+        controller.admit_query(index / 10, b"%d" % (index % 6))
+    controller.record_overload(1.2)
+    controller.admit_query(1.2, b"seventh")
+
+
 def create_limited_controller():
     """Return a controller that has had `MIN_LIMIT` since time 0.25, with two queries in flight."""
     controller = AdmissionController(0.05, 4_096)
@@ -202,6 +211,13 @@ def test_batch_above_the_capacity_does_not_fail_another_user(monkeypatch, arriva
 @pytest.mark.xfail(reason="the batch's first scan precedes it in the shared queue", strict=True)
 def test_batch_leaves_half_of_the_capacity_to_another_user(monkeypatch):
     results = simulate_scans(monkeypatch, [0] * 9, step_count=75, users=[b"batch"] * 8 + [b"other"])
+    assert b"other" in [result for result, _ in results]
+
+
+@pytest.mark.xfail(reason="overdue scans of several users refuse it", raises=AssertionError, strict=True)
+def test_scans_of_six_users_do_not_fail_the_scan_of_a_seventh(monkeypatch):
+    users = [b"%d" % (index % 6) for index in range(12)] + [b"other"]
+    results = simulate_scans(monkeypatch, [0] * 12 + [0.4], users=users)
     assert b"other" in [result for result, _ in results]
 
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import itertools
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, closing
 from unittest.mock import AsyncMock, Mock
 
 import msgspec
@@ -130,12 +130,10 @@ async def open_client(routes, authenticate_token):
         yield client
 
 
-BODY_OPTIONS = [{}, {"compress": "gzip"}, {"compress": "deflate"}, {"expect100": True}, {"chunked": True}]
+BODY_OPTIONS = [{}, {"compress": "gzip"}, {"compress": "deflate"}, {"chunked": True}]
 
 
-@pytest.mark.parametrize("padding_bytes", [0, 1_000_000])
-@pytest.mark.parametrize("options", BODY_OPTIONS, ids=str)
-def test_first_token_check_finds_the_timeout_of_any_body(options, padding_bytes):
+def fetch_status_during_stalled_check(options, padding_bytes, timeout_s=None):
     async def authenticate_token(secret, allowed_roles):
         await asyncio.Event().wait()
 
@@ -143,9 +141,48 @@ def test_first_token_check_finds_the_timeout_of_any_body(options, padding_bytes)
         routes = SearchRoute(Mock(), Mock(), Mock()).list_routes()
         async with open_client(routes, authenticate_token) as client:
             body = b'{"query": "a",%b"timeout_ms": 1}' % (b" " * padding_bytes)
-            return (await client.post("/v1/search", data=body, **options)).status
+            return (await asyncio.wait_for(client.post("/v1/search", data=body, **options), timeout_s)).status
 
-    assert asyncio.run(exchange_request()) == 503
+    return asyncio.run(exchange_request())
+
+
+@pytest.mark.parametrize("padding_bytes", [0, 1_000_000])
+@pytest.mark.parametrize("options", BODY_OPTIONS, ids=str)
+def test_first_token_check_finds_the_timeout_of_any_body(options, padding_bytes):
+    assert fetch_status_during_stalled_check(options, padding_bytes) == 503
+
+
+@pytest.mark.xfail(reason="`timeout_ms` is in the unsent body", raises=TimeoutError, strict=True)
+def test_search_that_expects_100_continue_ends_at_its_timeout():
+    assert fetch_status_during_stalled_check({"expect100": True}, 0, timeout_s=2) == 503
+
+
+@pytest.mark.xfail(reason="`timeout_ms` is in the unread body", raises=TimeoutError, strict=True)
+def test_search_beyond_the_prefetch_budget_ends_at_its_timeout(monkeypatch):
+    monkeypatch.setattr(prefetch, "PREFETCH_BUDGET_BYTES", 0)
+    assert fetch_status_during_stalled_check({}, 1_000_000, timeout_s=2) == 503
+
+
+@pytest.mark.parametrize(("role", "expected_status"), [("analyst", 100), ("loader", 403), (None, 401)])
+def test_100_continue_follows_the_acceptance_of_a_slowly_checked_token(role, expected_status):
+    async def authenticate_token(secret, allowed_roles):
+        await asyncio.sleep(0.5)
+        if role is None:
+            raise AuthenticationError("unknown token")
+        return Principal(name="ana", role=role)
+
+    async def read_first_status():
+        routes = SearchRoute(Mock(), Mock(), Mock()).list_routes()
+        async with open_client(routes, authenticate_token) as client:
+            reader, writer = await asyncio.open_connection(client.host, client.port)
+            with closing(writer):
+                writer.write(
+                    b"POST /v1/search HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer a\r\n"
+                    b"Expect: 100-continue\r\nContent-Length: 20\r\n\r\n"
+                )
+                return int((await reader.readline()).split()[1])
+
+    assert asyncio.run(read_first_status()) == expected_status
 
 
 @pytest.mark.parametrize("budget_bytes", [0, prefetch.PREFETCH_BUDGET_BYTES])

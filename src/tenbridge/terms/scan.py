@@ -5,7 +5,7 @@ A scan is a generator, which yields wherever it may be suspended or stopped.
 
 import operator
 from collections import Counter
-from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
+from collections.abc import Generator, Iterable, Iterator, Mapping
 from dataclasses import dataclass, replace
 from functools import reduce
 from typing import TypeVar
@@ -33,7 +33,7 @@ ShardRow = tuple[int, int]
 
 # Up to this many selected rows are scanned exactly. Beyond it, the vector index chooses.
 MAX_EXACT_ROWS = 50_000
-# Phrases and groups need the stored documents, best first. One list reads more only if time remains.
+# Phrases and groups need the stored documents, best first. One list reads at most this many.
 MAX_READ_COUNT = 20_000
 MAX_EXACT_READ_COUNT = 2_000_000
 # After this many reads of one case, the term index excludes its other rows. So MAX_K cases fit in the limit.
@@ -46,7 +46,6 @@ class ShardScan:
     """Some shards at one moment: `unfiltered_scan`, `views` and `readers` belong to `snapshots`.
 
     `selection` replaces that of the batch, because the site's policy may restrict it. Any thread may scan.
-    `allow_extra_read` is called before each read beyond the read limit.
     """
 
     index: VersionIndex
@@ -56,7 +55,6 @@ class ShardScan:
     snapshots: Snapshots
     views: Mapping[int, TermView]
     readers: Mapping[int, DocumentReader]
-    allow_extra_read: Callable[[], bool] | None = None
 
     def find_hits(self, batch: QueryBatch) -> Steps[BatchHits]:
         """Raises LimitExceededError beyond the read limit."""
@@ -194,8 +192,8 @@ class ShardScan:
     ) -> Iterator[tuple[ShardRow, Document]]:
         max_read_count = MAX_EXACT_READ_COUNT if self.exact else MAX_READ_COUNT
         for read_count, (shard, row) in enumerate(rows, earlier_count):
-            if read_count >= max_read_count and not (self.allow_extra_read and self.allow_extra_read()):
-                raise LimitExceededError(f"a phrase or grouping needs more than {read_count} documents")
+            if read_count >= max_read_count:
+                raise LimitExceededError(f"a phrase or grouping needs more than {max_read_count} documents")
             yield (shard, row), self.readers[shard].read_documents([row])[0]
 
 

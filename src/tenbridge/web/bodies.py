@@ -23,7 +23,6 @@ _COMPRESSED_SLICE_BYTES = 8 * 1024
 
 # The part of the body that was received before `read_body`, still compressed.
 PREFETCHED_BODY_KEY = web.RequestKey("prefetched_body", io.BytesIO)
-_HAS_SENT_CONTINUE_KEY = web.RequestKey("has_sent_continue", bool)
 
 
 class UnsupportedEncodingError(InvalidRequestError):
@@ -35,11 +34,8 @@ async def defer_continue(request: web.Request) -> None:
 
 
 async def send_continue(request: web.Request) -> None:
-    """Ask a client that sent `Expect: 100-continue` for the body, once."""
-    if _HAS_SENT_CONTINUE_KEY in request:
-        return
+    """Ask a client that sent `Expect: 100-continue` for the body."""
     if request.headers.get(hdrs.EXPECT, "").lower() == "100-continue" and request.version == HttpVersion11:
-        request[_HAS_SENT_CONTINUE_KEY] = True
         await request.writer.write(b"HTTP/1.1 100 Continue\r\n\r\n")
         # aiohttp takes any output for the start of the final response.
         request.writer.output_size = 0
@@ -57,7 +53,7 @@ async def read_body(
     """
     # Closing a buffer frees it, even while the traceback of an error refers to it.
     with request.pop(PREFETCHED_BODY_KEY, None) or io.BytesIO() as buffer:
-        body = await receive_body(request, buffer, max_bytes, reserve_memory)
+        body = await receive_body(request, buffer, max_bytes, reserve_memory, is_authorized=True)
     await confirm_authorization(request, body)
     return body
 
@@ -68,6 +64,7 @@ async def receive_body(
     max_bytes: int,
     reserve_memory: Callable[[int], Awaitable[None]] | None,
     slice_bytes: int = _COMPRESSED_SLICE_BYTES,
+    is_authorized: bool = False,
 ) -> bytes:
     """Append the rest of the body to `buffer`, and return it decompressed. A cancellation loses no byte."""
 
@@ -79,7 +76,8 @@ async def receive_body(
 
     window_bits = _get_window_bits(request)
     await admit_size(request.content_length or buffer.tell())
-    await send_continue(request)
+    if is_authorized:
+        await send_continue(request)
     while chunk := await request.content.readany():
         buffer.write(chunk)
         await admit_size(buffer.tell())

@@ -1,11 +1,9 @@
 """Searches of the replicas that this node hosts. The event loop plans them, and scan threads run them."""
 
 import asyncio
-import dataclasses
 import logging
 import math
 import os
-import weakref
 from collections.abc import Callable
 from functools import partial
 from itertools import pairwise
@@ -43,8 +41,6 @@ MAX_READING_THREADS = 2
 MAX_PART_QUERIES = 8
 # A slower scan sends its snapshot's documents, since a changed hit may leave no time for a repetition.
 MAX_DEFERRING_SCAN_S = 0.25
-# The share of its timeout for which a scan may exceed the read limit. Its refusal must still arrive in time.
-EXTRA_READ_FRACTION = 0.8
 
 
 class LocalSearcher:
@@ -134,25 +130,11 @@ class _LocalSearch:
         executor = self._searcher.select_executor(batch)
         self._operations = []
         for index, part in enumerate(_divide_batch(batch, scan, executor.thread_count)):
-            job = self._create_job(plan, scan, part, index)
+            steps = _scan_shards(part, scan, plan.released_fields, read_clock())
+            callback = partial(self._collect_part, plan, index)
+            job = Job(steps, request.calling_site, self._deadline, callback, user=batch.user)
             self._operations.append(job)
             executor.submit_job(job)
-
-    def _create_job(self, plan: SearchPlan, scan: ShardScan, part: QueryBatch, index: int) -> Job[BatchHits]:
-        start_time = read_clock()
-
-        def allow_extra_read() -> bool:
-            job_proxy.is_background = True
-            return read_clock() < start_time + EXTRA_READ_FRACTION * (self._deadline - start_time)
-
-        if scan.selection is not None and scan.selection.needs_documents:
-            scan = dataclasses.replace(scan, allow_extra_read=allow_extra_read)
-        steps = _scan_shards(part, scan, plan.released_fields, start_time)
-        callback = partial(self._collect_part, plan, index)
-        job = Job(steps, self._request.calling_site, self._deadline, callback, user=part.user)
-        # A reference cycle would keep the scan's database snapshots until a garbage collection.
-        job_proxy = weakref.proxy(job)
-        return job
 
     def _collect_part(
         self, plan: SearchPlan, index: int, result: BatchHits | Exception, delay_s: float
