@@ -44,15 +44,15 @@ def is_card_number(digits):
     return sum(product // 10 + product % 10 for product in products) % 10 == 0
 
 
-def is_optional_digit(query, index):
-    """Whether a documented reading omits the digit at `index`: of a country code, or beside a card number."""
+def is_outside_card_number(query, index):
+    """Whether `query` holds a card number, which counts alone, without the digit at `index`."""
     groups = re.findall("[0-9]+", fold_text(query).text)
     for start in range(len(groups)):
         card_groups, offset = groups[start : start + 4], len("".join(groups[:start]))
         is_card = list(map(len, card_groups)) == [4] * 4 and is_card_number("".join(card_groups))
         if is_card and not offset <= index < offset + 16:
             return True
-    return groups[0].startswith("00") and index < 5
+    return False
 
 
 @given(account_numbers, st.data())
@@ -70,7 +70,7 @@ def test_numbers_that_differ_in_one_digit_do_not_match(number, separator, data):
     index, change = data.draw(st.integers(0, len(number) - 1)), data.draw(st.integers(1, 9))
     other = f"{number[:index]}{(int(number[index]) + change) % 10}{number[index + 1 :]}"
     query, text = data.draw(spell_number(number, [separator])), data.draw(spell_number(other))
-    assume(not is_optional_digit(query, index))
+    assume(not is_outside_card_number(query, index))
     assert not matches_query(query, text)
     assert not matches_term(query, text)
 

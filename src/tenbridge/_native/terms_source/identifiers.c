@@ -7,7 +7,7 @@
 /* Among other numbers, a part with this many digits is an identifier by itself too. */
 enum { MIN_STANDALONE_DIGITS = 8 };
 enum { MAX_CALLING_CODE_DIGITS = 3, MAX_DOMESTIC_PREFIX_DIGITS = 4, MAX_SUBSCRIBER_DIGITS = 8 };
-enum { MAX_LETTER_GROUPS = 3, MIN_DOMESTIC_PHONE_DIGITS = 9 };
+enum { MAX_LETTER_GROUPS = 3 };
 
 typedef struct {
     const Text *query;
@@ -80,6 +80,11 @@ static bool is_unambiguous_iban(const Word *first, const Word *stop) {
 size_t hash_identifier(const Word *first, const Word *stop, uint64_t hashes[MAX_IDENTIFIER_HASHES]) {
     PhoneNumber number;
     if (read_phone_number(first, stop, &number)) {
+        if (!has_plus_sign(first)) {
+            /* This may be an account, whose digits after the branch code are also a run in other accounts. */
+            hashes[0] = number.prefixed_hash, hashes[1] = hash_leading_run(number.domestic_hash);
+            return 2;
+        }
         hashes[0] = number.international_hash, hashes[1] = number.domestic_hash, hashes[2] = number.prefixed_hash;
         return 3;
     }
@@ -88,12 +93,7 @@ size_t hash_identifier(const Word *first, const Word *stop, uint64_t hashes[MAX_
     if (first->characters[0] != '0' || words.digit_count < words.length || words.length < MIN_DOMESTIC_PHONE_DIGITS)
         return 1;
     hashes[1] = hash_subscriber_number(first, stop);
-    if (first->length < 2 || first->characters[1] != '0' || first->characters[2] == '0' ||
-        words.length < 2 + MIN_PHONE_DIGITS)
-        return 2;
-    /* "00" stands for "+". */
-    hashes[2] = extend_word_hash(hash_characters(HASH_SEED, first->characters + 2, first->length - 2), first + 1, stop);
-    return 3;
+    return 2;
 }
 
 /* A number that starts with "00" may also be an account's. */

@@ -304,6 +304,8 @@ bool read_phone_number(const Word *first, const Word *stop, PhoneNumber *number)
     return true;
 }
 
+uint64_t hash_leading_run(uint64_t run_hash) { return extend_hash(run_hash, '^'); }
+
 uint64_t hash_subscriber_number(const Word *first, const Word *stop) {
     uint64_t hash = hash_characters(extend_hash(HASH_SEED, '+'), first->characters + 1, first->length - 1);
     return extend_word_hash(hash, first + 1, stop);
