@@ -69,9 +69,9 @@ def test_creation_on_a_fast_clock_removes_only_the_tokens_that_it_displaces(monk
         assert list(state.tokens) == expected_digests
 
 
-def count_admitted_queries(ledger):
+def count_admitted_queries(ledger, quota):
     usage = ledger.report_usage(SitePolicy(default_quota=60), now=60)
-    return {site: each.admitted_counts["a"] for site, each in usage.items()}
+    return {site: round(each.admitted_fractions["a"] * quota) for site, each in usage.items()}
 
 
 def test_quota_refills_at_its_rate_and_is_per_member():
@@ -79,7 +79,7 @@ def test_quota_refills_at_its_rate_and_is_per_member():
     assert [ledger.admit_queries("north", 30, 60, now=0) for _ in range(3)] == [30, 30, 0]
     assert ledger.admit_queries("south", 60, 60, now=0)
     assert ledger.admit_queries("north", 11, 60, now=10.5) == 10
-    assert count_admitted_queries(ledger) == {"north": 70, "south": 60}
+    assert count_admitted_queries(ledger, 60) == {"north": 70, "south": 60}
 
 
 @settings(derandomize=True)
@@ -99,7 +99,7 @@ def test_nodes_that_report_their_usage_stay_within_one_quota(batches):
 def test_batch_above_the_quota_is_admitted_and_charged_in_part():
     ledger = QuotaLedger("a")
     assert [ledger.admit_queries("north", count, 3, now=0) for count in (1, 64, 4, 1)] == [1, 2, 0, 0]
-    assert count_admitted_queries(ledger) == {"north": 3}
+    assert count_admitted_queries(ledger, 3) == {"north": 3}
 
 
 def test_changed_quota_turns_no_permitted_query_into_debt():

@@ -16,10 +16,10 @@ def admit_queries(ledger, query_count, now):
     return ledger.admit_queries("north", query_count, QUOTA, now)
 
 
-def exchange_reports(ledgers, now):
-    for report in [ledger.report_usage(POLICY, now) for ledger in ledgers]:
+def exchange_reports(ledgers, now, policy=POLICY):
+    for report in [ledger.report_usage(policy, now) for ledger in ledgers]:
         for ledger in ledgers:
-            ledger.add_peer_usage(report, POLICY, now)
+            ledger.add_peer_usage(report, policy, now)
 
 
 @pytest.mark.parametrize("first_count", [9, QUOTA])
@@ -66,6 +66,18 @@ def test_permitted_usage_during_a_partition_is_no_debt():
         assert admit_queries(ledgers[now // 300], 9, now) == 9
     exchange_reports(ledgers, now=600)
     assert [admit_queries(each, QUOTA, now=600) for each in ledgers] == [QUOTA] * 2
+
+
+@pytest.mark.parametrize("new_quota", [10, 30, 300])
+def test_lowered_quota_keeps_the_fraction_of_unreported_queries(new_quota):
+    ledgers = [QuotaLedger(name) for name in "abc"]
+    admit_queries(ledgers[0], 330, now=0)
+    exchange_reports(ledgers, now=0)
+    for ledger in ledgers:
+        admit_queries(ledger, 30, now=0)
+    exchange_reports(ledgers, now=0, policy=SitePolicy(default_quota=new_quota))
+    admitted_counts = [each.admit_queries("north", new_quota, new_quota, now=0.01) for each in ledgers]
+    assert admitted_counts == [new_quota * 3 // 10] * 3
 
 
 def test_node_that_was_down_admits_no_second_bucket(start_cluster):

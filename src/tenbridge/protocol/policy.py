@@ -85,12 +85,13 @@ class QuotaUsage(Struct):
     """One member's bucket, as one node knows it.
 
     `used` drains at the quota's rate. It exceeds the quota when several nodes admitted at once.
-    `admitted_counts` has the running total of queries per node that `used` accounts for.
+    `admitted_fractions` has the running total of queries per node that `used` accounts for. Each query
+    counts as a fraction of the quota that admitted it, so a lowered quota scales unreported queries too.
     """
 
     used: float
     quota: Quota
-    admitted_counts: dict[str, int] = {}
+    admitted_fractions: dict[str, float] = {}
 
 
 class TokensReply(Struct, frozen=True):
@@ -101,7 +102,7 @@ class TokensReply(Struct, frozen=True):
 
 
 ANNOUNCE_POLICY = Method("announce_policy", SitePolicy, Empty, Caller.OWN_NODE)
-# The queries that the sender has answered since its last report, by member with a quota.
+# The sender's bucket of each member with a quota.
 REPORT_QUOTA_USAGE = Method("report_quota_usage", dict[str, QuotaUsage], Empty, Caller.OWN_NODE)
 READ_CONFIGURED_TRAINING = Method("read_configured_training", Empty, TrainingSettings, Caller.OWN_NODE)
 # Returns the node's time of day, in seconds since the epoch.

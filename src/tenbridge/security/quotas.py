@@ -44,8 +44,8 @@ class QuotaLedger:
         if (admitted_count := min(query_count, int(quota - bucket.used))) <= 0:
             return 0
         bucket.used += admitted_count
-        counts = bucket.admitted_counts
-        bucket.admitted_counts = counts | {self._node_name: counts.get(self._node_name, 0) + admitted_count}
+        own_fraction = bucket.admitted_fractions.get(self._node_name, 0.0) + admitted_count / quota
+        bucket.admitted_fractions = bucket.admitted_fractions | {self._node_name: own_fraction}
         self._request_save(site)
         return admitted_count
 
@@ -54,7 +54,7 @@ class QuotaLedger:
         for site in self._buckets:
             if (quota := policy.get_quota(site)) is not None:
                 bucket = self._drain_bucket(site, quota, now)
-                usage[site] = QuotaUsage(bucket.used, quota, bucket.admitted_counts)
+                usage[site] = QuotaUsage(bucket.used, quota, bucket.admitted_fractions)
         return usage
 
     def add_peer_usage(self, usage: Mapping[str, QuotaUsage], policy: SitePolicy, now: float) -> None:
@@ -63,12 +63,14 @@ class QuotaLedger:
             if report.quota != policy.get_quota(site):
                 continue
             bucket = self._drain_bucket(site, report.quota, now)
-            counts = Counter(bucket.admitted_counts) | Counter(report.admitted_counts)
+            fractions = Counter(bucket.admitted_fractions) | Counter(report.admitted_fractions)
             # Each state bounds the usage once the queries that it lacks are added, and so does their sum.
-            bounds = [
-                each.used + (counts.total() - sum(each.admitted_counts.values())) for each in (bucket, report)
-            ]
-            bucket.used, bucket.admitted_counts = min(*bounds, bucket.used + report.used), dict(counts)
+            bounds = [bucket.used + report.used]
+            for state in (bucket, report):
+                missing_fraction = fractions.total() - sum(state.admitted_fractions.values())
+                # Unrounded, a floating-point error could cost a whole query.
+                bounds.append(state.used + round(missing_fraction * report.quota, 6))
+            bucket.used, bucket.admitted_fractions = min(bounds), dict(fractions)
             self._request_save(site)
 
     def load_usage(self, path: Path) -> None:
