@@ -14,3 +14,6 @@
 
 **Tests.** `test_numpy_time_is_encoded_as_a_time_in_any_unit`, `test_value_that_json_would_change_is_refused`,
 `test_empty_token_and_cursor_are_refused` and `test_policy_command_names_a_list_in_one_argument`.
+
+**Regressions, fixed.** The next test of the clients found that a 0-d record array was refused, because it cannot be iterated, and that a `timedelta64`
+without a unit became microseconds. Records are now read by field name, and such a value stays an integer (`test_numpy_time_is_encoded_as_a_time_in_any_unit`).

@@ -13,3 +13,8 @@ calls that index "not ready".
 **Cost.** While a bank is silent, a console search counts twice in quotas and audit logs. Of several silent banks, the repetition waits for the first that answers.
 
 **Tests.** `test_console_waits_for_a_bank_that_was_unresponsive` and `tests/console/test_consortium_page.py`.
+
+**The second search is undone, and the early drop is open.** In the next test of the clients, 3 of 10 searches exceeded another bank's quota of 10 during an outage.
+The second answer also closed an open holder list, and omitted a second slow bank. Searching only the missing banks would need the gateway's merge in the browser.
+A fix needs a request option that makes the gateway wait. `test_console_sends_one_search_while_a_bank_is_unresponsive` covers the regression, and
+`test_console_waits_for_a_bank_that_was_unresponsive` is an expected failure.

@@ -11,3 +11,12 @@ extending them would have missed the next spelling. A string alternative for a f
 **Cost.** A true absence of `New York` has the notice too. The LangChain retriever, whose filters are structured, therefore still returns an empty list for it.
 
 **Tests.** `tests/terms/test_notices.py` and `tests/console/test_search_outcomes.py`.
+
+**Regressions, fixed.** The next test of the clients found a false `literal_value` for words with combining marks, a false `type_mismatch` for a date beside
+`"null"`, and no notice for `!=x` on a field of nulls. Marks now belong to a word, an ISO date is no text alternative, and such a field counts as text.
+
+**Open,** each with an expected failure in those files:
+
+- The retriever returns `[]` for `aml,fraud`. Raising at `literal_value` would also raise for an absent `New York` or `Smith, John`, where released programs get `[]`.
+- `["5", 81]` misses the text `"81"` without a notice. Only string alternatives are checked. A field may mix strings and integers, so a notice for each
+  such number would make the retriever raise for valid filters. No fix was attempted.

@@ -13,3 +13,8 @@ The client could not tell whether a refusal mattered.
 
 **Tests.** `test_refused_search_is_charged_once_by_the_other_sites`, and three tests of refusals in `tests/client/test_clients.py`.
 `test_batch_does_not_wait_for_a_site_that_refuses_it` now demands one request instead of three.
+
+**Undone for `search`, and open.** The next test of the clients showed that the cost broke the released retry rule: of 150 sequential searches under a quota
+of 120, 28 or 29 failed at once, where all had succeeded in 15 s. `search` retries again (`test_search_is_repeated_until_a_quota_has_refilled`), so other sites
+again charge each attempt. A block and a quota have the same `reason`, and a fix needs the refusing site's refill time in the protocol.
+`search_batch` keeps the fix, since its released version repeated nothing. Expected failure: `test_refused_search_is_charged_once_by_the_other_sites[search]`.

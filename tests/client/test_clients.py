@@ -289,15 +289,12 @@ def create_coverage_fields(required_count):
     }
 
 
-@pytest.mark.parametrize(("required_count", "expected_count"), [(2, 2), (3, 1)])
-def test_search_is_repeated_only_if_it_can_succeed_despite_refusals(
-    start_server, create_client, required_count, expected_count
-):
+@pytest.mark.parametrize("required_count", [2, 3])
+def test_search_is_repeated_until_a_quota_has_refilled(start_server, create_client, required_count):
     reply = (503, {"code": "insufficient_coverage", **create_coverage_fields(required_count)})
-    server = start_server(reply, reply)
-    with pytest.raises(errors.InsufficientCoverageError):
-        create_client(server, server, read_retry_timeout_s=0).search("a", exact=True)
-    assert len(server.requests) == expected_count
+    server = start_server(reply, reply, create_search_reply(1))
+    assert create_client(server, read_retry_timeout_s=600).search("a").model_version == 1
+    assert len(server.requests) == 3
 
 
 def test_batch_outlasts_an_outage_beside_a_dispensable_refusal(start_server, create_client):
@@ -341,7 +338,9 @@ def test_shared_iterator_and_binary_dataclass_field_are_refused(start_server, cr
         (np.datetime64("2024-02-01", "ns"), "2024-02-01T00:00:00"),
         (np.array([["2024-02-01", "NaT"]], "datetime64[ns]"), [["2024-02-01T00:00:00", None]]),
         (np.array([(1, "2024-02-01")], "i4,datetime64[ns]"), [[1, "2024-02-01T00:00:00"]]),
+        (np.array((1, "2024-02-01"), "i4,datetime64[ns]"), [1, "2024-02-01T00:00:00"]),
         (np.timedelta64(10**9, "ns"), "PT1S"),
+        (np.int64(5).view("timedelta64"), 5),
     ],
 )
 def test_numpy_time_is_encoded_as_a_time_in_any_unit(value, expected):

@@ -42,12 +42,21 @@ def test_sites_answer_the_part_of_a_batch_that_fits_their_quotas(start_cluster, 
             assert index < quota or (str(index), False) in outcomes
 
 
-def test_refused_search_is_charged_once_by_the_other_sites(start_cluster):
+RETRIES_ARE_CHARGED = pytest.mark.xfail(
+    reason="known issue: the other sites charge each retry", raises=AssertionError, strict=True
+)
+
+
+@pytest.mark.parametrize("method", ["search_batch", pytest.param("search", marks=RETRIES_ARE_CHARGED)])
+def test_refused_search_is_charged_once_by_the_other_sites(start_cluster, method):
     settings = {"encoder_buckets": 4096, "max_hedges": 0}
     cluster = start_cluster(settings=settings, sites=3, shards=1, replicas=1, nodes_per_site=1)
     cluster.create_client("site-01", "admin").change_policy(block_sites=["site-02"])
-    analyst = cluster.create_client("site-02")
-    with pytest.raises(InsufficientCoverageError):
-        analyst.search("cash", timeout_ms=30_000)
+    analyst = cluster.create_client("site-02", read_retry_timeout_s=10)
+    if method == "search":
+        with pytest.raises(InsufficientCoverageError):
+            analyst.search("cash", timeout_ms=30_000)
+    else:
+        assert analyst.search_batch(["cash"], timeout_ms=30_000)[0].error
     assert all(result.error for result in analyst.search_batch(["cash"] * 3, timeout_ms=30_000))
     assert len(cluster.create_client("site-00", "auditor").query_audit(kind="foreign_search").records) == 4

@@ -61,6 +61,8 @@ def list_filter_notices(shard, conditions, sites=("north",), has_hits=True):
         ([100, None], {"gte": 9000}, []),
         ([None], "fraud", []),
         (["2024-03-31"], None, []),
+        (["2024-03-31"], ["2024-03-31", None, "null"], []),
+        (["2024-03-31"], ["2024-03-31", " 2024-03-31 "], []),
         (["case-7", 81], "case-8", []),
         ([5], 10**20 + 1, []),
     ],
@@ -86,6 +88,27 @@ def test_empty_result_names_a_value_with_a_space_or_symbol(shard, value):
     assert not list_filter_notices(
         shard, {"kind": "case-7", "opened": "2024-03-31T09:30:00Z"}, has_hits=False
     )
+
+
+@pytest.mark.parametrize("word", ["हिन्दी", "น้ำ", "cafe\u0301-7", "a\u200cb"])
+def test_combining_mark_is_no_symbol(shard, word):
+    shard.put_text(metadata={"kind": "aml"}, document_id="a")
+    assert not list_filter_notices(shard, {"kind": word}, has_hits=False)
+    assert list_filter_notices(shard, {"kind": f"{word},{word}"}, has_hits=False)
+
+
+def test_operator_for_a_field_of_nulls_has_a_notice(shard):
+    shard.put_text(metadata={"kind": None}, document_id="a")
+    (notice,) = list_filter_notices(shard, {"kind": "!=x"}, has_hits=False)
+    assert notice.code == "literal_value"
+
+
+@pytest.mark.xfail(
+    reason="known issue: a text alternative hides the type mismatch", raises=AssertionError, strict=True
+)
+def test_number_beside_a_text_alternative_has_a_notice(shard):
+    shard.put_text(metadata={"code": "81"}, document_id="a")
+    assert list_filter_notices(shard, {"code": ["5", 81]}, has_hits=False)
 
 
 def test_deleted_rows_cause_no_notice(shard):

@@ -110,8 +110,13 @@ def _convert_times(value: Any) -> Any:
 
     The encoder converts the elements of an array or record in turn.
     """
-    if value.ndim or value.dtype.names:
+    if value.ndim:
         return list(value)
+    if value.dtype.names:
+        return [value[name] for name in value.dtype.names]
+    if value.dtype.name == "timedelta64":
+        # Without a unit, the value is a plain integer.
+        return value.tolist()
     for candidate in (value, value.astype(f"{value.dtype.kind}8[us]")):
         if (item := candidate.tolist()) is None or (not isinstance(item, int) and candidate == value):
             return item

@@ -15,15 +15,7 @@ from tenbridge.client import access_requests, administration, backup, erasure
 from tenbridge.client.batching import DEFAULT_BATCH_SIZE, check_bulk_arguments, encode_json, split_batches
 from tenbridge.client.drivers import AsyncDriver, SyncDriver, create_async_method, create_sync_method
 from tenbridge.client.pacing import BatchPacer
-from tenbridge.client.session import (
-    Call,
-    Operation,
-    Session,
-    Sleep,
-    create_write,
-    generate_backoff_delays,
-    is_refused_search,
-)
+from tenbridge.client.session import Call, Operation, Session, Sleep, create_write, generate_backoff_delays
 from tenbridge.errors import InvalidRequestError, TenbridgeError, UnavailableError
 from tenbridge.limits import (
     MAX_BATCH_BODY_BYTES,
@@ -372,8 +364,19 @@ def _list_retryable_indexes(results: Mapping[int, BatchSearchResult]) -> list[in
         for index, result in results.items()
         if (error := result.error)
         and (error.retryable or (has_response and "max_response_bytes" in error.fields))
-        and not is_refused_search(error.fields)
+        and not _is_refused_search(error.fields)
     ]
+
+
+def _is_refused_search(fields: Mapping[str, Any]) -> bool:
+    """Return whether an error's `fields` show that refusals alone prevent the required coverage.
+
+    A batch does not repeat such a search, because each attempt counts against the quotas of the other sites.
+    """
+    if "required_site_count" not in fields:
+        return False
+    refused_count = sum(each["reason"] == "refused" for each in fields["missing_sites"])
+    return bool(fields["coverage"]["site_count"] - refused_count < fields["required_site_count"])
 
 
 def _send_searches(session: Session, batch: list[SearchRequest]) -> Operation[list[BatchSearchResult]]:

@@ -9,7 +9,7 @@ import random
 import secrets
 import threading
 import time
-from collections.abc import AsyncIterator, Callable, Generator, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Generator, Iterator, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass
 from http import HTTPStatus
@@ -254,20 +254,9 @@ class Session:
         return NotLeaderError(f"url={url} was reached after more than {_MAX_REDIRECTS} redirects")
 
 
-def is_refused_search(fields: Mapping[str, Any]) -> bool:
-    """Return whether an error's `fields` show that refusals alone prevent the required coverage.
-
-    Such a search is not repeated, because each attempt counts against the quotas of the other sites.
-    """
-    if "required_site_count" not in fields:
-        return False
-    refused_count = sum(each["reason"] == "refused" for each in fields["missing_sites"])
-    return bool(fields["coverage"]["site_count"] - refused_count < fields["required_site_count"])
-
-
 def _allows_failover(error: TenbridgeError) -> bool:
     """A ConfigurationError, such as an expired certificate, may concern only one server."""
-    return (error.retryable and not is_refused_search(error.fields)) or isinstance(error, ConfigurationError)
+    return error.retryable or isinstance(error, ConfigurationError)
 
 
 def _decode_problem(response: httpx.Response) -> TenbridgeError:

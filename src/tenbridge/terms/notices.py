@@ -2,6 +2,7 @@
 
 import re
 import reprlib
+import unicodedata
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
@@ -32,6 +33,7 @@ _KIND_HINTS = {
 }
 # Any space or symbol, except one "-", "_" or "." inside a word.
 _VALUE_SYMBOL = re.compile(r"[^\w.-]|(?<![^\W_])[-_.]|[-_.]$")
+_ISO_DATE = re.compile(r"\s*\d{4}-\d\d-\d\d")
 _ZERO_FRACTION = re.compile(r"\.0+$")
 _decode_scalar = msgspec.json.Decoder(int | float | bool | None).decode
 
@@ -152,10 +154,11 @@ def _explain_filter(
         notices += _explain_wildcard(field, operands)
         texts = [] if isinstance(operands, dict) else _list_texts(operands)
         kinds = {masks[index]: split_field_kinds(masks[index]) for masks in field_kinds.values()}
-        if not has_hits and any(FieldKinds.STRING in clause & stored for clause, stored in kinds.values()):
+        if not has_hits and any(_is_text_comparison(*each) for each in kinds.values()):
             notices += _explain_literal_value(field, texts)
+        has_text = not all(map(_ISO_DATE.match, texts))
         for mask in sorted(kinds):
-            for cause in _explain_clause(field, *kinds[mask], has_text=bool(texts)):
+            for cause in _explain_clause(field, *kinds[mask], has_text=has_text):
                 sites_by_cause[cause] |= {site for site, masks in field_kinds.items() if masks[index] == mask}
     return notices + [
         Notice(cause.code, f"At {_format_sites(sites, searched_sites)}, {cause.detail}")
@@ -192,9 +195,21 @@ def _list_texts(values: Sequence[object]) -> list[str]:
     return texts
 
 
+def _is_text_comparison(clause_kinds: FieldKinds, stored_kinds: FieldKinds) -> bool:
+    """A field that holds only null has no type, so it counts as text."""
+    is_untyped = bool(stored_kinds) and not stored_kinds & VALUE_KINDS
+    return FieldKinds.STRING in clause_kinds and (FieldKinds.STRING in stored_kinds or is_untyped)
+
+
+def _has_symbol(text: str) -> bool:
+    """Combining marks and zero-width joiners belong to a word, although `re` does not count them."""
+    marks = [each for each in set(text) if unicodedata.category(each)[0] == "M" or each in "\u200c\u200d"]
+    return bool(_VALUE_SYMBOL.search(text.translate(dict.fromkeys(map(ord, marks)))))
+
+
 def _explain_literal_value(field: str, texts: Iterable[str]) -> Iterator[Notice]:
     """Any space or symbol may be meant as a separator or an operator."""
-    if compound_texts := [text for text in map(str.strip, texts) if _VALUE_SYMBOL.search(text)]:
+    if compound_texts := [text for text in map(str.strip, texts) if _has_symbol(text)]:
         yield Notice(
             "literal_value",
             f"{reprlib.repr(compound_texts[0])} was read as one value, which the field {field} must equal. "

@@ -7,7 +7,6 @@ import { createCoverage, createFailure, createResults } from "./results.js";
 
 // A person prefers a complete answer to a fast one.
 const SEARCH_TIMEOUT_MS = 5_000;
-const MIN_RETRY_TIMEOUT_MS = 500;
 // Equal to the patterns in terms/syntax.py.
 const QUOTED_PHRASE = /["“”„]([^"“”„]*)["“”]/g;
 const QUOTE = /["“”„]/g;
@@ -61,16 +60,15 @@ export function createSearchPage(identity) {
     setChildren(summary, createText("p.muted", "Searching…"));
     const onVersionChange = (version, site) => runSearch({ ...body, min_version: version }, filterNotices, site);
     try {
-      for await (const response of generateResponses(body)) {
-        if (ownNumber !== searchNumber) return;
-        response.notices = [...filterNotices, ...(response.notices ?? [])];
-        const retry =
-          response.notices.some(({ code }) => code === "phrase_required") &&
-          createText("div", createButton("Ignore the quotes", searchWithoutQuotes));
-        setChildren(summary, createCoverage(response, body));
-        setChildren(results, retry, createResults(response, body, identity, { selectedHolder, onVersionChange }));
-        filters.suggestFields([...(response.identifier_hits ?? []), ...response.hits]);
-      }
+      const response = await callApi("v1/search", { body });
+      if (ownNumber !== searchNumber) return;
+      response.notices = [...filterNotices, ...(response.notices ?? [])];
+      const retry =
+        response.notices.some(({ code }) => code === "phrase_required") &&
+        createText("div", createButton("Ignore the quotes", searchWithoutQuotes));
+      setChildren(summary, createCoverage(response, body));
+      setChildren(results, retry, createResults(response, body, identity, { selectedHolder, onVersionChange }));
+      filters.suggestFields([...(response.identifier_hits ?? []), ...response.hits]);
     } catch (error) {
       if (ownNumber === searchNumber) setChildren(summary, createFailure(error));
     }
@@ -98,23 +96,6 @@ export function createSearchPage(identity) {
   // The browser blocks an invalid form without a submit event. The previous answer is not the answer to it.
   form.addEventListener("invalid", clearAnswer, { capture: true });
   return createText("div.stack", form, summary, results);
-}
-
-/**
- * Yield the response, and then a more complete one if a slow bank answers within the timeout.
- * The gateway waits for a bank that was recently unresponsive only if `min_coverage` needs it.
- */
-async function* generateResponses(body) {
-  const response = await callApi("v1/search", { body });
-  yield response;
-  const remainingMs = body.timeout_ms - response.took_ms;
-  if (remainingMs < MIN_RETRY_TIMEOUT_MS || !response.missing_sites.some(({ reason }) => reason === "timeout")) return;
-  // The gateway rounds the required count up, to one more bank.
-  const minCoverage = (response.coverage.covered_site_count + 0.5) / response.coverage.site_count;
-  const retryBody = { ...body, timeout_ms: remainingMs, min_coverage: minCoverage };
-  // After a failure, the first response stays valid.
-  const retryResponse = await callApi("v1/search", { body: retryBody }).catch(() => null);
-  if (retryResponse) yield retryResponse;
 }
 
 /** The quotes stay in the query, from which the gateway derives its notices about phrases and operators. */
