@@ -1,12 +1,15 @@
-# A site closed after an upgrade, a downgrade and another upgrade
+# An upgrade after a downgrade closes an intact site
 
-**Found by** a tester of the operator's tools.
+**Found by** an independent test of the operator's tools.
 
-**Symptom.** With 315b27b, the second upgrade closed the site with "shard 0 lost every copy", in 2 of 2 runs.
+**Symptom.** The site closed with "shard 0 may have lost acknowledged writes" and the strictest policy, in 2 of 2 runs.
 
-**Cause.** The gateways kept the site id of the first upgrade. The downgrade's backup had none, so shard 0 drew another.
+**Cause.** The earlier release's restore starts no generation of the shards, and leaves the gateways' `positions` of the abandoned history.
 
-**Fix.** Another id is no loss if shard 0 has a record, a log of generation 0 and a restore time, which only an earlier release's restore leaves. Adopting the
-gateway's id was rejected, because a node may draw one first.
+**Fix.** Positions carry the time of the last restore that started no generation. A node that names a later one makes the gateway discard them.
 
-**Test.** `test_other_site_id_is_no_loss_after_a_downgrade` in `tests/node/test_loss_detection.py`.
+**Options.** Comparing a position's generation with the restore's time needs no new field, but discards the positions after that restore too: both have generation 0.
+
+**Cost.** One number in the `positions` file and its message.
+
+**Test.** `test_second_upgrade_keeps_the_site_open` in `tests/backup/test_witnesses.py`.

@@ -1,11 +1,13 @@
 """An erasure removes outdated training pairs and the ids in access requests, at every replica alike."""
 
 import json
+import shutil
 import time
 
 import pytest
 
-from tenbridge.node.maintenance.erasure import STATE_FILE
+from tenbridge.node.maintenance.erasure import CONFIRMATION_TIMEOUT_S, STATE_FILE
+from tenbridge.protocol.erasure import ErasureIncompleteError
 from tests.erasure.test_erasure import SETTINGS, create_canary, find_files
 from tests.process.support import get_data_directory
 from tests.support import wait_until
@@ -55,6 +57,71 @@ def test_scheduled_pass_during_a_reload_keeps_the_pairs_unless_it_is_late(
     cluster.create_client(role="admin").erase_deleted_documents()
     assert is_pass_finished()
     assert len(find_files(cluster, query)) == expected_replica_count
+
+
+def test_replaced_database_is_erased_without_ending_the_wait_for_a_reload(start_cluster):
+    cluster = start_cluster(settings=SETTINGS, sites=1, shards=1)
+    loader, admin = cluster.create_client(role="loader"), cluster.create_client(role="admin")
+    name, deleted_text = cluster.list_names("node")[2], create_canary()
+    data_directory = get_data_directory(cluster, name)
+    loader.put_document("deleted", deleted_text)
+    admin.erase_deleted_documents()
+    loader.delete_document("deleted")
+    query = save_draft(loader)
+    cluster.terminate(name)
+    start_time = time.time()
+    state = {"scheduled_at": start_time - 86_400 / 2, "marks": read_erasure_state(cluster, name)["marks"]}
+    (data_directory / STATE_FILE).write_text(json.dumps(state))
+    for subdirectory in ("documents", "log"):
+        shutil.rmtree(data_directory / subdirectory)
+    cluster.restart(name)
+    cluster.wait_until_healthy()
+    wait_until(lambda: read_erasure_state(cluster, name)["scheduled_at"] > start_time)
+    wait_until(lambda: not any(name in path.parts for path in find_files(cluster, deleted_text)))
+    loader.put_document("report", "final")
+    admin.erase_deleted_documents()
+    assert len(find_files(cluster, query)) == 3
+
+
+def test_restarted_pass_removes_only_the_pairs_that_it_has_waited_for(start_cluster):
+    cluster = start_cluster(settings=SETTINGS, sites=1, shards=1)
+    loader, name = cluster.create_client(role="loader"), cluster.list_names("node")[2]
+    redacted_query, remaining_wait_s = create_canary(), 20
+    loader.put_document("redacted", "first")
+    loader.put_training_pairs([{"query": redacted_query, "document_id": "redacted"}])
+    loader.put_document("redacted", "second")
+    start_time = schedule_pass(cluster, name, 86_400 / 8 - remaining_wait_s)
+
+    def has_pass_started():
+        state = read_erasure_state(cluster, name)
+        return state["pending_removal"] or state["covered_at"] > start_time
+
+    wait_until(has_pass_started)
+    query = save_draft(loader)
+    cluster.kill(name)
+    time.sleep(max(start_time + remaining_wait_s - time.time(), 0))
+    cluster.restart(name)
+    cluster.wait_until_healthy()
+    wait_until(lambda: read_erasure_state(cluster, name)["covered_at"] > start_time)
+    assert not any(name in path.parts for path in find_files(cluster, redacted_query))
+    loader.put_document("report", "final")
+    cluster.create_client(role="admin").erase_deleted_documents()
+    assert len(find_files(cluster, query)) == 3
+
+
+def test_erasure_that_failed_without_a_majority_does_not_remove_pairs_later(start_cluster):
+    cluster = start_cluster(settings=SETTINGS, sites=1, shards=1)
+    loader, admin = cluster.create_client(role="loader"), cluster.create_client(role="admin")
+    query = save_draft(loader)
+    cluster.kill(*cluster.list_names("node")[:2])
+    with pytest.raises(ErasureIncompleteError):
+        admin.erase_deleted_documents(timeout_s=0)
+    time.sleep(3 * CONFIRMATION_TIMEOUT_S)
+    cluster.start()
+    time.sleep(CONFIRMATION_TIMEOUT_S)
+    loader.put_document("report", "final")
+    admin.erase_deleted_documents()
+    assert len(find_files(cluster, query)) == 3
 
 
 def test_erasure_removes_the_ids_of_deleted_documents_from_access_requests(start_cluster):

@@ -64,6 +64,17 @@ def test_sqlite_file_without_a_checksum_gets_one(tmp_path):
     assert path.with_suffix(".corrupt").exists()
 
 
+@pytest.mark.parametrize("key", ["models/1", "models/3"])
+def test_write_by_an_earlier_release_is_no_corruption(tmp_path, key):
+    path = tmp_path / "registry.sqlite"
+    assert run_in_virtual_time(SqliteRegistry(path).compare_and_swap("models/0", None, ENTRIES))
+    with closing(sqlite3.connect(path, isolation_level=None)) as connection:
+        connection.execute("REPLACE INTO entries VALUES (?, ?)", (key, b"downgraded"))
+    assert run_in_virtual_time(read_as_leader(path)) == ENTRIES | {key: b"downgraded"}
+    path.write_bytes(path.read_bytes().replace(b"downgraded", bytes(10)))
+    assert run_in_virtual_time(read_as_leader(path)) == {}
+
+
 @pytest.mark.parametrize(
     ("key", "offset"),
     [("models/1", 0), ("models/1", 60), ("rounds/1", 0), ("checkpoint", 0), ("schedule", 0)],

@@ -2,6 +2,7 @@
 
 SQLite does not verify its pages. So the table `checksum` holds the XOR of all entries' hashes, which each
 write updates and each read of all entries verifies. Unlike a checksum per row, it also reveals a lost row.
+A trigger deletes the previous checksum, so that a write by an earlier release leaves no outdated one.
 """
 
 import asyncio
@@ -56,7 +57,7 @@ class SqliteRegistry:
                 return replaced.get(key) == writes[key]
             connection.executemany("REPLACE INTO entries VALUES (?, ?)", writes.items())
             checksum ^= _compute_checksum([*replaced.items(), *writes.items()])
-            connection.execute("UPDATE checksum SET value = ?", (checksum,))
+            connection.execute("INSERT INTO checksum VALUES (?)", (checksum,))
             return True
 
         return await asyncio.to_thread(self._run_transaction, swap_entries)
@@ -101,6 +102,9 @@ def _select_entries(connection: sqlite3.Connection, condition: str, *parameters:
 def _load_checksum(connection: sqlite3.Connection) -> int:
     """Return the stored checksum. A file without one gets that of its current entries."""
     connection.execute("CREATE TABLE IF NOT EXISTS checksum (value INTEGER)")
+    connection.execute(
+        "CREATE TRIGGER IF NOT EXISTS delete_checksum AFTER INSERT ON entries BEGIN DELETE FROM checksum; END"
+    )
     if row := connection.execute("SELECT value FROM checksum").fetchone():
         return msgspec.convert(row[0], int)
     checksum = _compute_checksum(_select_entries(connection, "TRUE").items())

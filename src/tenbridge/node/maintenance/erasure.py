@@ -31,15 +31,24 @@ RELOAD_TIMEOUT_RATIO = 1 / 8
 RELOAD_CHECK_COUNT = 16
 
 
+class _Removal(msgspec.Struct):
+    """A removal of references. `log_indexes` has, by shard, an index that covers all before `started_at`."""
+
+    started_at: float
+    log_indexes: dict[int, int]
+
+
 class _ErasureState(msgspec.Struct):
     """Times are in seconds since the epoch. `scheduled_at` is the start of the last scheduled pass.
 
     Every delete that was acknowledged before `covered_at` is erased. It defaults to `scheduled_at`.
+    `pending_removal` is that of a scheduled pass that has not finished.
     """
 
     scheduled_at: float
     marks: dict[int, ErasureMark] = {}
     covered_at: float = 0.0
+    pending_removal: _Removal | None = None
 
     def __post_init__(self) -> None:
         self.covered_at = self.covered_at or self.scheduled_at
@@ -133,7 +142,7 @@ class ErasureService:
         started_at = time.time()
         waiting = [erasure for erasure in self._erasures.values() if not erasure.done()]
         is_scheduled = not 0 <= started_at - self._state.scheduled_at < self._interval_s
-        is_incomplete = self._state.covered_at < self._state.scheduled_at
+        is_incomplete = self._state.covered_at < self._state.scheduled_at or bool(self._state.pending_removal)
         is_replaced = self._eraser.has_replaced_database(self._state.marks)
         if is_replaced:
             self._erasures = {key: erasure for key, erasure in self._erasures.items() if not erasure.done()}
@@ -141,21 +150,28 @@ class ErasureService:
             return
         self._eraser.is_urgent = bool(waiting)
         self._eraser.backup_deadline = read_clock() + self._interval_s / 2
-        covered_at = self._state.covered_at
-        is_confirmed = await self._confirm_logs()
+        is_confirmed, is_covered = await self._confirm_logs(), False
         # A pass for a replaced database alone is due earlier than its outdated pairs are.
         if is_confirmed and (waiting or is_scheduled or is_incomplete):
-            covered_at, is_confirmed = started_at, await self._erase_references()
+            removal = self._create_removal(started_at) if waiting else await self._resume_removal(started_at)
+            started_at = removal.started_at
+            if await self._wait_for_reloads(removal):
+                is_confirmed = is_covered = await self._erase_references(removal.log_indexes)
         if not is_confirmed:
+            # A caller that still waits asks again. An abandoned request must not run during a later reload.
+            self._erasures = {key: each for key, each in self._erasures.items() if each not in waiting}
             if not is_scheduled:
                 return
             # What this node has applied is erased in time, even while its peers are down.
             # Another pass follows once it has caught up.
-            waiting, covered_at = [], self._state.covered_at
+            waiting = []
         try:
             marks, replicas = await self._eraser.run_pass(self._state.marks)
             scheduled_at = started_at if is_scheduled else self._state.scheduled_at
-            state = _ErasureState(scheduled_at, marks, covered_at)
+            if is_covered:
+                state = _ErasureState(scheduled_at, marks, covered_at=started_at)
+            else:
+                state = msgspec.structs.replace(self._state, scheduled_at=scheduled_at, marks=marks)
             await asyncio.to_thread(write_atomically, self._path, msgspec.json.encode(state))
         except Exception as error:
             self._eraser.step = f"retrying after {type(error).__name__} while {self._eraser.step}"
@@ -165,32 +181,55 @@ class ErasureService:
         for erasure in waiting:
             erasure.set_result(NodeReceipt(self._name, started_at, time.time(), replicas))
 
-    async def _erase_references(self) -> bool:
-        """Return whether the references to the rows that are dead now have been removed."""
-        log_indexes = {shard: each.state.applied_index for shard, each in self._shards.replicas.items()}
+    def _create_removal(self, started_at: float) -> _Removal:
+        replicas = self._shards.replicas
+        return _Removal(started_at, {shard: each.state.applied_index for shard, each in replicas.items()})
+
+    async def _resume_removal(self, started_at: float) -> _Removal:
+        """Return the pending removal, or save a new one. Newer log indexes would shorten a draft's wait."""
+        pending, removal = self._state.pending_removal, self._create_removal(started_at)
+        if (
+            pending is not None
+            and 0 <= started_at - pending.started_at < self._interval_s
+            and pending.log_indexes.keys() == removal.log_indexes.keys()
+            and all(index <= removal.log_indexes[shard] for shard, index in pending.log_indexes.items())
+        ):
+            return pending
+        self._state.pending_removal = removal
+        with contextlib.suppress(OSError):
+            await asyncio.to_thread(write_atomically, self._path, msgspec.json.encode(self._state))
+        return removal
+
+    async def _erase_references(self, log_indexes: dict[int, int]) -> bool:
+        """Return whether the references to the rows that were dead at `log_indexes` have been removed."""
+        self._eraser.step = "removing outdated training pairs and ids through the shard logs"
         try:
-            await self._wait_for_reloads(log_indexes)
-            self._eraser.step = "removing outdated training pairs and ids through the shard logs"
             await self._references.erase_references(log_indexes)
         except (TenbridgeError, TimeoutError) as error:
             logger.warning("could not remove the references to dead rows: %r", error)
             return False
         return True
 
-    async def _wait_for_reloads(self, log_indexes: dict[int, int]) -> None:
-        """A running load may have saved an id's draft but not yet its final text. A late pass waits less."""
+    async def _wait_for_reloads(self, removal: _Removal) -> bool:
+        """A running load may have saved an id's draft but not yet its final text. A late pass waits less.
+
+        Return False if a replaced database needs a pass first. The next pass resumes the wait.
+        """
         self._eraser.step = "waiting for loads to save the texts of outdated training pairs again"
         timeout_s = self._deadline_s * RELOAD_TIMEOUT_RATIO
-        delay_s = max(time.time() - self._state.covered_at - self._interval_s, 0)
-        deadline, check_time = read_clock() + timeout_s - delay_s, read_clock()
-        while read_clock() < deadline and not (
-            self._eraser.is_urgent or self._eraser.has_replaced_database(self._state.marks)
-        ):
+        elapsed_s = max(time.time() - min(removal.started_at, self._state.covered_at + self._interval_s), 0)
+        deadline, check_time = read_clock() + timeout_s - elapsed_s, read_clock()
+        while read_clock() < deadline and not self._eraser.is_urgent:
+            if self._eraser.has_replaced_database(self._state.marks):
+                return False
             if read_clock() >= check_time:
-                if not await self._references.has_outdated_pairs(log_indexes):
-                    return
+                # The read fails if the database is damaged, or is replaced meanwhile.
+                with contextlib.suppress(TenbridgeError):
+                    if not await self._references.has_outdated_pairs(removal.log_indexes):
+                        break
                 check_time = read_clock() + timeout_s / RELOAD_CHECK_COUNT
             await asyncio.sleep(min(CHECK_INTERVAL_S, deadline - read_clock()))
+        return True
 
     async def _confirm_logs(self) -> bool:
         """Return whether every replica has applied all that was acknowledged before this call.
