@@ -10,6 +10,6 @@
 which follows the closure. If the shard has ever lost data, a replica of shard 0 must also be caught up. A flush at each closure was not tried:
 it would miss a closure that is not yet committed.
 
-**Cost.** `--accept-data-loss` is needed [more often](bug-replace-calls-reopened-site-closed.md).
+**Cost.** `--accept-data-loss` was needed more often, until [flushes replaced the caught-up replica](bug-replace-calls-reopened-site-closed.md).
 
 **Test.** `test_stopped_node_with_the_only_copy_of_lost_writes_is_not_replaced` in `tests/backup/test_late_mounts.py`.

@@ -9,6 +9,6 @@
 **Fix.** A backup adds its restrictions to a policy that no administrator has changed. `default_revision` tracks that, because imports of configured training
 settings also advance the revision. Starting a full recovery was rejected: a gateway's copy of the default policy could tie with the backup's.
 
-**Cost.** `released_fields` must be set again. A default policy that an earlier release extended by an import counts as changed, once that import is flushed.
+**Cost.** `released_fields` must be set again. A default policy that an earlier release extended by an import counts as changed.
 
 **Test.** `tests/backup/test_restored_access.py`.

@@ -9,7 +9,10 @@
 **Fix.** Revocations, denials and ends of requests are final, so they need no order. The backup's copy of the policy carries its revoked digests. The gateway
 declines each open request that the backup has as declined or ended, through the ordinary command.
 
-**Cost.** A restored denial lacks its note, and an ended request appears as declined. **Still open:** a finished request is removed after 512 later ones of its
-member and shard, and the backup then says nothing about it. Its absence cannot be judged from one page of a backup.
+A finished request is removed after 512 later ones of its member and shard, and its absence cannot be judged from one page of a backup.
+So a removed request that may have been approved leaves a tombstone with its cursor, and no document id. A flag in the command keeps replays of earlier logs unchanged.
 
-**Test.** `tests/backup/test_restored_access.py`; the open case is an expected failure there.
+**Cost.** A restored denial lacks its note, and an ended request appears as declined. Tombstones stay; each takes an approver's decision.
+Requests that an earlier release removed have none.
+
+**Test.** `tests/backup/test_restored_access.py`.

@@ -17,18 +17,7 @@ BACKUP_COPY = PolicyCopy(
 )
 
 
-@pytest.mark.parametrize(
-    "later_request_count",
-    [
-        0,
-        pytest.param(
-            MAX_STORED_REQUESTS,
-            marks=pytest.mark.xfail(
-                reason="the backup no longer holds the withdrawn request", raises=AssertionError
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("later_request_count", [0, MAX_STORED_REQUESTS])
 def test_restore_over_a_stale_replica_applies_revocations_and_denials(tmp_path, later_request_count):
     with create_cluster(tmp_path / "cluster", sites=2, shards=2) as cluster:
         admin = cluster.create_client(role="admin", read_retry_timeout_s=60)

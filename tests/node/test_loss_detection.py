@@ -10,7 +10,7 @@ from tenbridge.storage.access_state import AccessState
 
 def test_leader_that_has_not_applied_its_generation_closes_the_site():
     guard = DataLossGuard(Mock(), Mock(replicas={}), Mock())
-    guard.close_site = AsyncMock()
+    guard.close_site, guard._require_flushed_closure = AsyncMock(), AsyncMock()
     replica = Mock(shard=1, log=Mock(generation=8), state=Mock(applied_term=get_first_term(7)))
 
     async def apply_first_entry():
@@ -21,6 +21,7 @@ def test_leader_that_has_not_applied_its_generation_closes_the_site():
     guard.close_site.assert_awaited_once_with(
         "shard 1 may have lost acknowledged writes", loss_id="shard-1-8"
     )
+    guard._require_flushed_closure.assert_awaited_once()
 
 
 @pytest.mark.parametrize(

@@ -22,6 +22,7 @@ from tenbridge.config import Consortium, SiteEntry, load_config
 from tenbridge.errors import ConfigurationError, ConflictError
 from tenbridge.files import write_atomically
 from tenbridge.protocol.api import StatusResponse
+from tenbridge.protocol.status import ReplicaStatus
 from tenbridge.storage.generation import read_clock_generation
 
 
@@ -125,18 +126,26 @@ def _holds_earlier_generation(status: StatusResponse, name: str) -> bool:
 def _is_site_proven_open(site: SiteEntry, status: StatusResponse, name: str) -> bool:
     """The policy cannot be read while shard 0 waits for the replacement, so this uses applied state.
 
-    A restarted replica that waits has only applied what it had flushed, which may precede a closure.
+    A restarted replica that waits has only applied what it had flushed. Shard 0 flushes its record after
+    its closure. Another shard adopts its record after a majority of shard 0 has flushed the closure.
     """
-    if any(node.closed_reason is not None for node in status.nodes):
+    other_nodes = [node for node in status.nodes if node.name != name]
+    open_revision = max((node.policy_revision for node in other_nodes if not node.closed_reason), default=0)
+    if any(node.closed_reason and node.policy_revision >= open_revision for node in status.nodes):
         return False
-    replicas = [replica for node in status.nodes if node.name != name for replica in node.replicas]
-    is_policy_current = any(each.shard == 0 and each.caught_up and each.is_initialized for each in replicas)
-    for shard in next(node.shards for node in site.nodes if node.name == name):
-        peers = [each for each in replicas if each.shard == shard]
+
+    def list_initialized_peers(shard: int) -> list[ReplicaStatus]:
+        peers = [each for node in other_nodes for each in node.replicas if each.shard == shard]
         generation = max((each.generation for each in peers), default=0)
-        if not any(each.is_initialized and each.generation == generation for each in peers):
+        return [each for each in peers if each.is_initialized and each.generation == generation]
+
+    policy_peers = list_initialized_peers(0)
+    intersects_majority = 2 * len(policy_peers) >= len(site.get_replica_nodes(0))
+    has_every_closure = intersects_majority or any(each.caught_up for each in policy_peers)
+    for shard in next(node.shards for node in site.nodes if node.name == name):
+        if not (peers := list_initialized_peers(shard)):
             return False
-        if not is_policy_current and any(each.has_lost_data for each in peers):
+        if not has_every_closure and any(each.has_lost_data for each in peers):
             return False
     return True
 

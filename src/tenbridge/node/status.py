@@ -122,6 +122,7 @@ class StatusService:
             },
             problems=self._list_problems(),
             closed_reason=shards.policy.closed_reason,
+            policy_revision=shards.policy.revision,
             embedded_row_count=self._embedder.embedded_row_count,
             backbone_row_count=self._embedder.features.computed_row_count,
             lease_lapse_count=sum(replica.log.lease_lapse_count for replica in shards.replicas.values()),

@@ -332,7 +332,7 @@ class NodeSummary(Struct, frozen=True, kw_only=True):
 
     `embedded_row_count` counts the rows that the node has embedded for backfills since its start, and
     `backbone_row_count` those of them on which it ran a frozen backbone, for lack of stored features.
-    `closed_reason` is that of the node's copy of the policy.
+    `closed_reason` and `policy_revision` are those of the node's copy of the policy.
     """
 
     name: str
@@ -341,6 +341,7 @@ class NodeSummary(Struct, frozen=True, kw_only=True):
     embedded_row_count: int = 0
     backbone_row_count: int = 0
     closed_reason: str | None = None
+    policy_revision: int = 0
 
 
 class StatusResponse(Struct, frozen=True, kw_only=True):

@@ -81,6 +81,8 @@ FIND_CONTINUATION = Method("find_continuation", ContinuationRequest, int, Caller
 # Returns the last applied entry of each of the callee's replicas that may serve documents.
 READ_VERIFIED_POSITIONS = Method("read_verified_positions", Empty, ShardPositions, Caller.OWN_NODE)
 READ_NODE_HISTORY = Method("read_node_history", Empty, NodeHistory, Caller.OWN_NODE)
+# Returns the policy revision of the local shard 0, once its closures and reopenings are flushed.
+READ_FLUSHED_REVISION = Method("read_flushed_revision", Empty, int, Caller.OWN_NODE)
 # Takes the time of the sender's last restore from nothing, in milliseconds since the epoch.
 ANNOUNCE_RESTORE = Method("announce_restore", int, Empty, Caller.OWN_NODE)
 # Takes the committed positions that the caller knows. Returns newer ones, or none after `POSITION_WAIT_S`.

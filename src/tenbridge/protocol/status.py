@@ -99,6 +99,7 @@ class NodeStatus(Struct, frozen=True, kw_only=True):
     # Live gateways that cannot store a model, with the cause.
     gateway_failures: dict[str, str] = {}
     closed_reason: str | None = None
+    policy_revision: int = 0
 
 
 class SiteStatus(Struct, frozen=True, kw_only=True):

@@ -42,6 +42,7 @@ class ReplicaStorage:
         self._checkpoint_index = core.log.base_index
         self._checkpoint_time = read_clock()
         self._durable_generation = core.generation
+        self._requested_flush: asyncio.Event | None = None
         # Called once a term of a new generation is durable, and before this replica votes in it.
         self.on_new_generation: Callable[[], None] = lambda: None
 
@@ -97,6 +98,19 @@ class ReplicaStorage:
             if index > self._core.log.base_index:
                 await self._compact_through(index, erase=False)
         self._is_checkpointing = False
+
+    def request_flush(self) -> None:
+        """Flush the state machine without compacting the log."""
+        self._requested_flush = asyncio.Event()
+        self._runtime.spawn(self._run_requested_flush(self._requested_flush))
+
+    async def _run_requested_flush(self, completion: asyncio.Event) -> None:
+        await self._flush_state_machine()
+        completion.set()
+
+    async def wait_for_requested_flush(self) -> None:
+        if self._requested_flush is not None:
+            await self._requested_flush.wait()
 
     async def erase_applied_entries(self) -> None:
         index = await self._flush_state_machine()

@@ -21,7 +21,7 @@ from tenbridge.protocol.access_api import (
     ReleasedContent,
 )
 from tenbridge.protocol.access_requests import Decision, create_unknown_request_error
-from tenbridge.protocol.backup import ACCESS_REQUEST_PREFIX
+from tenbridge.protocol.backup import ACCESS_REQUEST_PREFIX, WITHDRAWAL_PREFIX
 from tenbridge.protocol.documents import Document, decode_document
 from tenbridge.storage.commands import AddAccessRequestCommand, DecideAccessRequestCommand, PutCommand
 from tenbridge.storage.document_store import DocumentStore
@@ -35,6 +35,7 @@ MAX_STORED_REQUESTS = 512
 _HEADER = ACCESS_REQUEST_PREFIX  # request id -> _Header
 _REMARKS = b"Ar"  # request id -> justification, note
 _CONTENT = b"Ac"  # request id -> ReleasedContent as JSON, which keeps numbers of any size
+_WITHDRAWAL = WITHDRAWAL_PREFIX  # cursor of a removed request that may have been approved -> empty value
 
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -53,6 +54,11 @@ def parse_stored_requests(entries: Iterable[tuple[bytes, bytes]]) -> list[Access
     """Return the requests among the entries of a shard's database, without remarks and content."""
     values = (value for key, value in entries if key.startswith(_HEADER))
     return [msgspec.msgpack.decode(value, type=_Header).request for value in values]
+
+
+def parse_withdrawn_cursors(entries: Iterable[tuple[bytes, bytes]]) -> list[str]:
+    """Return the cursors of the removed requests that may have been approved."""
+    return [key.removeprefix(_WITHDRAWAL).decode() for key, _ in entries if key.startswith(_WITHDRAWAL)]
 
 
 def _check_state(header: _Header, decision: Decision) -> None:
@@ -83,14 +89,14 @@ class AccessRequestStore:
         """Return None, or the error of a refused command, which has changed nothing."""
         try:
             if isinstance(command, AddAccessRequestCommand):
-                self._add_request(command.request, command.keeps_approvals)
+                self._add_request(command.request, command.keeps_approvals, command.keeps_withdrawals)
             else:
                 self._decide_request(command.decision)
         except (ConflictError, InvalidRequestError, NotFoundError) as error:
             return error
         return None
 
-    def _add_request(self, request: AccessRequest, keeps_approvals: bool) -> None:
+    def _add_request(self, request: AccessRequest, keeps_approvals: bool, keeps_withdrawals: bool) -> None:
         if request.request_id in self._headers:
             return
         # The limit comes first, so that a refusal for it says nothing about the document.
@@ -107,7 +113,10 @@ class AccessRequestStore:
             raise NotFoundError(f"id={request.document_id!r} names no document that this site shares")
         excess_count = len(stored) + 1 - MAX_STORED_REQUESTS
         for header in heapq.nsmallest(excess_count, finished, key=lambda header: header.cursor):
-            self._remove_request(header.request)
+            self._remove_request(removed := header.request)
+            # A restore over a stale replica needs this tombstone. Each one takes an approver's decision.
+            if keeps_withdrawals and (removed.withdrawn or (removed.state == "ended" and removed.decided_at)):
+                self._store.write_entry(_WITHDRAWAL + header.cursor.encode(), b"")
         self._write_header(_Header(replace(request, justification=None), request.cursor))
         self._store.write_entry(
             _REMARKS + request.request_id.encode(), _encode((request.justification, None))

@@ -174,7 +174,9 @@ class AccessState(msgspec.Struct):
     def has_imported(self, node_name: str, settings: TrainingSettings) -> bool:
         return self.import_digests.get(node_name) == _hash_settings(settings)
 
-    def import_training(self, node_name: str, settings: TrainingSettings) -> None:
+    def import_training(
+        self, node_name: str, settings: TrainingSettings, keeps_default_policy: bool = True
+    ) -> None:
         """Add a node's configured restrictions, once, so that its restart undoes no later policy change."""
         if self.has_imported(node_name, settings):
             return
@@ -183,7 +185,10 @@ class AccessState(msgspec.Struct):
         strictest = TrainingSettings(self.training.train and settings.train, terms)
         if strictest != self.training:
             self.training = strictest
-            self._advance_policy_revision()
+            if keeps_default_policy:
+                self._advance_policy_revision()
+            else:
+                self.policy = replace(self.policy, revision=self.policy.revision + 1)
 
     def add_token(self, token: StoredToken, keeps_expired: bool = False) -> TenbridgeError | None:
         if token.sha256 in self.tokens:

@@ -140,8 +140,11 @@ class SetSiteIdCommand(BaseCommand, tag=25):
 
 
 class ImportTrainingCommand(BaseCommand, tag=26):
+    """`keeps_default_policy` is false only in logs of earlier releases."""
+
     node_name: str
     settings: TrainingSettings
+    keeps_default_policy: bool = False
 
 
 class ReinstatePolicyCommand(BaseCommand, tag=40):
@@ -195,10 +198,11 @@ class StartTermCommand(BaseCommand, tag=60):
 
 
 class AddAccessRequestCommand(BaseCommand, tag=30):
-    """`keeps_approvals` is false only in logs of release 0.1."""
+    """`keeps_approvals` and `keeps_withdrawals` are false only in logs of earlier releases."""
 
     request: AccessRequest
     keeps_approvals: bool = False
+    keeps_withdrawals: bool = False
 
 
 class DecideAccessRequestCommand(BaseCommand, tag=31):

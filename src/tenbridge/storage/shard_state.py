@@ -116,6 +116,7 @@ class ShardState:
         self.on_snapshot: Callable[[], None] = lambda: None
         self.on_change: Callable[[], None] = lambda: None
         self.on_control_change: Callable[[], None] = lambda: None
+        self.on_loss_status_change: Callable[[], None] = lambda: None
         self.directory = DatabaseDirectory(directory)
         try:
             if is_replicated and self.directory.is_marked_corrupt():
@@ -130,6 +131,7 @@ class ShardState:
 
     def apply_entry(self, index: int, term: int, payload: bytes) -> object:
         result: object = None
+        loss_status = self._get_loss_status()
         command = decode_command(payload) if payload else None
         is_control_change = self.applied_index > 0 and get_generation(term) > get_generation(
             self.applied_term
@@ -180,7 +182,14 @@ class ShardState:
         self.on_change()
         if is_control_change:
             self.on_control_change()
+        if loss_status != self._get_loss_status():
+            self.on_loss_status_change()
         return result
+
+    def _get_loss_status(self) -> tuple[object, ...]:
+        """Return what `replace` reads from a restarted replica, which applies nothing without a leader."""
+        policy = self.control.access.policy
+        return self.record is None, self.store.loss_generation, policy.closure_revision, policy.closed_reason
 
     def flush(self) -> None:
         self.store.flush()
@@ -387,8 +396,8 @@ class ShardState:
                 control.access.reinstate_policy(copy)
             case SetSiteIdCommand(site_id):
                 control.access.site_id = control.access.site_id or site_id
-            case ImportTrainingCommand(node_name, settings):
-                control.access.import_training(node_name, settings)
+            case ImportTrainingCommand(node_name, settings, keeps_default_policy):
+                control.access.import_training(node_name, settings, keeps_default_policy)
             case SetPolicyCommand(policy):
                 return control.access.set_policy(policy)
             case AddTokenCommand(token):

@@ -53,6 +53,7 @@ def _summarize_node(name: str, status: NodeStatus | None) -> NodeSummary:
         embedded_row_count=status.embedded_row_count,
         backbone_row_count=status.backbone_row_count,
         closed_reason=status.closed_reason,
+        policy_revision=status.policy_revision,
     )
 
 

@@ -12,7 +12,7 @@ from tenbridge.protocol.access_requests import (
     ShardPageQuery,
 )
 from tenbridge.protocol.backup import ShardEntries
-from tenbridge.storage.access_requests import parse_stored_requests
+from tenbridge.storage.access_requests import parse_stored_requests, parse_withdrawn_cursors
 from tenbridge.transport.network import SiteClient
 
 CALL_TIMEOUT_S = 20.0
@@ -27,17 +27,19 @@ async def restore_denials(site: SiteClient, content: ShardEntries) -> None:
     `cursor` includes the creation time, which distinguishes a request that was submitted again under its id.
     """
     try:
-        copies = parse_stored_requests(content.entries)
-        finished = {each.cursor: each for each in copies if each.state not in _OPEN_STATES}
+        finished = dict.fromkeys(parse_withdrawn_cursors(content.entries), content.time)
+        for copy in parse_stored_requests(content.entries):
+            if copy.state not in _OPEN_STATES:
+                declined_at = copy.decided_at if copy.state == "declined" else None
+                finished[copy.cursor] = declined_at or content.time
     except (ValueError, OverflowError, RecursionError) as error:
         raise InvalidRequestError("an access request in section=state is invalid") from error
     if not finished or not 0 <= content.shard < site.entry.shard_count:
         return
     for state in _OPEN_STATES:
         async for request in _list_requests(site, content.shard, state):
-            if (copy := finished.get(request.cursor)) is None:
+            if (decided_at := finished.get(request.cursor)) is None:
                 continue
-            decided_at = copy.decided_at if copy.state == "declined" and copy.decided_at else content.time
             denial = Denial(if_state=state)
             decision = Decision(request.request_id, decided_at, denial=denial, approver=_APPROVER)
             with suppress(ConflictError, NotFoundError):

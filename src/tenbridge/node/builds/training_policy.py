@@ -76,7 +76,7 @@ class TrainingPolicy:
             raise UnavailableError("shard 0 has no rollout record yet")
         for name, settings in configured.items():
             if not replica.state.control.access.has_imported(name, settings):
-                await replica.commit_command(ImportTrainingCommand(name, settings))
+                await replica.commit_command(ImportTrainingCommand(name, settings, keeps_default_policy=True))
         access = replica.state.control.access
         if unknown_names := [
             peer.name for peer in self._site.peers if peer.name not in access.import_digests

@@ -196,7 +196,9 @@ class ShardAccessService:
 
     async def _add_request(self, caller: Identity, request: AccessRequest) -> AccessRequest:
         replica = self._get_replica(request.request_id)
-        await replica.commit_command(AddAccessRequestCommand(request, keeps_approvals=True))
+        await replica.commit_command(
+            AddAccessRequestCommand(request, keeps_approvals=True, keeps_withdrawals=True)
+        )
         # A repeated request may already be approved. Content leaves only through an audited read.
         return msgspec.structs.replace(
             replica.state.access_requests.read_request(request.request_id), content=None

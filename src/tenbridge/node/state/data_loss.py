@@ -18,6 +18,7 @@ from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.protocol.data_loss import (
     CLOSE_SITE,
     EXCHANGE_POLICY_COPY,
+    READ_FLUSHED_REVISION,
     READ_NODE_HISTORY,
     UPDATE_POLICY_COPY,
     VERIFY_SITE_ID,
@@ -131,13 +132,24 @@ class DataLossGuard:
         loss_id = f"shard-{replica.shard}-{replica.log.generation}" if replica.shard else ""
         if replica.shard and replica.record is None and replica.rows.row_count:
             await self.close_site(f"shard {replica.shard} may have lost acknowledged writes", loss_id=loss_id)
+            await self._require_flushed_closure()
         elif await self._was_initialized(replica, record):
             await replica.log.confirm_read()
             if replica.record is None:
                 await self.close_site(
                     TOTAL_LOSS_REASON.format(replica.shard), resets_policy=not replica.shard, loss_id=loss_id
                 )
+                if replica.shard:
+                    await self._require_flushed_closure()
                 await replica.commit_command(RecordLossCommand())
+
+    async def _require_flushed_closure(self) -> None:
+        """After a crash, `replace` must not find a shard's new record without the preceding closure."""
+        closure_revision = (await self._read_policy()).closure_revision
+        revisions = await self._site.call_all(READ_FLUSHED_REVISION, Empty(), NODE_TIMEOUT_S)
+        flushed_count = sum(revision >= closure_revision for revision in revisions.values())
+        if 2 * flushed_count <= len(self._site.entry.get_replica_nodes(0)):
+            raise UnavailableError(f"no majority of shard 0 has flushed closure_id={closure_revision}")
 
     async def _read_policy(self) -> SitePolicy:
         return await self._site.call_any(READ_POLICY, Empty(), CALL_TIMEOUT_S, 0)

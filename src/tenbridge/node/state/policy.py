@@ -22,6 +22,7 @@ from tenbridge.protocol.administration import (
     AdminRequest,
     PolicyUpdate,
 )
+from tenbridge.protocol.data_loss import READ_FLUSHED_REVISION
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.protocol.policy import (
     ANNOUNCE_POLICY,
@@ -41,6 +42,7 @@ from tenbridge.storage.commands import AdminCommand
 from tenbridge.transport.network import IncomingCall, Network
 
 SPREAD_INTERVAL_S = 0.5
+FLUSH_TIMEOUT_S = 2.0
 
 
 class PolicyService:
@@ -57,9 +59,10 @@ class PolicyService:
             "save quota usage",
             self._quotas.needs_save,
         )
-        site = network.get_site(network.identity.site)
+        self._site = site = network.get_site(network.identity.site)
         self._peers = [peer for peer in site.peers if peer.name != network.identity.name]
         network.register(READ_POLICY, self._read_policy)
+        network.register(READ_FLUSHED_REVISION, self._read_flushed_revision)
         network.register(READ_TOKENS, self._read_tokens)
         network.register(DESCRIBE_POLICY, self._describe_policy)
         network.register(COMMIT_ADMIN_ACTION, self._commit_action)
@@ -87,11 +90,21 @@ class PolicyService:
         return self._shards.policy.revision < min_revision
 
     async def _commit_action(self, caller: Identity, request: AdminRequest) -> AdminOutcome:
-        if isinstance(request.action, PolicyUpdate) and request.action.change.reopen:
+        is_reopening = isinstance(request.action, PolicyUpdate) and request.action.change.reopen
+        if is_reopening:
             await self._require_announced_restore()
         command = AdminCommand(request.key, request.action)
         outcome = await self._shards.get_replica(0).commit_command(command, barrier=True)
+        if is_reopening:
+            # A replica that crashes before its flush reports the closure to `replace`.
+            await self._site.call_all(READ_FLUSHED_REVISION, Empty(), FLUSH_TIMEOUT_S)
         return msgspec.msgpack.decode(outcome, type=AdminOutcome)
+
+    async def _read_flushed_revision(self, caller: Identity, request: Empty) -> int:
+        replica = self._shards.get_replica(0)
+        revision = replica.state.control.access.policy.revision
+        await replica.log.storage.wait_for_requested_flush()
+        return revision
 
     async def _require_announced_restore(self) -> None:
         """Other members learn from the rollout record that the site's former hosts are outdated."""

@@ -214,6 +214,7 @@ class LocalShards:
         self.generation = SiteGeneration(directory, network, self.host)
         for replica in self.replicas.values():
             replica.log.storage.on_new_generation = partial(self._handle_new_generation, replica)
+            replica.state.on_loss_status_change = replica.log.storage.request_flush
             if replica.state.directory.has_quarantined_database:
                 # If every replica is quarantined, the shard must stay unavailable and not start empty.
                 replica.log.core.recovery.require_nonempty_log()
