@@ -21,4 +21,6 @@ rule of the log changes, and the simulator does not contain this wait, so old an
 
 **Cost.** One method in protocol 3. While a node is unreachable, each gateway makes four more calls a second.
 
-**Tests.** `tests/backup/test_restart_wait.py`.
+**Tests.** `tests/backup/test_restart_wait.py`. A review found its rolling restart weaker than the expected failure that it had replaced. That test
+is back with its limits of 1 s, and passed 10 of 10 runs on two cores shared with four busy loops. The test of forwarded reports also passed
+without the fix, through the 10 s timeout. It now extends that timeout, and fails on 51396a0.

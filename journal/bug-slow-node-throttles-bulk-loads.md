@@ -45,3 +45,19 @@ No concurrent search failed in the runs with the fix.
 
 **Test.** `test_leader_whose_disk_delays_term_builds_resigns_until_it_recovers` in `tests/process/test_stalled_node.py`. It replaces an
 expected failure that required a mocked limiter to ignore a full backlog, which fails searches.
+
+## Still open
+
+A second independent tester found the fix incomplete. With a 300 ms fsync and three clients that send batches of 200 documents of 1,000 words,
+the node kept its shards in 3 of 6 runs: 802 documents/s, against 4,192 once it was killed.
+
+**Cause,** from a trace of each check in three runs. The time in writes nearly always exceeded its threshold. The backlog did not: each finished
+build empties it, so it alternates around the threshold of 1.5 MiB, as in 3.3, 1.4, 3.2, 0.5, 2.2, 4.2, 1.0. One low sample resets the count of three.
+The last shard was handed over after about 6, 9 and 15 s.
+
+**Not changed.** Removing the backlog condition would probably make the handover reliable, and was not tried. After a handover the load no longer
+waits for the slow node, and [stopping another node then fails writes](bug-slow-follower-stalls-failover.md). A more frequent handover would trade
+availability for speed.
+
+**Test.** The expected failure `test_load_beside_a_slow_node_reaches_half_the_rate_without_it` in `tests/known_issues/test_slow_disks.py`
+measured 747 against 2,166 documents/s. The test of a hung fsync above now also bounds the durations of its loads.

@@ -101,6 +101,16 @@ def test_site_without_a_gateway_serves_after_its_nodes_restart_in_turn(start_clu
     assert [hit["id"] for hit in gateway.search("text")["hits"]] == ["kept"]
 
 
+def test_site_without_a_gateway_serves_one_second_after_a_rolling_restart(start_cluster):
+    cluster = start_cluster(settings=SETTINGS, sites=2, shards=1)
+    cluster.kill(GATEWAY)
+    for name in NODES:
+        cluster.terminate(name)
+        cluster.restart(name)
+        time.sleep(1)
+    assert "hits" in Gateway(cluster, "site-01").search("text", timeout_ms=1_000)
+
+
 def test_restarted_site_serves_while_its_gateway_is_down(start_cluster):
     cluster = start_cluster(settings=SETTINGS, sites=2, **SINGLE_NODE)
     cluster.create_client(role="loader").put_document("report", "text")
@@ -110,14 +120,14 @@ def test_restarted_site_serves_while_its_gateway_is_down(start_cluster):
 
 
 def test_restarted_leader_accepts_writes_of_a_gateway_that_cannot_reach_it(start_cluster):
-    with apply_patches("simulate_unreachable_peers"):
+    with apply_patches("simulate_unreachable_peers", "extend_gateway_report_timeout"):
         cluster = start_cluster(settings=SETTINGS, sites=1, shards=1)
         block_connections(cluster, GATEWAY, NODES[0])
         cluster.restart(*NODES)
     wait_until(lambda: list_replica_nodes(cluster.create_client(), 0)[0] == NODES[0])
-    loader = cluster.create_client(role="loader")
-    loader.put_document("report", "text")
-    assert loader.get_document("report").text == "text"
+    gateway = Gateway(cluster)
+    wait_until(lambda: gateway.send("PUT", "/v1/documents/report", "loader", {"text": "text"}).is_success, 30)
+    assert cluster.create_client(role="loader").get_document("report").text == "text"
 
 
 def test_shard_serves_no_read_between_its_loss_and_the_closure():

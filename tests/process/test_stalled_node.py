@@ -2,11 +2,13 @@
 
 import os
 import signal
+import time
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
 
+from tenbridge.node.state.backlog import MAX_BACKLOG_WAIT_S
 from tests.process.support import (
     Gateway,
     ScoreChecker,
@@ -63,12 +65,20 @@ def activate_new_version(cluster):
     assert ScoreChecker(cluster).check_site(Gateway(cluster), TEXTS) == version
 
 
+def measure_load_duration(cluster, id_prefix):
+    start_time = time.monotonic()
+    put_texts(cluster, {f"{id_prefix}-{index}": "cash deposits " * 500 for index in range(1_000)})
+    return time.monotonic() - start_time
+
+
 def test_leader_whose_disk_delays_term_builds_resigns_until_it_recovers(cluster):
     with inject_fault(cluster, "hang-fsync", "terms"):
         # These rows need a segment file. The later ones then exceed the node's backlog limit.
         put_texts(cluster, create_texts("short", 3_000))
-        put_texts(cluster, {f"long-{index}": "cash deposits " * 500 for index in range(1_000)})
+        # Puts that precede the resignation wait for the backlog once. Later ones do not wait.
+        assert measure_load_duration(cluster, "long") < 2 * MAX_BACKLOG_WAIT_S
         wait_until(lambda: get_leader(cluster) != NODE, 20)
+        assert measure_load_duration(cluster, "later") < MAX_BACKLOG_WAIT_S
     wait_until(lambda: get_leader(cluster) == NODE)
 
 

@@ -65,7 +65,10 @@ def shorten_log():
 
 
 def simulate_disk_faults():
-    """An fsync under `DIR` waits while `DIR.hang-fsync` exists, and fails if `DIR.fail-fsync` does."""
+    """An fsync under `DIR` waits while `DIR.hang-fsync` exists, and fails if `DIR.fail-fsync` does.
+
+    `DIR.delay-fsync` delays it by one millisecond per byte of that file.
+    """
 
     def sync_file(sync, file):
         descriptor = file if isinstance(file, int) else file.fileno()
@@ -74,6 +77,9 @@ def simulate_disk_faults():
             time.sleep(0.1)
         if any(Path(f"{directory}.fail-fsync").exists() for directory in directories):
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        for directory in directories:
+            if (delay_path := Path(f"{directory}.delay-fsync")).exists():
+                time.sleep(delay_path.stat().st_size / 1000)
         sync(file)
 
     os.fsync, os.fdatasync = partial(sync_file, os.fsync), partial(sync_file, os.fdatasync)
@@ -84,6 +90,13 @@ def extend_audit_record_timeout():
     from tenbridge.audit import log
 
     log.RECORD_TIMEOUT_S = log.DEFERRABLE_TIMEOUT_S = log.WRITE_TIMEOUT_S
+
+
+def extend_gateway_report_timeout():
+    """Only a report, not the timeout, ends the wait of replicas that restart together."""
+    from tenbridge.node.state import shards
+
+    shards.GATEWAY_REPORT_TIMEOUT_S = 3600
 
 
 def simulate_fast_disk():
