@@ -11,7 +11,14 @@ from tenbridge.config import NodeConfig
 from tenbridge.errors import PermissionDeniedError, UnavailableError
 from tenbridge.node.state.data_loss import DataLossGuard
 from tenbridge.node.state.shards import GATEWAY_REPORT_TIMEOUT_S
-from tenbridge.protocol.access_requests import READ_ACCESS_REQUEST
+from tenbridge.protocol.access_api import PageQuery
+from tenbridge.protocol.access_requests import (
+    LIST_ACCESS_REQUESTS,
+    LIST_REQUESTERS,
+    READ_ACCESS_REQUEST,
+    RequesterQuery,
+    ShardPageQuery,
+)
 from tenbridge.protocol.method import Empty
 from tenbridge.protocol.policy import IMPORT_TRAINING_SETTINGS, SitePolicy
 from tenbridge.protocol.site import SAMPLE_PAIRS, SAMPLE_TEXTS, PairsRequest, TextsRequest
@@ -77,12 +84,40 @@ def test_rolled_back_shard_serves_neither_training_nor_access_requests(start_clu
     roll_back_delete(cluster, "deleted", NODES[:1])
     cluster.restart(NODES[0])
     samples = [(SAMPLE_TEXTS, TextsRequest(0, 1, 10, 0)), (SAMPLE_PAIRS, PairsRequest(0, b"", b"\xff", 10))]
-    other_calls = [(READ_ACCESS_REQUEST, request_id), (IMPORT_TRAINING_SETTINGS, {})]
+    other_calls = [
+        (READ_ACCESS_REQUEST, request_id),
+        (LIST_ACCESS_REQUESTS, ShardPageQuery(0, None, PageQuery())),
+        (LIST_REQUESTERS, RequesterQuery(0, "site-01")),
+        (IMPORT_TRAINING_SETTINGS, {}),
+    ]
     results = asyncio.run(call_shard(cluster, *samples, *other_calls, timeout_s=3))
     assert [each for each in results if not isinstance(each, UnavailableError)] == []
     cluster.restart(GATEWAY)
     wait_for_closure(cluster)
     assert set(map(type, asyncio.run(call_shard(cluster, *samples, timeout_s=60)))) == {PermissionDeniedError}
+
+
+def test_approver_of_a_closed_site_reads_no_text_but_can_withdraw(start_cluster):
+    cluster = start_cluster(settings=SETTINGS, sites=2, **SINGLE_NODE)
+    requester, approver = cluster.create_client("site-01"), cluster.create_client(role="approver")
+    revision = cluster.create_client(role="loader").put_document("report", "text").revision
+    approved_id, pending_id = (
+        requester.request_access("site-00", "report", reason).request_id for reason in ("first", "second")
+    )
+    approver.approve_access_request(approved_id, revision, full_text=True)
+    roll_back_delete(cluster, "report", NODES[:1])
+    cluster.restart(NODES[0], GATEWAY)
+    wait_for_closure(cluster)
+    for request_id in (approved_id, pending_id):
+        with pytest.raises(PermissionDeniedError, match="may hold deleted documents"):
+            approver.review_access_request(request_id)
+        with pytest.raises(PermissionDeniedError, match="may hold deleted documents"):
+            approver.approve_access_request(request_id, revision, full_text=True)
+    inbox = {each.request_id: (each.state, each.content) for each in approver.list_access_inbox().requests}
+    assert inbox == {approved_id: ("approved", None), pending_id: ("pending", None)}
+    for request_id in inbox:
+        declined = approver.decline_access_request(request_id)
+        assert (declined.state, declined.content) == ("declined", None)
 
 
 @pytest.mark.parametrize("disk_state", ["intact", "old", "empty"])

@@ -28,6 +28,23 @@ def test_declining_a_request_that_was_approved_meanwhile_changes_nothing(cluster
     assert cluster.create_client(REQUESTER).get_access_request(request_id) == approved
 
 
+@pytest.mark.parametrize("button_name", ["Decline", "Withdraw approval"])
+def test_request_can_be_declined_while_its_review_is_refused(cluster, open_console, request_id, button_name):
+    page, approver = open_console(OWNER, "approver"), cluster.create_client(OWNER, "approver")
+    if button_name == "Withdraw approval":
+        revision = approver.review_access_request(request_id).document.revision
+        approver.approve_access_request(request_id, revision, full_text=True)
+        page.get_by_label("State").select_option("approved")
+    problem = {"status": 403, "code": "permission_denied", "detail": "the site may hold deleted documents"}
+    page.route(f"**/{request_id}", lambda route: route.fulfill(status=403, json=problem))
+    click_button(page, "Review")
+    expect(page.get_by_role("dialog")).to_contain_text(problem["detail"])
+    expect(page.get_by_role("button", name="Approve and release")).to_have_count(0)
+    click_button(page, button_name)
+    expect(page.locator("dialog")).to_have_count(0)
+    assert approver.review_access_request(request_id).request.state == "declined"
+
+
 def test_excerpt_of_other_text_is_refused(open_console, request_id):
     page = open_console(OWNER, "approver")
     page.get_by_role("button", name="Review").click()

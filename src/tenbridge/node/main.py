@@ -123,7 +123,7 @@ async def _run_services(
     policy = PolicyService(network, shards, directory, tasks)
     SearchService(network, consortium, shards, control, policy, audit, budget)
     ForeignAccessService(network, audit)
-    ShardAccessService(network, shards)
+    ShardAccessService(network, shards, loss_guard)
     monitor = ProcessMonitor(directory, network, reloader, audit)
     StatusService(network, shards, slots, backfill, embedder, erasure, monitor, stalls)
     network.register(READ_AUDIT, lambda _, query: audit.read_chunk(query))

@@ -22,7 +22,7 @@ export function createInboxPage() {
     initialState: "pending",
     describeParty: describeRequester,
     getAction: ({ state }) =>
-      ["pending", "approved"].includes(state) ? { label: "Review", open: openReview } : null,
+      ["pending", "approved"].includes(state) ? { label: "Review", open: openReview, openRefused } : null,
   });
 }
 
@@ -32,11 +32,14 @@ const describeRequester = (request) => [
   ` at ${request.requester_site}`,
 ];
 
-function openReview({ request, document: reviewed }, reload, notice = null) {
+/** A closed site refuses reviews, but its approvals must be checked and withdrawn before it reopens. */
+const openRefused = (request, reload, notice) => openReview({ request, isRefused: true }, reload, notice);
+
+function openReview({ request, document: reviewed, isRefused = false }, reload, notice = null) {
   // Another approver has declined the request, or the document was removed, since the list was loaded.
-  if (!reviewed) return reload();
+  if (!reviewed && !isRefused) return reload();
   const isPending = request.state === "pending";
-  const selection = isPending && createSelection(reviewed);
+  const selection = isPending && !isRefused && createSelection(reviewed);
   const note = createElement("input", { maxlength: 2000, placeholder: "Optional; the requester sees it" });
   const path = `${PATH}/${encodeURIComponent(request.request_id)}`;
   const dialog = openDialog("Review request", (close) => {
@@ -69,13 +72,13 @@ function openReview({ request, document: reviewed }, reload, notice = null) {
         describeRequester(request),
       ),
       createNotice("info", "Justification", createText("p.content", request.justification)),
-      isPending ? selection.elements : createReleasedContent(request.content),
+      !isRefused && (isPending ? selection.elements : createReleasedContent(request.content)),
       createField("Note", note),
       createText(
         "div.buttons",
         createButton("Cancel", close),
         createElement("button.danger", { value: "denial" }, isPending ? "Decline" : "Withdraw approval"),
-        isPending && createElement("button.primary", { value: "approval" }, "Approve and release"),
+        selection && createElement("button.primary", { value: "approval" }, "Approve and release"),
       ),
     );
     // Enter in a field would otherwise press the first submit button, which declines.

@@ -23,7 +23,8 @@ const END_REASONS = {
 
 /**
  * `describeParty(request)` names the other side. `getAction(request)` returns null, or a `label` and
- * `open(details, reload)`, which receives the full record from `path/ID`.
+ * `open(details, reload)`, which receives the full record from `path/ID`. If that gets 403, the optional
+ * `openRefused(request, reload, notice)` is called instead.
  */
 export function createRequestList({ path, initialState, describeParty, getAction }) {
   const createOption = (value) =>
@@ -95,7 +96,10 @@ export function createRequestList({ path, initialState, describeParty, getAction
         const details = await callApi(`${path}/${encodeURIComponent(request.request_id)}`);
         if (container.isConnected) action.open(details, reload);
       } catch (error) {
-        setChildren(failure, createError("The request could not be opened", error));
+        const notice = createError("The request could not be opened", error);
+        if (error.problem?.status === 403 && action.openRefused && container.isConnected)
+          action.openRefused(request, reload, notice);
+        else setChildren(failure, notice);
       } finally {
         isOpening = false;
       }

@@ -10,6 +10,7 @@ from tenbridge.audit.completion import run_to_completion
 from tenbridge.audit.log import AuditLog
 from tenbridge.errors import NotFoundError, PermissionDeniedError, TenbridgeError, UnavailableError
 from tenbridge.limits import MAX_ID_BYTES
+from tenbridge.node.state.data_loss import DataLossGuard
 from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.protocol import access_requests as methods
 from tenbridge.protocol.access_api import AccessRequest, AccessReview
@@ -150,6 +151,8 @@ class ForeignAccessService:
                 for shard in range(self._site.entry.shard_count)
             )
         )
+        # A read may have waited for a shard whose recovery closed the site.
+        await self._require_service(caller)
         return select_newest((each for requests in shard_lists for each in requests), query.page.limit + 1)
 
     async def _list_requesters(self, caller: Identity, request: Empty) -> set[str]:
@@ -162,6 +165,7 @@ class ForeignAccessService:
                 for shard in range(self._site.entry.shard_count)
             )
         )
+        await self._require_service(caller)
         return set().union(*shard_sets)
 
     async def _require_service(self, caller: Identity, min_policy_revision: int = 0) -> None:
@@ -185,8 +189,9 @@ class ForeignAccessService:
 class ShardAccessService:
     """Reads confirm the log, so none returns content after its document's delete was acknowledged."""
 
-    def __init__(self, network: Network, shards: LocalShards) -> None:
+    def __init__(self, network: Network, shards: LocalShards, loss_guard: DataLossGuard) -> None:
         self._shards = shards
+        self._loss_guard = loss_guard
         network.register(methods.ADD_ACCESS_REQUEST, self._add_request)
         network.register(methods.DECIDE_ACCESS_REQUEST, self._decide_request)
         network.register(methods.READ_ACCESS_REQUEST, self._read_request)
@@ -206,19 +211,22 @@ class ShardAccessService:
 
     async def _decide_request(self, caller: Identity, decision: Decision) -> bytes:
         replica = self._get_replica(decision.request_id)
+        # A closed site accepts denials, because lost withdrawals are repeated before it reopens.
+        if decision.approval is not None:
+            await self._loss_guard.require_open_site(replica)
         await replica.commit_command(DecideAccessRequestCommand(decision))
         return msgspec.json.encode(replica.state.access_requests.read_request(decision.request_id))
 
     async def _read_request(self, caller: Identity, request_id: str) -> bytes:
         replica = self._get_replica(request_id)
         await replica.log.confirm_read()
-        if replica.record is None:
-            raise UnavailableError(f"shard={replica.shard} has no rollout record, so it may have lost data")
+        _require_rollout_record(replica)
         return msgspec.json.encode(replica.state.access_requests.read_request(request_id))
 
     async def _review_request(self, caller: Identity, request_id: str) -> bytes:
         replica = self._get_replica(request_id)
         await replica.log.confirm_read()
+        await self._loss_guard.require_open_site(replica)
         request = replica.state.access_requests.read_request(request_id)
         found = replica.state.access_requests.find_document(request.document_id)
         if found is None or request.state in ("declined", "ended"):
@@ -232,14 +240,24 @@ class ShardAccessService:
     async def _list_requests(self, caller: Identity, query: ShardPageQuery) -> list[AccessRequest]:
         replica = self._shards.get_replica(query.shard)
         await replica.log.confirm_read()
+        replica.require_verified_history()
+        if query.requester is not None:
+            _require_rollout_record(replica)
         return replica.state.access_requests.list_requests(query.requester, query.page)
 
     async def _list_requesters(self, caller: Identity, query: RequesterQuery) -> set[str]:
         replica = self._shards.get_replica(query.shard)
         await replica.log.confirm_read()
+        replica.require_verified_history()
+        _require_rollout_record(replica)
         return replica.state.access_requests.list_requesters(query.requester_site)
 
     def _get_replica(self, request_id: str) -> ShardReplica:
         replica = self._shards.get_replica(parse_request_id(request_id)[1])
         replica.require_verified_history()
         return replica
+
+
+def _require_rollout_record(replica: ShardReplica) -> None:
+    if replica.record is None:
+        raise UnavailableError(f"shard={replica.shard} has no rollout record, so it may have lost data")
