@@ -7,11 +7,18 @@ from tenbridge.protocol.backup import BackupPosition
 from tenbridge.protocol.data_loss import EntryId
 from tenbridge.protocol.generations import get_first_term
 from tenbridge.storage.commands import StartTermCommand, encode_command
-from tenbridge.storage.origins import get_backup_origin, is_superseded, is_unordered, write_backup_history
+from tenbridge.storage.origins import (
+    BackupOrigin,
+    get_backup_origin,
+    is_superseded,
+    is_unordered,
+    write_backup_history,
+)
 from tenbridge.storage.shard_state import ShardState
 from tests.backup.support import wait_for_saved_position
 from tests.backup.test_generations import copy_disk, install_disk, reopen_closed_site
 from tests.backup.test_newer_backup import NODE, create_clients, empty_nodes, read_state
+from tests.backup.test_repeated_writes import send_request
 from tests.backup.test_restore_order import restore_from_nothing
 
 
@@ -91,6 +98,96 @@ def test_writes_to_a_rebuilt_site_count_for_its_restore(cluster, tmp_path):
         "recreated": ("third", False),
         "excepted": ("first", False),
     }
+
+
+def rebuild_site(cluster):
+    cluster.wipe(*cluster.list_names())
+    cluster.start()
+    return create_clients(cluster)
+
+
+def roll_back_node(cluster, stale_disk):
+    wait_for_saved_position(cluster)
+    install_disk(cluster, NODE, stale_disk)
+    cluster.restart(NODE)
+    reopen_closed_site(cluster, "may have lost")
+
+
+def test_case_deletion_with_a_restored_key_is_refused_while_its_document_exists(cluster, tmp_path):
+    (admin, loader), secret = create_clients(cluster), cluster.state.get_site("site-00").tokens["loader"]
+    request = (cluster, "POST", "/v1/deletions", secret, {"case_ids": ["A"]})
+    loader.put_document("report", "first", {"case_id": "A"})
+    assert send_request(*request) == 200
+    admin.create_backup(tmp_path / "backup")
+    empty_nodes(cluster, NODE)
+    admin.restore_backup(tmp_path / "backup")
+    assert send_request(*request) == 200
+    loader.put_document("report", "second", {"case_id": "A"})
+    assert send_request(*request) == 409
+    assert read_state(loader, ["report"]) == {"report": ("second", False)}
+
+
+def test_backup_keeps_the_result_of_a_case_deletion_that_preceded_a_restore(cluster, tmp_path):
+    admin, loader = create_clients(cluster)
+    loader.put_document("moved", "first", {"case_id": "A"})
+    admin.create_backup(tmp_path / "oldest")
+    loader.put_document("moved", "second", {"case_id": "B"})
+    loader.put_document("deleted", "second", {"case_id": "A"})
+    admin.create_backup(tmp_path / "older")
+    empty_nodes(cluster, NODE)
+    admin.restore_backup(tmp_path / "oldest")
+    loader.delete_cases(["A"])
+    admin.restore_backup(tmp_path / "older")
+    reopen_closed_site(cluster, "restored from a backup")
+    admin.create_backup(tmp_path / "newer")
+    wait_for_saved_position(cluster)
+    empty_nodes(cluster, NODE)
+    admin.restore_backup(tmp_path / "older")
+    for name in ("newer", "older", "oldest", "newer"):
+        admin.restore_backup(tmp_path / name)
+        assert read_state(loader, ["moved", "deleted"]) == {"moved": ("second", False)}
+
+
+@pytest.mark.parametrize("is_rebuilt", [False, True])
+def test_repeated_restore_keeps_a_new_document_shared(cluster, tmp_path, is_rebuilt):
+    admin, loader = create_clients(cluster)
+    loader.put_document("report", "first", {"case_id": "A"})
+    stale_disk = copy_disk(cluster, NODE)
+    cluster.start()
+    loader.put_document("report", "second", {"case_id": "A"}, private=True)
+    admin.create_backup(tmp_path / "backup")
+    if is_rebuilt:
+        admin, loader = rebuild_site(cluster)
+    else:
+        roll_back_node(cluster, stale_disk)
+    loader.delete_cases(["A"])
+    admin.restore_backup(tmp_path / "backup")
+    loader.put_document("report", "third", {"case_id": "B"})
+    admin.restore_backup(tmp_path / "backup")
+    assert read_state(loader, ["report"]) == {"report": ("third", False)}
+
+
+def test_writes_between_two_restores_of_a_rebuilt_site_count_for_the_second(cluster, tmp_path):
+    admin, loader = create_clients(cluster)
+    loader.put_document("report", "first")
+    loader.put_document("moved", "first", {"case_id": "A"})
+    admin.create_backup(tmp_path / "older")
+    loader.put_document("report", "second", private=True)
+    loader.put_document("moved", "second", {"case_id": "B"})
+    admin.create_backup(tmp_path / "newer")
+    admin, loader = rebuild_site(cluster)
+    admin.restore_backup(tmp_path / "older")
+    loader.put_document("report", "third")
+    loader.delete_cases(["A"])
+    admin.restore_backup(tmp_path / "newer")
+    assert read_state(loader, ["report", "moved"]) == {"report": ("third", True), "moved": ("second", False)}
+
+
+def test_stale_state_of_a_later_backup_is_replaced_or_reported(tmp_path):
+    state = ShardState(tmp_path, is_replicated=False)
+    state.apply_entry(1, get_first_term(5), b"")
+    origin, backup = BackupOrigin(3, 50, 6), BackupPosition(0, 100, 5)
+    assert is_superseded(state.store, origin, backup) or is_unordered(state.store, origin, backup)
 
 
 def read_order(tmp_path, origin, backup):

@@ -191,6 +191,7 @@ class DocumentStore:
         self.applied_index, self.applied_term = _read_position(self._database)
         # The generation that followed the shard's last loss of data, or 0.
         self.loss_generation = self.read_value("loss_generation", int, 0)
+        self.has_restored_state = self.read_value("has_restored_state", bool, False)
         # The epoch in the stored keys of all new results, or 0 while that is the current epoch.
         self._result_epoch = self.read_value("result_epoch", int, 0)
         # A seek reads a block of every level, so a write seeks only if its document may have pairs.
@@ -233,6 +234,10 @@ class DocumentStore:
     def record_loss(self, term: int) -> None:
         self.loss_generation = max(get_generation(term), 1)
         self.write_value("loss_generation", self.loss_generation)
+
+    def record_restore(self) -> None:
+        self.has_restored_state = True
+        self.write_value("has_restored_state", True)
 
     def get_revision(self, row: int) -> int:
         """A shard assigns lost rows again, so each loss moves the revisions beyond all earlier ones."""
@@ -366,6 +371,10 @@ class DocumentStore:
 
     def write_tombstone(self, digest: bytes, origin: bytes) -> None:
         self._batch.put(_TOMBSTONE + digest, origin)
+
+    def delete_tombstones(self, ids: Sequence[bytes]) -> None:
+        for document_id in ids:
+            self._batch.delete(_get_tombstone_key(document_id))
 
     def restore_references(self, pairs: Sequence[TrainingPair], deleted_ids: Sequence[str]) -> None:
         """A pair whose id was ever deleted is left out: the live document may be another one."""

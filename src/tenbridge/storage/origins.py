@@ -79,6 +79,7 @@ def parse_entry_origin(
 
 
 def write_backup_history(store: DocumentStore, backup: BackupPosition) -> None:
+    store.record_restore()
     store.write_entry(
         _get_history_key(get_backup_origin(backup)), msgspec.msgpack.encode(backup.last_entries)
     )

@@ -4,8 +4,8 @@ A put without `private` keeps the flag of a lost document too, and a case deleti
 documents of its cases. After the next loss, a backup may be newer than a case deletion, which then counts
 only for backups that precede its generation.
 
-A shard marks absent flags only after a loss, because that needs reads. A site that was rebuilt knows of no
-loss, so every shard marks the ids that a put has shared explicitly.
+A shard marks absent flags only after a loss or a restore, because that needs reads. A site that was rebuilt
+knows of no loss, so every shard marks the ids that a put has shared explicitly.
 """
 
 import hashlib
@@ -42,7 +42,7 @@ from tenbridge.storage.origins import (
 from tenbridge.storage.term_history import read_first_generation
 
 _ASSUMED_FLAG = b"U"  # hash of id -> origin of the state that supplied the flag, or None
-_CASE_MEMBER = b"C"  # hash of id -> origin of the possibly stale row that a case deletion removed
+_CASE_MEMBER = b"C"  # digest of id -> origin of the possibly stale row that a case deletion removed
 _DELETED_CASE = b"D"  # hash of case id, generation, deletion key -> generation, deletion key
 _EXCEPTED_ID = b"E"  # deletion key, hash of id -> nothing
 _SHARED_FLAG = b"S"  # hash of an id that was put with `private` false -> nothing
@@ -63,7 +63,7 @@ def _read_origin_before_case_deletion(store: DocumentStore, document_id: bytes) 
     """As `read_origin`, but disregard a case deletion that has selected a possibly stale row."""
     origin = read_origin(store, document_id)
     if is_current_write(store, origin) and store.find_row(document_id.decode()) is None:
-        mark = store.read_entry(_CASE_MEMBER + _hash_id(document_id))
+        mark = store.read_entry(_CASE_MEMBER + hash_document_id(document_id))
         return origin if mark is None else _decode_flag_origin(mark)
     return origin
 
@@ -73,7 +73,7 @@ def mark_assumed_flags(command: PutKeepingFlagsCommand, store: DocumentStore) ->
     absent_indexes = set(command.absent_flag_indexes)
     for index in set(range(len(command.ids))).difference(absent_indexes, command.private_indexes):
         store.write_entry(_SHARED_FLAG + _hash_id(command.ids[index]), b"")
-    if not store.loss_generation:
+    if not (store.loss_generation or store.has_restored_state):
         return
     explicit_ids = {each for index, each in enumerate(command.ids) if index not in absent_indexes}
     for document_id in dict.fromkeys(command.ids):
@@ -90,13 +90,16 @@ def mark_assumed_flags(command: PutKeepingFlagsCommand, store: DocumentStore) ->
 def has_assumed_flag(store: DocumentStore, document_id: bytes, backup: BackupPosition) -> bool:
     """Return whether a put has kept a flag that may be older than `backup`."""
     if (mark := store.read_entry(_ASSUMED_FLAG + _hash_id(document_id))) is None:
-        return (
+        origin = read_tombstone_origin(store, hash_document_id(document_id))
+        if not (
             isinstance(read_origin(store, document_id), int)
             and backup.generation < read_first_generation(store)
-            and not isinstance(read_tombstone_origin(store, hash_document_id(document_id)), int)
+            and not isinstance(origin, int)
             and store.read_entry(_SHARED_FLAG + _hash_id(document_id)) is None
-        )
-    origin = _decode_flag_origin(mark) if mark else None
+        ):
+            return False
+    else:
+        origin = _decode_flag_origin(mark) if mark else None
     return origin is None or is_superseded(store, origin, backup) or is_unordered(store, origin, backup)
 
 
@@ -111,11 +114,12 @@ def mark_deleted_cases(command: MarkDeletedCasesCommand, store: DocumentStore) -
 
 def mark_deleted_documents(ids: list[bytes], store: DocumentStore, *, is_case_deletion: bool) -> None:
     """A lost write may have moved a document out of the deleted case. Any other delete unmarks it."""
-    for document_id in ids if store.loss_generation else ():
+    for document_id in ids if store.loss_generation or store.has_restored_state else ():
         origin = read_origin(store, document_id) if is_case_deletion else None
         may_be_stale = origin is not None and not is_current_write(store, origin)
         store.write_entry(
-            _CASE_MEMBER + _hash_id(document_id), msgspec.msgpack.encode(origin) if may_be_stale else None
+            _CASE_MEMBER + hash_document_id(document_id),
+            msgspec.msgpack.encode(origin) if may_be_stale else None,
         )
 
 
@@ -161,6 +165,11 @@ def restore_origins(command: RestoreOriginsCommand, store: DocumentStore) -> lis
     for row in command.unchanged_rows:
         if is_superseded(store, read_row_origin(store, row), backup):
             write_row_origin(store, row, origin)
+    for digest in command.deleted_digests or map(hash_document_id, command.deleted_ids):
+        # The case deletion now follows this backup's state of the id.
+        mark = store.read_entry(_CASE_MEMBER + digest)
+        if mark is not None and is_superseded(store, _decode_flag_origin(mark), backup):
+            store.write_entry(_CASE_MEMBER + digest, msgspec.msgpack.encode(origin))
     if not command.deleted_digests:
         # These deletes belong to a case deletion, which is newer than the backup's writes.
         position = msgspec.structs.replace(backup, write_term=None, source=None)
@@ -177,8 +186,14 @@ def restore_origins(command: RestoreOriginsCommand, store: DocumentStore) -> lis
     return deleted_ids
 
 
+def _is_deleted_by(store: DocumentStore, origin: Origin | None, tombstone: BackupPosition) -> bool:
+    """A tombstone whose source holds the document is that of a case deletion after that source."""
+    is_source = isinstance(origin, BackupOrigin) and origin.position == tombstone.source
+    return (is_source and tombstone.write_term is None) or is_superseded(store, origin, tombstone)
+
+
 def _delete_older_documents(store: DocumentStore, ids: list[bytes], position: BackupPosition) -> list[bytes]:
-    ids = [each for each in ids if is_superseded(store, read_origin(store, each), position)]
+    ids = [each for each in ids if _is_deleted_by(store, read_origin(store, each), position)]
     store.delete_documents(ids, msgspec.msgpack.encode(get_backup_origin(position)))
     return ids
 

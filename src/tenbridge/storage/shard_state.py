@@ -91,6 +91,13 @@ def create_expired_key_error() -> ConflictError:
     )
 
 
+def create_restored_key_error() -> ConflictError:
+    return ConflictError(
+        "a restored backup holds this Idempotency-Key, and applying the request now could undo later "
+        "writes; send a new key to apply it again"
+    )
+
+
 class ControlState(msgspec.Struct):
     """All of a shard's state besides documents. Only shard 0 uses `fenced_below`, `witness` and `access`."""
 
@@ -150,6 +157,9 @@ class ShardState:
                         write_backup_history(self.store, backup)
                         origins = [get_backup_origin(backup)]
                     result = self._restore_rows(command.put, origins * len(command.put.ids))
+                    if isinstance(result, int):
+                        # In a later backup, a tombstone of these ids could count as newer than its row.
+                        self.store.delete_tombstones(command.put.ids)
             elif isinstance(command, RestorePrivateFlagCommand):
                 rows = [command.rows] if isinstance(command.rows, int) else command.rows
                 if all(map(self.store.rows.is_live, rows)):
@@ -205,6 +215,10 @@ class ShardState:
 
     def is_key_applied(self, key: bytes) -> bool:
         return self.store.read_result(self.control.key_epoch, key) is not None
+
+    def is_key_restored(self, key: bytes) -> bool:
+        earlier = self.store.read_result(self.control.key_epoch, key)
+        return earlier is not None and earlier[0] == _RESTORED_RESULT
 
     def is_key_expired(self, key: bytes) -> bool:
         """Return whether `key` was applied before the previous epoch."""
@@ -316,10 +330,7 @@ class ShardState:
                 return []
         elif self._is_result_current(command, None):
             return None
-        return ConflictError(
-            "a restored backup holds this Idempotency-Key, and applying the request now could undo later "
-            "writes; send a new key to apply it again"
-        )
+        return create_restored_key_error()
 
     def _restore_keys(self, keys: list[bytes]) -> None:
         for key in keys:

@@ -27,7 +27,7 @@ from tenbridge.storage.commands import DeleteRowsCommand, MarkDeletedCasesComman
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.origins import is_current_write, read_origin
 from tenbridge.storage.rows import RowSnapshot
-from tenbridge.storage.shard_state import create_expired_key_error
+from tenbridge.storage.shard_state import create_expired_key_error, create_restored_key_error
 from tenbridge.terms.conditions import encode_case_ranges, encode_padded_case_ranges, select_rows
 from tenbridge.terms.shard_terms import TermView
 from tenbridge.transport.network import Network
@@ -85,6 +85,9 @@ class CaseDeletionService:
             if document_count and request.moved_chunks_only:
                 # A moved chunk is saved empty and then overwritten, possibly after its row was selected.
                 await _delete_candidates(replica, request)
+        elif replica.state.is_key_restored(request.key):
+            if await _delete_candidates(replica, replace(request, dry_run=True)):
+                raise create_restored_key_error()
         elif replica.state.is_key_expired(request.key) and await _delete_candidates(
             replica, replace(request, dry_run=True)
         ):
