@@ -13,17 +13,18 @@ search waits for a renewal for a quarter of its timeout, at most 2 s, and then r
 until shard 0 confirms it.
 
 **Rejected.** A lease of 3 s would keep the change's duration, but is about as long as an election, so the crash of one leader
-could change the ranking. Refusing the search would end searches of other sites while the own site is down. Acknowledging the
+could change the ranking. Refusing the search would keep the former check, but break the guarantee that a search filtered to reachable sites
+succeeds while a majority is up. Acknowledging the
 change only once every gateway has confirmed it needs a list of gateways, lets one dead gateway prevent the change, and leaves a
 cut-off one sending hashes meanwhile.
 
 **Cost.** A change of `send_terms` takes 10 s instead of 3 s. A gateway without shard 0 ranks densely, and says so in `ranking`;
 it cannot tell that outage from a partition behind which the setting was turned off. The fault check required hybrid ranking under
 every fault. It now accepts dense ranking only when the gateway itself had a fault, or its site had one at least 7 s earlier and
-has not had 15 s to recover, and verifies the scores for the stated ranking.
+has not had 5 s to recover, and verifies the scores for the stated ranking.
 
 **Test.** `tests/gateway/test_term_policy.py`; `tests/faults/test_ranking_checker.py` for the limits of the check.
 
 An independent review found the fault check's first exemption too wide: it accepted dense ranking after one node's fault, or
 another gateway's. It now needs a fault of the answering gateway, or 7 s throughout which two of its site's nodes had a fault,
-were separated from it, or were recovering. A second review notes that the 15 s for recovery are too generous after a pause. The review also proposed to require the wait for a renewal; a search inherits that from its batch, so it is not checked.
+were separated from it, or were recovering. A second review found the first 15 s for recovery too generous after a pause. The review also proposed to require the wait for a renewal; a search inherits that from its batch, so it is not checked.
