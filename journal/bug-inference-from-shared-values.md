@@ -12,4 +12,4 @@ the rest none was tried. A searched bank can score a query against any text of i
 from it. Rounds would need differential privacy. The README's introduction now says that vectors and text are not sent, and that
 they can be inferred.
 
-**Expected failure.** The first five tests of `tests/known_issues/test_inference.py`.
+**Expected failure.** The tests of `tests/known_issues/test_inference.py`, other than the two about document counts.
