@@ -14,4 +14,4 @@ replicas. Another shard adopts its record only after a majority of shard 0 has f
 **Cost.** One flush per such entry, and up to 2 s per reopening and lost shard beside a silent node. Peers that crash between the entry and the end of
 its flush still cause the refusal, which is the safe outcome.
 
-**Test.** `tests/backup/test_replacement_after_restart.py`. No test places a crash inside the flush.
+**Test.** `tests/backup/test_replacement_after_restart.py`. The expected failure in `tests/known_issues/test_replacement.py` omits the flush, as a crash before its end does.

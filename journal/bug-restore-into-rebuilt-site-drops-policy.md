@@ -9,6 +9,6 @@
 **Fix.** A backup adds its restrictions to a policy that no administrator has changed. `default_revision` tracks that, because imports of configured training
 settings also advance the revision. Starting a full recovery was rejected: a gateway's copy of the default policy could tie with the backup's.
 
-**Cost.** `released_fields` must be set again. A default policy that an earlier release extended by an import counts as changed.
+**Cost.** `released_fields` must be set again. **Still open:** a default policy that an earlier release extended by an import counts as changed, so it gets no restrictions.
 
-**Test.** `tests/backup/test_restored_access.py`.
+**Test.** `tests/backup/test_restored_access.py`; the open case is an expected failure there.

@@ -13,6 +13,6 @@ A finished request is removed after 512 later ones of its member and shard, and 
 So a removed request that may have been approved leaves a tombstone with its cursor, and no document id. A flag in the command keeps replays of earlier logs unchanged.
 
 **Cost.** A restored denial lacks its note, and an ended request appears as declined. Tombstones stay; each takes an approver's decision.
-Requests that an earlier release removed have none.
+**Still open:** requests that an earlier release removed have none, so its backup holds no trace of their withdrawal.
 
-**Test.** `tests/backup/test_restored_access.py`.
+**Test.** `tests/backup/test_restored_access.py`; the open case is an expected failure there.

@@ -9,7 +9,7 @@ from tenbridge.protocol.policy import SitePolicy, TrainingSettings
 from tenbridge.storage.access_requests import MAX_STORED_REQUESTS
 from tenbridge.storage.access_state import AccessState
 from tests.backup.test_generations import NODES, reopen_closed_site, replace_node
-from tests.process.support import create_cluster
+from tests.process.support import apply_patches, create_cluster
 from tests.support import wait_until
 
 BACKUP_COPY = PolicyCopy(
@@ -17,9 +17,22 @@ BACKUP_COPY = PolicyCopy(
 )
 
 
-@pytest.mark.parametrize("later_request_count", [0, MAX_STORED_REQUESTS])
-def test_restore_over_a_stale_replica_applies_revocations_and_denials(tmp_path, later_request_count):
-    with create_cluster(tmp_path / "cluster", sites=2, shards=2) as cluster:
+@pytest.mark.parametrize(
+    ("later_request_count", "patches"),
+    [
+        (0, []),
+        (MAX_STORED_REQUESTS, []),
+        pytest.param(
+            MAX_STORED_REQUESTS,
+            ["omit_withdrawal_tombstones"],
+            marks=pytest.mark.xfail(
+                reason="earlier releases left no tombstone", raises=AssertionError, strict=True
+            ),
+        ),
+    ],
+)
+def test_restore_over_a_stale_replica_applies_revocations_and_denials(tmp_path, later_request_count, patches):
+    with apply_patches(*patches), create_cluster(tmp_path / "cluster", sites=2, shards=2) as cluster:
         admin = cluster.create_client(role="admin", read_retry_timeout_s=60)
         loader, approver = cluster.create_client(role="loader"), cluster.create_client(role="approver")
         requester, request_ids = cluster.create_client("site-01"), {}
@@ -74,6 +87,15 @@ def test_restore_into_a_rebuilt_consortium_applies_the_restrictions(tmp_path):
         admin.restore_backup(tmp_path / "backup")
         policy = admin.change_policy(reopen=True)
         assert (policy.blocked_sites, policy.train, policy.excluded_terms) == (["site-01"], False, ["Lopez"])
+
+
+@pytest.mark.xfail(reason="that import equals an administrator's change", raises=AssertionError, strict=True)
+def test_backup_restricts_a_default_policy_with_an_import_by_an_earlier_release():
+    state = AccessState()
+    state.import_training("node-0", TrainingSettings(True, ("Adams",)), keeps_default_policy=False)
+    state.close_site(DataLoss("documents were restored"), 1_000)
+    state.reinstate_policy(BACKUP_COPY)
+    assert state.policy.blocked_sites == {"south"}
 
 
 @pytest.mark.parametrize("is_changed", [False, True])

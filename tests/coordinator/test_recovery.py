@@ -38,6 +38,17 @@ async def restore_sites(world, backups):
         vars(site).update(deepcopy(backup))
 
 
+async def lose_active_version(world):
+    """Activate version 3, and restore version 2. Return a site and its record of version 3."""
+    await activate_round(world)
+    site = world.sites["site-0"]
+    backup = back_up_site(site)
+    await activate_round(world)
+    surviving_record = site.signed_record
+    await restore_sites(world, 3 * [backup])
+    return site, surviving_record
+
+
 def lose_weights(world, lost_sha256):
     async def fetch_weights(sha256, *_):
         if sha256 == lost_sha256:
@@ -87,12 +98,7 @@ async def test_site_joins_although_retired_weights_are_lost(world):
 
 @in_consortium()
 async def test_record_of_a_lost_version_is_replaced_by_a_rollback(world):
-    await activate_round(world)
-    site = world.sites["site-0"]
-    backup = back_up_site(site)
-    await activate_round(world)
-    surviving_record = site.signed_record
-    await restore_sites(world, 3 * [backup])
+    site, surviving_record = await lose_active_version(world)
     await world.restart_coordinator()
     await world.wait_for_active_version(2)
     site.adopt_record(surviving_record, read_time())

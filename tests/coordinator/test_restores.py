@@ -14,6 +14,7 @@ from tests.coordinator.test_recovery import (
     activate_round,
     back_up_site,
     interrupt_publication,
+    lose_active_version,
     lose_weights,
     restore_from_unequal_backups,
     restore_sites,
@@ -197,12 +198,7 @@ def test_round_omits_the_origin_only_if_a_majority_lacks_it(silent_count, outage
 
 @in_consortium()
 async def test_outage_does_not_change_the_target_of_the_rollback_from_a_lost_version(world):
-    await activate_round(world)
-    site = world.sites["site-0"]
-    backup = back_up_site(site)
-    await activate_round(world)
-    surviving_record = site.signed_record
-    await restore_sites(world, 3 * [backup])
+    site, surviving_record = await lose_active_version(world)
     silence_sources(world, compute_digest(b"weights of round 1"), 3, 20)
     site.adopt_record(surviving_record, read_time())
     await world.restart_coordinator()

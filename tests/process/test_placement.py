@@ -134,9 +134,16 @@ def test_node_whose_ids_fit_a_wrong_shard_count_accepts_the_true_one_again(tmp_p
         assert wait_until(lambda: read_placement(get_data_directory(cluster, NODE))).shard_count == 2
 
 
-@pytest.mark.parametrize("shard_count", [1, 2, 3, 8])
-def test_shard_0_alone_is_accepted_only_under_its_shard_count(tmp_path, shard_count):
-    ids = [each.encode() for each in create_texts("case", 3_000) if compute_shard(each, shard_count) == 0]
+@pytest.mark.parametrize(
+    ("shard_count", "document_count"),
+    [
+        *((shard_count, 3_000) for shard_count in (1, 2, 3, 8)),
+        pytest.param(2, 20, marks=pytest.mark.xfail(strict=True, reason="few ids fit a count by chance")),
+    ],
+)
+def test_shard_0_alone_is_accepted_only_under_its_shard_count(tmp_path, shard_count, document_count):
+    texts = create_texts("case", document_count)
+    ids = [each.encode() for each in texts if compute_shard(each, shard_count) == 0]
     database = open_database(tmp_path / "documents/shard-0/0")
     database.put(b"c" + bytes(8), msgspec.msgpack.encode(ids))
     database.close()

@@ -99,6 +99,24 @@ def extend_gateway_report_timeout():
     shards.GATEWAY_REPORT_TIMEOUT_S = 3600
 
 
+def skip_requested_flushes():
+    """A killed node leaves the database of one that crashed before a requested flush ended."""
+    from tenbridge.replication.storage import ReplicaStorage
+
+    ReplicaStorage.request_flush = lambda self: None
+
+
+def omit_withdrawal_tombstones():
+    """Nodes remove finished access requests as earlier releases did."""
+    from tenbridge.node.documents import access_requests
+    from tenbridge.storage.commands import AddAccessRequestCommand
+
+    def create_command(request, **options):
+        return AddAccessRequestCommand(request, **options | {"keeps_withdrawals": False})
+
+    access_requests.AddAccessRequestCommand = create_command
+
+
 def simulate_fast_disk():
     """No fsync waits for a busy machine's disk. A killed process's writes stay in the page cache."""
     os.fsync = os.fdatasync = lambda file: None
