@@ -12,16 +12,15 @@ does the same for the numbers of interrupted operations whose manifests it did n
 manifest, so it outlives the registry. A takeover uses the list of the highest epoch. If it recovers any version, it first stores its
 own list at a majority, so that an old registry cannot abandon a version that has been reported as committed.
 
-A coordinator also keeps its list in memory across its terms, where it counts like an old registry's. Before, a running leader forgot it with the
-registry. A takeover treats the listed numbers as used, because sites that were restored from backups no longer refuse them.
-It [ignores those that only its memory holds](bug-takeover-abandons-committed-versions.md).
+A takeover treats the listed numbers as used, because sites that were restored from backups no longer refuse them.
 
 **Rejected.**
+- The list in the coordinator's memory across its terms: built in 3358e09, and [undone](bug-remembered-list-outranks-newer-list.md) after it had lost committed versions twice.
 - A mark in the registry alone: after a loss and then a restore of an old registry, it would drop a committed version.
 - The list in the rollout record: records are ordered by active version before epoch, so an old list could replace a newer one.
 - Keeping the round running until the outcome is certain: it would not end within `round_timeout_s`.
 
-**Open.** If the registry is lost before a majority has the list, and another or a restarted coordinator takes over, the version can still be committed. The sites are then in the same
+**Open.** If the registry is lost before a majority has the list, the version can still be committed. The sites are then in the same
 state as after a success whose replies arrived, and P6 demands that such a version is kept.
 
 No protocol avoids this. Take a successful run, and the last message after which a majority's state implies a commit without the registry.
@@ -31,6 +30,6 @@ A second phase of commit marks only makes the mark that message. What remains is
 
 **Cost.** Optional fields in the witness state and two messages, one registry key, and one more read of each site per takeover.
 
-**Tests.** In `tests/coordinator/test_coordinator.py`: the tests named `test_failed_*`, of which one is an expected failure,
+**Tests.** In `tests/coordinator/test_coordinator.py`: the tests named `test_failed_*`, of which two are expected failures,
 `test_round_that_a_takeover_failed_stays_failed_when_its_only_holder_returns`, and
 `test_old_registry_cannot_abandon_a_version_that_a_later_leader_committed`. In `test_recovery.py`: `test_abandoned_number_is_not_reused_after_the_sites_are_restored`.

@@ -11,7 +11,7 @@ Likewise, a round whose number a backup held without its version counted as fail
 
 **Fix.**
 - A takeover abandons no number up to the record's newest version.
-- It ignores the remembered numbers that no site has reserved any more.
+- It ignored the remembered numbers that no site had reserved any more. That was insufficient, and the remembered list [is gone](bug-remembered-list-outranks-newer-list.md).
 - Each manifest names the `previous_version` that was committed before it. That signed proof overrides any list of abandoned versions or failed rounds.
 - A failure that was only inferred from a round's number excludes no manifest. The list of abandoned versions covers real ones.
 - A failed download abandons a version only if a site that lacks it has reserved its number. Otherwise those sites were restored, and the takeover waits.

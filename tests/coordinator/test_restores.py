@@ -111,6 +111,41 @@ async def test_remembered_abandoned_number_abandons_no_lower_version(world):
     assert await list_versions(world) == [1, 2, 3]
 
 
+async def restore_all_sites_to_lower_epoch(world, backup):
+    """The coordinator keeps running. Each registry loss before the restore increments its epoch."""
+    for _ in range(5):
+        await asyncio.sleep(10)
+        world.registry = {}
+    await asyncio.sleep(10)
+    restore_majority(world, backup)
+    vars(world.sites["site-2"]).update(deepcopy(backup))
+    await asyncio.sleep(20)
+
+
+@in_consortium()
+async def test_list_from_before_a_restore_abandons_no_later_version(world):
+    await asyncio.sleep(10)
+    backup = back_up_site(world.sites["site-0"])
+    await fail_rollback(world)
+    await restore_all_sites_to_lower_epoch(world, backup)
+    await run_rejected_round(world)
+    assert await list_versions(world) == [1, 2]
+    world.registry = {}
+    await asyncio.sleep(20)
+    assert await list_versions(world) == [1, 2]
+
+
+@in_consortium()
+async def test_list_from_before_a_restore_commits_no_later_failed_rollback(world):
+    await asyncio.sleep(10)
+    await restore_all_sites_to_lower_epoch(world, back_up_site(world.sites["site-0"]))
+    await fail_rollback(world)
+    await asyncio.sleep(10)
+    world.registry = {}
+    await asyncio.sleep(20)
+    assert await list_versions(world) == [1]
+
+
 @in_consortium()
 async def test_late_site_restores_a_newest_version_that_was_rejected(world):
     await asyncio.sleep(10)

@@ -13,12 +13,7 @@ from tenbridge.errors import NotLeaderError, TenbridgeError, UnavailableError
 from tenbridge.files import is_disk_stalled
 from tenbridge.protocol.backup import VersionHistory
 from tenbridge.protocol.method import Empty, Identity
-from tenbridge.protocol.versions import (
-    READ_COORDINATOR_MODEL,
-    AbandonedVersions,
-    ModelChunk,
-    ReadModelRequest,
-)
+from tenbridge.protocol.versions import READ_COORDINATOR_MODEL, ModelChunk, ReadModelRequest
 from tenbridge.registry.base import Registry
 from tenbridge.registry.leadership import TAKEOVER_TIMEOUT_S, Election, Lease
 from tenbridge.service import TaskSet
@@ -42,8 +37,6 @@ class CoordinatorService:
         self.election = Election(registry, context.name)
         self.leader: Leader | None = None
         self._takeover_failure = ""
-        self._history: History | None = None
-        self._previous_abandoned = AbandonedVersions()
 
     async def run(self) -> None:
         """Run until cancelled."""
@@ -102,12 +95,6 @@ class CoordinatorService:
         """Lead, and return only to resign."""
         loop = asyncio.get_running_loop()
         history = History(lease, await lease.read_entries(), self.context.verifier)
-        if self._history is not None:
-            # The registry may have been lost before a majority of sites received the previous term's list.
-            self._previous_abandoned = max(
-                self._previous_abandoned, self._history.abandoned, key=AbandonedVersions.get_sort_key
-            )
-        self._history = history
         witnesses = Witnesses(self.context, lease, tasks)
         contact_time = loop.time()
         term_start_time = time.monotonic()
@@ -132,7 +119,7 @@ class CoordinatorService:
         self, history: History, witnesses: Witnesses, tasks: TaskSet
     ) -> Leader | None:
         try:
-            state = await take_over(self.context, history, witnesses, self._previous_abandoned)
+            state = await take_over(self.context, history, witnesses)
         except TenbridgeError as error:
             if error.detail != self._takeover_failure:
                 logger.warning("the takeover failed and will be repeated: %s", error)

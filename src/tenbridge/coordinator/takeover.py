@@ -39,13 +39,8 @@ HOLDER_RETRY_TIMEOUT_S = 3.0
 HOLDER_DOWNLOAD_TIMEOUT_S = 10.0
 
 
-async def take_over(
-    context: CoordinatorContext, history: History, witnesses: Witnesses, previous_abandoned: AbandonedVersions
-) -> RolloutState:
-    """Raises UnavailableError without a majority of sites; it can then be called again.
-
-    `previous_abandoned` is the list of this process's earlier terms.
-    """
+async def take_over(context: CoordinatorContext, history: History, witnesses: Witnesses) -> RolloutState:
+    """Raises UnavailableError without a majority of sites; it can then be called again."""
     reports, record = await _read_witnesses(context, history, witnesses)
     revision = context.consortium.revision
     if record is not None and revision < record.consortium_revision:
@@ -54,7 +49,7 @@ async def take_over(
             f"revision={record.consortium_revision}; install the current file"
         )
     await history.clear_foreign_entries()
-    await _recover_manifests(context, history, witnesses, reports, record, previous_abandoned)
+    await _recover_manifests(context, history, witnesses, reports, record)
     if not history.manifests:
         await _publish_initial_model(context, history, witnesses)
     # A site that did not answer may hold the manifest of an interrupted operation, which now has failed.
@@ -124,7 +119,6 @@ async def _recover_manifests(
     witnesses: Witnesses,
     reports: dict[str, WitnessReport],
     record: RolloutRecord | None,
-    previous_abandoned: AbandonedVersions,
 ) -> None:
     # Each distinct manifest is decoded once, however many sites hold it.
     opened = {signed: history.manifests[version] for version, signed in history.signed_manifests.items()}
@@ -141,14 +135,8 @@ async def _recover_manifests(
         for number, info in history.rounds.items()
         if info.state == "failed" and info.start_time is not None
     }
-    # Restored sites lack the higher numbers, and also the committed versions between those numbers.
-    highest_version = witnesses.highest_numbers["version"]
-    reserved_versions = tuple(each for each in previous_abandoned.versions if each <= highest_version)
     abandoned = max(
-        history.abandoned,
-        replace(previous_abandoned, versions=reserved_versions),
-        *(each.abandoned for each in reports.values()),
-        key=AbandonedVersions.get_sort_key,
+        history.abandoned, *(each.abandoned for each in reports.values()), key=AbandonedVersions.get_sort_key
     )
     # These were committed, whatever was decided while their sites awaited a restore.
     referenced = select_referenced_manifests(opened.values(), record)
