@@ -78,10 +78,14 @@ async def simulate_unequal_restore(seed):
             backups += [back_up_site(world.sites["site-0"]), await operation(world)]
             await asyncio.sleep(10)
         expected = dict((await world.get_leader()).history.manifests)
-        restore_majority(world, rng.choice([each for each in backups if each]))
+        backup = rng.choice([each for each in backups if each])
+        abandoned_versions = (await world.get_leader()).history.abandoned.versions
+        # Known issue: operations that failed after the backup can take effect. No other version may appear.
+        exempt_versions = set(abandoned_versions) - set(backup["witness"].abandoned.versions)
+        restore_majority(world, backup)
         await take_over_without_last_site(world, rng.randrange(4), rng.random() < 0.5)
         actual = (await world.get_leader()).history.manifests
-        assert {version: actual.get(version) for version in expected} == expected
+        assert {version: actual[version] for version in actual.keys() - exempt_versions} == expected
 
 
 @pytest.mark.parametrize("seed", range(20))

@@ -1,0 +1,16 @@
+# A restore with a waiting version stops training and rollouts
+
+**Found by** a tester. 51396a0 has it too.
+
+**Symptom.** All banks were backed up while version 2 was building and 3 was waiting. After the consortium's restore, version 3 stayed at 0%,
+and every round failed with "no source delivered the weights", in 2 of 2 runs. A manual rollback repaired it.
+
+**Cause.** A backup holds every manifest, but only the weights of the active and the building version. Rollouts and rounds both select the newest released version,
+and `_fetch_planned_weights` replaces only a lost reference.
+
+**Open.** There was no time to test a fix, so none was tried.
+
+**Proposed fix.** Extend the automatic rollback: if every member has answered and lacks the newest released version's weights, roll back to the newest version with weights.
+That repairs rounds and rollouts, also with existing backups. New backups should also hold the waiting version's weights, so that its training is kept.
+
+**Expected failure.** `test_round_commits_after_a_restore_with_a_waiting_version` in `tests/known_issues/test_late_restore.py`.
