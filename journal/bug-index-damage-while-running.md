@@ -32,4 +32,4 @@ seconds after its build verified them; they can affect only the search effort.
 **Tests.** `tests/index/test_verification.py`, `tests/terms/test_damaged_segments.py`, which damages every block in turn, and
 `tests/process/test_index_damage.py`.
 
-The reproduction script names the suffix `.terms2`. It passes with `.terms3`.
+The reproduction script names the suffix `.terms2`. It passes with the current one.

@@ -97,6 +97,28 @@ def test_combining_mark_is_no_symbol(shard, word):
     assert list_filter_notices(shard, {"kind": f"{word},{word}"}, has_hits=False)
 
 
+@pytest.mark.parametrize("value", ["aml\u200d", "aml\ufe0f", "\u200caml"])
+def test_invisible_character_at_the_edge_of_a_value_has_a_notice(shard, value):
+    shard.put_text(metadata={"kind": "aml"}, document_id="a")
+    assert list_filter_notices(shard, {"kind": value}, has_hits=False)
+
+
+def test_long_value_is_not_classified_character_by_character(shard, monkeypatch):
+    shard.put_text(metadata={"kind": "aml"}, document_id="a")
+    monkeypatch.setattr("tenbridge.terms.notices.unicodedata", None)
+    (notice,) = list_filter_notices(shard, {"kind": "".join(map(chr, range(0x4E00, 0x9000)))}, has_hits=False)
+    assert notice.code == "literal_value"
+
+
+@pytest.mark.parametrize(
+    "value", ["2024-03-31,2024-04-01", "2024-03-01..2024-03-31", "2024-31-03", " 2024-03-31", "2024-03-31 "]
+)
+def test_text_that_starts_like_a_date_has_a_notice_beside_a_date(shard, value):
+    shard.put_text(metadata={"opened": "2024-03-31"}, document_id="a")
+    (notice,) = list_filter_notices(shard, {"opened": ["2024-01-15", value]}, has_hits=False)
+    assert notice.code == "type_mismatch"
+
+
 def test_operator_for_a_field_of_nulls_has_a_notice(shard):
     shard.put_text(metadata={"kind": None}, document_id="a")
     (notice,) = list_filter_notices(shard, {"kind": "!=x"}, has_hits=False)

@@ -201,6 +201,26 @@ def test_different_numbers_do_not_match(search, text):
     assert not matches_term(search, text)
 
 
+@pytest.mark.xfail(reason="the account is also read as a phone number", raises=AssertionError, strict=True)
+@pytest.mark.parametrize(
+    ("search", "text"),
+    [
+        ("001-48213-90577", "48213-90577-205"),
+        ("001-48213-90577", "205-A-48213-90577"),
+        ("004412345678", "012345678"),
+        ("012345678", "004412345678"),
+    ],
+)
+def test_zero_padded_account_matches_no_other_account(search, text):
+    assert not matches_query(search, text)
+
+
+@pytest.mark.xfail(reason="the text may be a part of another account", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("text", ["447700900123", "Tel07700900123", "07700 900999\n07700 900123"])
+def test_phone_number_with_00_finds_each_spelling(text):
+    assert matches_query("0044 7700 900123", text)
+
+
 @pytest.mark.parametrize(
     ("first", "second"),
     [

@@ -10,8 +10,9 @@ from contextlib import suppress
 import msgspec
 
 from tenbridge.encoder.folding import fold_text
+from tenbridge.errors import InvalidRequestError
 from tenbridge.protocol.api import Notice, SearchRequest
-from tenbridge.terms.conditions import VALUE_KINDS, FieldKinds, split_field_kinds
+from tenbridge.terms.conditions import VALUE_KINDS, FieldKinds, encode_bound_range, split_field_kinds
 from tenbridge.terms.filters import list_conditions
 from tenbridge.terms.syntax import find_operators, find_quoted_phrases, has_unquoted_words, has_wildcard
 from tenbridge.terms.text import Identifiers, find_identifiers
@@ -33,7 +34,9 @@ _KIND_HINTS = {
 }
 # Any space or symbol, except one "-", "_" or "." inside a word.
 _VALUE_SYMBOL = re.compile(r"[^\w.-]|(?<![^\W_])[-_.]|[-_.]$")
-_ISO_DATE = re.compile(r"\s*\d{4}-\d\d-\d\d")
+_INVISIBLE_EDGE = re.compile(r"^[\u200c\u200d\ufe00-\ufe0f]|[\u200c\u200d\ufe00-\ufe0f]$")
+# Classifying more non-ASCII characters of one field's values would hold the event loop.
+_MAX_CLASSIFIED_LENGTH = 4096
 _ZERO_FRACTION = re.compile(r"\.0+$")
 _decode_scalar = msgspec.json.Decoder(int | float | bool | None).decode
 
@@ -156,7 +159,8 @@ def _explain_filter(
         kinds = {masks[index]: split_field_kinds(masks[index]) for masks in field_kinds.values()}
         if not has_hits and any(_is_text_comparison(*each) for each in kinds.values()):
             notices += _explain_literal_value(field, texts)
-        has_text = not all(map(_ISO_DATE.match, texts))
+        text_set = set(texts)
+        has_text = not all(_is_date(text.strip() if text.strip() in text_set else text) for text in texts)
         for mask in sorted(kinds):
             for cause in _explain_clause(field, *kinds[mask], has_text=has_text):
                 sites_by_cause[cause] |= {site for site, masks in field_kinds.items() if masks[index] == mask}
@@ -195,6 +199,14 @@ def _list_texts(values: Sequence[object]) -> list[str]:
     return texts
 
 
+def _is_date(text: str) -> bool:
+    """The only strings that a range accepts as bounds are dates."""
+    try:
+        return text.isascii() and bool(encode_bound_range("", [("gte", text)]))
+    except InvalidRequestError:
+        return False
+
+
 def _is_text_comparison(clause_kinds: FieldKinds, stored_kinds: FieldKinds) -> bool:
     """A field that holds only null has no type, so it counts as text."""
     is_untyped = bool(stored_kinds) and not stored_kinds & VALUE_KINDS
@@ -203,13 +215,18 @@ def _is_text_comparison(clause_kinds: FieldKinds, stored_kinds: FieldKinds) -> b
 
 def _has_symbol(text: str) -> bool:
     """Combining marks and zero-width joiners belong to a word, although `re` does not count them."""
+    if text.isascii():
+        return bool(_VALUE_SYMBOL.search(text))
+    if _INVISIBLE_EDGE.search(text):
+        return True
     marks = [each for each in set(text) if unicodedata.category(each)[0] == "M" or each in "\u200c\u200d"]
     return bool(_VALUE_SYMBOL.search(text.translate(dict.fromkeys(map(ord, marks)))))
 
 
-def _explain_literal_value(field: str, texts: Iterable[str]) -> Iterator[Notice]:
+def _explain_literal_value(field: str, texts: Sequence[str]) -> Iterator[Notice]:
     """Any space or symbol may be meant as a separator or an operator."""
-    if compound_texts := [text for text in map(str.strip, texts) if _has_symbol(text)]:
+    is_too_long = sum(len(text) for text in texts if not text.isascii()) > _MAX_CLASSIFIED_LENGTH
+    if compound_texts := [text for text in map(str.strip, texts) if is_too_long or _has_symbol(text)]:
         yield Notice(
             "literal_value",
             f"{reprlib.repr(compound_texts[0])} was read as one value, which the field {field} must equal. "
