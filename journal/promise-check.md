@@ -528,6 +528,14 @@ searches that waited were late, by up to 184 ms, or failed, all within three sin
 failed round's retry starting a new round. It made eleven runs with 1,065 faults on a783a12 to 4643f6f, of which nine passed. Its user attributed the two failures,
 both on a783a12, to the checker: it expected a rollback to an uncommitted version to succeed, and ignored abstaining sites. No run covered restores or upgrades.
 
+**With slow disks again,** `--seed 31 --duration 420` passed on 51396a0 (81 faults, 55,181 of 60,170 searches answered), and run 92's options on 75ce379
+(76 faults, 65,450 of 70,225). Of the searches that waited, 23 of 151 and 19 of 321 were late or failed; 21 of the 23 were one burst, 24 ms late at most.
+
+**Across restores and upgrades,** a third tester's checker made twelve runs on 51396a0 to a541c52. The three with ordinary faults (344 in all) and the two with
+an upgrade passed. Of the other seven, which lost several disks or restored backups, one was aborted by a wrong refusal of `replace`, and six failed. Three showed that a
+case deletion on a stale shard lost a moved document, one a 404 at an emptied site, and two only checker errors or the known unknown order of restored
+state. Those three bugs are fixed, but the runs were not repeated. Two differing ids of one run were not traced.
+
 ## Not covered
 
 Drifting or frozen clocks on real processes (only steps were injected), network traffic for P9, and corpora beyond
