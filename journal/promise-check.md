@@ -534,7 +534,7 @@ both on a783a12, to the checker: it expected a rollback to an uncommitted versio
 **Across restores and upgrades,** a third tester's checker made twelve runs on 51396a0 to a541c52. The three with ordinary faults (344 in all) and the two with
 an upgrade passed. Of the other seven, which lost several disks or restored backups, one was aborted by a wrong refusal of `replace`, and six failed. Three showed that a
 case deletion on a stale shard lost a moved document, one a 404 at an emptied site, and two only checker errors or the known unknown order of restored
-state. Those three bugs are fixed, but the runs were not repeated. Two differing ids of one run were not traced.
+state. Those three bugs are fixed, but the runs were not repeated. Two differing ids of one run were not traced, and two runs each left one document needlessly private.
 
 ## Not covered
 

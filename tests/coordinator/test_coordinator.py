@@ -317,7 +317,9 @@ async def test_round_that_a_takeover_failed_stays_failed_when_its_only_holder_re
         next(site for site in world.sites.values() if site not in holders).is_reachable = False
 
 
-@pytest.mark.xfail(reason="the sites' state equals that after a successful rollback", strict=True)
+@pytest.mark.xfail(
+    reason="the sites' state equals that after a successful rollback", raises=AssertionError, strict=True
+)
 @in_consortium()
 async def test_failed_rollback_stays_failed_if_the_leader_outlives_the_registry(world):
     await world.wait_for_active_version(1)
@@ -331,7 +333,9 @@ async def test_failed_rollback_stays_failed_if_the_leader_outlives_the_registry(
     assert await world.list_model_states() == ["active"]
 
 
-@pytest.mark.xfail(reason="the sites' state equals that after a successful rollback", strict=True)
+@pytest.mark.xfail(
+    reason="the sites' state equals that after a successful rollback", raises=AssertionError, strict=True
+)
 @in_consortium()
 async def test_failed_rollback_stays_failed_if_the_registry_is_lost_at_once(world):
     await world.wait_for_active_version(1)
