@@ -23,5 +23,10 @@ reported at any position (`test_missing_oldest_file_is_reported_unless_it_was_ar
   (`test_archive_shows_lost_files_until_they_are_recovered`). Archiving an empty file in its place was rejected: its marker would let retention delete a
   recovered file without a copy.
 
+**Fourth fix.** A tester of the third fix lost the oldest file and changed a record in another. `verify` and `export` named only the lost file,
+because both report one error and that one now came first. They now name the first lost file and the first other damage
+(`test_lost_file_does_not_hide_a_changed_block`). A later page that names only the lost file no longer replaces that report.
+Further damage is still not listed, and the gap after a lost middle file counts as the first.
+
 **Test.** `test_lost_file_is_reported_before_and_after_restarts` in `tests/audit/test_damage_and_paging.py`, and
 `test_lost_file_is_archived_and_expires_like_any_other` in `tests/audit/test_retention.py`.

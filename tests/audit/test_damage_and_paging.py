@@ -345,3 +345,16 @@ def test_lost_file_is_reported_by_a_query_that_ends_before_the_newest_block(tmp_
     list_files(tmp_path)[0].unlink()
     chunk = read_chunk(tmp_path, "node", AuditQuery(limit=limit), 0, end_sequence=4)
     assert "is missing" in (chunk.problem or "")
+
+
+@pytest.mark.parametrize("later_block_count", [1, AuditQuery().limit + 2])
+def test_lost_file_does_not_hide_a_changed_block(tmp_path, monkeypatch, later_block_count):
+    monkeypatch.setattr(os, "fdatasync", lambda descriptor: None)
+    for indexes in ([0], [0xABCDEF], range(later_block_count)):
+        write_blocks(tmp_path, indexes)
+    lost_path, changed_path, _ = list_files(tmp_path)
+    lost_path.unlink()
+    changed_path.write_bytes(changed_path.read_bytes().replace(b"abcdef", b"fedcba"))
+    for command in ("verify", "export"):
+        stderr = run_command("audit", command, tmp_path, expected_exit_code=1).stderr
+        assert f"{lost_path.name} is missing" in stderr and changed_path.name in stderr

@@ -73,9 +73,6 @@ def iterate_chain(
 
     The last file may end in a partial block.
     """
-    # These errors come first, because a caller may stop at any block.
-    for path in list_missing_files(directory):
-        yield CorruptionError(f"{path} is missing, although it had durable blocks")
     paths = list_files(directory)
     previous: Block | None = None
     for path, next_path in zip(paths, [*paths[1:], None], strict=False):
@@ -107,6 +104,23 @@ def verify_chain(directory: Path, expected_head: str | None = None) -> ChainSumm
     """`expected_head` is the head of an earlier verification. It exposes truncation and rewriting."""
     if not (list_files(directory) or list_missing_files(directory)):
         raise NotFoundError(f"directory={directory} holds no audit file")
+    try:
+        summary = _verify_blocks(directory, expected_head)
+    except CorruptionError as error:
+        raise CorruptionError(_add_missing_file(directory, error.detail) or error.detail) from error
+    if problem := _add_missing_file(directory, None):
+        raise CorruptionError(problem)
+    return summary
+
+
+def _add_missing_file(directory: Path, problem: str | None) -> str | None:
+    """Prefix `problem` with the first missing file of `directory`, so that neither hides the other."""
+    for path in list_missing_files(directory):
+        return f"{path} is missing, although it had durable blocks" + (f"; {problem}" if problem else "")
+    return problem
+
+
+def _verify_blocks(directory: Path, expected_head: str | None) -> ChainSummary:
     summary = ChainSummary()
     is_running = has_expected_head = False
     for block in iterate_chain(directory):
@@ -175,7 +189,7 @@ def read_chunk(
             or decoded_bytes > MAX_DECODED_BYTES
         ):
             page_starts.add_block(block)
-            return AuditChunk(records, block.sequence, end_sequence, problem)
+            return AuditChunk(records, block.sequence, end_sequence, _add_missing_file(directory, problem))
         next_sequence = block.sequence + 1
         scanned_bytes += len(block.payload) or SKIPPED_BLOCK_BYTES
         if block.payload and any(pattern in block.payload for pattern in patterns):
@@ -185,13 +199,14 @@ def read_chunk(
                 is_full = part_bytes > MAX_BLOCK_PART_BYTES or len(records) >= MAX_PAGE_RECORDS
                 if is_full and first_offset is not None:
                     page_starts.add_block(block)
+                    problem = _add_missing_file(directory, problem)
                     return AuditChunk(records, block.sequence, end_sequence, problem, offset)
                 part_bytes += byte_count
                 expanded_records = _expand_record(stored_record, block.sequence, process)
                 records += (record for record in expanded_records if _is_match(record, query))
     if problem is None and end_sequence is not None and next_sequence < end_sequence:
         problem = f"{directory}: the written blocks {next_sequence} to {end_sequence - 1} are missing"
-    return AuditChunk(records, None, end_sequence, problem)
+    return AuditChunk(records, None, end_sequence, _add_missing_file(directory, problem))
 
 
 def _decode_block(block: Block, start: int = 0) -> Iterator[tuple[Event | ServedBatch, int]]:

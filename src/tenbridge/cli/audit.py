@@ -117,7 +117,7 @@ def _read_site(
                     problems[url] = error.detail
                     break
                 include_nodes = False
-                problems.update(page.problems)
+                _merge_problems(problems, page.problems)
                 yield page.records
                 if page.cursor is None:
                     break
@@ -134,8 +134,15 @@ def _read_files(path: Path, query: "AuditQuery", problems: dict[str, str]) -> It
             chunk = read_chunk(directory, str(directory), query, next_block, page_starts=page_starts)
             next_block = chunk.next_block
             if chunk.problem is not None:
-                problems[str(directory)] = chunk.problem
+                _merge_problems(problems, {str(directory): chunk.problem})
             yield chunk.records
+
+
+def _merge_problems(problems: dict[str, str], page_problems: dict[str, str]) -> None:
+    """Every page names a lost file. That must not replace a problem that also names other damage."""
+    for process, detail in page_problems.items():
+        if detail not in problems.get(process, ""):
+            problems[process] = detail
 
 
 def _print_records(records: Iterable["AuditRecord"]) -> None:
