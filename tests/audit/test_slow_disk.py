@@ -10,10 +10,29 @@ import pytest
 from tenbridge.audit import chain, log
 from tenbridge.clock import read_clock
 from tests.audit.support import open_log, read_log, stall_audit_disk
-from tests.audit.test_durable_records import GATEWAY, OWNER_NODE, REQUEST_COUNT
-from tests.audit.test_durable_records import cluster as cluster
-from tests.audit.test_durable_records import gateway as gateway
+from tests.process.support import Gateway, apply_patches, create_cluster, restore_cluster
 from tests.support import async_waiting, wait_until
+
+GATEWAY, OWNER_NODE = "site-00-gateway-0", "site-01-node-0"
+REQUEST_COUNT = 20
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    topology = {"sites": 2, "shards": 1, "replicas": 1, "nodes_per_site": 1}
+    with (
+        apply_patches("simulate_disk_faults"),
+        create_cluster(tmp_path_factory.mktemp("slow_disk"), **topology) as cluster,
+    ):
+        yield cluster
+
+
+@pytest.fixture
+def gateway(cluster):
+    restore_cluster(cluster)
+    gateway = Gateway(cluster)
+    wait_until(lambda: "hits" in gateway.search("cash"))
+    return gateway
 
 
 @pytest.mark.parametrize("name", [GATEWAY, OWNER_NODE])

@@ -133,7 +133,7 @@ async def open_client(routes, authenticate_token):
 BODY_OPTIONS = [{}, {"compress": "gzip"}, {"compress": "deflate"}, {"chunked": True}]
 
 
-def fetch_status_during_stalled_check(options, padding_bytes, timeout_s=None):
+def fetch_status_during_stalled_check(options, padding_bytes, timeout_s):
     async def authenticate_token(secret, allowed_roles):
         await asyncio.Event().wait()
 
@@ -149,7 +149,7 @@ def fetch_status_during_stalled_check(options, padding_bytes, timeout_s=None):
 @pytest.mark.parametrize("padding_bytes", [0, 1_000_000])
 @pytest.mark.parametrize("options", BODY_OPTIONS, ids=str)
 def test_first_token_check_finds_the_timeout_of_any_body(options, padding_bytes):
-    assert fetch_status_during_stalled_check(options, padding_bytes) == 503
+    assert fetch_status_during_stalled_check(options, padding_bytes, timeout_s=5) == 503
 
 
 @pytest.mark.xfail(reason="`timeout_ms` is in the unsent body", raises=TimeoutError, strict=True)
