@@ -347,6 +347,16 @@ def test_lost_file_is_reported_by_a_query_that_ends_before_the_newest_block(tmp_
     assert "is missing" in (chunk.problem or "")
 
 
+@pytest.mark.xfail(reason="the gap counts as the first other damage", raises=AssertionError, strict=True)
+def test_lost_middle_file_does_not_hide_a_changed_block(tmp_path):
+    for indexes in ([0], [1], [2], [0xABCDEF], [3]):
+        write_blocks(tmp_path, indexes)
+    _, lost_path, _, changed_path, _ = list_files(tmp_path)
+    lost_path.unlink()
+    changed_path.write_bytes(changed_path.read_bytes().replace(b"abcdef", b"fedcba"))
+    assert changed_path.name in run_command("audit", "verify", tmp_path, expected_exit_code=1).stderr
+
+
 @pytest.mark.parametrize("later_block_count", [1, AuditQuery().limit + 2])
 def test_lost_file_does_not_hide_a_changed_block(tmp_path, monkeypatch, later_block_count):
     monkeypatch.setattr(os, "fdatasync", lambda descriptor: None)

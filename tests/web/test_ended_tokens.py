@@ -134,14 +134,22 @@ BODY_OPTIONS = [{}, {"compress": "gzip"}, {"compress": "deflate"}, {"chunked": T
 
 
 def fetch_status_during_stalled_check(options, padding_bytes, timeout_s):
+    is_finished = asyncio.Event()
+
     async def authenticate_token(secret, allowed_roles):
-        await asyncio.Event().wait()
+        await is_finished.wait()
+        raise AuthenticationError("unknown token")
 
     async def exchange_request():
         routes = SearchRoute(Mock(), Mock(), Mock()).list_routes()
         async with open_client(routes, authenticate_token) as client:
             body = b'{"query": "a",%b"timeout_ms": 1}' % (b" " * padding_bytes)
-            return (await asyncio.wait_for(client.post("/v1/search", data=body, **options), timeout_s)).status
+            try:
+                async with asyncio.timeout(timeout_s):
+                    return (await client.post("/v1/search", data=body, **options)).status
+            finally:
+                # The server's shutdown waits for a running handler.
+                is_finished.set()
 
     return asyncio.run(exchange_request())
 
