@@ -103,6 +103,13 @@ def test_invisible_character_at_the_edge_of_a_value_has_a_notice(shard, value):
     assert list_filter_notices(shard, {"kind": value}, has_hits=False)
 
 
+@pytest.mark.xfail(reason="the character counts as a part of a word", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("value", ["a\u200dml", "aml\u034f", "aml\u3164"])
+def test_any_invisible_character_in_a_value_has_a_notice(shard, value):
+    shard.put_text(metadata={"kind": "aml"}, document_id="a")
+    assert list_filter_notices(shard, {"kind": value}, has_hits=False)
+
+
 def test_long_value_is_not_classified_character_by_character(shard, monkeypatch):
     shard.put_text(metadata={"kind": "aml"}, document_id="a")
     monkeypatch.setattr("tenbridge.terms.notices.unicodedata", None)
