@@ -5,13 +5,16 @@
 **Symptom.** A running backup blocked a node's pass, and `tenbridge erase --timeout 4` exited with 1 twice. A reload then saved drafts, the backup ended,
 and the reload saved the final texts 20 s later. None of 20 training pairs remained, without a message, in 2 of 2 runs. With one `erase`, all remained. This breaks DUR-1.
 
-**Cause.** The second request waits in `ErasureService._erasures` behind the blocked pass. `_run_due_pass` discards requests only if the logs are unconfirmed.
-It takes the log indexes when the request finally runs, and a requested pass does not wait for reloads.
-From reading only: one `erase` behind a scheduled pass that waits for a backup, a round or disk space does the same.
+**Cause.** The second request waited in `ErasureService._erasures` behind the blocked pass. Its log indexes were taken when it finally ran,
+and a requested pass does not wait for reloads.
 
-**Open.** No fix has been tried: it was found too late to test one.
+**Fix.** The gateway first reads an `ErasureScope` from the node, which confirms its logs and stores nothing. The request carries that scope, and every
+attempt of its pass removes only the pairs that were outdated by then. A request no longer ends a scheduled pass's wait with that pass's own log indexes,
+which could be newer: the scheduled pass returns, and the requested one starts.
 
-**Proposed fix.** Take a request's log indexes when it arrives, after confirming the logs, and keep them for a repeated pass. Later drafts are then out of its scope.
-Discarding a request that nobody has polled recently is smaller, but leaves the interval until that timeout.
+**Options.** Discarding a request that nobody has polled recently leaves the interval until that timeout. Confirming the logs in the background
+leaves up to 5 s after the caller's last answer. A paused node was suspected of running the old request when it resumed, but a test passed without the fix.
 
-**Expected failure.** `test_erasure_that_timed_out_behind_a_backup_keeps_the_pairs_of_a_later_reload` in `tests/known_issues/test_abandoned_erasure.py`.
+**Cost.** Two more calls per node when an erasure starts. While a node cannot confirm its logs, a poll takes 5 s instead of 2 s.
+
+**Test.** `tests/erasure/test_abandoned_erasure.py`.

@@ -6,10 +6,12 @@ from msgspec import Meta, Struct
 
 from tenbridge.errors import TenbridgeError
 from tenbridge.protocol.api import RequestBody
-from tenbridge.protocol.method import Caller, Method
+from tenbridge.protocol.method import Caller, Empty, Method
 
 # A node answers within this time, finished or not.
 ERASURE_REPLY_S = 2.0
+# How long a node waits for its replicas to catch up with their logs.
+CONFIRMATION_TIMEOUT_S = 5.0
 
 
 class ErasureIncompleteError(TenbridgeError):
@@ -63,11 +65,29 @@ class ErasureResponse(Struct, frozen=True):
     pending_nodes: list[PendingNode]
 
 
+class ErasureScope(Struct, frozen=True):
+    """`log_indexes` has, by shard, an index that covers every write acknowledged before `started_at`."""
+
+    started_at: float
+    log_indexes: dict[int, int]
+
+
+class EraseDeadRowsRequest(Struct, frozen=True):
+    """Only a request with `scope` starts an erasure. Otherwise a new `erasure_id` yields `needs_scope`.
+
+    The gateway reads `scope` first, so a delayed request or pass keeps the training pairs of a later reload.
+    """
+
+    erasure_id: str
+    scope: ErasureScope | None = None
+
+
 class ErasureProgress(Struct, frozen=True):
     """One node's answer. `step` says what it is doing while it has no `receipt`."""
 
     receipt: NodeReceipt | None
     step: str
+    needs_scope: bool = False
 
 
 class EraseReferencesRequest(Struct, frozen=True):
@@ -83,4 +103,5 @@ class EraseReferencesReply(Struct, frozen=True):
 
 
 ERASE_REFERENCES = Method("erase_references", EraseReferencesRequest, EraseReferencesReply, Caller.OWN_NODE)
-ERASE_DEAD_ROWS = Method("erase_dead_rows", str, ErasureProgress, Caller.OWN_GATEWAY)
+READ_ERASURE_SCOPE = Method("read_erasure_scope", Empty, ErasureScope, Caller.OWN_GATEWAY)
+ERASE_DEAD_ROWS = Method("erase_dead_rows", EraseDeadRowsRequest, ErasureProgress, Caller.OWN_GATEWAY)

@@ -9,19 +9,24 @@ from tenbridge.audit.log import AuditRecorder
 from tenbridge.errors import DeadlineExceededError, TenbridgeError, UnreachableError
 from tenbridge.gateway.writes.bodies import MAX_SMALL_BODY_BYTES
 from tenbridge.protocol.erasure import (
+    CONFIRMATION_TIMEOUT_S,
     ERASE_DEAD_ROWS,
     ERASURE_REPLY_S,
+    READ_ERASURE_SCOPE,
+    EraseDeadRowsRequest,
     ErasureReceipt,
     ErasureRequest,
     ErasureResponse,
     NodeReceipt,
     PendingNode,
 )
+from tenbridge.protocol.method import Empty
 from tenbridge.transport.network import Peer, SiteClient
 from tenbridge.web.json import create_json_response, decode_json
 from tenbridge.web.routes import Route, get_request_id, get_token, read_body
 
 NODE_TIMEOUT_S = ERASURE_REPLY_S + 3
+SCOPE_TIMEOUT_S = CONFIRMATION_TIMEOUT_S + 3
 
 
 class ErasureRoute:
@@ -60,7 +65,12 @@ class ErasureRoute:
 
 async def _request_erasure(peer: Peer, erasure_id: str) -> NodeReceipt | PendingNode:
     try:
-        progress = await peer.call(ERASE_DEAD_ROWS, erasure_id, NODE_TIMEOUT_S)
+        progress = await peer.call(ERASE_DEAD_ROWS, EraseDeadRowsRequest(erasure_id), NODE_TIMEOUT_S)
+        if progress.needs_scope:
+            scope = await peer.call(READ_ERASURE_SCOPE, Empty(), SCOPE_TIMEOUT_S)
+            progress = await peer.call(
+                ERASE_DEAD_ROWS, EraseDeadRowsRequest(erasure_id, scope), NODE_TIMEOUT_S
+            )
     except (UnreachableError, DeadlineExceededError):
         return PendingNode(peer.name, False, "does not answer")
     except TenbridgeError as error:

@@ -4,19 +4,29 @@ import asyncio
 import contextlib
 import logging
 import time
+from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
 
 from tenbridge.audit.log import AuditLog
 from tenbridge.clock import read_clock
-from tenbridge.errors import OverloadedError, TenbridgeError
+from tenbridge.errors import OverloadedError, TenbridgeError, UnavailableError
 from tenbridge.files import write_atomically
 from tenbridge.node.maintenance.erasure_pass import Eraser, ErasureMark
 from tenbridge.node.maintenance.erasure_references import ReferenceEraser
 from tenbridge.node.state.shards import LocalShards
-from tenbridge.protocol.erasure import ERASE_DEAD_ROWS, ERASURE_REPLY_S, ErasureProgress, NodeReceipt
-from tenbridge.protocol.method import Identity
+from tenbridge.protocol.erasure import (
+    CONFIRMATION_TIMEOUT_S,
+    ERASE_DEAD_ROWS,
+    ERASURE_REPLY_S,
+    READ_ERASURE_SCOPE,
+    EraseDeadRowsRequest,
+    ErasureProgress,
+    ErasureScope,
+    NodeReceipt,
+)
+from tenbridge.protocol.method import Empty, Identity
 from tenbridge.service import TaskSet
 from tenbridge.transport.network import Network
 
@@ -24,18 +34,17 @@ logger = logging.getLogger(__name__)
 
 STATE_FILE = "erasure.json"
 CHECK_INTERVAL_S = 1.0
-CONFIRMATION_TIMEOUT_S = 5.0
+CONFIRMATION_STEP = "catching up with the shard logs"
 MAX_REMEMBERED_ERASURES = 256
 # The part of `deadline_s` for which a scheduled pass waits for the texts of outdated pairs to be saved again.
 RELOAD_TIMEOUT_RATIO = 1 / 8
 RELOAD_CHECK_COUNT = 16
 
 
-class _Removal(msgspec.Struct):
-    """A removal of references. `log_indexes` has, by shard, an index that covers all before `started_at`."""
-
-    started_at: float
-    log_indexes: dict[int, int]
+@dataclass(frozen=True)
+class _RequestedErasure:
+    scope: ErasureScope
+    receipt: asyncio.Future[NodeReceipt]
 
 
 class _ErasureState(msgspec.Struct):
@@ -48,7 +57,7 @@ class _ErasureState(msgspec.Struct):
     scheduled_at: float
     marks: dict[int, ErasureMark] = {}
     covered_at: float = 0.0
-    pending_removal: _Removal | None = None
+    pending_removal: ErasureScope | None = None
 
     def __post_init__(self) -> None:
         self.covered_at = self.covered_at or self.scheduled_at
@@ -75,7 +84,7 @@ class ErasureService:
         self._deadline_s = deadline_s
         self._interval_s = deadline_s / 2
         self._path = data_directory / STATE_FILE
-        self._erasures: dict[str, asyncio.Future[NodeReceipt]] = {}
+        self._erasures: dict[str, _RequestedErasure] = {}
         self._wake_event = asyncio.Event()
         # A site's nodes start their passes at different times, so that hedges find an undisturbed replica.
         names = [peer.name for peer in network.get_site(network.identity.site).peers]
@@ -83,6 +92,7 @@ class ErasureService:
             time.time() - self._interval_s / 2 * names.index(self._name) / len(names)
         )
         eraser.refuse_older_segments(self._state.marks)
+        network.register(READ_ERASURE_SCOPE, self._read_scope)
         network.register(ERASE_DEAD_ROWS, self._handle_request)
         tasks.run_periodically(self._run_due_pass, CHECK_INTERVAL_S, "erase dead rows", self._wake_event)
 
@@ -116,20 +126,29 @@ class ErasureService:
             write_atomically(self._path, msgspec.json.encode(state))
         return state
 
-    async def _handle_request(self, caller: Identity, erasure_id: str) -> ErasureProgress:
+    async def _read_scope(self, caller: Identity, request: Empty) -> ErasureScope:
+        started_at = time.time()
+        if not await self._confirm_logs():
+            raise UnavailableError(CONFIRMATION_STEP)
+        return self._create_removal(started_at)
+
+    async def _handle_request(self, caller: Identity, request: EraseDeadRowsRequest) -> ErasureProgress:
+        erasure_id = request.erasure_id
         previous = self._erasures.get(erasure_id)
-        if previous is not None and previous.done() and self._eraser.has_unerased_copy(self._state.marks):
+        if previous and previous.receipt.done() and self._eraser.has_unerased_copy(self._state.marks):
             del self._erasures[erasure_id]
         if erasure_id not in self._erasures:
+            if request.scope is None:
+                return ErasureProgress(None, "", needs_scope=True)
             if len(self._erasures) >= MAX_REMEMBERED_ERASURES:
                 oldest_id, oldest = next(iter(self._erasures.items()))
-                if not oldest.done():
+                if not oldest.receipt.done():
                     raise OverloadedError(f"{MAX_REMEMBERED_ERASURES} erasures are waiting")
                 del self._erasures[oldest_id]
-            self._erasures[erasure_id] = asyncio.get_running_loop().create_future()
+            self._erasures[erasure_id] = _RequestedErasure(request.scope, asyncio.Future())
             self._eraser.is_urgent = True
             self._wake_event.set()
-        erasure = self._erasures[erasure_id]
+        erasure = self._erasures[erasure_id].receipt
         await asyncio.wait([erasure], timeout=ERASURE_REPLY_S)
         return (
             ErasureProgress(erasure.result(), "")
@@ -140,25 +159,28 @@ class ErasureService:
     async def _run_due_pass(self) -> None:
         """A request is answered only by a pass that began after it arrived."""
         started_at = time.time()
-        waiting = [erasure for erasure in self._erasures.values() if not erasure.done()]
+        waiting = [erasure for erasure in self._erasures.values() if not erasure.receipt.done()]
         is_scheduled = not 0 <= started_at - self._state.scheduled_at < self._interval_s
         is_incomplete = self._state.covered_at < self._state.scheduled_at or bool(self._state.pending_removal)
         is_replaced = self._eraser.has_replaced_database(self._state.marks)
         if is_replaced:
-            self._erasures = {key: erasure for key, erasure in self._erasures.items() if not erasure.done()}
+            self._erasures = {key: each for key, each in self._erasures.items() if each in waiting}
         if not (waiting or is_scheduled or is_incomplete or is_replaced):
             return
         self._eraser.is_urgent = bool(waiting)
         self._eraser.backup_deadline = read_clock() + self._interval_s / 2
+        self._eraser.step = CONFIRMATION_STEP
         is_confirmed, is_covered = await self._confirm_logs(), False
         # A pass for a replaced database alone is due earlier than its outdated pairs are.
         if is_confirmed and (waiting or is_scheduled or is_incomplete):
-            removal = self._create_removal(started_at) if waiting else await self._resume_removal(started_at)
+            removal = _merge_scopes(waiting) if waiting else await self._resume_removal(started_at)
             started_at = removal.started_at
-            if await self._wait_for_reloads(removal):
+            if waiting or await self._wait_for_reloads(removal):
                 is_confirmed = is_covered = await self._erase_references(removal.log_indexes)
+            elif self._eraser.is_urgent:
+                return  # The next pass starts at once, with the scope of the request.
         if not is_confirmed:
-            # A caller that still waits asks again. An abandoned request must not run during a later reload.
+            # A caller that still waits asks again.
             self._erasures = {key: each for key, each in self._erasures.items() if each not in waiting}
             if not is_scheduled:
                 return
@@ -179,13 +201,13 @@ class ErasureService:
         self._state = state
         self._audit.record_event("erasure_finished", None, None, replicas=msgspec.to_builtins(replicas))
         for erasure in waiting:
-            erasure.set_result(NodeReceipt(self._name, started_at, time.time(), replicas))
+            erasure.receipt.set_result(NodeReceipt(self._name, started_at, time.time(), replicas))
 
-    def _create_removal(self, started_at: float) -> _Removal:
+    def _create_removal(self, started_at: float) -> ErasureScope:
         replicas = self._shards.replicas
-        return _Removal(started_at, {shard: each.state.applied_index for shard, each in replicas.items()})
+        return ErasureScope(started_at, {shard: each.state.applied_index for shard, each in replicas.items()})
 
-    async def _resume_removal(self, started_at: float) -> _Removal:
+    async def _resume_removal(self, started_at: float) -> ErasureScope:
         """Return the pending removal, or save a new one. Newer log indexes would shorten a draft's wait."""
         pending, removal = self._state.pending_removal, self._create_removal(started_at)
         if (
@@ -210,17 +232,17 @@ class ErasureService:
             return False
         return True
 
-    async def _wait_for_reloads(self, removal: _Removal) -> bool:
+    async def _wait_for_reloads(self, removal: ErasureScope) -> bool:
         """A running load may have saved an id's draft but not yet its final text. A late pass waits less.
 
-        Return False if a replaced database needs a pass first. The next pass resumes the wait.
+        Return False if a request or a replaced database needs a pass first.
         """
         self._eraser.step = "waiting for loads to save the texts of outdated training pairs again"
         timeout_s = self._deadline_s * RELOAD_TIMEOUT_RATIO
         elapsed_s = max(time.time() - min(removal.started_at, self._state.covered_at + self._interval_s), 0)
         deadline, check_time = read_clock() + timeout_s - elapsed_s, read_clock()
-        while read_clock() < deadline and not self._eraser.is_urgent:
-            if self._eraser.has_replaced_database(self._state.marks):
+        while read_clock() < deadline:
+            if self._eraser.is_urgent or self._eraser.has_replaced_database(self._state.marks):
                 return False
             if read_clock() >= check_time:
                 # The read fails if the database is damaged, or is replaced meanwhile.
@@ -236,10 +258,18 @@ class ErasureService:
 
         A quarantined database is removed once its replica has caught up, so it counts as not confirmed.
         """
-        self._eraser.step = "catching up with the shard logs"
         replicas = self._shards.replicas.values()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(CONFIRMATION_TIMEOUT_S):
                 await asyncio.gather(*(replica.log.confirm_read() for replica in replicas))
                 return not any(replica.state.directory.has_quarantined_database for replica in replicas)
         return False
+
+
+def _merge_scopes(erasures: list[_RequestedErasure]) -> ErasureScope:
+    """Return the smallest scope that covers all `erasures`, which are in the order of their arrival."""
+    newest = erasures[-1].scope
+    return ErasureScope(
+        newest.started_at,
+        {shard: max(each.scope.log_indexes[shard] for each in erasures) for shard in newest.log_indexes},
+    )

@@ -11,7 +11,7 @@ from tenbridge.protocol.backup import read_frame
 from tenbridge.protocol.erasure import ErasureIncompleteError
 from tests.erasure.test_erasure import SETTINGS, find_files
 from tests.erasure.test_references import read_erasure_state, save_draft
-from tests.known_issues.support import SINGLE_NODE, KnownIssueError, detect_known_issue
+from tests.known_issues.support import SINGLE_NODE
 from tests.process.support import Gateway
 from tests.support import wait_until
 
@@ -22,7 +22,6 @@ def read_next_cursor(cluster, cursor=None):
     return read_frame(io.BytesIO(response.content))[0].next_cursor
 
 
-@pytest.mark.xfail(reason="a queued request outlives its caller", raises=KnownIssueError, strict=False)
 def test_erasure_that_timed_out_behind_a_backup_keeps_the_pairs_of_a_later_reload(start_cluster):
     cluster = start_cluster(settings=SETTINGS, sites=1, **SINGLE_NODE)
     loader, admin = cluster.create_client(role="loader"), cluster.create_client(role="admin")
@@ -40,5 +39,4 @@ def test_erasure_that_timed_out_behind_a_backup_keeps_the_pairs_of_a_later_reloa
         wait_until(lambda: read_erasure_state(cluster, "site-00-node-0")["covered_at"] > request_time, 20)
     loader.put_document("report", "final")
     admin.erase_deleted_documents()
-    with detect_known_issue():
-        assert find_files(cluster, query)
+    assert find_files(cluster, query)
