@@ -263,6 +263,13 @@ def test_empty_token_and_cursor_are_refused(cluster):
         cluster.create_client("site-00", "approver").list_access_inbox(cursor="")
 
 
+@pytest.mark.parametrize("url", ["", " ", ","])
+def test_empty_url_does_not_select_another_server(cluster, url):
+    for command in (["delete", "absent"], ["search", "cash"], ["models"]):
+        result = run_command(*command, "--url", url, "--directory", cluster.directory, expected_exit_code=1)
+        assert "names no server" in result.stderr
+
+
 def test_policy_command_names_a_list_in_one_argument(cluster):
     result = run_command("policy", "exclude", "Ames,Boyd", "--directory", cluster.directory)
     assert "'Ames,Boyd' is read as one entry" in result.stderr

@@ -44,6 +44,10 @@ class Connection:
         str | None, typer.Option(help="Trust roots. Env: TENBRIDGE_CA_FILE, TENBRIDGE_COORDINATOR_CA_FILE.")
     ] = None
 
+    def __post_init__(self) -> None:
+        if self.url is not None and not _split_urls(self.url):
+            raise ConfigurationError(f"--url {self.url!r} names no server: pass a URL, or omit the option")
+
     def load_local_cluster(self, prefix: str) -> "ClusterState | None":
         """Return the selected local cluster, or None when the servers are selected by URL."""
         from tenbridge.cluster.state import load_cluster_state
