@@ -46,12 +46,14 @@ def test_disks_with_the_only_copies_of_writes_stay_excluded_until_their_peer_is_
     cluster.kill(NODES[2])
     put_texts(cluster, texts := create_texts("only-copy", 20))
     mount_volumes(cluster, start_without_volumes(cluster))
-    admin = cluster.create_client(role="admin")
+    admin = cluster.create_client(role="admin", read_retry_timeout_s=60)
     wait_until(lambda: sum("predates a loss" in each for each in admin.get_status().problems) == 4)
     with pytest.raises(AssertionError):
         wait_until(lambda: admin.get_status().replicas_healthy, 8, "the readmission")
     cluster.wipe(NODES[2])
     cluster.restart(NODES[2])
+    # The coordinator's record can close the site for another reason before the gateway reports the loss.
+    wait_until(lambda: "may have lost acknowledged writes" in (admin.get_policy().closed_reason or ""))
     reopen_closed_site(cluster, "may have lost acknowledged writes")
     check_each_node(cluster, texts)
 
