@@ -11,7 +11,10 @@ extended the refusal to every shard that had ever lost data, and to a new site b
 replicas. Another shard adopts its record only after a majority of shard 0 has flushed the closure, so no crash leaves that record without it.
 `replace` uses the newest policy revision, because a peer may have been down during the reopening. A flush inside `apply_entry` would hold the event loop.
 
-**Cost.** One flush per such entry, and up to 2 s per reopening and lost shard beside a silent node. Peers that crash between the entry and the end of
-its flush still cause the refusal, which is the safe outcome.
+**A crash before the flush ended** still caused the refusal. A record in the [unapplied log](bug-replace-trusts-unflushed-closure-after-upgrade.md) now counts too,
+even if it is uncommitted: a leader proposes one only after any closure has committed. A logged reopening proves nothing, because the state machine can refuse it.
+So a reopening is acknowledged only once a majority has flushed it; before, the wait ended after 2 s. Without that acknowledgement the site may be closed, and `replace` refuses.
 
-**Test.** `tests/backup/test_replacement_after_restart.py`. The expected failure in `tests/known_issues/test_replacement.py` omits the flush, as a crash before its end does.
+**Cost.** One flush per such entry, and up to 2 s per reopening and lost shard beside a silent node. A reopening times out, but may apply, while no majority can flush.
+
+**Test.** `tests/backup/test_replacement_after_restart.py` and `tests/node/test_log_tail.py`.

@@ -9,9 +9,14 @@ afterwards, in 2 of 2 runs. It refused without the earlier release, and in a fir
 **Cause.** `_is_site_proven_open` assumes that a shard's flushed record follows a flushed closure. 4c9f90c kept no such order.
 The upgraded peers await node 2 and replay nothing, so they report `is_initialized` without a closure or `has_lost_data`.
 
-**Open.** No fix has been tried: it was found too late to test one.
+**Fix.** A committed closure is in a majority of shard 0's logs, whichever release wrote it. At its start, a replica scans its unapplied entries, and reports
+the index of the last closure or loss. `replace` refuses until a peer has applied that index. Earlier releases marked no shard after a loss, so a shard
+of generation 0 always needs the answers of enough replicas of shard 0.
 
-**Proposed fix.** Accept a waiting replica's state as proof only if the present release flushed it after catching up, which a marker in the database would record.
-The cost: a node that dies during the upgrade can need `--accept-data-loss`.
+**Rejected.** A marker that the present release has flushed the database would refuse every node that dies during an upgrade.
 
-**Expected failure.** `test_replace_keeps_the_only_copy_if_the_closure_was_not_flushed` in `tests/known_issues/test_upgrades.py`. Patches stand in for the earlier release.
+**Cost.** A start reads the unapplied entries once more, usually below 16 MiB per shard. `replace` also refuses if an earlier release closed and reopened
+the site without a flush, or if an upgraded site's shard 0 has too few answering replicas.
+
+**Test.** `test_replace_keeps_the_only_copy_if_the_closure_was_not_flushed` in `tests/backup/test_replacement_after_restart.py`, where patches stand in for the
+earlier release, and `tests/node/test_log_tail.py`. With files of the real 4c9f90c, `replace` now exits with 1, and still accepts a dead node of an open site.

@@ -124,28 +124,37 @@ def _holds_earlier_generation(status: StatusResponse, name: str) -> bool:
 
 
 def _is_site_proven_open(site: SiteEntry, status: StatusResponse, name: str) -> bool:
-    """The policy cannot be read while shard 0 waits for the replacement, so this uses applied state.
+    """The policy cannot be read while shard 0 waits for the replacement, so this uses local state.
 
-    A restarted replica that waits has only applied what it had flushed. Shard 0 flushes its record after
-    its closure. Another shard adopts its record after a majority of shard 0 has flushed the closure.
+    A shard adopts its record after a majority of shard 0 has logged the closure. A restarted replica that
+    waits has only applied what it had flushed, and reports the records and closures in the rest of its log.
     """
     other_nodes = [node for node in status.nodes if node.name != name]
     open_revision = max((node.policy_revision for node in other_nodes if not node.closed_reason), default=0)
     if any(node.closed_reason and node.policy_revision >= open_revision for node in status.nodes):
         return False
 
-    def list_initialized_peers(shard: int) -> list[ReplicaStatus]:
+    def list_current_peers(shard: int) -> list[ReplicaStatus]:
         peers = [each for node in other_nodes for each in node.replicas if each.shard == shard]
         generation = max((each.generation for each in peers), default=0)
-        return [each for each in peers if each.is_initialized and each.generation == generation]
+        return [each for each in peers if each.generation == generation]
+
+    def list_initialized_peers(shard: int) -> list[ReplicaStatus]:
+        return [each for each in list_current_peers(shard) if each.is_initialized]
 
     policy_peers = list_initialized_peers(0)
-    intersects_majority = 2 * len(policy_peers) >= len(site.get_replica_nodes(0))
-    has_every_closure = intersects_majority or any(each.caught_up for each in policy_peers)
+    is_policy_current = any(each.caught_up for each in policy_peers)
+    applied_index = max((each.applied_index for each in policy_peers), default=0)
+    if not is_policy_current and any(
+        each.logged_loss_index > applied_index for each in list_current_peers(0)
+    ):
+        return False
+    has_every_closure = is_policy_current or 2 * len(policy_peers) >= len(site.get_replica_nodes(0))
     for shard in next(node.shards for node in site.nodes if node.name == name):
         if not (peers := list_initialized_peers(shard)):
             return False
-        if not has_every_closure and any(each.has_lost_data for each in peers):
+        # Generation 0 is that of earlier releases, which marked no shard after a loss.
+        if not has_every_closure and any(each.has_lost_data or not each.generation for each in peers):
             return False
     return True
 

@@ -161,6 +161,8 @@ class StatusService:
         status = replica.log.get_status()
         directory = replica.state.directory
         is_damaged = directory.is_marked_corrupt() or directory.has_quarantined_database
+        tail, generation = replica.unapplied_tail, replica.log.generation
+        has_record = replica.record is not None and get_generation(replica.state.applied_term) == generation
         return ReplicaStatus(
             shard=replica.shard,
             is_leader=status.is_leader,
@@ -170,11 +172,11 @@ class StatusService:
             has_history=replica.log.has_history
             and not is_damaged
             and not self._shards.generation.is_outdated,
-            generation=replica.log.generation,
+            generation=generation,
             lacks_committed_entry=replica.lacks_witnessed_entry,
-            is_initialized=replica.record is not None
-            and get_generation(replica.state.applied_term) == replica.log.generation,
-            has_lost_data=bool(replica.state.store.loss_generation),
+            is_initialized=has_record or tail.record_generation == generation,
+            has_lost_data=bool(replica.state.store.loss_generation or tail.loss_index),
+            logged_loss_index=tail.loss_index,
             has_term_index=replica.terms.get_view().is_searchable,
             document_count=replica.rows.live_count,
             missing_vector_counts={

@@ -56,10 +56,12 @@ class ReplicaStatus(Struct, frozen=True, kw_only=True):
     generation: int = 0
     # True for a replica without the newest entry that a gateway has seen committed.
     lacks_committed_entry: bool = False
-    # True once the replica has applied a rollout record in its generation, which follows any closure.
+    # True once the replica holds a rollout record of its generation, which follows any closure.
     is_initialized: bool = True
     # True if the shard has ever lost acknowledged writes.
     has_lost_data: bool = False
+    # The index of the last closure or loss in the log that a restarted replica has yet to replay, or 0.
+    logged_loss_index: int = 0
 
 
 class ProcessFigures(Struct, frozen=True, kw_only=True):

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from tenbridge.clock import read_clock
@@ -87,6 +87,13 @@ class ReplicaStorage:
         async with self._segments_lock:
             entries = await self._runtime.run_blocking(self._segments.read_entries, index, 1)
         return entries[0] if entries else None
+
+    def scan_unapplied_entries(self) -> Iterator[Entry]:
+        """Blocks and takes no lock, so it must precede the replica's first disk work."""
+        index = self._core.log.applied_index + 1
+        while entries := self._segments.read_entries(index, self._limits.window_bytes):
+            yield from entries
+            index += len(entries)
 
     async def _run_checkpoint(self) -> None:
         """Compact up to the previous checkpoint, so that a briefly absent follower needs no snapshot."""

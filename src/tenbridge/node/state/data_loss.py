@@ -40,11 +40,19 @@ from tenbridge.storage.commands import (
     SetSiteIdCommand,
 )
 from tenbridge.transport.network import Network
+from tenbridge.transport.site_client import SiteClient
 
 CALL_TIMEOUT_S = 60.0
 NODE_TIMEOUT_S = 2.0
 RETRY_INTERVAL_S = 0.25
 TOTAL_LOSS_REASON = "shard {} lost every copy"
+
+
+async def is_policy_flushed(site: SiteClient, min_revision: int) -> bool:
+    """Return whether a majority of shard 0 has flushed every closure and reopening up to `min_revision`."""
+    revisions = await site.call_all(READ_FLUSHED_REVISION, Empty(), NODE_TIMEOUT_S)
+    flushed_count = sum(revision >= min_revision for revision in revisions.values())
+    return 2 * flushed_count > len(site.entry.get_replica_nodes(0))
 
 
 class DataLossGuard:
@@ -146,9 +154,7 @@ class DataLossGuard:
     async def _require_flushed_closure(self) -> None:
         """After a crash, `replace` must not find a shard's new record without the preceding closure."""
         closure_revision = (await self._read_policy()).closure_revision
-        revisions = await self._site.call_all(READ_FLUSHED_REVISION, Empty(), NODE_TIMEOUT_S)
-        flushed_count = sum(revision >= closure_revision for revision in revisions.values())
-        if 2 * flushed_count <= len(self._site.entry.get_replica_nodes(0)):
+        if not await is_policy_flushed(self._site, closure_revision):
             raise UnavailableError(f"no majority of shard 0 has flushed closure_id={closure_revision}")
 
     async def _read_policy(self) -> SitePolicy:

@@ -5,6 +5,7 @@ scans for it must hold that same revision, and one of them is a replica of shard
 is a barrier in shard 0, so no search that starts after its acknowledgement completes under an older revision.
 """
 
+import asyncio
 import time
 from functools import partial
 from pathlib import Path
@@ -13,6 +14,7 @@ import msgspec
 
 from tenbridge.clock import read_clock
 from tenbridge.errors import UnavailableError
+from tenbridge.node.state.data_loss import is_policy_flushed
 from tenbridge.node.state.shards import LocalShards
 from tenbridge.protocol.admin_api import PolicyResponse
 from tenbridge.protocol.administration import (
@@ -42,7 +44,7 @@ from tenbridge.storage.commands import AdminCommand
 from tenbridge.transport.network import IncomingCall, Network
 
 SPREAD_INTERVAL_S = 0.5
-FLUSH_TIMEOUT_S = 2.0
+FLUSH_POLL_INTERVAL_S = 0.05
 
 
 class PolicyService:
@@ -94,10 +96,13 @@ class PolicyService:
         if is_reopening:
             await self._require_announced_restore()
         command = AdminCommand(request.key, request.action)
-        outcome = await self._shards.get_replica(0).commit_command(command, barrier=True)
+        replica = self._shards.get_replica(0)
+        outcome = await replica.commit_command(command, barrier=True)
         if is_reopening:
             # A replica that crashes before its flush reports the closure to `replace`.
-            await self._site.call_all(READ_FLUSHED_REVISION, Empty(), FLUSH_TIMEOUT_S)
+            revision = replica.state.control.access.policy.revision
+            while not await is_policy_flushed(self._site, revision):
+                await asyncio.sleep(FLUSH_POLL_INTERVAL_S)
         return msgspec.msgpack.decode(outcome, type=AdminOutcome)
 
     async def _read_flushed_revision(self, caller: Identity, request: Empty) -> int:

@@ -16,6 +16,7 @@ from tenbridge.config import SiteEntry
 from tenbridge.errors import InvalidRequestError, NotLeaderError, TenbridgeError, UnavailableError
 from tenbridge.index.version_index import VersionIndex
 from tenbridge.node.state.generation import SiteGeneration
+from tenbridge.node.state.log_tail import LogTail, summarize_log_tail
 from tenbridge.node.state.snapshot import NodeSnapshot, ReplicaSnapshot
 from tenbridge.protocol.data_loss import EntryId
 from tenbridge.protocol.generations import GENERATION_DURATION_MS, get_generation
@@ -41,6 +42,7 @@ GATEWAY_REPORT_TIMEOUT_S = 10.0
 
 class ShardReplica:
     __slots__ = (
+        "_initial_tail",
         "_is_history_verified",
         "_report_deadline",
         "has_peer_history",
@@ -69,6 +71,16 @@ class ShardReplica:
         # The newest committed entry that each gateway has seen. Gateways may have seen different histories.
         self.witnessed_entries: dict[str, EntryId] = {}
         log.core.first_payload = encode_command(StartTermCommand(1 + secrets.randbits(62)))
+        self._initial_tail = summarize_log_tail(self._applied_position, log.storage.scan_unapplied_entries())
+
+    @property
+    def _applied_position(self) -> Position:
+        return Position(self.state.applied_term, self.state.applied_index)
+
+    @property
+    def unapplied_tail(self) -> LogTail:
+        """The entries that were unapplied at the node's start, until all are applied or replaced."""
+        return self._initial_tail if self._applied_position < self._initial_tail.last_position else LogTail()
 
     def start_report_timeout(self) -> None:
         """Call it once the indexes are open, because no gateway can report before the node listens."""
