@@ -7,20 +7,21 @@ found `205-48213-90577` without a notice. Release 4c9f90c does not match them.
 **Cause.** [Reading `00` as `+`](bug-ambiguous-identifier-spellings.md) looked up the digits after `00`, and those after the calling code, as ordinary
 identifiers. A document has such a key for any consecutive groups, so also for another account without its first group.
 
-**Fix.** Such a query looks up no ordinary key but its own digits. A document's number with `+` has the keys of its spelling with `00`. A run that
-may be a domestic phone number has a further key if no group with digits precedes it. Dropping the domestic reading instead would have
-made `0044 7700 900123` miss `07700 900123` again.
+**A fix that failed.** We first gave a possible domestic number a further key if no group with digits preceded it. `001-48213-90577` still found
+`48213-90577-205`, and `0044 7700 900123` now missed `447700900123` and a list's second line. No rule about neighbours can work:
+`004412345678` and `012345678` are two accounts, and also two spellings of one phone number.
 
-**Cost.** One more key for a number of ten digits, or of nine or more after a trunk prefix, and up to two for a number with `+`.
-`0044 7700 900123` misses `12 07700 900123` and `44 7700 900123`, as in 4c9f90c; `+44 7700 900123` finds both.
+**Fix.** Only `+` makes an international phone number, as in 4c9f90c. A query or term with `00` is searched as its digits, and always has the notice
+`ambiguous_identifier`, which gives its spelling with `+`. That query also looks up the digits with `00`, so it finds every spelling.
+A number with one leading zero has the notice if it is not found.
 
-Term segments have version 4: an independent test showed silent misses with segments of version 3, which no release wrote.
+In 40,000 generated pairs of a query and a text, the matches of queries and terms differ from those of 4c9f90c in 493. In each, a query with `+` now finds
+its own number with `00`.
 
-**Open.** That test also found the fix incomplete. `001-48213-90577` still finds `48213-90577-205` and `205-A-48213-90577`, because only the preceding
-word is examined. `004412345678` and `012345678` are truly two spellings of one phone number, so only a notice could help there. In turn, a phone number with `00`
-now misses `447700900123`, `Tel07700900123` and a list's second line, which it found before the fix, but not in 4c9f90c. Not tried: giving the key only to
-whole runs that no dash continues, with a line break as a boundary, and a notice whenever a query has both readings.
-Both faults have expected failures in `test_spellings.py`.
+**Cost.** A phone number with `00` needs a second search. An absent account of 9 to 15 digits with one leading zero has a notice.
+`+44 12345678` finds the account `004412345678`, as it always found `012345678`. A domestic spelling misses the one with `00` without a notice
+if it has other hits, or no trunk prefix 0, as in 4c9f90c.
 
-**Tests.** `test_different_numbers_do_not_match` in `tests/terms/test_spellings.py`, and `test_numbers_that_differ_in_one_digit_do_not_match` in
-`tests/terms/test_text_properties.py`. The latter omits only digits beside four groups that pass the Luhn check, which count alone in both versions.
+**Tests.** `test_zero_padded_account_matches_no_other_account` in `tests/terms/test_spellings.py`,
+`test_notice_for_a_number_with_00_names_a_query_that_finds_each_spelling` in `test_notices.py`, and
+`test_zero_padded_account_finds_only_its_digits_and_has_a_notice` in `test_spelling_searches.py`.

@@ -1,5 +1,7 @@
 """A request that cannot match as typed, or has an option without effect, gets a notice or a refusal."""
 
+import re
+
 import pytest
 
 from tenbridge.errors import InvalidRequestError
@@ -10,6 +12,7 @@ from tenbridge.terms.notices import explain_identifiers, explain_search
 from tenbridge.terms.release import NO_ROWS
 from tenbridge.terms.syntax import find_quoted_phrases
 from tenbridge.terms.text import find_identifiers
+from tests.terms.support import matches_query, matches_term
 
 
 def list_notices(request, field_kinds=None, ungrouped_sites=(), has_hits=True):
@@ -189,6 +192,7 @@ def test_syntax_and_options_without_effect_get_a_notice(query, options, expected
         ("654321 765432", False, "such as '654321'"),
         ("+44 7700 900123 3 times", False, "such as '+44 7700 900123'"),
         ("passport AB123456 2024", False, "such as 'ab123456'"),
+        ("07700900123", False, "with '+' and its country code"),
         ("A123456(7)", True, "without its last character"),
     ],
 )
@@ -196,6 +200,30 @@ def test_ambiguous_identifier_gets_a_notice(query, has_hits, expected_text):
     (notice,) = explain_identifiers(find_identifiers(query), has_hits)
     assert notice.code == "ambiguous_identifier" and expected_text in notice.detail
     assert not list(explain_identifiers(find_identifiers(query), not has_hits))
+
+
+@pytest.mark.parametrize(
+    "spellings",
+    [
+        ["0044 7700 900123", "447700900123", "Tel07700900123", "07700 900999\n07700 900123"],
+        ["+44 7700 900124", "0044 7700 900124", "00447700900124", "00 44 7700 900124"],
+        ["0044 7700 900125", "07700 900125", "00447700900125", "0044 (0)7700 900125"],
+        ["0049 30 55501781", "030 55501781"],
+        ["0039 06 5550 1782", "+39 06 5550 1782"],
+        ["00353 87 555 0178", "087 555 0178"],
+        ["001 202 555 0179", "(202) 555-0179"],
+    ],
+)
+def test_notice_for_a_number_with_00_names_a_query_that_finds_each_spelling(spellings):
+    for query in (each for each in spellings if each.startswith("00")):
+        assert matches_query(query, query)
+        for has_hits in (False, True):
+            notices = list_notices(SearchRequest(query), has_hits=has_hits)
+            notices += explain_identifiers(find_identifiers(query), has_hits)
+            (suggested_query,) = re.findall(r"'(\+\d+)'", notices[0].detail)
+            for text in spellings:
+                assert matches_query(suggested_query, f"file {text} closed"), (query, text)
+                assert matches_term(suggested_query, f"file {text} closed"), (query, text)
 
 
 def test_hit_of_one_identifier_suppresses_no_notice_of_another():

@@ -38,6 +38,16 @@ def test_any_reading_of_each_term_matches(cluster, terms, expected):
     assert {hit.id for hit in run_search(cluster, "payment", terms=terms).hits} == expected
 
 
+def test_zero_padded_account_finds_only_its_digits_and_has_a_notice(cluster):
+    put_texts(cluster, {"padded": "account 004498765432", "unpadded": "account 098765432"})
+    assert [hit.id for hit in run_search(cluster, "098765432").identifier_hits] == ["unpadded"]
+    by_query = run_search(cluster, "004498765432")
+    by_term = run_search(cluster, "account", terms=["004498765432"])
+    assert [hit.id for hit in by_query.identifier_hits] == [hit.id for hit in by_term.hits] == ["padded"]
+    for (notice,) in (by_query.notices, by_term.notices):
+        assert notice.code == "ambiguous_identifier" and "'+4498765432'" in notice.detail
+
+
 def test_query_of_many_account_numbers_is_answered(cluster):
     query = " ".join(str(12_345_678 + index) for index in range(1_630))
     assert {hit.id for hit in run_search(cluster, query).identifier_hits} == {"invoice", "other"}

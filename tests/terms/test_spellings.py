@@ -21,12 +21,6 @@ EQUIVALENT_IDENTIFIERS = [
     ["202.555.0178", "(202) 555-0178", "(202)5550178", "202-555-0178", "+1 (202) 555-0178"],
     ["+12025550178", "(202) 555-0178", "2025550178"],
     ["+79165550178", "+7 916 555-01-78", "8 (916) 555-01-78"],
-    ["+44 7700 900124", "0044 7700 900124", "00447700900124", "00 44 7700 900124"],
-    ["0044 7700 900125", "07700 900125", "00447700900125", "0044 (0)7700 900125"],
-    ["0049 30 55501781", "030 55501781"],
-    ["0039 06 5550 1782", "+39 06 5550 1782"],
-    ["00353 87 555 0178", "087 555 0178"],
-    ["001 202 555 0179", "(202) 555-0179"],
     ["+49 30 55501780", "030 55501780", "+493055501780"],
     ["+44 7700 900123", "07700 900123", "+447700900123", "+44 (0)7700 900123", "(07700) 900123"],
     [MALTESE_IBAN, MALTESE_IBAN.lower(), "MT03TEST013000045678CURRENT002A"],
@@ -201,7 +195,6 @@ def test_different_numbers_do_not_match(search, text):
     assert not matches_term(search, text)
 
 
-@pytest.mark.xfail(reason="the account is also read as a phone number", raises=AssertionError, strict=True)
 @pytest.mark.parametrize(
     ("search", "text"),
     [
@@ -213,12 +206,7 @@ def test_different_numbers_do_not_match(search, text):
 )
 def test_zero_padded_account_matches_no_other_account(search, text):
     assert not matches_query(search, text)
-
-
-@pytest.mark.xfail(reason="the text may be a part of another account", raises=AssertionError, strict=True)
-@pytest.mark.parametrize("text", ["447700900123", "Tel07700900123", "07700 900999\n07700 900123"])
-def test_phone_number_with_00_finds_each_spelling(text):
-    assert matches_query("0044 7700 900123", text)
+    assert not matches_term(search, text)
 
 
 @pytest.mark.parametrize(

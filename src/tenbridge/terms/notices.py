@@ -49,6 +49,12 @@ _UNAMBIGUOUS_IDENTIFIER = re.compile(
 )
 _FIRST_GROUP = re.compile(r"^(?:[a-z]+-|[(\[]?[^\W_]+[)\]\s/_])[\W_]*")
 _LAST_GROUP = re.compile(r"(?:-[a-z]+|[\s/_]+[^\W_]+)$")
+# The identifier in "0044 (20) 7946 0123" starts only at the bracket.
+_BRACKETED_PHONE_NUMBER = re.compile(r"\b00[1-9]\d\d? ?\(\d{1,5}\)(?:[ ./-]?\d){6,13}")
+_SEPARATORS = re.compile(r"[\W_]+")
+# These apply to its joined groups. The lengths are those that `read_phone_number` in patterns.c accepts.
+_PREFIXED_PHONE_NUMBER = re.compile(r"00[1-9]\d{9,15}")
+_DOMESTIC_PHONE_NUMBER = re.compile(r"0[1-9]\d{7,13}")
 
 
 def explain_search(
@@ -62,6 +68,10 @@ def explain_search(
 ) -> list[Notice]:
     """`field_kinds` maps sites to one FieldKinds per clause. `min_coverage` is the consortium's."""
     notices = list(_explain_syntax(request.query, request.terms or ()))
+    spellings = _BRACKETED_PHONE_NUMBER.findall("\n".join((request.query, *(request.terms or ()))))
+    spellings += [each for term in request.terms or () for each in find_identifiers(term).spellings]
+    if detail := _describe_phone_reading(spellings, is_found=has_hits):
+        notices.append(Notice("ambiguous_identifier", detail))
     if request.filter and field_kinds:
         notices += _explain_filter(request, field_kinds, searched_sites, has_hits)
     if request.group_by is not None and ungrouped_sites:
@@ -81,10 +91,32 @@ def explain_search(
 
 def explain_identifiers(identifiers: Identifiers, has_hits: bool) -> Iterator[Notice]:
     """Name the first identifier whose other reading may account for the hits, or for their absence."""
-    for spelling in identifiers.spellings:
-        if not spelling.isalnum() and (detail := _describe_other_reading(spelling, identifiers, has_hits)):
-            yield Notice("ambiguous_identifier", detail)
-            return
+    spellings = identifiers.spellings
+    details = (
+        _describe_other_reading(each, identifiers, has_hits) for each in spellings if not each.isalnum()
+    )
+    longest_spelling = max(spellings, key=len, default="")
+    is_found = has_hits and all(each in longest_spelling for each in spellings)
+    causes = (next(filter(None, details), None), _describe_phone_reading(spellings, is_found))
+    if detail := " ".join(filter(None, causes)):
+        yield Notice("ambiguous_identifier", detail)
+
+
+def _describe_phone_reading(spellings: Iterable[str], is_found: bool) -> str | None:
+    """A leading "00" may be an account's padding or stand for "+", in a query and in a document."""
+    for spelling in spellings:
+        digits = _SEPARATORS.sub("", spelling if spelling.isascii() else fold_text(spelling).text)
+        if _PREFIXED_PHONE_NUMBER.fullmatch(digits):
+            return (
+                f"{spelling!r} was searched with its leading zeros, as an account number. "
+                f"If it is a phone number, also search '+{digits[2:]}', which finds its other spellings."
+            )
+        if not is_found and _DOMESTIC_PHONE_NUMBER.fullmatch(digits):
+            return (
+                f"If {spelling!r} is a phone number, also search it with '+' and its country code, "
+                "which finds its spelling with '00'."
+            )
+    return None
 
 
 def _describe_other_reading(spelling: str, identifiers: Identifiers, has_hits: bool) -> str | None:

@@ -7,7 +7,7 @@
 /* Among other numbers, a part with this many digits is an identifier by itself too. */
 enum { MIN_STANDALONE_DIGITS = 8 };
 enum { MAX_CALLING_CODE_DIGITS = 3, MAX_DOMESTIC_PREFIX_DIGITS = 4, MAX_SUBSCRIBER_DIGITS = 8 };
-enum { MAX_LETTER_GROUPS = 3 };
+enum { MAX_LETTER_GROUPS = 3, MIN_DOMESTIC_PHONE_DIGITS = 9 };
 
 typedef struct {
     const Text *query;
@@ -80,11 +80,6 @@ static bool is_unambiguous_iban(const Word *first, const Word *stop) {
 size_t hash_identifier(const Word *first, const Word *stop, uint64_t hashes[MAX_IDENTIFIER_HASHES]) {
     PhoneNumber number;
     if (read_phone_number(first, stop, &number)) {
-        if (!has_plus_sign(first)) {
-            /* This may be an account, whose digits after the branch code are also a run in other accounts. */
-            hashes[0] = number.prefixed_hash, hashes[1] = hash_leading_run(number.domestic_hash);
-            return 2;
-        }
         hashes[0] = number.international_hash, hashes[1] = number.domestic_hash, hashes[2] = number.prefixed_hash;
         return 3;
     }
@@ -96,10 +91,9 @@ size_t hash_identifier(const Word *first, const Word *stop, uint64_t hashes[MAX_
     return 2;
 }
 
-/* A number that starts with "00" may also be an account's. */
 static bool is_unambiguous_phone_number(const Word *first, const Word *stop) {
     PhoneNumber number;
-    return has_plus_sign(first) && read_phone_number(first, stop, &number);
+    return read_phone_number(first, stop, &number);
 }
 
 static void emit_key(const Output *output, uint64_t hash, const Word *first, const Word *stop) {

@@ -277,20 +277,16 @@ uint64_t hash_address(const Word *first, const Word *stop) {
 /* Phone numbers */
 
 bool read_phone_number(const Word *first, const Word *stop, PhoneNumber *number) {
-    size_t prefix_length = has_plus_sign(first) ? 0 : 2;
-    if (prefix_length && (first->characters[0] != '0' || first->characters[1] != '0')) return false;
-    uint32_t characters[2 + MAX_PHONE_DIGITS], *digits = characters + prefix_length;
+    if (first->characters[-1] != '+') return false;
+    uint32_t digits[MAX_PHONE_DIGITS];
     size_t count = 0;
     for (const Word *word = first; word < stop; count += word++->length) {
-        if (!is_number(word, 1, prefix_length + MAX_PHONE_DIGITS - count)) return false;
-        memcpy(characters + count, word->characters, word->length * sizeof *digits);
+        if (!is_number(word, 1, MAX_PHONE_DIGITS - count)) return false;
+        memcpy(digits + count, word->characters, word->length * sizeof *digits);
     }
-    if ((count -= prefix_length) < MIN_PHONE_DIGITS) return false;
+    if (count < MIN_PHONE_DIGITS) return false;
     size_t code_length = is_any_of(digits[0], "17") ? 1 : is_listed(TWO_DIGIT_CALLING_CODES, digits, 2) ? 2 : 3;
     const uint32_t *subscriber = digits + code_length + (digits[code_length] == '0');
-    /* Further zeros are the padding of an account number, as in "0030 0123456789". */
-    bool has_padding = digits[0] == '0' || (digits[code_length] == '0' && first[1].characters[-1] != '(');
-    if (prefix_length && (has_padding || (code_length == 1 && count != 1 + MIN_PHONE_DIGITS))) return false;
     size_t length = digits + count - subscriber;
     /* North American numbers are written without a trunk prefix, and those of zone 7 with an 8. */
     uint64_t trunk_hash = digits[0] == '1' ? HASH_SEED : extend_hash(HASH_SEED, digits[0] == '7' ? '8' : '0');
@@ -303,8 +299,6 @@ bool read_phone_number(const Word *first, const Word *stop, PhoneNumber *number)
         code_length == 1 ? number->domestic_hash : hash_characters(extend_hash(HASH_SEED, '+'), subscriber, length);
     return true;
 }
-
-uint64_t hash_leading_run(uint64_t run_hash) { return extend_hash(run_hash, '^'); }
 
 uint64_t hash_subscriber_number(const Word *first, const Word *stop) {
     uint64_t hash = hash_characters(extend_hash(HASH_SEED, '+'), first->characters + 1, first->length - 1);

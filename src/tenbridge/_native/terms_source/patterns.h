@@ -8,7 +8,7 @@
 enum { MIN_DIGITS = 4, MIN_LENGTH = 6, MAX_LENGTH = 40, MAX_GROUPS = 12 };
 /* A word with letters and fewer digits, such as "Q3", is no group of a number with letters attached. */
 enum { MIN_ATTACHED_GROUP_DIGITS = 3 };
-enum { MIN_PHONE_DIGITS = 10, MIN_DOMESTIC_PHONE_DIGITS = 9, CARD_GROUPS = 4, CARD_GROUP_DIGITS = 4 };
+enum { MIN_PHONE_DIGITS = 10, CARD_GROUPS = 4, CARD_GROUP_DIGITS = 4 };
 
 typedef struct {
     const Word *integer_stop, *stop;
@@ -18,7 +18,7 @@ typedef struct {
     bool is_spaced; /* As in "73 710,00", which may also be two numbers */
 } Amount;
 
-/* The hashes of a number that starts with "+" or "00", in its other spellings. */
+/* The hashes of a number that starts with "+", in its other spellings. */
 typedef struct {
     uint64_t international_hash; /* Without the "(0)" of "+44 (0)20" */
     uint64_t prefixed_hash;      /* With "00" for the "+" */
@@ -71,10 +71,7 @@ const Word *find_ip_address_stop(const Word *first);
 const Word *find_email_address_stop(const Word *first);
 uint64_t hash_address(const Word *first, const Word *stop);
 
-static inline bool has_plus_sign(const Word *word) { return word->characters[-1] == '+'; }
+/* Requires a "+": a number that starts with "00" may be a zero-padded account. */
 bool read_phone_number(const Word *first, const Word *stop, PhoneNumber *number);
 /* Returns the key that a domestic number, which starts with 0, shares with its international spelling. */
 uint64_t hash_subscriber_number(const Word *first, const Word *stop);
-
-/* The further key of a domestic phone number that no group with digits precedes. */
-uint64_t hash_leading_run(uint64_t run_hash);

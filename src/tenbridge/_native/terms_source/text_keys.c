@@ -26,24 +26,11 @@ static void emit_embedded_numbers(const Output *output, const Word *word) {
     }
 }
 
-/* Its trunk prefix is 0, or 8 in zone 7. North American numbers have none. */
-static bool may_be_domestic_number(const Word *first, JoinedWords run) {
-    if (run.digit_count < run.length || run.length < MIN_DOMESTIC_PHONE_DIGITS) return false;
-    return first->characters[0] == '0' || run.length == MIN_PHONE_DIGITS ||
-           (first->characters[0] == '8' && run.length == 1 + MIN_PHONE_DIGITS);
-}
-
-static void emit_phone_number(const Output *output, const Word *first, const Word *stop, JoinedWords run) {
-    if (!(first->joint && first[-1].digit_count) && may_be_domestic_number(first, run))
-        emit_key(output, hash_leading_run(run.hash), first, stop);
+static void emit_phone_number(const Output *output, const Word *first, const Word *stop) {
     PhoneNumber number;
     if (!read_phone_number(first, stop, &number)) return;
-    emit_key(output, number.prefixed_hash, first, stop);
-    emit_key(output, number.subscriber_hash, first, stop);
-    if (!has_plus_sign(first)) return;
     emit_key(output, number.international_hash, first, stop);
-    /* A query with "00" keeps a zero after the calling code, as in "0039 06". */
-    emit_key(output, extend_word_hash(hash_characters(HASH_SEED, U"00", 2), first, stop), first, stop);
+    emit_key(output, number.subscriber_hash, first, stop);
 }
 
 /* "1.250.000" contains neither 1250 nor 250000. */
@@ -80,13 +67,13 @@ static void emit_runs(const Output *output, const Word *first, JoinedWords run) 
         run = extend_run(run, word->characters, word->length, word->digit_count);
         if (!is_identifier(run) || is_inside_amount(word + 1)) continue;
         emit_key(output, run.hash, first, word + 1);
-        emit_phone_number(output, first, word + 1, run);
+        emit_phone_number(output, first, word + 1);
     }
 }
 
 static void emit_number_keys(const Output *output, const Word *word) {
     emit_embedded_numbers(output, word);
-    emit_phone_number(output, word, word + 1, join_words(word, word + 1));
+    emit_phone_number(output, word, word + 1);
     /* Letters may be attached to the first group: "No1234 5678". */
     size_t count = word->digit_count;
     if (count >= MIN_ATTACHED_GROUP_DIGITS && count < word->length && count_trailing_digits(word) == count)
