@@ -46,6 +46,9 @@ def list_filter_notices(shard, conditions, sites=("north",), has_hits=True):
         ([10000], [5000, "10000"], ["type_mismatch"]),
         (["2024-03-31"], ["2024-01-31", "31.03.2024"], ["type_mismatch"]),
         ([10000], [5000, "5000.00", 10**20 + 1, f"{10**20 + 1}.0", 1.5, "1.50"], []),
+        (["81", 7], ["5", 81], ["type_mismatch"]),
+        (["true"], ["yes", True], ["type_mismatch"]),
+        (["81", 7], ["5", 81, "81", True, "true", 1.5, "1.50", None], []),
         ([True], "True", ["type_mismatch"]),
         (["fraud"], "Fraud", ["other_spelling"]),
         (["fraud\r\n"], "fraud", ["other_spelling"]),
@@ -135,12 +138,14 @@ def test_operator_for_a_field_of_nulls_has_a_notice(shard):
     assert notice.code == "literal_value"
 
 
-@pytest.mark.xfail(
-    reason="known issue: a text alternative hides the type mismatch", raises=AssertionError, strict=True
-)
 def test_number_beside_a_text_alternative_has_a_notice(shard):
     shard.put_text(metadata={"code": "81"}, document_id="a")
     assert list_filter_notices(shard, {"code": ["5", 81]}, has_hits=False)
+
+
+def test_number_beside_a_text_case_id_has_no_notice(shard):
+    shard.put_text(metadata={"case_id": "81"}, document_id="a")
+    assert not list_filter_notices(shard, {"case_id": ["case-5", 81]})
 
 
 def test_deleted_rows_cause_no_notice(shard):

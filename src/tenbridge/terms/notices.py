@@ -4,7 +4,7 @@ import re
 import reprlib
 import unicodedata
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 
 import msgspec
@@ -12,6 +12,7 @@ import msgspec
 from tenbridge.encoder.folding import fold_text
 from tenbridge.errors import InvalidRequestError
 from tenbridge.protocol.api import Notice, SearchRequest
+from tenbridge.storage.cases import CASE_FIELD
 from tenbridge.terms.conditions import VALUE_KINDS, FieldKinds, encode_bound_range, split_field_kinds
 from tenbridge.terms.filters import list_conditions
 from tenbridge.terms.syntax import find_operators, find_quoted_phrases, has_unquoted_words, has_wildcard
@@ -193,8 +194,9 @@ def _explain_filter(
             notices += _explain_literal_value(field, texts)
         text_set = set(texts)
         has_text = not all(_is_date(text.strip() if text.strip() in text_set else text) for text in texts)
+        scalar_kinds = _find_unspelled_kinds(field_name, operands)
         for mask in sorted(kinds):
-            for cause in _explain_clause(field, *kinds[mask], has_text=has_text):
+            for cause in _explain_clause(field, *kinds[mask], scalar_kinds, has_text=has_text):
                 sites_by_cause[cause] |= {site for site, masks in field_kinds.items() if masks[index] == mask}
     return notices + [
         Notice(cause.code, f"At {_format_sites(sites, searched_sites)}, {cause.detail}")
@@ -221,14 +223,27 @@ def _explain_wildcard(field: str, values: Iterable[object]) -> Iterator[Notice]:
 
 def _list_texts(values: Sequence[object]) -> list[str]:
     """Return the strings of `values`, except those that spell another of them, such as "81" beside 81."""
-    texts, value_set = [], set(values)
-    for value in values:
-        if isinstance(value, str):
-            with suppress(msgspec.DecodeError):
-                if _decode_scalar(_ZERO_FRACTION.sub("", value.strip())) in value_set:
-                    continue
-            texts.append(value)
-    return texts
+    value_set = set(values)
+    texts = (value for value in values if isinstance(value, str))
+    return [text for text in texts if (scalar := _parse_scalar(text)) is text or scalar not in value_set]
+
+
+def _parse_scalar(text: str) -> object:
+    """Return the number, Boolean or null that `text` spells, or else `text`."""
+    with suppress(msgspec.DecodeError):
+        return _decode_scalar(_ZERO_FRACTION.sub("", text.strip()))
+    return text
+
+
+def _find_unspelled_kinds(field_name: str, values: Collection[object]) -> FieldKinds:
+    """Return the kinds of the numbers and Booleans among `values` that are not also searched as text."""
+    spelled = {_parse_scalar(value) for value in values if isinstance(value, str)}
+    if field_name == CASE_FIELD:
+        spelled.update(value for value in values if type(value) is int)
+    scalars = (value for value in values if isinstance(value, int | float) and value not in spelled)
+    return FieldKinds(
+        sum({FieldKinds.BOOLEAN if type(each) is bool else FieldKinds.NUMBER for each in scalars})
+    )
 
 
 def _is_date(text: str) -> bool:
@@ -268,7 +283,12 @@ def _explain_literal_value(field: str, texts: Sequence[str]) -> Iterator[Notice]
 
 
 def _explain_clause(
-    field: str, clause_kinds: FieldKinds, stored_kinds: FieldKinds, *, has_text: bool
+    field: str,
+    clause_kinds: FieldKinds,
+    stored_kinds: FieldKinds,
+    scalar_kinds: FieldKinds,
+    *,
+    has_text: bool,
 ) -> Iterator[Notice]:
     if clause_kinds and not stored_kinds:
         yield Notice(
@@ -286,6 +306,9 @@ def _explain_clause(
     if has_text and FieldKinds.STRING in clause_kinds & ~stored_kinds:
         # That alternative cannot match, even if the others can.
         clause_kinds = FieldKinds.STRING
+    elif scalar_kinds and FieldKinds.STRING in clause_kinds & stored_kinds:
+        # The number in ["5", 81] misses the text "81", as it does alone.
+        clause_kinds, stored_kinds = scalar_kinds, FieldKinds.STRING
     skipped_kinds = stored_kinds & VALUE_KINDS & ~clause_kinds
     # A field of codes may mix strings and integers, and a filter on one of its strings is complete.
     if clause_kinds and skipped_kinds and FieldKinds.STRING not in clause_kinds & stored_kinds:
