@@ -22,5 +22,3 @@ a field's non-ASCII values now get the notice unexamined above 4,096 characters 
 **Open,** each with an expected failure in those files:
 
 - The retriever returns `[]` for `aml,fraud`. Raising at `literal_value` would also raise for an absent `New York` or `Smith, John`, where released programs get `[]`.
-- An independent test of the notices found that `aml` with an inner joiner, U+034F or U+3164 misses without a notice, because each counts as a part of a word.
-  No fix was attempted; the folding table's invisible characters could replace the list in `notices.py`.

@@ -96,7 +96,7 @@ def test_empty_result_names_a_value_with_a_space_or_symbol(shard, value):
     )
 
 
-@pytest.mark.parametrize("word", ["हिन्दी", "น้ำ", "cafe\u0301-7", "a\u200cb"])
+@pytest.mark.parametrize("word", ["हिन्दी", "น้ำ", "cafe\u0301-7"])
 def test_combining_mark_is_no_symbol(shard, word):
     shard.put_text(metadata={"kind": "aml"}, document_id="a")
     assert not list_filter_notices(shard, {"kind": word}, has_hits=False)
@@ -109,11 +109,21 @@ def test_invisible_character_at_the_edge_of_a_value_has_a_notice(shard, value):
     assert list_filter_notices(shard, {"kind": value}, has_hits=False)
 
 
-@pytest.mark.xfail(reason="the character counts as a part of a word", raises=AssertionError, strict=True)
-@pytest.mark.parametrize("value", ["a\u200dml", "aml\u034f", "aml\u3164"])
+@pytest.mark.parametrize(
+    "value", ["a\u200dml", "a\u200cml", "aml\u034f", "aml\u3164", "a\ufe0fml", "aml\U000e0100", "a\u00adml"]
+)
 def test_any_invisible_character_in_a_value_has_a_notice(shard, value):
     shard.put_text(metadata={"kind": "aml"}, document_id="a")
     assert list_filter_notices(shard, {"kind": value}, has_hits=False)
+    (notice,) = list_filter_notices(shard, {"kind": [value, "fraud"]}, has_hits=True)
+    assert "invisible character U+" in notice.detail
+    assert not list_filter_notices(shard, {"kind": value}, has_hits=True)
+
+
+@pytest.mark.parametrize("space", " \t\v\x1f\u00a0\u2009\u202f\u3000")
+def test_any_space_after_a_value_has_a_notice(shard, space):
+    shard.put_text(metadata={"kind": "aml"}, document_id="a")
+    assert list_filter_notices(shard, {"kind": f"aml{space}"}, has_hits=False)
 
 
 def test_long_value_is_not_classified_character_by_character(shard, monkeypatch):

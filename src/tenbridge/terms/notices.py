@@ -35,7 +35,13 @@ _KIND_HINTS = {
 }
 # Any space or symbol, except one "-", "_" or "." inside a word.
 _VALUE_SYMBOL = re.compile(r"[^\w.-]|(?<![^\W_])[-_.]|[-_.]$")
-_INVISIBLE_EDGE = re.compile(r"^[\u200c\u200d\ufe00-\ufe0f]|[\u200c\u200d\ufe00-\ufe0f]$")
+# Unicode's default ignorable code points.
+_INVISIBLE_CHARACTER = re.compile(
+    r"[\u00ad\u034f\u061c\u115f\u1160\u17b4\u17b5\u180b-\u180f\u200b-\u200f\u202a-\u202e\u2060-\u206f\u3164"
+    r"\ufe00-\ufe0f\ufeff\uffa0\ufff0-\ufff8\U0001bca0-\U0001bca3\U0001d173-\U0001d17a\U000e0000-\U000e0fff]"
+)
+# The spaces that `other_spelling` accounts for: see `hash_string` in metadata_keys.c.
+_PADDING = " \t\n\r\f\u00a0"
 # Classifying more non-ASCII characters of one field's values would hold the event loop.
 _MAX_CLASSIFIED_LENGTH = 4096
 _ZERO_FRACTION = re.compile(r"\.0+$")
@@ -190,8 +196,10 @@ def _explain_filter(
         notices += _explain_wildcard(field, operands)
         texts = [] if isinstance(operands, dict) else _list_texts(operands)
         kinds = {masks[index]: split_field_kinds(masks[index]) for masks in field_kinds.values()}
-        if not has_hits and any(_is_text_comparison(*each) for each in kinds.values()):
-            notices += _explain_literal_value(field, texts)
+        # The hits of a list may be those of another alternative.
+        may_miss = not has_hits or len(operands) > 1
+        if may_miss and any(_is_text_comparison(*each) for each in kinds.values()):
+            notices += _explain_literal_value(field, texts, has_hits)
         text_set = set(texts)
         has_text = not all(_is_date(text.strip() if text.strip() in text_set else text) for text in texts)
         scalar_kinds = _find_unspelled_kinds(field_name, operands)
@@ -261,19 +269,25 @@ def _is_text_comparison(clause_kinds: FieldKinds, stored_kinds: FieldKinds) -> b
 
 
 def _has_symbol(text: str) -> bool:
-    """Combining marks and zero-width joiners belong to a word, although `re` does not count them."""
+    """Combining marks belong to a word, although `re` does not count them."""
     if text.isascii():
         return bool(_VALUE_SYMBOL.search(text))
-    if _INVISIBLE_EDGE.search(text):
-        return True
-    marks = [each for each in set(text) if unicodedata.category(each)[0] == "M" or each in "\u200c\u200d"]
+    marks = [each for each in set(text) if unicodedata.category(each)[0] == "M"]
     return bool(_VALUE_SYMBOL.search(text.translate(dict.fromkeys(map(ord, marks)))))
 
 
-def _explain_literal_value(field: str, texts: Sequence[str]) -> Iterator[Notice]:
+def _explain_literal_value(field: str, texts: Sequence[str], has_hits: bool) -> Iterator[Notice]:
     """Any space or symbol may be meant as a separator or an operator."""
     is_too_long = sum(len(text) for text in texts if not text.isascii()) > _MAX_CLASSIFIED_LENGTH
-    if compound_texts := [text for text in map(str.strip, texts) if is_too_long or _has_symbol(text)]:
+    texts = [text.strip(_PADDING) for text in texts]
+    matches = (_INVISIBLE_CHARACTER.search(text) for text in texts if not (is_too_long or text.isascii()))
+    if match := next(filter(None, matches), None):
+        yield Notice(
+            "literal_value",
+            f"{reprlib.repr(match.string)} has the invisible character U+{ord(match[0]):04X}, which the "
+            f"field {field} must have too. Type the value instead of pasting it.",
+        )
+    elif not has_hits and (compound_texts := [text for text in texts if is_too_long or _has_symbol(text)]):
         yield Notice(
             "literal_value",
             f"{reprlib.repr(compound_texts[0])} was read as one value, which the field {field} must equal. "
