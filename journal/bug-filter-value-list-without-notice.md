@@ -18,7 +18,3 @@ extending them would have missed the next spelling. A string alternative for a f
 A test of that change found three more. The date check read only a prefix, so `2024-03-01..2024-03-31` beside a date had no notice; it now uses
 the filter's own parser. A joiner at a word's edge had none either. A value with a million distinct characters held the event loop for 1.3 s, so
 a field's non-ASCII values now get the notice unexamined above 4,096 characters in all.
-
-**Open,** each with an expected failure in those files:
-
-- The retriever returns `[]` for `aml,fraud`. Raising at `literal_value` would also raise for an absent `New York` or `Smith, John`, where released programs get `[]`.

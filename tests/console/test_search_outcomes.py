@@ -304,7 +304,6 @@ def test_retriever_returns_no_empty_list_for_a_filter_that_cannot_match(cluster)
     assert [holder["document_count"] for holder in metadata["identifier_sites"]] == [12, 1, 1]
 
 
-@pytest.mark.xfail(reason="known issue: the retriever ignores literal_value", strict=True)
 def test_retriever_returns_no_empty_list_for_alternatives_in_one_value(cluster):
     retriever = TenbridgeRetriever(client=cluster.create_client("site-00"))
     with pytest.raises(InvalidRequestError, match="was read as one value"):

@@ -28,6 +28,22 @@ def test_documents_carry_version_and_coverage(cluster):
     assert matches == [("site-01/foreign", "identifier"), ("site-00/own", "similarity")]
 
 
+@pytest.mark.parametrize(
+    "value", ["full,none", "full | none", "!=none", "full OR none", {"in": ("a", "b;full")}]
+)
+def test_list_or_operator_in_a_filter_value_raises(cluster, value):
+    retriever = TenbridgeRetriever(client=cluster.create_client(), search_kwargs={"timeout_ms": 10_000})
+    with pytest.raises(InvalidRequestError, match="was read as one value"):
+        retriever.invoke("mule", filter={"site": "site-00", "coverage": value})
+
+
+@pytest.mark.parametrize("value", ["New York", "Smith, John", "Portland, OR", "O'Neil", "ann@example.com"])
+def test_absent_name_gives_an_empty_list_and_logs_the_notice(cluster, caplog, value):
+    retriever = TenbridgeRetriever(client=cluster.create_client(), search_kwargs={"timeout_ms": 10_000})
+    assert retriever.invoke("mule", filter={"site": "site-00", "coverage": value}) == []
+    assert "literal_value" in caplog.text and value not in caplog.text
+
+
 def test_async_retrieval_works_with_either_client(cluster):
     site = cluster.state.get_site("site-00")
 
