@@ -44,6 +44,11 @@ def test_absent_name_gives_an_empty_list_and_logs_the_notice(cluster, caplog, va
     assert "literal_value" in caplog.text and value not in caplog.text
 
 
+@pytest.mark.xfail(reason="the value may be a name, as `Smith, John` is", strict=True)
+def test_list_with_spaces_in_a_filter_value_raises(cluster):
+    test_list_or_operator_in_a_filter_value_raises(cluster, "full, none")
+
+
 def test_async_retrieval_works_with_either_client(cluster):
     site = cluster.state.get_site("site-00")
 

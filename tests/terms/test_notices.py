@@ -126,6 +126,14 @@ def test_any_space_after_a_value_has_a_notice(shard, space):
     assert list_filter_notices(shard, {"kind": f"aml{space}"}, has_hits=False)
 
 
+@pytest.mark.xfail(
+    reason="the key of a stored value includes the character", raises=AssertionError, strict=True
+)
+def test_invisible_character_in_a_stored_value_has_a_notice(shard):
+    shard.put_text(metadata={"kind": "aml\u200b"}, document_id="a")
+    assert list_filter_notices(shard, {"kind": "aml"}, has_hits=False)
+
+
 def test_long_value_is_not_classified_character_by_character(shard, monkeypatch):
     shard.put_text(metadata={"kind": "aml"}, document_id="a")
     monkeypatch.setattr("tenbridge.terms.notices.unicodedata", None)
@@ -239,6 +247,15 @@ def test_notice_for_a_number_with_00_names_a_query_that_finds_each_spelling(spel
             for text in spellings:
                 assert matches_query(suggested_query, f"file {text} closed"), (query, text)
                 assert matches_term(suggested_query, f"file {text} closed"), (query, text)
+
+
+@pytest.mark.xfail(reason="the text may be a zero-padded account", raises=AssertionError, strict=True)
+@pytest.mark.parametrize(
+    ("query", "text", "has_hits"),
+    [("07700900123", "0044 7700 900123", True), ("2025550179", "0012025550179", False)],
+)
+def test_domestic_number_finds_its_spelling_with_00_or_has_a_notice(query, text, has_hits):
+    assert matches_query(query, text) or list(explain_identifiers(find_identifiers(query), has_hits))
 
 
 def test_hit_of_one_identifier_suppresses_no_notice_of_another():
