@@ -13,13 +13,20 @@
 - A log entry alone makes the replicas agree, but then any node's scheduled pass removes the pairs of a running reload everywhere.
 
 **Fix.** `EraseReferencesCommand` removes the pairs that were outdated at the log index where the pass began. A scheduled pass first waits
-up to an eighth of `erasure_deadline_s` (3 hours by default) for their texts to return. A late pass waits less, and a forced one not at all.
+up to an eighth of `erasure_deadline_s` (3 hours by default) for their texts to return. A forced pass does not wait.
 
 **Cost.** After a real edit of a document with pairs, a scheduled pass starts that much later. The removal needs the shard's majority, so a
 node that is cut off keeps those queries until it has caught up.
 
+**Second fix.** A late pass waited less, to meet the deadline. So a node that returned from an outage during a reload removed the pairs at all replicas.
+Every scheduled removal now waits in full, since lost pairs are worse than a reported delay. A late pass erases its dead rows before that wait, so only the queries
+are delayed. A saved removal no longer expires; otherwise a node with short uptimes would never finish one.
+The cost is a second compaction, and a node that returns overdue stays overdue for up to 3 more hours if it holds outdated pairs.
+A time in each outdated pair would avoid that, but needs a clock reading in every put command. It was not tried.
+
 **Still open.** `tenbridge erase` between the two puts removes the pairs, at all replicas. No erasure can avoid that: up to the receipt, the requests
 equal those of a redaction, whose queries the receipt must cover. The same holds at the deadline. Only a client that sends no superseded text avoids it.
+A wait in `erase` only moves the limit, and a receipt is due within `round_timeout_s` plus 30 s.
 
 **Tests.** `tests/erasure/test_references.py` and `tests/storage/test_training_pairs.py`. The expected failure is
 `test_forced_erasure_between_two_puts_of_a_reload_keeps_the_pairs` in `tests/known_issues/test_storage.py`.

@@ -37,26 +37,48 @@ def schedule_pass(cluster, name, delay_s):
     return start_time
 
 
-@pytest.mark.parametrize(("delay_s", "expected_replica_count"), [(0, 3), (86_400 / 4, 0)])
-def test_scheduled_pass_during_a_reload_keeps_the_pairs_unless_it_is_late(
-    start_cluster, delay_s, expected_replica_count
-):
+def finish_wait_for_reloads(cluster, name, elapsed_s=86_400 / 8, key="pending_removal"):
+    """Kill the node, and restart it as if the removal under `key` had begun `elapsed_s` earlier."""
+    cluster.kill(name)
+    state = read_erasure_state(cluster, name)
+    state[key]["started_at"] -= elapsed_s
+    (get_data_directory(cluster, name) / STATE_FILE).write_text(json.dumps(state))
+    cluster.restart(name)
+
+
+def has_content(cluster, name, content):
+    return any(name in path.parts for path in find_files(cluster, content))
+
+
+@pytest.mark.parametrize("delay_s", [0, 86_400 / 4])
+def test_scheduled_pass_during_a_reload_keeps_the_pairs(start_cluster, delay_s):
     cluster = start_cluster(settings=SETTINGS, sites=1, shards=1)
     loader, name = cluster.create_client(role="loader"), cluster.list_names("node")[2]
     query = save_draft(loader)
     start_time = schedule_pass(cluster, name, delay_s)
-
-    def is_pass_finished():
-        return read_erasure_state(cluster, name)["covered_at"] > start_time
-
-    if delay_s:
-        wait_until(is_pass_finished)
-    else:
-        time.sleep(5)
+    time.sleep(5)
     loader.put_document("report", "final")
     cluster.create_client(role="admin").erase_deleted_documents()
-    assert is_pass_finished()
-    assert len(find_files(cluster, query)) == expected_replica_count
+    assert read_erasure_state(cluster, name)["covered_at"] > start_time
+    assert len(find_files(cluster, query)) == 3
+
+
+@pytest.mark.parametrize("elapsed_s", [86_400 / 8, 86_400])
+def test_late_pass_erases_texts_at_once_and_pairs_after_its_wait(start_cluster, elapsed_s):
+    cluster = start_cluster(settings=SETTINGS, sites=1, shards=1)
+    loader, name = cluster.create_client(role="loader"), cluster.list_names("node")[2]
+    loader.put_document("deleted", deleted_text := create_canary())
+    loader.delete_document("deleted")
+    query = save_draft(loader)
+    start_time = schedule_pass(cluster, name, 86_400 / 4)
+    wait_until(lambda: read_erasure_state(cluster, name)["scheduled_at"] > start_time)
+    assert not has_content(cluster, name, deleted_text)
+    assert has_content(cluster, name, query)
+    finish_wait_for_reloads(cluster, name, elapsed_s)
+    wait_until(lambda: not has_content(cluster, name, query))
+    loader.put_document("report", "final")
+    cluster.create_client(role="admin").erase_deleted_documents()
+    assert find_files(cluster, query) == []
 
 
 def test_replaced_database_is_erased_without_ending_the_wait_for_a_reload(start_cluster):
@@ -77,7 +99,7 @@ def test_replaced_database_is_erased_without_ending_the_wait_for_a_reload(start_
     cluster.restart(name)
     cluster.wait_until_healthy()
     wait_until(lambda: read_erasure_state(cluster, name)["scheduled_at"] > start_time)
-    wait_until(lambda: not any(name in path.parts for path in find_files(cluster, deleted_text)))
+    wait_until(lambda: not has_content(cluster, name, deleted_text))
     loader.put_document("report", "final")
     admin.erase_deleted_documents()
     assert len(find_files(cluster, query)) == 3
@@ -86,24 +108,17 @@ def test_replaced_database_is_erased_without_ending_the_wait_for_a_reload(start_
 def test_restarted_pass_removes_only_the_pairs_that_it_has_waited_for(start_cluster):
     cluster = start_cluster(settings=SETTINGS, sites=1, shards=1)
     loader, name = cluster.create_client(role="loader"), cluster.list_names("node")[2]
-    redacted_query, remaining_wait_s = create_canary(), 20
+    redacted_query = create_canary()
     loader.put_document("redacted", "first")
     loader.put_training_pairs([{"query": redacted_query, "document_id": "redacted"}])
     loader.put_document("redacted", "second")
-    start_time = schedule_pass(cluster, name, 86_400 / 8 - remaining_wait_s)
-
-    def has_pass_started():
-        state = read_erasure_state(cluster, name)
-        return state["pending_removal"] or state["covered_at"] > start_time
-
-    wait_until(has_pass_started)
+    start_time = schedule_pass(cluster, name, 0)
+    wait_until(lambda: read_erasure_state(cluster, name)["pending_removal"])
     query = save_draft(loader)
-    cluster.kill(name)
-    time.sleep(max(start_time + remaining_wait_s - time.time(), 0))
-    cluster.restart(name)
+    finish_wait_for_reloads(cluster, name)
     cluster.wait_until_healthy()
-    wait_until(lambda: read_erasure_state(cluster, name)["covered_at"] > start_time)
-    assert not any(name in path.parts for path in find_files(cluster, redacted_query))
+    wait_until(lambda: read_erasure_state(cluster, name)["covered_at"] > start_time - 86_400 / 8)
+    assert not has_content(cluster, name, redacted_query)
     loader.put_document("report", "final")
     cluster.create_client(role="admin").erase_deleted_documents()
     assert len(find_files(cluster, query)) == 3

@@ -174,11 +174,12 @@ class ErasureService:
         # A pass for a replaced database alone is due earlier than its outdated pairs are.
         if is_confirmed and (waiting or is_scheduled or is_incomplete):
             removal = _merge_scopes(waiting) if waiting else await self._resume_removal(started_at)
-            started_at = removal.started_at
             if waiting or await self._wait_for_reloads(removal):
                 is_confirmed = is_covered = await self._erase_references(removal.log_indexes)
             elif self._eraser.is_urgent:
                 return  # The next pass starts at once, with the scope of the request.
+            if is_covered:
+                started_at = removal.started_at
         if not is_confirmed:
             # A caller that still waits asks again.
             self._erasures = {key: each for key, each in self._erasures.items() if each not in waiting}
@@ -212,7 +213,7 @@ class ErasureService:
         pending, removal = self._state.pending_removal, self._create_removal(started_at)
         if (
             pending is not None
-            and 0 <= started_at - pending.started_at < self._interval_s
+            and pending.started_at <= started_at
             and pending.log_indexes.keys() == removal.log_indexes.keys()
             and all(index <= removal.log_indexes[shard] for shard, index in pending.log_indexes.items())
         ):
@@ -233,13 +234,19 @@ class ErasureService:
         return True
 
     async def _wait_for_reloads(self, removal: ErasureScope) -> bool:
-        """A running load may have saved an id's draft but not yet its final text. A late pass waits less.
+        """A running load may have saved an id's draft but not yet its final text.
 
-        Return False if a request or a replaced database needs a pass first.
+        Return False if a request, a replaced database or the dead rows of a late `removal` need a pass first.
         """
         self._eraser.step = "waiting for loads to save the texts of outdated training pairs again"
         timeout_s = self._deadline_s * RELOAD_TIMEOUT_RATIO
-        elapsed_s = max(time.time() - min(removal.started_at, self._state.covered_at + self._interval_s), 0)
+        check_interval_s, marks = timeout_s / RELOAD_CHECK_COUNT, self._state.marks
+        is_late = removal.started_at > self._state.covered_at + self._interval_s + check_interval_s
+        has_unerased_entries = any(
+            shard not in marks or marks[shard].log_index < index
+            for shard, index in removal.log_indexes.items()
+        )
+        elapsed_s = max(time.time() - removal.started_at, 0)
         deadline, check_time = read_clock() + timeout_s - elapsed_s, read_clock()
         while read_clock() < deadline:
             if self._eraser.is_urgent or self._eraser.has_replaced_database(self._state.marks):
@@ -249,7 +256,9 @@ class ErasureService:
                 with contextlib.suppress(TenbridgeError):
                     if not await self._references.has_outdated_pairs(removal.log_indexes):
                         break
-                check_time = read_clock() + timeout_s / RELOAD_CHECK_COUNT
+                if is_late and has_unerased_entries:
+                    return False
+                check_time = read_clock() + check_interval_s
             await asyncio.sleep(min(CHECK_INTERVAL_S, deadline - read_clock()))
         return True
 
