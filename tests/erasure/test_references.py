@@ -7,6 +7,7 @@ import time
 import pytest
 
 from tenbridge.node.maintenance.erasure import CONFIRMATION_TIMEOUT_S, STATE_FILE
+from tenbridge.protocol.documents import compute_shard
 from tenbridge.protocol.erasure import ErasureIncompleteError
 from tests.erasure.test_erasure import SETTINGS, create_canary, find_files
 from tests.process.support import get_data_directory
@@ -122,6 +123,34 @@ def test_restarted_pass_removes_only_the_pairs_that_it_has_waited_for(start_clus
     loader.put_document("report", "final")
     cluster.create_client(role="admin").erase_deleted_documents()
     assert len(find_files(cluster, query)) == 3
+
+
+def test_shard_without_a_majority_does_not_delay_the_removal_of_another_shards_pairs(start_cluster):
+    cluster = start_cluster(settings=SETTINGS, sites=1, shards=3, replicas=2, nodes_per_site=3)
+    loader, shard = cluster.create_client(role="loader"), compute_shard("report", 3)
+    stopped_name, name, _ = sorted(
+        cluster.list_names("node"), key=lambda each: shard in cluster.get_process(each).shards
+    )
+    loader.put_document("report", "unredacted")
+    loader.put_training_pairs([{"query": (redacted_query := create_canary()), "document_id": "report"}])
+    loader.put_document("report", "final")
+    cluster.wait_until_healthy()
+    cluster.terminate(name)
+    cluster.kill(stopped_name)
+    start_time = time.time()
+    state = {"scheduled_at": start_time - 86_400}
+    (get_data_directory(cluster, name) / STATE_FILE).write_text(json.dumps(state))
+    cluster.restart(name)
+    wait_until(lambda: read_erasure_state(cluster, name)["scheduled_at"] > start_time)
+    assert has_content(cluster, name, redacted_query)
+    query = save_draft(loader)
+    finish_wait_for_reloads(cluster, name, key="partial_removal")
+    wait_until(lambda: str(shard) not in read_erasure_state(cluster, name)["partial_removal"]["log_indexes"])
+    assert not has_content(cluster, name, redacted_query)
+    loader.put_document("report", "final")
+    cluster.start()
+    cluster.create_client(role="admin").erase_deleted_documents()
+    assert len(find_files(cluster, query)) == 2
 
 
 def test_erasure_that_failed_without_a_majority_does_not_remove_pairs_later(start_cluster):

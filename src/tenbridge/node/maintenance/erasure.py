@@ -5,6 +5,7 @@ import contextlib
 import logging
 import time
 from dataclasses import dataclass
+from itertools import compress
 from pathlib import Path
 
 import msgspec
@@ -15,7 +16,7 @@ from tenbridge.errors import OverloadedError, TenbridgeError, UnavailableError
 from tenbridge.files import write_atomically
 from tenbridge.node.maintenance.erasure_pass import Eraser, ErasureMark
 from tenbridge.node.maintenance.erasure_references import ReferenceEraser
-from tenbridge.node.state.shards import LocalShards
+from tenbridge.node.state.shards import LocalShards, ShardReplica
 from tenbridge.protocol.erasure import (
     CONFIRMATION_TIMEOUT_S,
     ERASE_DEAD_ROWS,
@@ -52,12 +53,14 @@ class _ErasureState(msgspec.Struct):
 
     Every delete that was acknowledged before `covered_at` is erased. It defaults to `scheduled_at`.
     `pending_removal` is that of a scheduled pass that has not finished.
+    `partial_removal` applies to each available shard while another shard prevents a complete removal.
     """
 
     scheduled_at: float
     marks: dict[int, ErasureMark] = {}
     covered_at: float = 0.0
     pending_removal: ErasureScope | None = None
+    partial_removal: ErasureScope | None = None
 
     def __post_init__(self) -> None:
         self.covered_at = self.covered_at or self.scheduled_at
@@ -128,7 +131,7 @@ class ErasureService:
 
     async def _read_scope(self, caller: Identity, request: Empty) -> ErasureScope:
         started_at = time.time()
-        if not await self._confirm_logs():
+        if await self._confirm_logs() != self._shards.replicas.keys():
             raise UnavailableError(CONFIRMATION_STEP)
         return self._create_removal(started_at)
 
@@ -170,7 +173,8 @@ class ErasureService:
         self._eraser.is_urgent = bool(waiting)
         self._eraser.backup_deadline = read_clock() + self._interval_s / 2
         self._eraser.step = CONFIRMATION_STEP
-        is_confirmed, is_covered = await self._confirm_logs(), False
+        confirmed_shards, partial_removal = await self._confirm_logs(), self._state.partial_removal
+        is_confirmed, is_covered = confirmed_shards == self._shards.replicas.keys(), False
         # A pass for a replaced database alone is due earlier than its outdated pairs are.
         if is_confirmed and (waiting or is_scheduled or is_incomplete):
             removal = _merge_scopes(waiting) if waiting else await self._resume_removal(started_at)
@@ -183,7 +187,10 @@ class ErasureService:
         if not is_confirmed:
             # A caller that still waits asks again.
             self._erasures = {key: each for key, each in self._erasures.items() if each not in waiting}
-            if not is_scheduled:
+            partial_removal = await self._continue_partial_removal(confirmed_shards)
+            if is_scheduled:
+                partial_removal = self._create_removal(time.time())
+            elif partial_removal == self._state.partial_removal:
                 return
             # What this node has applied is erased in time, even while its peers are down.
             # Another pass follows once it has caught up.
@@ -194,7 +201,9 @@ class ErasureService:
             if is_covered:
                 state = _ErasureState(scheduled_at, marks, covered_at=started_at)
             else:
-                state = msgspec.structs.replace(self._state, scheduled_at=scheduled_at, marks=marks)
+                state = msgspec.structs.replace(
+                    self._state, scheduled_at=scheduled_at, marks=marks, partial_removal=partial_removal
+                )
             await asyncio.to_thread(write_atomically, self._path, msgspec.json.encode(state))
         except Exception as error:
             self._eraser.step = f"retrying after {type(error).__name__} while {self._eraser.step}"
@@ -222,6 +231,17 @@ class ErasureService:
         with contextlib.suppress(OSError):
             await asyncio.to_thread(write_atomically, self._path, msgspec.json.encode(self._state))
         return removal
+
+    async def _continue_partial_removal(self, confirmed_shards: set[int]) -> ErasureScope | None:
+        """Apply `partial_removal` to `confirmed_shards` after the wait for reloads. Return what remains."""
+        removal = self._state.partial_removal
+        if removal is None or time.time() < removal.started_at + self._deadline_s * RELOAD_TIMEOUT_RATIO:
+            return removal
+        remaining_indexes = dict(removal.log_indexes)
+        for shard, index in removal.log_indexes.items():
+            if shard in confirmed_shards and await self._erase_references({shard: index}):
+                del remaining_indexes[shard]
+        return ErasureScope(removal.started_at, remaining_indexes)
 
     async def _erase_references(self, log_indexes: dict[int, int]) -> bool:
         """Return whether the references to the rows that were dead at `log_indexes` have been removed."""
@@ -262,17 +282,20 @@ class ErasureService:
             await asyncio.sleep(min(CHECK_INTERVAL_S, deadline - read_clock()))
         return True
 
-    async def _confirm_logs(self) -> bool:
-        """Return whether every replica has applied all that was acknowledged before this call.
+    async def _confirm_logs(self) -> set[int]:
+        """Return the shards whose replicas have applied all that was acknowledged before this call.
 
         A quarantined database is removed once its replica has caught up, so it counts as not confirmed.
         """
-        replicas = self._shards.replicas.values()
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(CONFIRMATION_TIMEOUT_S):
-                await asyncio.gather(*(replica.log.confirm_read() for replica in replicas))
-                return not any(replica.state.directory.has_quarantined_database for replica in replicas)
-        return False
+
+        async def confirm_log(replica: ShardReplica) -> bool:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(replica.log.confirm_read(), CONFIRMATION_TIMEOUT_S)
+                return not replica.state.directory.has_quarantined_database
+            return False
+
+        replicas = self._shards.replicas
+        return set(compress(replicas, await asyncio.gather(*map(confirm_log, replicas.values()))))
 
 
 def _merge_scopes(erasures: list[_RequestedErasure]) -> ErasureScope:
