@@ -26,7 +26,9 @@ reported at any position (`test_missing_oldest_file_is_reported_unless_it_was_ar
 **Fourth fix.** A tester of the third fix lost the oldest file and changed a record in another. `verify` and `export` named only the lost file,
 because both report one error and that one now came first. They now name the first lost file and the first other damage
 (`test_lost_file_does_not_hide_a_changed_block`). A later page that names only the lost file no longer replaces that report.
-Further damage is still not listed, and the gap after a lost middle file counts as the first.
+
+**Fifth fix.** The gap after a lost middle file still counted as the first damage, and hid the rest. Both commands now name every lost file, and up to three
+errors of each damaged file per page. `export` joins its pages' reports (`test_every_lost_and_changed_file_is_named`). So `verify` reads a damaged log to its end.
 
 **Test.** `test_lost_file_is_reported_before_and_after_restarts` in `tests/audit/test_damage_and_paging.py`, and
 `test_lost_file_is_archived_and_expires_like_any_other` in `tests/audit/test_retention.py`.

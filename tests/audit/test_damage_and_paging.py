@@ -347,7 +347,22 @@ def test_lost_file_is_reported_by_a_query_that_ends_before_the_newest_block(tmp_
     assert "is missing" in (chunk.problem or "")
 
 
-@pytest.mark.xfail(reason="the gap counts as the first other damage", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("block_count", [3, AuditQuery().limit + 2])
+def test_every_lost_and_changed_file_is_named(tmp_path, monkeypatch, block_count):
+    monkeypatch.setattr(os, "fdatasync", lambda descriptor: None)
+    for indexes in ([0], [1], [2, 0xABCDEF, *range(block_count)], [3], [4], [5, 0xABCDEF, 6]):
+        write_blocks(tmp_path, indexes)
+    paths = list_files(tmp_path)
+    expected_texts = []
+    for lost_path, changed_path in ((paths[1], paths[2]), (paths[3], paths[5])):
+        lost_path.unlink()
+        changed_path.write_bytes(changed_path.read_bytes().replace(b"abcdef", b"fedcba"))
+        expected_texts += [f"{lost_path.name} is missing", f"{changed_path.name}: the block at offset"]
+    for command in ("verify", "export"):
+        stderr = run_command("audit", command, tmp_path, expected_exit_code=1).stderr
+        assert [stderr.count(text) for text in expected_texts] == [1] * 4
+
+
 def test_lost_middle_file_does_not_hide_a_changed_block(tmp_path):
     for indexes in ([0], [1], [2], [0xABCDEF], [3]):
         write_blocks(tmp_path, indexes)

@@ -33,6 +33,8 @@ SKIPPED_BLOCK_BYTES = 4_096
 # A record is at most this much older than the first one of its block, as when a child process was paused.
 MAX_RECORD_DISORDER_S = 3_600.0
 MAX_CACHED_PAGE_STARTS = 256
+# Bounds a report, in which every damaged file is still named.
+MAX_ERRORS_PER_FILE = 3
 
 _decode_payload = msgspec.msgpack.Decoder(list[msgspec.Raw]).decode
 _decode_record = msgspec.msgpack.Decoder(Event | ServedBatch).decode
@@ -63,15 +65,33 @@ class PageStarts:
         return next((block for block in self._blocks if block.sequence == sequence), None)
 
 
+class _ProblemReport:
+    """Names every missing or damaged file of `directory`, so that none hides another."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        self.details: dict[Path, list[str]] = {}
+
+    def add_problem(self, path: Path, detail: str) -> None:
+        if len(details := self.details.setdefault(path, [])) < MAX_ERRORS_PER_FILE:
+            details.append(detail)
+
+    def format_problems(self) -> str | None:
+        missing_paths = list_missing_files(self._directory)
+        problems = [f"{path} is missing, although it had durable blocks" for path in missing_paths]
+        problems += (detail for details in self.details.values() for detail in details)
+        return "; ".join(problems) or None
+
+
 def iterate_chain(
     directory: Path,
     first_sequence: int = 0,
     is_selected: BlockSelector | None = None,
     first_block: Block | None = None,
-) -> Iterator[Block | CorruptionError]:
+) -> Iterator[tuple[Path, Block | CorruptionError]]:
     """Yield the blocks from the file of `first_sequence` on, and an error for each wrong digest or link.
 
-    The last file may end in a partial block.
+    Each comes with its file. The last file may end in a partial block.
     """
     paths = list_files(directory)
     previous: Block | None = None
@@ -83,67 +103,56 @@ def iterate_chain(
             if isinstance(block, CorruptionError):
                 is_partial = isinstance(block, TruncatedBlockError) and not block.fields["is_zero_filled"]
                 if next_path is not None or not is_partial:
-                    yield block
+                    yield path, block
                 continue
             if block.sequence >= end_sequence:
-                yield CorruptionError(f"{path}: block={block.sequence} overlaps the next file")
+                yield path, CorruptionError(f"{path}: block={block.sequence} overlaps the next file")
                 break
             if not block.offset and block.sequence != int(path.stem):
-                yield CorruptionError(f"{path} starts with block={block.sequence}")
+                yield path, CorruptionError(f"{path} starts with block={block.sequence}")
             if previous is not None and (
                 block.sequence != previous.sequence + 1 or block.previous_digest != previous.digest
             ):
-                yield CorruptionError(
-                    f"{path}: block={block.sequence} does not continue block={previous.sequence}"
-                )
+                detail = f"{path}: block={block.sequence} does not continue block={previous.sequence}"
+                yield path, CorruptionError(detail)
             previous = block
-            yield block
+            yield path, block
 
 
 def verify_chain(directory: Path, expected_head: str | None = None) -> ChainSummary:
     """`expected_head` is the head of an earlier verification. It exposes truncation and rewriting."""
     if not (list_files(directory) or list_missing_files(directory)):
         raise NotFoundError(f"directory={directory} holds no audit file")
-    try:
-        summary = _verify_blocks(directory, expected_head)
-    except CorruptionError as error:
-        raise CorruptionError(_add_missing_file(directory, error.detail) or error.detail) from error
-    if problem := _add_missing_file(directory, None):
-        raise CorruptionError(problem)
-    return summary
-
-
-def _add_missing_file(directory: Path, problem: str | None) -> str | None:
-    """Prefix `problem` with the first missing file of `directory`, so that neither hides the other."""
-    for path in list_missing_files(directory):
-        return f"{path} is missing, although it had durable blocks" + (f"; {problem}" if problem else "")
-    return problem
-
-
-def _verify_blocks(directory: Path, expected_head: str | None) -> ChainSummary:
     summary = ChainSummary()
+    problems = _ProblemReport(directory)
     is_running = has_expected_head = False
-    for block in iterate_chain(directory):
+    for path, block in iterate_chain(directory):
         if isinstance(block, CorruptionError):
-            raise block
+            problems.add_problem(path, block.detail)
+            continue
         if not summary.block_count:
             summary.first_block = block.sequence
         summary.block_count += 1
         summary.head = block.digest.hex()
         has_expected_head |= expected_head in (summary.head, block.previous_digest.hex())
-        for record, _ in _decode_block(block):
-            summary.record_count += 1
-            if isinstance(record, Event) and record.kind in ("start", "stop"):
-                summary.unclean_stop_count += is_running and record.kind == "start"
-                is_running = record.kind == "start"
-            elif isinstance(record, Event) and record.kind == "child_crash":
-                summary.unclean_stop_count += 1
-            elif isinstance(record, Event) and record.kind == "records_dropped":
-                summary.dropped_record_count += record.fields["record_count"]
+        try:
+            for record, _ in _decode_block(block):
+                summary.record_count += 1
+                if isinstance(record, Event) and record.kind in ("start", "stop"):
+                    summary.unclean_stop_count += is_running and record.kind == "start"
+                    is_running = record.kind == "start"
+                elif isinstance(record, Event) and record.kind == "child_crash":
+                    summary.unclean_stop_count += 1
+                elif isinstance(record, Event) and record.kind == "records_dropped":
+                    summary.dropped_record_count += record.fields["record_count"]
+        except CorruptionError as error:
+            problems.add_problem(path, error.detail)
     if expected_head is not None and not has_expected_head:
-        raise CorruptionError(
-            f"{directory}: no block has head={expected_head}; the log was truncated or rewritten"
+        problems.add_problem(
+            directory, f"{directory}: no block has head={expected_head}; the log was truncated or rewritten"
         )
+    if problem := problems.format_problems():
+        raise CorruptionError(problem)
     return summary
 
 
@@ -161,7 +170,7 @@ def read_chunk(
     `first_offset` is the previous page's `next_offset`. With None, a page holds only whole blocks.
     """
     records: list[AuditRecord] = []
-    problem: str | None = None
+    problems = _ProblemReport(directory)
     scanned_bytes = decoded_bytes = 0
     next_sequence = first_sequence
     request_id = query.request_id
@@ -175,9 +184,9 @@ def read_chunk(
 
     page_starts = page_starts or PageStarts()
     first_block = page_starts.find_block(first_sequence)
-    for block in iterate_chain(directory, first_sequence, is_selected, first_block):
+    for path, block in iterate_chain(directory, first_sequence, is_selected, first_block):
         if isinstance(block, CorruptionError):
-            problem = problem or block.detail
+            problems.add_problem(path, block.detail)
             continue
         if block.sequence < first_sequence:
             continue
@@ -189,7 +198,7 @@ def read_chunk(
             or decoded_bytes > MAX_DECODED_BYTES
         ):
             page_starts.add_block(block)
-            return AuditChunk(records, block.sequence, end_sequence, _add_missing_file(directory, problem))
+            return AuditChunk(records, block.sequence, end_sequence, problems.format_problems())
         next_sequence = block.sequence + 1
         scanned_bytes += len(block.payload) or SKIPPED_BLOCK_BYTES
         if block.payload and any(pattern in block.payload for pattern in patterns):
@@ -199,14 +208,16 @@ def read_chunk(
                 is_full = part_bytes > MAX_BLOCK_PART_BYTES or len(records) >= MAX_PAGE_RECORDS
                 if is_full and first_offset is not None:
                     page_starts.add_block(block)
-                    problem = _add_missing_file(directory, problem)
+                    problem = problems.format_problems()
                     return AuditChunk(records, block.sequence, end_sequence, problem, offset)
                 part_bytes += byte_count
                 expanded_records = _expand_record(stored_record, block.sequence, process)
                 records += (record for record in expanded_records if _is_match(record, query))
-    if problem is None and end_sequence is not None and next_sequence < end_sequence:
-        problem = f"{directory}: the written blocks {next_sequence} to {end_sequence - 1} are missing"
-    return AuditChunk(records, None, end_sequence, _add_missing_file(directory, problem))
+    if not problems.details and end_sequence is not None and next_sequence < end_sequence:
+        problems.add_problem(
+            directory, f"{directory}: the written blocks {next_sequence} to {end_sequence - 1} are missing"
+        )
+    return AuditChunk(records, None, end_sequence, problems.format_problems())
 
 
 def _decode_block(block: Block, start: int = 0) -> Iterator[tuple[Event | ServedBatch, int]]:

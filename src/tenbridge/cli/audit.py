@@ -139,10 +139,10 @@ def _read_files(path: Path, query: "AuditQuery", problems: dict[str, str]) -> It
 
 
 def _merge_problems(problems: dict[str, str], page_problems: dict[str, str]) -> None:
-    """Every page names a lost file. That must not replace a problem that also names other damage."""
+    """Add `page_problems` to `problems` without duplicates: every page names the lost files."""
     for process, detail in page_problems.items():
-        if detail not in problems.get(process, ""):
-            problems[process] = detail
+        parts = f"{problems.get(process, detail)}; {detail}".split("; ")
+        problems[process] = "; ".join(dict.fromkeys(parts))
 
 
 def _print_records(records: Iterable["AuditRecord"]) -> None:
