@@ -46,7 +46,7 @@ No concurrent search failed in the runs with the fix.
 **Test.** `test_leader_whose_disk_delays_term_builds_resigns_until_it_recovers` in `tests/process/test_stalled_node.py`. It replaces an
 expected failure that required a mocked limiter to ignore a full backlog, which fails searches.
 
-## Still open
+## The oscillating backlog
 
 A second independent tester found the fix incomplete. With a 300 ms fsync and three clients that send batches of 200 documents of 1,000 words,
 the node kept its shards in 3 of 6 runs: 802 documents/s, against 4,192 once it was killed.
@@ -55,9 +55,24 @@ the node kept its shards in 3 of 6 runs: 802 documents/s, against 4,192 once it 
 build empties it, so it alternates around the threshold of 1.5 MiB, as in 3.3, 1.4, 3.2, 0.5, 2.2, 4.2, 1.0. One low sample resets the count of three.
 The last shard was handed over after about 6, 9 and 15 s.
 
-**Not changed.** Removing the backlog condition would probably make the handover reliable, and was not tried. After a handover the load no longer
-waits for the slow node, and [stopping another node then fails writes](bug-slow-follower-stalls-failover.md). A more frequent handover would trade
-availability for speed.
+**Fix.** A node stays disk-bound until its disk is no longer busy. A put that waits for the backlog goes to the new leader once its node has resigned.
 
-**Test.** The expected failure `test_load_beside_a_slow_node_reaches_half_the_rate_without_it` in `tests/known_issues/test_slow_disks.py`
-measured 747 against 2,166 documents/s. The test of a hung fsync above now also bounds the durations of its loads.
+| Documents/s after the first 9 s, at a load average of 17 to 43 | Before | After | With the node dead |
+|---|---|---|---|
+| One node, 300 ms fsync | 3,117; 746, without a handover | 2,654; 2,759; 2,452; 2,503; 3,057 | 2,388 to 3,458 |
+| One node, 100 ms | 1,931, without a handover | 2,336 | 2,493; 2,077 |
+| All nodes, 30 ms; no handover | 2,624 | 2,675 | 2,596; 2,111 |
+| No delay; no handover | | 3,341 | 2,965 |
+
+No concurrent search failed.
+
+**Cost.** After a handover the load no longer waits for the slow node, so [stopping another node](bug-slow-follower-stalls-failover.md) can stall the site for longer.
+
+**Test.** `test_node_stays_disk_bound_while_its_backlog_oscillates` and `test_waiting_put_fails_once_the_leader_has_resigned` in `tests/node/test_put_backpressure.py`,
+and `test_load_beside_a_slow_node_reaches_half_the_rate_without_it` in `tests/known_issues/test_slow_disks.py`.
+
+## Still open
+
+The handover takes about 5 to 10 s, and bulk puts wait until then. Admitting them would remove the limit that protects searches.
+The expected failure `test_stalled_builds_of_one_replica_in_three_do_not_delay_bulk_puts` in `tests/known_issues/test_slow_disks.py` has the
+former mocked test's bound of 2 s per put, on real processes.

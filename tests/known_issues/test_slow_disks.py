@@ -55,9 +55,18 @@ def measure_load_rate(cluster, texts, duration_s):
     return next(counter) / (time.monotonic() - start_time)
 
 
-@pytest.mark.xfail(
-    reason="one low backlog sample postpones the handover", raises=KnownIssueError, strict=False
-)
+@pytest.mark.xfail(reason="puts wait until the leader resigns", raises=KnownIssueError, strict=False)
+def test_stalled_builds_of_one_replica_in_three_do_not_delay_bulk_puts(cluster):
+    loader, texts = cluster.create_client(role="loader"), create_prose_texts()
+    Path(f"{get_data_directory(cluster, SLOW_NODE) / 'terms'}.hang-fsync").touch()
+    for batch_index in range(20):
+        documents = [{"id": f"{batch_index}-{index}", "text": text} for index, text in enumerate(texts)]
+        start_time = time.monotonic()
+        assert loader.put_documents(documents).acknowledged == len(texts)
+        with detect_known_issue():
+            assert time.monotonic() - start_time < 2
+
+
 def test_load_beside_a_slow_node_reaches_half_the_rate_without_it(cluster):
     texts = create_prose_texts()
     delay_fsync(cluster, 300)

@@ -4,7 +4,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from tenbridge.errors import OverloadedError
+from tenbridge.errors import NotLeaderError, OverloadedError
 from tenbridge.node.documents import service as document_service
 from tenbridge.node.state import backlog
 from tenbridge.protocol.documents import Document
@@ -44,7 +44,7 @@ def test_backlog_limit_covers_all_shards_and_the_puts_in_flight(monkeypatch):
     limiter = backlog.BacklogLimiter(Mock(replicas=dict.fromkeys(range(4), replica)))
 
     async def run_put(index):
-        async with limiter.reserve_bytes(60):
+        async with limiter.reserve_bytes(60, Mock()):
             admitted_indexes.append(index)
             await asyncio.Event().wait()
 
@@ -86,3 +86,28 @@ def test_only_bulk_puts_wait_for_the_backlog_of_another_shard(monkeypatch):
         await asyncio.wait_for(bulk_put, 60)
 
     asyncio.run(run_puts())
+
+
+def test_waiting_put_fails_once_the_leader_has_resigned():
+    replica = Mock()
+    replica.terms.count_backlog_bytes.return_value = backlog.MAX_NODE_BACKLOG_BYTES
+    limiter = backlog.BacklogLimiter(Mock(replicas={0: replica}))
+
+    async def run_put():
+        async with limiter.reserve_bytes(1, Mock(side_effect=[None, NotLeaderError("resigned")])):
+            pass
+
+    with pytest.raises(NotLeaderError):
+        asyncio.run(run_put())
+
+
+def test_node_stays_disk_bound_while_its_backlog_oscillates(monkeypatch):
+    monkeypatch.setattr(backlog, "read_clock", Mock(side_effect=range(7)))
+    monkeypatch.setattr(backlog, "measure_write_seconds", Mock(side_effect=[0, 1, 2, 3, 4, 4, 5]))
+    replica, states = Mock(), []
+    monitor = backlog.BacklogMonitor(Mock(replicas={0: replica}))
+    for fill_ratio in (0, 1, 0, 1, 1, 0):
+        replica.terms.count_backlog_bytes.return_value = fill_ratio * backlog.MAX_NODE_BACKLOG_BYTES
+        monitor.take_sample()
+        states.append(monitor.is_disk_bound)
+    assert states == [False, True, True, True, False, False]

@@ -123,7 +123,9 @@ class DocumentService:
             if len(request.documents) > 1:
                 character_count = _count_characters(request.documents)
                 with self._count_waiting_characters(character_count):
-                    await stack.enter_async_context(self._backlog_limiter.reserve_bytes(character_count))
+                    await stack.enter_async_context(
+                        self._backlog_limiter.reserve_bytes(character_count, replica.require_leadership)
+                    )
             command = await self.create_put_command(replica, request.key, request.documents)
             command.if_exists = request.if_exists
             # A private document may replace a shared one, which must disappear as if it were deleted.

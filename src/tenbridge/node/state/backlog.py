@@ -1,7 +1,7 @@
 """Paces bulk puts by a node's unindexed rows, which each search must index before it can scan."""
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
 
 from tenbridge.clock import read_clock
@@ -33,8 +33,9 @@ class BacklogMonitor:
         now, write_seconds = read_clock(), measure_write_seconds()
         is_disk_busy = write_seconds - self._write_seconds > MIN_DISK_BOUND_RATIO * (now - self._sample_time)
         self._sample_time, self._write_seconds = now, write_seconds
-        # The limiter makes a backlog oscillate around the limit.
-        self.is_disk_bound = is_disk_busy and count_backlog_bytes(self._shards) >= MAX_NODE_BACKLOG_BYTES / 2
+        has_backlog = count_backlog_bytes(self._shards) >= MAX_NODE_BACKLOG_BYTES / 2
+        # Each finished build empties the backlog, so only the disk shows that the node has recovered.
+        self.is_disk_bound = is_disk_busy and (has_backlog or self.is_disk_bound)
 
 
 class BacklogLimiter:
@@ -46,10 +47,13 @@ class BacklogLimiter:
         self._reserved_bytes = 0
 
     @asynccontextmanager
-    async def reserve_bytes(self, byte_count: int) -> AsyncIterator[None]:
+    async def reserve_bytes(
+        self, byte_count: int, require_leadership: Callable[[], None]
+    ) -> AsyncIterator[None]:
         with suppress(TimeoutError):
             async with asyncio.timeout(MAX_BACKLOG_WAIT_S), self._turn_lock:
                 while self._reserved_bytes + count_backlog_bytes(self._shards) >= MAX_NODE_BACKLOG_BYTES:
+                    require_leadership()
                     await asyncio.sleep(POLL_INTERVAL_S)
         self._reserved_bytes += byte_count
         try:
