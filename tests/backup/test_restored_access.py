@@ -39,6 +39,8 @@ def test_restore_over_a_stale_replica_applies_revocations_and_denials(tmp_path, 
         for name in ("withdrawn", "approved", "declined", "pending"):
             loader.put_document(name, "case file")
             request_ids[name] = requester.request_access("site-00", name, "reason").request_id
+        # The later requests go to this document's shard, and evict its denial together with its withdrawal.
+        request_ids["evicted"] = requester.request_access("site-00", "withdrawn", "reason").request_id
         for name in ("withdrawn", "approved"):
             revision = loader.get_document(name).revision
             approver.approve_access_request(request_ids[name], revision, full_text=True)
@@ -52,7 +54,7 @@ def test_restore_over_a_stale_replica_applies_revocations_and_denials(tmp_path, 
         wait_until(lambda: count_positions() == 2)
         cluster.kill(NODES[0])
         admin.revoke_token("revoked")
-        for name in ("withdrawn", "declined"):
+        for name in ("withdrawn", "declined", "evicted"):
             approver.decline_access_request(request_ids[name])
         for _ in range(later_request_count):
             request = requester.request_access("site-00", "withdrawn", "reason")
@@ -71,7 +73,13 @@ def test_restore_over_a_stale_replica_applies_revocations_and_denials(tmp_path, 
             "valid": "valid",
         }
         requests = [requester.get_access_request(each) for each in request_ids.values()]
-        assert [each.state for each in requests] == ["declined", "approved", "declined", "pending"]
+        assert [each.state for each in requests] == [
+            "declined",
+            "approved",
+            "declined",
+            "pending",
+            "declined",
+        ]
         assert [each.document_id for each in requests if each.content] == ["approved"]
 
 

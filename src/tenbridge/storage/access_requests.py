@@ -35,7 +35,7 @@ MAX_STORED_REQUESTS = 512
 _HEADER = ACCESS_REQUEST_PREFIX  # request id -> _Header
 _REMARKS = b"Ar"  # request id -> justification, note
 _CONTENT = b"Ac"  # request id -> ReleasedContent as JSON, which keeps numbers of any size
-_WITHDRAWAL = WITHDRAWAL_PREFIX  # cursor of a removed request that may have been approved -> empty value
+_WITHDRAWAL = WITHDRAWAL_PREFIX  # cursor of a removed request that was decided -> empty value
 
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -57,7 +57,7 @@ def parse_stored_requests(entries: Iterable[tuple[bytes, bytes]]) -> list[Access
 
 
 def parse_withdrawn_cursors(entries: Iterable[tuple[bytes, bytes]]) -> list[str]:
-    """Return the cursors of the removed requests that may have been approved."""
+    """Return the cursors of the removed requests that were declined, or ended after an approval."""
     return [key.removeprefix(_WITHDRAWAL).decode() for key, _ in entries if key.startswith(_WITHDRAWAL)]
 
 
@@ -115,7 +115,7 @@ class AccessRequestStore:
         for header in heapq.nsmallest(excess_count, finished, key=lambda header: header.cursor):
             self._remove_request(removed := header.request)
             # A restore over a stale replica needs this tombstone. Each one takes an approver's decision.
-            if keeps_withdrawals and (removed.withdrawn or (removed.state == "ended" and removed.decided_at)):
+            if keeps_withdrawals and removed.decided_at is not None:
                 self._store.write_entry(_WITHDRAWAL + header.cursor.encode(), b"")
         self._write_header(_Header(replace(request, justification=None), request.cursor))
         self._store.write_entry(
