@@ -2,7 +2,9 @@
 
 import asyncio
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from functools import partial
 from unittest.mock import AsyncMock, MagicMock, Mock
 
 import pytest
@@ -19,14 +21,22 @@ from tenbridge.protocol.access_requests import (
     RequesterQuery,
     ShardPageQuery,
 )
+from tenbridge.protocol.data_loss import PositionReport
+from tenbridge.protocol.documents import compute_shard
 from tenbridge.protocol.method import Empty
 from tenbridge.protocol.policy import IMPORT_TRAINING_SETTINGS, SitePolicy
 from tenbridge.protocol.site import SAMPLE_PAIRS, SAMPLE_TEXTS, PairsRequest, TextsRequest
 from tenbridge.protocol.status import GET_NODE_STATUS
-from tests.backup.support import wait_for_saved_position
+from tests.backup.support import read_gateway_file, wait_for_saved_position
 from tests.backup.test_generations import GATEWAY, NODES, copy_disk, install_disk
 from tests.backup.test_witnesses import SETTINGS, SINGLE_NODE
-from tests.process.support import Gateway, apply_patches, create_network, list_replica_nodes
+from tests.process.support import (
+    Gateway,
+    apply_patches,
+    create_network,
+    get_data_directory,
+    list_replica_nodes,
+)
 from tests.process.test_rollout_faults import block_connections
 from tests.support import wait_until
 
@@ -118,6 +128,34 @@ def test_approver_of_a_closed_site_reads_no_text_but_can_withdraw(start_cluster)
     for request_id in inbox:
         declined = approver.decline_access_request(request_id)
         assert (declined.state, declined.content) == ("declined", None)
+
+
+@pytest.mark.parametrize("disk_state", ["old", "empty"])
+def test_submission_that_waits_for_a_lost_shard_is_refused(start_cluster, disk_state):
+    cluster = start_cluster(settings=SETTINGS, sites=2, shards=2, replicas=1, nodes_per_site=2)
+    requester = cluster.create_client("site-01")
+    loader = cluster.create_client(role="loader")
+    document_id = next(each for each in map(str, range(100)) if compute_shard(each, 2) == 1)
+    loader.put_document(document_id, "text")
+    wait_until((get_data_directory(cluster, GATEWAY) / "site-id").exists)
+    if disk_state == "old":
+        old_disk = copy_disk(cluster, NODES[1])
+        cluster.start()
+        loader.delete_document(document_id)
+        replicas = [each for node in cluster.create_client().get_status().nodes for each in node.replicas]
+        log_index = next(each.applied_index for each in replicas if each.shard == 1)
+        read_report = partial(read_gateway_file, cluster, "positions", PositionReport)
+        wait_until(lambda: read_report().positions.get(1, (0, 0))[1] >= log_index)
+        install_disk(cluster, NODES[1], old_disk)
+    else:
+        cluster.wipe(NODES[1])
+    with ThreadPoolExecutor() as executor:
+        # Shard 0 reports an open site until shard 1 has started.
+        submission = executor.submit(requester.request_access, "site-00", document_id, "reason")
+        cluster.restart(NODES[1])
+        with pytest.raises(PermissionDeniedError, match="does not serve"):
+            submission.result()
+    assert cluster.create_client(role="approver").list_access_inbox().requests == []
 
 
 @pytest.mark.parametrize("disk_state", ["intact", "old", "empty"])

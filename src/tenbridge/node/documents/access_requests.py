@@ -171,7 +171,7 @@ class ForeignAccessService:
     async def _require_service(self, caller: Identity, min_policy_revision: int = 0) -> None:
         policy = await self._site.call_any(READ_POLICY, Empty(), CALL_TIMEOUT_S, 0)
         if not policy.is_serving(caller.site) or policy.revision < min_policy_revision:
-            raise PermissionDeniedError(f"site={self._site.entry.name!r} does not serve site={caller.site!r}")
+            raise _create_service_error(self._site.entry.name, caller.site)
 
     def _record_event(self, kind: str, audit_id: str, request: AccessRequest, **fields: str) -> None:
         self._audit.record_event(
@@ -201,6 +201,12 @@ class ShardAccessService:
 
     async def _add_request(self, caller: Identity, request: AccessRequest) -> AccessRequest:
         replica = self._get_replica(request.request_id)
+        # The caller has read the policy before it waited for this shard, whose recovery can close the site.
+        replica.require_leadership()
+        await replica.log.confirm_read()
+        _require_rollout_record(replica)
+        if await self._loss_guard.read_closed_reason(replica):
+            raise _create_service_error(request.site, request.requester_site)
         await replica.commit_command(
             AddAccessRequestCommand(request, keeps_approvals=True, keeps_withdrawals=True)
         )
@@ -213,6 +219,9 @@ class ShardAccessService:
         replica = self._get_replica(decision.request_id)
         # A closed site accepts denials, because lost withdrawals are repeated before it reopens.
         if decision.approval is not None:
+            replica.require_leadership()
+            # A new leader may not yet have applied the entry that starts its generation.
+            await replica.log.confirm_read()
             await self._loss_guard.require_open_site(replica)
         await replica.commit_command(DecideAccessRequestCommand(decision))
         return msgspec.json.encode(replica.state.access_requests.read_request(decision.request_id))
@@ -256,6 +265,10 @@ class ShardAccessService:
         replica = self._shards.get_replica(parse_request_id(request_id)[1])
         replica.require_verified_history()
         return replica
+
+
+def _create_service_error(site: str, requester_site: str) -> PermissionDeniedError:
+    return PermissionDeniedError(f"site={site!r} does not serve site={requester_site!r}")
 
 
 def _require_rollout_record(replica: ShardReplica) -> None:
