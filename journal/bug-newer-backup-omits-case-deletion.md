@@ -11,6 +11,27 @@ which proves that the document had left the case. In six timelines of the tester
 
 **Test.** `test_backup_keeps_the_result_of_a_case_deletion_that_preceded_a_restore` in `tests/backup/test_restore_origins.py`.
 
-**Open.** An origin names only the last backup. If the newer backup is itself restored and backed up, that third backup's tombstone no longer names the first.
-Restoring the first and the third left 24 of 343 ids, and restoring the second then deleted them. A fix needs the first source in every origin; it was not attempted.
-`test_case_deletion_before_a_restore_applies_without_the_intermediate_backup` in `tests/known_issues/test_restore_order.py` shows it.
+## Longer chains
+
+**Symptom.** If the newer backup was itself restored and backed up, restoring the first and the third left the case's documents.
+With one more backup, ordinary deletes were omitted silently too, and edits with an "unknown order".
+
+**Cause.** An origin named only the last backup, and a case deletion's tombstone dropped its document's origin.
+
+**Options.** Keeping only the first source loses the order against the backups in between. A check on real processes applied every
+combination of six operations in four phases to 1,296 ids, and restored two backups of the chain:
+
+| Origins | Revived ids |
+|---|---|
+| The last source | 86 |
+| All sources | 58 |
+| A case deletion also keeps its document's sources | 44 |
+| It also keeps `write_term`, whose absence had marked it, and has the flag `is_case_deletion` | 0 |
+
+**Fix.** The last row. Every comparison now uses all sources. Eleven orders of restores into a rebuilt site ended in the expected state.
+
+**Cost.** About 20 bytes per id for each restore through which its state has passed, in the shard and in backups. Origins have a new encoding; no release wrote the former.
+Restoring a backup of outdated restored state after a newer one changes nothing, but still reports an unknown order.
+
+**Tests.** `test_newest_backup_of_a_chain_supersedes_the_oldest` and `test_case_deletion_before_a_restore_applies_without_the_intermediate_backup`
+in `tests/backup/test_restore_origins.py`.

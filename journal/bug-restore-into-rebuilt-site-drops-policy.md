@@ -10,5 +10,7 @@
 settings also advance the revision. Starting a full recovery was rejected: a gateway's copy of the default policy could tie with the backup's.
 
 **Cost.** `released_fields` must be set again. **Still open:** a default policy that an earlier release extended by an import counts as changed, so it gets no restrictions.
+No exact rule exists. Under 4c9f90c, an import alone leaves the same `AccessState` as an administrator's change that sets the same training settings and
+unblocks a member, followed by that import. The first needs the backup's blocks, and the second must not get them. Preferring the stricter reading was not attempted.
 
 **Test.** `tests/backup/test_restored_access.py`; the open case is an expected failure there.

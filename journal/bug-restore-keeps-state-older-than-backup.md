@@ -31,5 +31,6 @@ Three traps:
 [Backups of two generations](bug-restore-omits-unknown-order.md) are ordered, unless their clocks contradict their generations.
 Under an earlier release, a stale shard and one that was emptied and then loaded with newer texts can hold the same keys, terms and indexes, so no rule is right for both.
 Comparing log indexes instead was tried, and overwrote newer documents. The expected failure is `tests/known_issues/test_restore_order.py`.
+The limit of 48 terms has no such proof. The `state` section holds all terms, so a client could send them with each page; this was not attempted.
 
 **Tests.** `tests/backup/test_newer_backup.py`, and `test_newer_backup_replaces_what_an_older_one_restored` in `tests/backup/test_outdated_state.py`.

@@ -14,5 +14,7 @@ So a removed request that may have been approved leaves a tombstone with its cur
 
 **Cost.** A restored denial lacks its note, and an ended request appears as declined. Tombstones stay; each takes an approver's decision.
 **Still open:** requests that an earlier release removed have none, so its backup holds no trace of their withdrawal.
+Absence from the whole backup proves none either. If the shard was emptied after the backup, and the request then made and approved, the backup lacks it too.
+Earlier releases record no history, so only wall clocks tell the two cases apart, and declining the request in the second would lose a confirmed approval.
 
 **Test.** `tests/backup/test_restored_access.py`; the open case is an expected failure there.

@@ -12,6 +12,7 @@
 
 **Cost.** One log entry for 1,024 keys. The SDK of 4c9f90c omits the keys from its restore.
 
-**Still open.** Between the loss and the restore, no node can tell a retry from a new write. Under another shard count the derived keys differ, and a digest cannot be derived again.
+**Still open.** Between the loss and the restore, no node can tell a retry from a new write. Under another shard count the derived keys differ, and a restore cannot derive the new ones.
+That does not rule out a fix, because the retry's gateway could derive the former keys. Every write would have to look them up; this was not attempted.
 
 **Test.** `tests/backup/test_repeated_writes.py`. The expected failure is `test_retry_between_a_loss_and_its_restore_revives_no_delete` in `tests/known_issues/test_restore_order.py`.

@@ -20,6 +20,7 @@ from tests.backup.test_generations import copy_disk, install_disk, reopen_closed
 from tests.backup.test_newer_backup import NODE, create_clients, empty_nodes, read_state
 from tests.backup.test_repeated_writes import send_request
 from tests.backup.test_restore_order import restore_from_nothing
+from tests.support.documents import read_texts
 
 
 @pytest.fixture
@@ -148,6 +149,44 @@ def test_backup_keeps_the_result_of_a_case_deletion_that_preceded_a_restore(clus
         assert read_state(loader, ["moved", "deleted"]) == {"moved": ("second", False)}
 
 
+def test_newest_backup_of_a_chain_supersedes_the_oldest(cluster, tmp_path):
+    admin, loader = create_clients(cluster)
+    ids, expected_state = ["case-1", "case-2", "moved", "deleted", "edited"], {"edited": ("second", True)}
+    loader.put_documents({"id": each, "text": "first", "metadata": {"case_id": each}} for each in ids)
+    admin.create_backup(tmp_path / "0")
+    loader.delete_document("deleted")
+    loader.put_document("edited", "second", private=True)
+    admin.create_backup(tmp_path / "1")
+    admin, loader = rebuild_site(cluster)
+    loader.put_document("moved", "second", {"case_id": "case-2"})
+    for restored_name, created_name in ("12", "23"):
+        loader.delete_cases([f"case-{restored_name}"])
+        admin.restore_backup(tmp_path / restored_name)
+        reopen_closed_site(cluster, "restored from a backup")
+        admin.create_backup(tmp_path / created_name)
+        admin, loader = rebuild_site(cluster)
+    admin.restore_backup(tmp_path / "0")
+    for name in "3012":
+        unordered_count = admin.restore_backup(tmp_path / name).unordered_count
+        assert (read_state(loader, ids), unordered_count) == (expected_state, 0)
+
+
+def test_case_deletion_before_a_restore_applies_without_the_intermediate_backup(cluster, tmp_path):
+    admin, loader = create_clients(cluster)
+    loader.put_document("report", "text", {"case_id": "A"})
+    admin.create_backup(tmp_path / "first")
+    admin, loader = rebuild_site(cluster)
+    loader.delete_cases(["A"])
+    for restored_name, created_name in (("first", "second"), ("second", "third")):
+        admin.restore_backup(tmp_path / restored_name)
+        assert read_texts(loader, "report") == [None]
+        admin.create_backup(tmp_path / created_name)
+        admin, loader = rebuild_site(cluster)
+    for name in ("first", "third"):
+        admin.restore_backup(tmp_path / name)
+    assert read_texts(loader, "report") == [None]
+
+
 @pytest.mark.parametrize("is_rebuilt", [False, True])
 def test_repeated_restore_keeps_a_new_document_shared(cluster, tmp_path, is_rebuilt):
     admin, loader = create_clients(cluster)
@@ -213,6 +252,11 @@ FIRST_TERM, LATER_TERM = get_first_term(10), get_first_term(50)
 EARLIER = BackupPosition(10, 100, 2_000, [EntryId(FIRST_TERM, 100, 7)], FIRST_TERM)
 
 
+def create_restored_backup(generation, source_index):
+    sources = ((generation - 1, 5, 3_000), (10, source_index, 20 * source_index))
+    return BackupPosition(generation, 5, 6_000, [], FIRST_TERM, sources)
+
+
 def create_later_backup(first_entry, write_term):
     return BackupPosition(50, 300, 6_000, [EntryId(*first_entry), EntryId(LATER_TERM, 300, 8)], write_term)
 
@@ -229,6 +273,14 @@ def create_later_backup(first_entry, write_term):
         (EARLIER, create_later_backup((FIRST_TERM, 40, 7), FIRST_TERM), "unknown"),
         (EARLIER, create_later_backup((FIRST_TERM, 40, 7), LATER_TERM), "older"),
         (replace(EARLIER, time_ms=7_000), create_later_backup((FIRST_TERM, 40, 7), LATER_TERM), "unknown"),
+        (create_restored_backup(20, 50), create_restored_backup(30, 100), "older"),
+        (create_restored_backup(30, 50), create_restored_backup(20, 100), "older"),
+        (create_restored_backup(20, 100), create_restored_backup(30, 50), "unknown"),
+        (
+            replace(create_restored_backup(20, 50), is_case_deletion=True),
+            create_restored_backup(30, 100),
+            "unknown",
+        ),
     ],
 )
 def test_order_of_two_generations_depends_on_the_write(tmp_path, origin, backup, expected_order):

@@ -8,7 +8,6 @@ from tests.backup.support import wait_for_saved_position
 from tests.backup.test_generations import copy_disk, install_disk, reopen_closed_site
 from tests.backup.test_newer_backup import NODE, create_clients, empty_nodes
 from tests.backup.test_repeated_writes import send_request
-from tests.backup.test_restore_origins import rebuild_site
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.support.documents import read_texts
 
@@ -45,24 +44,5 @@ def test_retry_between_a_loss_and_its_restore_revives_no_delete(start_cluster, t
     empty_nodes(cluster, NODE)
     send_request(*request)
     admin.restore_backup(tmp_path / "backup")
-    with detect_known_issue():
-        assert read_texts(loader, "report") == [None]
-
-
-@pytest.mark.xfail(reason="an origin names only the last backup", raises=KnownIssueError, strict=True)
-def test_case_deletion_before_a_restore_applies_without_the_intermediate_backup(start_cluster, tmp_path):
-    cluster = start_cluster(settings=SETTINGS, sites=1, **SINGLE_NODE)
-    admin, loader = create_clients(cluster)
-    loader.put_document("report", "text", {"case_id": "A"})
-    admin.create_backup(tmp_path / "first")
-    admin, loader = rebuild_site(cluster)
-    loader.delete_cases(["A"])
-    for restored_name, created_name in (("first", "second"), ("second", "third")):
-        admin.restore_backup(tmp_path / restored_name)
-        assert read_texts(loader, "report") == [None]
-        admin.create_backup(tmp_path / created_name)
-        admin, loader = rebuild_site(cluster)
-    for name in ("first", "third"):
-        admin.restore_backup(tmp_path / name)
     with detect_known_issue():
         assert read_texts(loader, "report") == [None]

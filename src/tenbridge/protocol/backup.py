@@ -34,6 +34,9 @@ RESTORED_STATE_PREFIXES = (CONTROL_KEY, RESULT_PREFIX, ACCESS_REQUEST_PREFIX, WI
 # The index and term of a log entry.
 LogPosition = tuple[int, int]
 
+# The generation, log index and time in milliseconds of each backup that carried a state, newest first.
+BackupSources = tuple[tuple[int, int, int], ...]
+
 # A backup's cursor holds the last entries of this many terms.
 MAX_BACKUP_TERMS = 48
 
@@ -231,7 +234,7 @@ class BackupPosition(Struct, frozen=True, array_like=True):
     `last_entries` has the last entry of each recent term, in ascending order. It tells the backup's history
     from that of disks that were rolled back. It is empty for a backup by an earlier release.
 
-    `write_term` and `source` describe the entries that are being restored, as in `BackupOrigin`.
+    The last three fields describe the entries that are being restored, as in `BackupOrigin`.
     """
 
     generation: int
@@ -239,7 +242,8 @@ class BackupPosition(Struct, frozen=True, array_like=True):
     time_ms: int = 0
     last_entries: list[EntryId] = []
     write_term: int | None = None
-    source: tuple[int, int, int] | None = None
+    sources: BackupSources = ()
+    is_case_deletion: bool = False
 
 
 class RestoreRequest(Struct, frozen=True):

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from tenbridge.protocol.backup import BackupPosition
+from tenbridge.protocol.backup import BackupPosition, BackupSources
 from tenbridge.protocol.data_loss import EntryId
 from tenbridge.protocol.documents import hash_document_id
 from tenbridge.protocol.generations import GENERATION_DURATION_MS, get_first_term, get_generation
@@ -21,18 +21,26 @@ class BackupOrigin(NamedTuple):
     """A backup's position, and the origin that the state had in the shard that was backed up.
 
     `write_term` is the term of the put or delete, or a later one of its generation, or None if it is unknown.
-    `source` is the position of the backup from which that shard had restored the state.
+    `sources` has the position of every backup through which the state had reached that shard. Positions of
+    different generations are not comparable, so none can stand for another.
+    `is_case_deletion` marks the tombstone of a case deletion that a restore applied to a backup's document.
+    It keeps that document's `write_term` and `sources`, and is newer than they are.
     """
 
     generation: int
     log_index: int
     time_ms: int
     write_term: int | None = None
-    source: tuple[int, int, int] | None = None
+    sources: BackupSources = ()
+    is_case_deletion: bool = False
 
     @property
     def position(self) -> tuple[int, int, int]:
         return self.generation, self.log_index, self.time_ms
+
+    def list_equivalent_positions(self) -> BackupSources:
+        """Return the positions of the backups that hold this state."""
+        return self.position, *(() if self.is_case_deletion else self.sources)
 
     def extends(self, other: "BackupOrigin") -> bool:
         """Return whether this is the backup `other`, or a later one of its generation."""
@@ -56,26 +64,35 @@ _decode_history = msgspec.msgpack.Decoder(list[EntryId]).decode
 
 
 def get_backup_origin(backup: BackupPosition) -> BackupOrigin:
-    return BackupOrigin(backup.generation, backup.log_index, backup.time_ms, backup.write_term, backup.source)
+    return BackupOrigin(
+        backup.generation,
+        backup.log_index,
+        backup.time_ms,
+        backup.write_term,
+        backup.sources,
+        backup.is_case_deletion,
+    )
 
 
 def parse_entry_origin(
     encoded_origin: bytes, backup: BackupPosition
-) -> tuple[int | None, tuple[int, int, int] | None]:
-    """Return `write_term` and `source` of an entry of `backup`.
+) -> tuple[int | None, BackupSources, bool]:
+    """Return `write_term`, `sources` and `is_case_deletion` of an entry of `backup`.
 
     Terms that no comparison can distinguish are rounded up to one, so that their entries share log entries.
     """
     if not encoded_origin:
-        return None, None
+        return None, (), False
     origin = _decode_origin(encoded_origin)
-    term, source = (origin, None) if isinstance(origin, int) else (origin.write_term, origin.position)
+    term = origin if isinstance(origin, int) else origin.write_term
+    sources = () if isinstance(origin, int) else (origin.position, *origin.sources)
+    is_case_deletion = isinstance(origin, BackupOrigin) and origin.is_case_deletion
     if not term:
-        return term, source
+        return term, sources, is_case_deletion
     max_term = get_first_term(get_generation(term) + 1) - 1
-    if source is None and backup.last_entries:
+    if not sources and backup.last_entries:
         max_term = min(max_term, backup.last_entries[0].term - 1)
-    return max(term, max_term), source
+    return max(term, max_term), sources, is_case_deletion
 
 
 def write_backup_history(store: DocumentStore, backup: BackupPosition) -> None:
@@ -151,24 +168,18 @@ def is_unordered(store: DocumentStore, origin: Origin, backup: BackupPosition) -
 def _is_older(store: DocumentStore, origin: Origin, backup: BackupPosition) -> bool:
     if isinstance(origin, int):
         return _is_term_in_backup(partial(read_last_entry, store), origin, backup)
-    backup_origin = get_backup_origin(backup)
-    if origin.precedes(backup_origin) or (backup.source and origin.precedes(BackupOrigin(*backup.source))):
-        return True
-    # Without `write_term`, the state may be a case deletion that followed its source.
-    if (
-        origin.source
-        and origin.write_term is not None
-        and BackupOrigin(*origin.source).precedes(backup_origin)
-    ):
-        return True
+    positions = [BackupOrigin(*each) for each in (get_backup_origin(backup).position, *backup.sources)]
     write_generation = get_generation(backup.write_term or 0)
-    if write_generation > max(origin.generation, origin.time_ms // GENERATION_DURATION_MS):
-        return True
+    for own in (BackupOrigin(*each) for each in origin.list_equivalent_positions()):
+        if any(map(own.precedes, positions)):
+            return True
+        if write_generation > max(own.generation, own.time_ms // GENERATION_DURATION_MS):
+            return True
     if not (history := _read_backup_history(store, origin)):
         return False
     # Two backups can hold the same write. If each superseded the other, their concurrent restores could
     # apply the tombstone of a document that was saved again.
-    is_own_write = origin.source is None and origin.time_ms > backup.time_ms
+    is_own_write = not (origin.sources or origin.is_case_deletion) and origin.time_ms > backup.time_ms
     term = origin.write_term if is_own_write and origin.write_term is not None else max(history)
     return _is_term_in_backup(history.get, term, backup)
 
@@ -212,13 +223,11 @@ def _is_up_to_date(store: DocumentStore, origin: Origin, backup: BackupPosition)
 def _is_restored_state_up_to_date(store: DocumentStore, origin: BackupOrigin, backup: BackupPosition) -> bool:
     """A later generation alone proves nothing, because its shard may have been stale."""
     backup_origin = get_backup_origin(backup)
-    if origin.extends(backup_origin) or (
-        origin.source and BackupOrigin(*origin.source).extends(backup_origin)
-    ):
+    if any(BackupOrigin(*each).extends(backup_origin) for each in (origin.position, *origin.sources)):
         return True
     if get_generation(origin.write_term or 0) > backup.generation and origin.time_ms >= backup.time_ms:
         return True
     history = _read_backup_history(store, origin)
     if _is_earlier_release(backup):
-        return origin.source is None and origin.write_term in history and origin.time_ms >= backup.time_ms
+        return not origin.sources and origin.write_term in history and origin.time_ms >= backup.time_ms
     return _contains_backup(history.get, backup)

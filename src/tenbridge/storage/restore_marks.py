@@ -172,29 +172,34 @@ def restore_origins(command: RestoreOriginsCommand, store: DocumentStore) -> lis
             store.write_entry(_CASE_MEMBER + digest, msgspec.msgpack.encode(origin))
     if not command.deleted_digests:
         # These deletes belong to a case deletion, which is newer than the backup's writes.
-        position = msgspec.structs.replace(backup, write_term=None, source=None)
-        return _delete_older_documents(store, command.deleted_ids, position)
+        return _delete_older_documents(
+            store, command.deleted_ids, backup, origin._replace(is_case_deletion=True)
+        )
     # The leader has searched the rows below `row_count`, so only later rows are hashed here.
     new_ids = map(store.rows.get_id, store.rows.find_live_rows(command.row_count).tolist())
     ids = {hash_document_id(each): each for each in (*command.deleted_ids, *new_ids)}
     deleted_ids = []
     for digest in dict.fromkeys(command.deleted_digests):
         if digest in ids:
-            deleted_ids += _delete_older_documents(store, [ids[digest]], backup)
+            deleted_ids += _delete_older_documents(store, [ids[digest]], backup, origin)
         elif is_superseded(store, read_tombstone_origin(store, digest), backup):
             store.write_tombstone(digest, msgspec.msgpack.encode(origin))
     return deleted_ids
 
 
 def _is_deleted_by(store: DocumentStore, origin: Origin | None, tombstone: BackupPosition) -> bool:
-    """A tombstone whose source holds the document is that of a case deletion after that source."""
-    is_source = isinstance(origin, BackupOrigin) and origin.position == tombstone.source
-    return (is_source and tombstone.write_term is None) or is_superseded(store, origin, tombstone)
+    """A case deletion follows the document in each of its tombstone's `sources`."""
+    is_source = isinstance(origin, BackupOrigin) and any(
+        each in tombstone.sources for each in origin.list_equivalent_positions()
+    )
+    return (is_source and tombstone.is_case_deletion) or is_superseded(store, origin, tombstone)
 
 
-def _delete_older_documents(store: DocumentStore, ids: list[bytes], position: BackupPosition) -> list[bytes]:
-    ids = [each for each in ids if _is_deleted_by(store, read_origin(store, each), position)]
-    store.delete_documents(ids, msgspec.msgpack.encode(get_backup_origin(position)))
+def _delete_older_documents(
+    store: DocumentStore, ids: list[bytes], backup: BackupPosition, tombstone_origin: BackupOrigin
+) -> list[bytes]:
+    ids = [each for each in ids if _is_deleted_by(store, read_origin(store, each), backup)]
+    store.delete_documents(ids, msgspec.msgpack.encode(tombstone_origin))
     return ids
 
 

@@ -319,8 +319,8 @@ def _group_by_origin(
         except (ValueError, RecursionError) as error:
             raise _create_entry_error(content, index) from error
     return [
-        (replace(position, write_term=term, source=source), indexes)
-        for (term, source), indexes in groups.items()
+        (replace(position, write_term=term, sources=sources, is_case_deletion=is_case_deletion), indexes)
+        for (term, sources, is_case_deletion), indexes in groups.items()
     ]
 
 
