@@ -34,3 +34,9 @@ A symmetric comparison of two histories would have done that, so only an earlier
 **Cost.** About 9 bytes per document in a backup, or up to 50 for a restored one, and one more lookup. A page needs a log entry for each of its origins.
 
 **Tests.** `tests/backup/test_restore_origins.py`.
+
+## Open: deletes
+
+A tombstone of unknown order leaves its document without being counted, so a restore that omits only deletes prints no warning.
+`_restore_tombstones` could count the ids that stay live and unordered; this was not attempted. That would also count documents that were saved again.
+The expected failure is `test_delete_of_unknown_order_is_counted` in `tests/backup/test_restore_origins.py`.

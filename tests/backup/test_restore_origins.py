@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from tenbridge.protocol.backup import BackupPosition
+from tenbridge.protocol.backup import BackupPosition, encode_frame, read_frames
 from tenbridge.protocol.data_loss import EntryId
 from tenbridge.protocol.generations import get_first_term
 from tenbridge.storage.commands import StartTermCommand, encode_command
@@ -285,3 +285,33 @@ def create_later_backup(first_entry, write_term):
 )
 def test_order_of_two_generations_depends_on_the_write(tmp_path, origin, backup, expected_order):
     assert read_order(tmp_path, origin, backup) == expected_order
+
+
+def test_case_deletion_removes_a_document_that_the_backup_moves_into_the_case(cluster, tmp_path):
+    admin, loader = create_clients(cluster)
+    for name, case_id in (("older", "A"), ("newer", "B")):
+        loader.put_document("report", name, {"case_id": case_id})
+        admin.create_backup(tmp_path / name)
+        empty_nodes(cluster, NODE)
+        admin.restore_backup(tmp_path / "older")
+        reopen_closed_site(cluster, "restored from a backup")
+    loader.delete_cases(["B"])
+    admin.restore_backup(tmp_path / "newer")
+    assert read_texts(loader, "report") == [None]
+
+
+@pytest.mark.xfail(reason="only documents are counted", raises=AssertionError, strict=True)
+def test_delete_of_unknown_order_is_counted(cluster, tmp_path):
+    (admin, loader), path = create_clients(cluster), tmp_path / "backup"
+    ids = list("abcdefgh")
+    loader.put_documents({"id": each, "text": "text"} for each in ids)
+    stale_disk = copy_disk(cluster, NODE)
+    cluster.start()
+    loader.delete_documents(ids)
+    admin.create_backup(path)
+    # The cursors of an earlier release name no history.
+    with path.open("rb") as file:
+        pages = [replace(page, next_cursor=page.next_cursor and "earlier") for page, _ in read_frames(file)]
+    path.write_bytes(b"".join(map(encode_frame, pages)))
+    roll_back_node(cluster, stale_disk)
+    assert admin.restore_backup(path).unordered_count == len(read_state(loader, ids))
