@@ -1,12 +1,15 @@
 """A request that cannot match as typed, or has an option without effect, gets a notice or a refusal."""
 
 import re
+import statistics
+import time
+import timeit
 
 import pytest
 
 from tenbridge.errors import InvalidRequestError
 from tenbridge.protocol.api import SearchRequest
-from tenbridge.terms.conditions import find_field_kinds
+from tenbridge.terms.conditions import encode_bound_range, find_field_kinds
 from tenbridge.terms.filters import create_selection
 from tenbridge.terms.notices import explain_identifiers, explain_search
 from tenbridge.terms.release import NO_ROWS
@@ -148,6 +151,22 @@ def test_text_that_starts_like_a_date_has_a_notice_beside_a_date(shard, value):
     shard.put_text(metadata={"opened": "2024-03-31"}, document_id="a")
     (notice,) = list_filter_notices(shard, {"opened": ["2024-01-15", value]}, has_hits=False)
     assert notice.code == "type_mismatch"
+
+
+@pytest.mark.parametrize("last_value", ["2024-03-31", "text", 81])
+def test_long_list_of_dates_is_explained_with_little_cpu_time(shard, last_value):
+    shard.put_text(metadata={"opened": "2024-03-31"}, document_id="a")
+    dates = [f"{year}-01-15" for year in range(1001, 2000)]
+
+    functions = (
+        lambda: list_filter_notices(shard, {"opened": [*dates, last_value]}),
+        lambda: [encode_bound_range("opened", [("gte", each)]) for each in dates],
+    )
+    # The samples alternate, so that both functions meet the same CPU contention.
+    samples = [
+        [timeit.timeit(each, timer=time.thread_time, number=1) for each in functions] for _ in range(30)
+    ]
+    assert statistics.median(explaining_s / parsing_s for explaining_s, parsing_s in samples) < 1
 
 
 def test_operator_for_a_field_of_nulls_has_a_notice(shard):

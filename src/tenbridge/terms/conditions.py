@@ -58,6 +58,11 @@ def encode_value_ranges(field_name: str, values: Sequence[Scalar]) -> bytes:
     return native.encode_value_ranges(msgspec.json.encode({field_name: values}))
 
 
+def has_only_dates(texts: Sequence[str]) -> bool:
+    ranges = native.encode_key_ranges(msgspec.json.encode({"": texts}))
+    return all(field & _KIND_MASK != _STRING_KIND for field in set(memoryview(ranges).cast("Q")[::3]))
+
+
 def encode_bound_range(field_name: str, bounds: Sequence[tuple[str, Scalar]]) -> bytes:
     """Match rows with a number or date that satisfies all `bounds`, such as ("gte", 5) and ("lt", 9).
 

@@ -10,10 +10,9 @@ from contextlib import suppress
 import msgspec
 
 from tenbridge.encoder.folding import fold_text
-from tenbridge.errors import InvalidRequestError
 from tenbridge.protocol.api import Notice, SearchRequest
 from tenbridge.storage.cases import CASE_FIELD
-from tenbridge.terms.conditions import VALUE_KINDS, FieldKinds, encode_bound_range, split_field_kinds
+from tenbridge.terms.conditions import VALUE_KINDS, FieldKinds, has_only_dates, split_field_kinds
 from tenbridge.terms.filters import list_conditions
 from tenbridge.terms.syntax import find_operators, find_quoted_phrases, has_unquoted_words, has_wildcard
 from tenbridge.terms.text import Identifiers, find_identifiers
@@ -45,6 +44,7 @@ _PADDING = " \t\n\r\f\u00a0"
 # Classifying more non-ASCII characters of one field's values would hold the event loop.
 _MAX_CLASSIFIED_LENGTH = 4096
 _ZERO_FRACTION = re.compile(r"\.0+$")
+_JSON_SCALAR = re.compile(r"-?(?:0|[1-9][0-9]*+)(?:\.[0-9]++)?(?:[eE][-+]?[0-9]++)?|true|false|null")
 _decode_scalar = msgspec.json.Decoder(int | float | bool | None).decode
 
 # These apply to the folded spelling of an identifier.
@@ -201,7 +201,7 @@ def _explain_filter(
         if may_miss and any(_is_text_comparison(*each) for each in kinds.values()):
             notices += _explain_literal_value(field, texts, has_hits)
         text_set = set(texts)
-        has_text = not all(_is_date(text.strip() if text.strip() in text_set else text) for text in texts)
+        has_text = not has_only_dates([text.strip() if text.strip() in text_set else text for text in texts])
         scalar_kinds = _find_unspelled_kinds(field_name, operands)
         for mask in sorted(kinds):
             for cause in _explain_clause(field, *kinds[mask], scalar_kinds, has_text=has_text):
@@ -238,8 +238,10 @@ def _list_texts(values: Sequence[object]) -> list[str]:
 
 def _parse_scalar(text: str) -> object:
     """Return the number, Boolean or null that `text` spells, or else `text`."""
-    with suppress(msgspec.DecodeError):
-        return _decode_scalar(_ZERO_FRACTION.sub("", text.strip()))
+    # A DecodeError for each string of a long list would hold the event loop.
+    if match := _JSON_SCALAR.fullmatch(text.strip()):
+        with suppress(msgspec.DecodeError):
+            return _decode_scalar(_ZERO_FRACTION.sub("", match[0]))
     return text
 
 
@@ -252,14 +254,6 @@ def _find_unspelled_kinds(field_name: str, values: Collection[object]) -> FieldK
     return FieldKinds(
         sum({FieldKinds.BOOLEAN if type(each) is bool else FieldKinds.NUMBER for each in scalars})
     )
-
-
-def _is_date(text: str) -> bool:
-    """The only strings that a range accepts as bounds are dates."""
-    try:
-        return text.isascii() and bool(encode_bound_range("", [("gte", text)]))
-    except InvalidRequestError:
-        return False
 
 
 def _is_text_comparison(clause_kinds: FieldKinds, stored_kinds: FieldKinds) -> bool:
