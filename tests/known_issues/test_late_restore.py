@@ -5,7 +5,13 @@ import asyncio
 import pytest
 
 from tests.coordinator.test_coordinator import in_consortium
-from tests.coordinator.test_recovery import activate_round, back_up_site, lose_weights, restore_sites
+from tests.coordinator.test_recovery import (
+    activate_round,
+    back_up_site,
+    lose_weights,
+    restore_sites,
+    start_slow_build,
+)
 from tests.coordinator.test_restores import (
     back_up_during_round,
     fail_rollback,
@@ -109,3 +115,17 @@ async def test_round_commits_after_a_restore_with_a_waiting_version(world):
     assert (await world.run_round()).state == "committed"
     with detect_known_issue():
         assert info.state == "committed"
+
+
+@pytest.mark.xfail(reason="no record names the reserved number", raises=KnownIssueError, strict=True)
+@in_consortium()
+async def test_cancelled_build_of_a_surviving_record_is_not_abandoned(world):
+    await asyncio.sleep(10)
+    backup = back_up_site(world.sites["site-0"])
+    await start_slow_build(world)
+    await restore_sites(world, [backup, backup, back_up_site(world.sites["site-2"])])
+    await take_over_without_last_site(world, 3)
+    await world.restart_coordinator()
+    versions = await list_versions(world)
+    with detect_known_issue():
+        assert versions == [1, 2]
