@@ -23,3 +23,10 @@ def create_documents():
         {"id": f"file/{index}", "text": TEXTS[index % len(TEXTS)], "metadata": {"amount": index, "note": "n"}}
         for index in range(DOCUMENT_COUNT)
     ]
+
+
+# `restored-3.tar.xz` holds one site. `DOCUMENTS_FILE` lists each id's state as the writing release read it.
+RESTORED_TOPOLOGY = {"sites": 1, "shards": 2, "replicas": 1, "nodes_per_site": 1}
+DOCUMENTS_FILE = "documents.json"
+# The data directories just after the restore, which is only in the logs. `data` has them after the reopening.
+CLOSED_DATA_DIRECTORY = "closed-data"

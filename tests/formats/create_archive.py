@@ -64,6 +64,15 @@ def normalize_member(member):
     return member.replace(uid=0, gid=0, uname="", gname="", mtime=0, deep=False)
 
 
+def write_archive(archive_path, cluster, *further_names):
+    directory = cluster.directory
+    consortium = load_config(Path(cluster.state.consortium_file), Consortium)
+    (directory / content.PUBLIC_KEY_FILE).write_text(consortium.signing_public_key)
+    with tarfile.open(archive_path, "x:xz", preset=9) as archive:
+        for name in ("data", content.BACKUP_FILE, content.PUBLIC_KEY_FILE, *further_names):
+            archive.add(directory / name, name, filter=normalize_member)
+
+
 def create_archive(archive_path):
     with tempfile.TemporaryDirectory() as temporary_name:
         directory = Path(temporary_name)
@@ -73,11 +82,7 @@ def create_archive(archive_path):
             wait_for_files(cluster)
             write_logged_state(cluster)
             cluster.terminate(*cluster.list_names("gateway"))
-        consortium = load_config(Path(cluster.state.consortium_file), Consortium)
-        (directory / content.PUBLIC_KEY_FILE).write_text(consortium.signing_public_key)
-        with tarfile.open(archive_path, "x:xz", preset=9) as archive:
-            for name in ("data", content.BACKUP_FILE, content.PUBLIC_KEY_FILE):
-                archive.add(directory / name, name, filter=normalize_member)
+        write_archive(archive_path, cluster)
 
 
 if __name__ == "__main__":

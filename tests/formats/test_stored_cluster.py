@@ -2,15 +2,11 @@
 
 import asyncio
 import shutil
-import tarfile
-from pathlib import Path
 
 import pytest
-from msgspec.structs import replace
 
 from tenbridge import load_encoder
 from tenbridge.audit.reading import verify_chain
-from tenbridge.config import Consortium, encode_config, load_config
 from tenbridge.coordinator.history import History
 from tenbridge.errors import NotFoundError
 from tenbridge.index.segment import open_segment
@@ -18,6 +14,7 @@ from tenbridge.registry.sqlite import SqliteRegistry
 from tenbridge.rollout.signing import Verifier
 from tenbridge.terms.segment import FILE_SUFFIX, load_segment
 from tests.formats import content
+from tests.formats.support import extract_archive, install_stored_data, start_stored_cluster
 from tests.process.support import SCORE_TOLERANCE, SEARCH_TIMEOUT_MS, Gateway, count_embedded_rows
 from tests.support import LocalCluster
 
@@ -25,30 +22,15 @@ from tests.support import LocalCluster
 LIVE_DOCUMENT_COUNT = content.DOCUMENT_COUNT - 1
 
 
-@pytest.fixture(scope="module", params=["cluster-1.tar.xz", "cluster-2.tar.xz"])
+@pytest.fixture(scope="module", params=[1, 2, 3])
 def stored_directory(tmp_path_factory, request):
-    directory = tmp_path_factory.mktemp("stored")
-    with tarfile.open(Path(__file__).with_name(request.param)) as archive:
-        archive.extractall(directory, filter="data")
-    return directory
-
-
-def install_stored_data(cluster, stored_directory):
-    cluster.kill(*cluster.list_names())
-    shutil.rmtree(cluster.directory / "data")
-    shutil.copytree(stored_directory / "data", cluster.directory / "data")
-    path = Path(cluster.state.consortium_file)
-    public_key = (stored_directory / content.PUBLIC_KEY_FILE).read_text()
-    path.write_bytes(encode_config(replace(load_config(path, Consortium), signing_public_key=public_key)))
+    return extract_archive(f"cluster-{request.param}.tar.xz", tmp_path_factory.mktemp("stored"))
 
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory, stored_directory):
-    """The stored data under new certificates. No coordinator runs, because its signing key is not stored."""
     with LocalCluster(tmp_path_factory.mktemp("cluster"), content.SETTINGS, **content.TOPOLOGY) as cluster:
-        install_stored_data(cluster, stored_directory)
-        cluster.restart(*cluster.list_names("node"), *cluster.list_names("gateway"))
-        cluster.wait_until_healthy()
+        start_stored_cluster(cluster, stored_directory)
         yield cluster
 
 

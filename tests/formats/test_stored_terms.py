@@ -1,13 +1,11 @@
 """A shard with term segments of an earlier format finds the spellings that those segments lack."""
 
-import tarfile
-from pathlib import Path
-
 import pytest
 
 from tenbridge.terms import shard_terms
 from tenbridge.terms.segment import FILE_SUFFIX
 from tests.formats.create_shard_archive import COPY_COUNT
+from tests.formats.support import extract_archive
 from tests.terms.support import TermShard
 
 TERMS = {
@@ -20,11 +18,11 @@ TERMS = {
 }
 
 
-@pytest.fixture(params=[1, 2])
+@pytest.fixture(params=[(1, ".terms1"), (2, ".terms2"), (3, ".terms4")])
 def shard(tmp_path, request):
-    with tarfile.open(Path(__file__).with_name(f"shard-{request.param}.tar.xz")) as archive:
-        archive.extractall(tmp_path, filter="data")
-    assert any(tmp_path.glob(f"terms/*.terms{request.param}"))
+    archive_number, suffix = request.param
+    extract_archive(f"shard-{archive_number}.tar.xz", tmp_path)
+    assert any(tmp_path.glob(f"terms/*{suffix}"))
     return TermShard(tmp_path)
 
 
@@ -37,7 +35,7 @@ def test_every_document_is_found_before_and_after_the_rebuild(shard):
     assert list(map(shard.find_word, TERMS.values())) == expected
 
 
-@pytest.mark.parametrize("shard", [1], indirect=True)
+@pytest.mark.parametrize("shard", [(1, ".terms1")], indirect=True)
 def test_large_shard_is_not_searchable_until_it_is_rebuilt(shard, monkeypatch):
     monkeypatch.setattr(shard_terms, "MAX_PENDING_ROWS", COPY_COUNT)
     assert not shard.terms.get_view().is_searchable
