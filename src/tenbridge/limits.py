@@ -6,6 +6,9 @@ MAX_QUERY_BYTES = 16 * 1024
 MAX_ID_BYTES = 512
 MAX_TEXT_BYTES = 256 * 1024
 MAX_METADATA_BYTES = 16 * 1024
+MAX_RECORD_CHUNKS = 4_096
+# Each chunk is stored with its id and the record's metadata, so those count once per chunk.
+MAX_RECORD_BYTES = 8 * 1024 * 1024
 MAX_TERM_WORDS = 128
 MAX_FILTER_FIELDS = 32
 MAX_FILTER_VALUES = 1_000

@@ -199,7 +199,7 @@ class Demo:
             hits = [
                 hit for response in responses if response.model_version == version for hit in response.hits
             ]
-            texts = [self._documents[hit.site, hit.id].text for hit in hits]
+            texts = [self._documents[hit.site, hit.id].text or "" for hit in hits]
             for hit, score in zip(hits, encoder.score_documents(_QUERY, texts), strict=True):
                 is_close = abs(hit.score - score) <= _SCORE_TOLERANCE
                 _check_condition(

@@ -154,6 +154,8 @@ def put_documents(
 ) -> Operation[BulkResponse]:
     """Save `{"id", "text", "metadata"?, "private"?}` items in order. A `bytes` item is one line of JSON.
 
+    An item may have a list of `chunks` instead of `text`, as in `put_document`.
+
     Rejected items are listed in `errors`, where `line` is the position in `documents`, from 1. All others
     are saved. If a batch fails, the error's `fields["completed_count"]` counts the items before it.
     """
@@ -176,16 +178,18 @@ def put_document(
     session: Session,
     /,
     document_id: str,
-    text: str,
+    text: str | None = None,
     metadata: dict[str, Any] | None = None,
     *,
     private: bool | None = None,
+    chunks: list[str] | None = None,
 ) -> Operation[PutDocumentResponse]:
-    """Create or replace one document. Other sites and training never see a `private` one.
+    """Create or replace one record, with all its chunks. Other sites and training never see a `private` one.
 
-    With `private=None`, a live document keeps its flag, and a new one is shared.
+    Pass either `text`, or `chunks`, which become the documents `ID`, `ID#chunk=2` and so on.
+    With `private=None`, a live record keeps its flag, and a new one is shared.
     """
-    body = encode_json(PutDocumentRequest(text, metadata, private))
+    body = encode_json(PutDocumentRequest(text, metadata, private, chunks))
     return session.fetch_json(create_write("PUT", _get_document_path(document_id), body), PutDocumentResponse)
 
 
@@ -259,7 +263,7 @@ def cancel_write(session: Session, /, cancellation: CancellationRequest) -> Oper
 
 
 def delete_document(session: Session, /, document_id: str) -> Operation[None]:
-    """Return once no replica can return the document any more. An unknown id is not an error."""
+    """Return once no replica can return any chunk of the record. An unknown id is not an error."""
     yield from session.fetch_content(create_write("DELETE", _get_document_path(document_id)))
 
 

@@ -5,11 +5,12 @@ from typing import Any, TypeVar
 from urllib.parse import unquote
 
 import msgspec
+from msgspec.structs import replace
 
 from tenbridge.errors import InvalidRequestError, LimitExceededError
 from tenbridge.limits import MAX_METADATA_BYTES, MAX_QUERY_BYTES, MAX_TEXT_BYTES
 from tenbridge.protocol.api import DocumentLine, PutDocumentRequest, TrainingPairLine
-from tenbridge.protocol.document_limits import check_id, check_size, create_document
+from tenbridge.protocol.document_limits import check_id, check_size, create_record
 from tenbridge.protocol.documents import Document, TrainingPair
 from tenbridge.validation import check_unique_field
 from tenbridge.web.json import decode_json
@@ -52,23 +53,13 @@ def decode_path_id(encoded_id: str) -> str:
 
 def parse_document_body(document_id: str, body: bytes) -> Document:
     parsed = _decode_document(body, PutDocumentRequest)
-    return create_document(document_id, parsed.text, parsed.metadata, parsed.private)
+    return create_record(DocumentLine(document_id, parsed.text, parsed.metadata, parsed.private))[0]
 
 
 def parse_document_line(line: bytes) -> tuple[str, tuple[Document, bool | int | None], int]:
     """Return the id that selects the shard, the item, and an upper bound of the item's size in bytes."""
     parsed = _decode_document(line, DocumentLine)
-    document = create_document(
-        parsed.id,
-        parsed.text,
-        parsed.metadata,
-        parsed.private,
-        parsed.is_chunk,
-        parsed.source,
-        parsed.chunk_count,
-    )
-    if parsed.if_revision and parsed.if_exists is False:
-        raise InvalidRequestError(f"if_revision={parsed.if_revision} contradicts if_exists=false")
+    document = create_record(replace(parsed, chunks=None))[0]
     condition = parsed.if_revision or parsed.if_exists
     return document.id, (document, condition), len(line) + len(document.metadata)
 

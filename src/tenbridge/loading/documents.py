@@ -171,7 +171,7 @@ def _hash_content(content: bytes) -> str:
 
 def _check_line(line: DocumentLine) -> None:
     try:
-        create_document(line.id, line.text, line.metadata, line.private)
+        create_document(line.id, line.text or "", line.metadata, line.private)
     except InvalidRequestError as error:
         hint = "; --chunk-size splits long text" if error.detail.startswith("text ") else ""
         raise type(error)(error.detail + hint) from error

@@ -14,6 +14,7 @@ from tenbridge.limits import (
     MAX_CASE_IDS,
     MAX_K,
     MAX_LOOKUP_IDS,
+    MAX_RECORD_CHUNKS,
     MAX_TIMEOUT_MS,
 )
 from tenbridge.protocol.documents import CaseDocument
@@ -21,6 +22,7 @@ from tenbridge.protocol.status import BuildProgress, ReplicaStatus
 
 MissingReason = Literal["unreachable", "timeout", "incomplete", "version_not_ready", "overloaded", "refused"]
 Ranking = Literal["hybrid", "dense"]
+Chunks = Annotated[list[str], Meta(min_length=1, max_length=MAX_RECORD_CHUNKS)]
 CANCELLABLE_PATHS = ("/v1/documents", "/v1/training-pairs", "/v1/deletions")
 DEFAULT_RANKING: Ranking = "hybrid"
 
@@ -172,18 +174,20 @@ class BatchSearchResponse(Struct, frozen=True):
 
 
 class DocumentLine(RequestBody, frozen=True):
-    """One line of `POST /v1/documents`. Other sites and training never see a `private` document.
+    """One line of `POST /v1/documents`: a record with either `text` or `chunks`. It replaces all old chunks.
 
-    Without `private`, a live document keeps its flag, and a new one is shared. `is_chunk` says that the
-    document `ID#N` continues the text of `ID`, so that `tenbridge load` replaces it together with that row.
-    `source` tells `tenbridge load` which input the document came from. With `if_exists`, the request fails
-    with 409 unless a document with this id is live (true) or absent (false), and with `if_revision`,
-    unless it is live with that revision. `chunk_count` says that the
-    document starts a row of that many chunks, so that a restore brings back no further one.
+    `chunks` are stored as the documents `ID`, `ID#chunk=2` and so on, with the same metadata and flag.
+    Other sites and training never see a `private` record. Without `private`, a live record keeps its flag,
+    and a new one is shared. `source` tells `tenbridge load` which input the record came from. With
+    `if_exists`, the request fails with 409 unless a record with this id is live (true) or absent (false),
+    and with `if_revision`, unless its first chunk has that revision.
+
+    `is_chunk` says that the separate document `ID#N` continues the text of `ID`, so that a later put or
+    delete of `ID` deletes it. A put with `chunk_count` keeps those up to that N. Neither is atomic.
     """
 
     id: str
-    text: str
+    text: str | None = None
     metadata: dict[str, Any] | None = None
     private: bool | None = None
     is_chunk: bool = False
@@ -191,6 +195,7 @@ class DocumentLine(RequestBody, frozen=True):
     if_exists: bool | None = None
     if_revision: Annotated[int, Meta(ge=1, le=1 << 62)] | None = None
     chunk_count: Annotated[int, Meta(ge=1, le=2**31)] | None = None
+    chunks: Chunks | None = None
 
 
 class TrainingPairLine(RequestBody, frozen=True):
@@ -217,11 +222,12 @@ class BulkResponse(Struct, frozen=True):
 
 
 class PutDocumentRequest(RequestBody, frozen=True):
-    """Without `private`, a live document keeps its flag, and a new one is shared."""
+    """Either `text` or `chunks`. Without `private`, a live record keeps its flag, and a new one is shared."""
 
-    text: str
+    text: str | None = None
     metadata: dict[str, Any] | None = None
     private: bool | None = None
+    chunks: Chunks | None = None
 
 
 class PutDocumentResponse(Struct, frozen=True):
@@ -230,11 +236,14 @@ class PutDocumentResponse(Struct, frozen=True):
 
 
 class DocumentResponse(Struct, frozen=True, omit_defaults=True):
+    """One chunk. `chunk_count` is present if its record has several."""
+
     id: str
     text: str
     metadata: dict[str, Any]
     revision: int
     private: bool = False
+    chunk_count: int | None = None
 
 
 class IdListRequest(RequestBody, frozen=True):
@@ -263,6 +272,7 @@ class StoredDocument(Struct, frozen=True, gc=False):
     is_chunk: bool | None
     source: str | None = None
     revision: int = 0
+    chunk_count: int | None = None
 
 
 class DocumentReadResponse(Struct, frozen=True):

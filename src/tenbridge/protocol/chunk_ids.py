@@ -1,10 +1,32 @@
-"""The ids of a row's chunks: `ID`, `ID#2`, `ID#3`. Leading zeros avoid the ids of other documents."""
+"""The ids of a record's chunks: `ID`, `ID#chunk=2`, `ID#chunk=3`. All of them belong to the shard of `ID`.
+
+A legacy chunk `ID#N` is a document of its own, in the shard of its whole id. Only `is_chunk` tells it from
+an unrelated document such as `INV#2`.
+"""
 
 from collections.abc import Container
 
+CHUNK_MARKER = "#chunk="
 CHUNK_SEPARATOR = "#"
-# The `source` of a split row without a case.
+# The `source` of a legacy split row without a case. Its `metadata.case_id` names the row, and no case.
 OWN_CASE_SOURCE = "row"
+
+
+def get_record_chunk_id(record_id: str, index: int) -> str:
+    """The first chunk keeps the record's id, so references to it stay valid when the text grows."""
+    return f"{record_id}{CHUNK_MARKER}{index + 1}" if index else record_id
+
+
+def get_record_id(document_id: str) -> str:
+    if CHUNK_MARKER not in document_id:
+        return document_id
+    record_id, _, digits = document_id.rpartition(CHUNK_MARKER)
+    return record_id if record_id and digits.isascii() and digits.isdigit() else document_id
+
+
+def is_chunk_id(document_id: str) -> bool:
+    """Return whether `document_id` has the suffix that is reserved for a record's further chunks."""
+    return get_record_id(document_id) != document_id
 
 
 def get_chunk_id(row_id: str, index: int) -> str:
@@ -13,7 +35,7 @@ def get_chunk_id(row_id: str, index: int) -> str:
 
 
 def get_parent_id(document_id: str) -> str | None:
-    """Return the id of the row that `document_id` may be a further chunk of."""
+    """Return the id of the row that `document_id` may be a legacy chunk of."""
     parent_id, _, digits = document_id.rpartition(CHUNK_SEPARATOR)
     return parent_id if parent_id and digits.isascii() and digits.isdigit() else None
 

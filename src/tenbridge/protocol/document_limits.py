@@ -5,10 +5,19 @@ from typing import Any
 import msgspec
 
 from tenbridge.errors import InvalidRequestError, LimitExceededError
-from tenbridge.limits import MAX_ID_BYTES, MAX_METADATA_BYTES, MAX_TEXT_BYTES
+from tenbridge.limits import (
+    MAX_ID_BYTES,
+    MAX_METADATA_BYTES,
+    MAX_RECORD_BYTES,
+    MAX_RECORD_CHUNKS,
+    MAX_TEXT_BYTES,
+)
+from tenbridge.protocol.api import DocumentLine
+from tenbridge.protocol.chunk_ids import CHUNK_MARKER, get_record_chunk_id, get_record_id, is_chunk_id
 from tenbridge.protocol.documents import Document
 
 MAX_METADATA_DEPTH = 64
+_TRUE_SPELLINGS = frozenset({"true", "t", "yes", "y", "1", "1.0"})
 
 _encode_json = msgspec.json.Encoder(decimal_format="number").encode
 
@@ -24,11 +33,81 @@ def check_id(document_id: str, field_name: str = "id") -> None:
     check_size(field_name, document_id, MAX_ID_BYTES)
 
 
+def check_record_id(document_id: str, field_name: str = "id") -> None:
+    check_id(document_id, field_name)
+    if is_chunk_id(document_id):
+        raise InvalidRequestError(
+            f"{field_name}={document_id!r} has the suffix {CHUNK_MARKER}N, which is reserved for chunks; "
+            f"put or delete the whole record id={get_record_id(document_id)!r}"
+        )
+
+
+def check_stored_id(document: Document) -> None:
+    """Refuse a document that an earlier release stored under an id that would now name another's chunk."""
+    if is_chunk_id(document.id) and not (document.is_chunk and document.chunk_count):
+        raise InvalidRequestError(
+            f"id={document.id!r} has the suffix {CHUNK_MARKER}N, which is now reserved for chunks; "
+            "with the release that stored it, save the document under another id and delete this one"
+        )
+
+
 def check_metadata_size(encoded: bytes) -> None:
     if len(encoded) > MAX_METADATA_BYTES:
         raise LimitExceededError(
             f"metadata has {len(encoded)} bytes, above the limit of {MAX_METADATA_BYTES} bytes"
         )
+
+
+def create_record(line: DocumentLine) -> list[Document]:
+    """Return the chunks of a put, or raise InvalidRequestError."""
+    check_record_id(line.id)
+    if line.if_revision and line.if_exists is False:
+        raise InvalidRequestError(f"if_revision={line.if_revision} contradicts if_exists=false")
+    if line.metadata and line.private is None:
+        _check_misplaced_flag(line.metadata)
+    if line.chunks is not None:
+        return _create_chunks(line, line.chunks)
+    if line.text is None:
+        raise InvalidRequestError("Object missing required field `text`, or `chunks` in its place")
+    return [
+        create_document(
+            line.id, line.text, line.metadata, line.private, line.is_chunk, line.source, line.chunk_count
+        )
+    ]
+
+
+def measure_document_bytes(document: Document) -> int:
+    return len(document.id.encode()) + len(document.text.encode()) + len(document.metadata)
+
+
+def _check_misplaced_flag(metadata: dict[str, Any]) -> None:
+    for name, value in metadata.items():
+        if name.strip().lower() == "private" and str(value).strip().lower() in _TRUE_SPELLINGS:
+            raise InvalidRequestError(
+                f"metadata.{name}={value!r} does not make a document private; set private=true beside "
+                "metadata, or private=false to share the document"
+            )
+
+
+def _create_chunks(line: DocumentLine, texts: list[str]) -> list[Document]:
+    if line.text is not None or line.is_chunk or line.chunk_count:
+        raise InvalidRequestError("chunks cannot be combined with text, is_chunk or chunk_count")
+    if not 1 <= len(texts) <= MAX_RECORD_CHUNKS:
+        raise LimitExceededError(f"the record has {len(texts)} chunks; expected 1 to {MAX_RECORD_CHUNKS}")
+    check_size("the id of the last chunk", get_record_chunk_id(line.id, len(texts) - 1), MAX_ID_BYTES)
+    metadata = _encode_metadata(line.metadata) if line.metadata else b"{}"
+    chunk_count = len(texts) if len(texts) > 1 else None
+    chunks = []
+    for index, text in enumerate(texts):
+        check_size(f"chunks[{index}]", text, MAX_TEXT_BYTES)
+        chunk_id = get_record_chunk_id(line.id, index)
+        chunks.append(Document(chunk_id, text, metadata, line.private, index > 0, line.source, chunk_count))
+    if (size := sum(map(measure_document_bytes, chunks))) > MAX_RECORD_BYTES:
+        raise LimitExceededError(
+            f"the record has {size} bytes, with its id and metadata counted once per chunk, above the limit "
+            f"of {MAX_RECORD_BYTES} bytes"
+        )
+    return chunks
 
 
 def create_document(

@@ -10,16 +10,18 @@ import zlib
 
 from msgspec import Struct, msgpack
 
+from tenbridge.protocol.chunk_ids import get_record_id
 from tenbridge.protocol.method import Caller, Empty, Method
 
 
 def compute_shard(document_id: str, shard_count: int) -> int:
-    return _compute_checksum_shard(zlib.crc32(document_id.encode()), shard_count)
+    return _compute_checksum_shard(zlib.crc32(get_record_id(document_id).encode()), shard_count)
 
 
 def hash_document_id(document_id: bytes) -> bytes:
     """Return the digest that is stored instead of a deleted document's id. It determines the id's shard."""
-    return zlib.crc32(document_id).to_bytes(4) + hashlib.blake2b(document_id, digest_size=16).digest()
+    checksum = zlib.crc32(get_record_id(document_id.decode()).encode())
+    return checksum.to_bytes(4) + hashlib.blake2b(document_id, digest_size=16).digest()
 
 
 def compute_digest_shard(digest: bytes, shard_count: int) -> int:
@@ -36,7 +38,7 @@ class Document(Struct, frozen=True, array_like=True, gc=False):
 
     `private` is None only in a `PutRequest`, where it keeps the flag of the replaced document.
     `is_chunk` is None in the records that were stored before that field existed.
-    `chunk_count` is set in the first chunk of a row that replaces all chunks of its id.
+    `chunk_count` is set in every chunk of a record that has several, and may be in a legacy first chunk.
     """
 
     id: str
