@@ -178,6 +178,11 @@ class ScanExecutor:
         except Exception as error:
             self._finish_job(job, error)
             return True
+        except BaseException as error:  # A Rust panic is no `Exception`, and would end this thread.
+            failure = RuntimeError(f"the job raised {error!r}")
+            failure.__cause__ = error
+            self._finish_job(job, failure)
+            return True
         self._finish_job(job, result)
         return True
 

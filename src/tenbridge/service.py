@@ -14,6 +14,7 @@ import uvloop
 
 from tenbridge.errors import ConfigurationError, TenbridgeError
 from tenbridge.logs import configure_logging, log_event_loop_error
+from tenbridge.resolver import ResolvingLoop
 
 logger = logging.getLogger(__name__)
 
@@ -67,7 +68,7 @@ def run_service(name: str, serve: Callable[[asyncio.Event], Awaitable[None]]) ->
     # A full collection over the imported modules would pause the event loop for tens of milliseconds.
     gc.freeze()
     try:
-        uvloop.run(run_until_stopped())
+        uvloop.run(run_until_stopped(), loop_factory=ResolvingLoop)
     except ConfigurationError as error:
         logger.error("%s", error)
         sys.exit(2)

@@ -56,7 +56,11 @@ class ListStateMachine:
         (directory / "empty").touch()
         return len(entries), entries[-1][0]
 
-    def install_snapshot(self, directory):
+    def prepare_snapshot(self, directory):
+        return (directory / "entries").read_bytes()
+
+    def install_snapshot(self, directory, prepared):
+        assert prepared == (directory / "entries").read_bytes()
         assert (directory / "empty").exists()
         (directory / "entries").replace(self.path)
         self._load_entries()

@@ -108,3 +108,20 @@ def test_overdue_jobs_of_one_users_batch_refuse_no_other_user():
             batch_jobs.pop().cancel()
 
     asyncio.run(submit_jobs())
+
+
+def test_panic_fails_its_job_and_keeps_the_thread():
+    class PanicException(BaseException):
+        pass
+
+    def raise_panic():
+        raise PanicException
+
+    async def submit_jobs():
+        scan_executor = ScanExecutor(1)
+        async with asyncio.timeout(30):
+            error = await submit_steps(scan_executor, call_function(raise_panic))[1]
+            assert isinstance(error, Exception) and isinstance(error.__cause__, PanicException)
+            assert await submit_steps(scan_executor, call_function(lambda: 7))[1] == 7
+
+    asyncio.run(submit_jobs())

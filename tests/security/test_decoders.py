@@ -14,7 +14,7 @@ from msgspec import inspect
 from tenbridge.errors import CorruptionError, TenbridgeError
 from tenbridge.protocol.method import Caller
 from tenbridge.protocol.search import SEARCH_SITE, QueryBatch, SearchOptions, SiteRequest
-from tenbridge.replication.messages import decode_messages
+from tenbridge.replication.messages import Message, decode_messages
 from tenbridge.storage.commands import decode_command
 from tenbridge.transport.frames import HEADER, FrameParser, decode_error
 from tests.security.support import list_methods, open_network
@@ -70,7 +70,8 @@ def create_value(generator, info):
 
 
 def create_message(generator, decode):
-    return msgspec.msgpack.encode(create_value(generator, inspect.type_info(decode.__self__.type)))
+    message_type = list[Message] if decode is decode_messages else decode.__self__.type
+    return msgspec.msgpack.encode(create_value(generator, inspect.type_info(message_type)))
 
 
 def mutate_bytes(generator, content):

@@ -1,4 +1,9 @@
-from tenbridge.storage.database import open_database
+import pytest
+
+from tenbridge.storage.database import open_database, translate_errors
+from tenbridge.storage.document_store import DocumentStore, scan_row_ids
+from tenbridge.storage.row_table import RowTable
+from tenbridge.storage.shard_state import ShardState
 
 
 def test_reopened_database_keeps_its_table_options(tmp_path):
@@ -8,3 +13,42 @@ def test_reopened_database_keeps_its_table_options(tmp_path):
     log = (tmp_path / "LOG").read_text()
     assert "filter_policy: bloomfilter" in log
     assert "block_cache: (nil)" in log
+
+
+def test_panic_becomes_an_os_error(tmp_path):
+    class PanicException(BaseException):
+        pass
+
+    with pytest.raises(OSError, match="panicked"), translate_errors(tmp_path):
+        raise PanicException
+    with pytest.raises(KeyboardInterrupt), translate_errors(tmp_path):
+        raise KeyboardInterrupt
+
+
+def test_database_that_cannot_be_opened_is_not_scanned_as_empty(tmp_path):
+    store = DocumentStore(tmp_path / "0")
+    store.put_documents([b"id"], [b"record"])
+    store.commit(1, 1)
+    store.flush()
+    assert list(scan_row_ids(tmp_path)) == [b"id"]
+    # Even a read-only open writes this file.
+    path = tmp_path / "0" / "rocksdict-config.json"
+    path.unlink()
+    path.mkdir()
+    with pytest.raises(OSError):
+        list(scan_row_ids(tmp_path))
+
+
+def test_snapshot_is_installed_with_the_rows_that_were_read_in_advance(tmp_path, monkeypatch):
+    source, copy = (ShardState(tmp_path / name, is_replicated=True) for name in ("source", "copy"))
+    source.store.put_documents([b"shared", b"private", b"replaced"], [b"record"] * 3, private_indexes=[1])
+    source.store.commit(1, 1)
+    source.store.put_documents([b"replaced"], [b"record"])
+    source.store.commit(2, 1)
+    source.create_snapshot(tmp_path / "snapshot")
+    table = copy.prepare_snapshot(tmp_path / "snapshot")
+    # The installation runs in the event loop, so it must not read the ids again.
+    monkeypatch.delattr(RowTable, "append_rows")
+    copy.install_snapshot(tmp_path / "snapshot", table)
+    assert copy.store.rows.find_live_rows(0, 4).tolist() == [0, 1, 3]
+    assert copy.store.shared_rows.find_live_rows(0, 4).tolist() == [0, 3]

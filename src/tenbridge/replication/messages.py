@@ -1,9 +1,12 @@
 """Messages between the replicas of a group. All are one-way and may be lost, repeated or reordered."""
 
+import logging
 from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
+
+logger = logging.getLogger(__name__)
 
 
 class Position(NamedTuple):
@@ -18,7 +21,7 @@ class Entry(msgspec.Struct, array_like=True, gc=False):
     payload: bytes
 
 
-class GroupMessage(msgspec.Struct, array_like=True, gc=False):
+class GroupMessage(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True):
     group: int
 
 
@@ -167,4 +170,19 @@ Message = CoreMessage | SnapshotMessage
 Outbox = list[tuple[str, Message]]
 
 encode_messages = msgspec.msgpack.Encoder().encode
-decode_messages = msgspec.msgpack.Decoder(list[Message]).decode
+_decode_all = msgspec.msgpack.Decoder(list[Message]).decode
+_decode_one = msgspec.msgpack.Decoder(Message).decode
+
+
+def decode_messages(payload: bytes) -> list[Message]:
+    """Omit a message with an unknown tag or field, as if it were lost. Other groups' messages stay."""
+    try:
+        return _decode_all(payload)
+    except msgspec.ValidationError:
+        messages = []
+        for content in msgspec.msgpack.decode(payload, type=list[msgspec.Raw]):
+            try:
+                messages.append(_decode_one(content))
+            except msgspec.ValidationError as error:
+                logger.warning("dropped an unknown replication message: %s", error)
+        return messages

@@ -1,7 +1,7 @@
 """The interface of the state that a group replicates."""
 
 from pathlib import Path
-from typing import Protocol
+from typing import Any, Protocol
 
 
 class StateMachine(Protocol):
@@ -27,5 +27,8 @@ class StateMachine(Protocol):
     def create_snapshot(self, directory: Path) -> tuple[int, int]:
         """Create `directory` with flat files and return their (index, term). Blocks, like `flush`."""
 
-    def install_snapshot(self, directory: Path) -> None:
+    def prepare_snapshot(self, directory: Path) -> Any:
+        """Do the part of `install_snapshot` that grows with the state. Blocks, and changes no state."""
+
+    def install_snapshot(self, directory: Path, prepared: Any, /) -> None:
         """Take over the fsynced `directory` atomically and durably, in the event loop."""

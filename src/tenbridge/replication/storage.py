@@ -144,9 +144,10 @@ class ReplicaStorage:
 
     async def install_snapshot(self, directory: Path, leader_term: int, position: Position) -> None:
         """Replace the state machine and the log, unless the snapshot has become unnecessary."""
+        prepared = await self._runtime.run_blocking(self._state_machine.prepare_snapshot, directory)
         async with self._state_machine_lock, self._segments_lock:
             if self._core.can_install_snapshot(leader_term, position):
-                self._state_machine.install_snapshot(directory)
+                self._state_machine.install_snapshot(directory, prepared)
                 self._core.complete_snapshot(position)
                 self._runtime.schedule(self._core.group)
                 logger.info("shard %d installed a snapshot at index=%d", self._core.group, position.log_index)

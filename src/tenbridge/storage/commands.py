@@ -12,8 +12,8 @@ from tenbridge.protocol.policy import SitePolicy, StoredToken, TrainingSettings
 from tenbridge.protocol.versions import Reservation, Signed, StoreModelRequest
 
 
-class BaseCommand(msgspec.Struct, array_like=True):
-    pass
+class BaseCommand(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
+    """A replica that ignored a surplus field would apply the entry differently from its peers."""
 
 
 class PutCommand(BaseCommand, tag=1):

@@ -5,10 +5,11 @@ import os
 import shutil
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from functools import cache
 from pathlib import Path
+from typing import TypeVar
 
 from rocksdict import (
     AccessType,
@@ -26,8 +27,10 @@ from tenbridge.files import list_matching_paths, sync_path
 
 logger = logging.getLogger(__name__)
 
+ItemT = TypeVar("ItemT")
+
 WRITE_BUFFER_BYTES = 32 * 1024 * 1024
-VERIFICATION_SLICE_S = 0.0003
+SCAN_SLICE_S = 0.0003
 
 _verification_lock = threading.Lock()
 
@@ -90,6 +93,11 @@ def translate_errors(directory: Path, *, is_opening: bool = False) -> Iterator[N
             logger.error("database %s is corrupt: %s", directory, message)
         advice = "; if no other replica has it, restore the site from a backup" if is_opening else ""
         raise DatabaseCorruptionError(f"database {directory} is corrupt{advice}") from error
+    except BaseException as error:
+        # A Rust panic is no `Exception`, so it would bypass every caller's handler. It cannot be imported.
+        if type(error).__name__ != "PanicException":
+            raise
+        raise OSError(f"database {directory}: rocksdict panicked: {error}") from error
 
 
 def open_database(directory: Path, *, read_only: bool = False) -> Rdict:
@@ -110,21 +118,27 @@ def copy_database(database: Rdict, directory: Path) -> None:
     Checkpoint(database).create_checkpoint(str(directory))
 
 
-def verify_database(database: Rdict) -> None:
-    """Read every block, which checks its checksum. Blocks.
+def pace_iteration(items: Iterable[ItemT]) -> Iterator[ItemT]:
+    """Pause after each short slice of a loop that holds the GIL, as a database iterator does.
 
-    The iterator holds the GIL. So one database is verified at a time, and in short slices between pauses, or
-    the event loop would wait for the GIL after each of its system calls (journal/corruption-repair.md).
+    Otherwise the event loop would wait for the GIL after each of its system calls
+    (journal/corruption-repair.md).
     """
+    pause_time = time.monotonic() + SCAN_SLICE_S
+    for item in items:
+        yield item
+        if time.monotonic() >= pause_time:
+            time.sleep(SCAN_SLICE_S)
+            pause_time = time.monotonic() + SCAN_SLICE_S
+
+
+def verify_database(database: Rdict) -> None:
+    """Read every block, which checks its checksum. Blocks, and verifies one database at a time."""
     with _verification_lock:
         iterator = database.iter()
         iterator.seek_to_first()
-        pause_time = time.monotonic() + VERIFICATION_SLICE_S
-        while iterator.valid():
+        for _ in pace_iteration(iter(iterator.valid, False)):
             iterator.next()
-            if time.monotonic() >= pause_time:
-                time.sleep(VERIFICATION_SLICE_S)
-                pause_time = time.monotonic() + VERIFICATION_SLICE_S
         iterator.status()
 
 

@@ -6,7 +6,7 @@ Changes collect in one batch, which `commit` writes atomically together with the
 import hashlib
 import struct
 from bisect import bisect_left
-from collections.abc import Container, Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import cache, partial
 from itertools import islice
@@ -18,7 +18,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 from rocksdict import Rdict, WriteBatch
 
-from tenbridge.errors import ConfigurationError
+from tenbridge.errors import ConfigurationError, CorruptionError
 from tenbridge.protocol.backup import PLAIN_TOMBSTONE_PREFIX, POSITION_KEY, RESULT_PREFIX
 from tenbridge.protocol.data_loss import EntryId
 from tenbridge.protocol.documents import Document, StoredPair, TrainingPair, decode_document, hash_document_id
@@ -28,6 +28,7 @@ from tenbridge.storage.database import (
     DatabaseDirectory,
     copy_database,
     open_database,
+    pace_iteration,
     read_floor_entry,
     scan_prefix,
     translate_errors,
@@ -130,14 +131,33 @@ def read_applied_index(directory: Path) -> int:
 
 
 def scan_row_ids(shard_directory: Path) -> Iterator[bytes]:
-    """Yield the unerased id of every readable row. Opening the shard reports or repairs any damage."""
+    """Yield the unerased id of every readable row. Opening the shard reports or repairs any corruption.
+
+    Any other failure is raised, because a caller would take the missing ids for an empty shard.
+    """
     if shard_directory.is_dir():
-        # rocksdict raises plain Exception.
-        with suppress(Exception):
-            path = DatabaseDirectory(shard_directory).current_path
-            if (path / "CURRENT").exists():
+        path = DatabaseDirectory(shard_directory).current_path
+        if (path / "CURRENT").exists():
+            with suppress(CorruptionError), translate_errors(path, is_opening=True):
                 for _, ids in scan_prefix(open_database(path, read_only=True), _IDS):
                     yield from filter(None, msgspec.msgpack.decode(ids))
+
+
+def read_row_table(directory: Path) -> RowTable:
+    """Read a closed database's rows for `DocumentStore`. Blocks, and leaves the GIL to the event loop."""
+    with translate_errors(directory, is_opening=True):
+        database = open_database(directory, read_only=True)
+        return _build_row_table(lambda prefix: pace_iteration(scan_prefix(database, prefix)))
+
+
+def _build_row_table(scan_entries: Callable[[bytes], Iterator[tuple[bytes, bytes]]]) -> RowTable:
+    table = RowTable()
+    for _, ids in scan_entries(_IDS):
+        table.append_rows(msgspec.msgpack.decode(ids))
+    for _, private_rows in scan_entries(_PRIVATE_ROWS):
+        table.mark_private(msgspec.msgpack.decode(private_rows))
+    table.remove_rows([row for _, rows in scan_entries(_DEAD_ROWS) for row in msgspec.msgpack.decode(rows)])
+    return table
 
 
 def start_restored_generation(database: Rdict, min_generation: int) -> int:
@@ -175,7 +195,7 @@ class DocumentReader:
 
 
 class DocumentStore:
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, table: RowTable | None = None) -> None:
         self._directory = directory
         self._database = open_database(directory)
         self.exports: WeakSet[DatabaseExport] = WeakSet()
@@ -204,12 +224,7 @@ class DocumentStore:
             (int.from_bytes(row), int.from_bytes(term))
             for row, term in scan_prefix(self._database, _ROW_TERM)
         ]
-        self._table = RowTable()
-        for _, ids in scan_prefix(self._database, _IDS):
-            self._table.append_rows(msgspec.msgpack.decode(ids))
-        for _, private_rows in scan_prefix(self._database, _PRIVATE_ROWS):
-            self._table.mark_private(msgspec.msgpack.decode(private_rows))
-        self._table.remove_rows([row for _, rows in self.scan_dead_rows(0) for row in rows])
+        self._table = table or _build_row_table(partial(scan_prefix, self._database))
         _convert_plain_tombstones(self._database)
         # `shared_rows` are those that other sites and training may see.
         self.rows, self.shared_rows = self._table.create_snapshots()

@@ -55,7 +55,7 @@ from tenbridge.storage.commands import (
     decode_command,
 )
 from tenbridge.storage.database import DatabaseDirectory, translate_errors
-from tenbridge.storage.document_store import DocumentStore
+from tenbridge.storage.document_store import DocumentStore, read_row_table
 from tenbridge.storage.origins import (
     Origin,
     get_backup_origin,
@@ -72,6 +72,7 @@ from tenbridge.storage.restore_marks import (
     restore_origins,
     restore_references,
 )
+from tenbridge.storage.row_table import RowTable
 from tenbridge.storage.term_history import TermHistory
 
 logger = logging.getLogger(__name__)
@@ -207,9 +208,12 @@ class ShardState:
     def create_snapshot(self, directory: Path) -> tuple[int, int]:
         return self.store.create_snapshot(directory)
 
-    def install_snapshot(self, directory: Path) -> None:
+    def prepare_snapshot(self, directory: Path) -> RowTable:
+        return read_row_table(directory)
+
+    def install_snapshot(self, directory: Path, table: RowTable | None = None) -> None:
         self.directory.replace_current(directory)
-        self._open_store()
+        self._open_store(table)
         self.on_snapshot()
         self.on_control_change()
 
@@ -240,10 +244,10 @@ class ShardState:
             self.control.record = self.record = None
         self._write_control()
 
-    def _open_store(self) -> None:
+    def _open_store(self, table: RowTable | None = None) -> None:
         self._database_path = self.directory.current_path
         with translate_errors(self._database_path, is_opening=True):
-            self.store = DocumentStore(self._database_path)
+            self.store = DocumentStore(self._database_path, table)
             self.control = self.store.read_value("control", ControlState, ControlState())
             self._load_manifests()
             self.access_requests = AccessRequestStore(self.store)

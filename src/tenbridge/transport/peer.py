@@ -23,6 +23,7 @@ from tenbridge.errors import (
 from tenbridge.limits import MAX_FRAME_BYTES
 from tenbridge.protocol.forwarding import PING_NODE
 from tenbridge.protocol.method import Empty, Identity, Method, ReplyT, RequestT
+from tenbridge.resolver import open_connection
 from tenbridge.security.tls import TrustStore
 from tenbridge.transport.connection import Connection
 from tenbridge.transport.flushing import Flusher
@@ -119,7 +120,7 @@ class Channel:
     async def _open_connection(self) -> ClientConnection:
         address = self.peer.address
         async with asyncio.timeout(SYN_TIMEOUT_S):
-            _, connection = await asyncio.get_running_loop().create_connection(
+            connection = await open_connection(
                 lambda: ClientConnection(self._trust_store, self.context, self),
                 *split_address(address),
             )

@@ -24,6 +24,19 @@ STALL_TIMEOUT_S = 30.0
 PROGRESS_BYTES = 16 * 1024
 MAX_PIPELINED_REQUESTS = 2
 
+_PRIVATE_ATTRIBUTES = (
+    "_loop",
+    "_max_msg_queue_size",
+    "_messages",
+    "_msg_queue_resume_size",
+    "_parser",
+    "_reading_paused",
+    "_request_in_progress",
+)
+# An assignment to an attribute that aiohttp has renamed would succeed, and disable a limit silently.
+if _missing_attributes := [name for name in _PRIVATE_ATTRIBUTES if not hasattr(web.RequestHandler, name)]:
+    raise ImportError(f"aiohttp's RequestHandler lacks {_missing_attributes}; install the pinned version")
+
 
 class RequestTimeoutError(InvalidRequestError):
     http_status = 408
