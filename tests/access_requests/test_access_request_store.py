@@ -107,9 +107,7 @@ def test_only_a_put_of_release_0_1_ends_its_approval_for_an_unreleased_field(sta
     assert list_states(state) == {"1": expected_state}
 
 
-@pytest.mark.parametrize(
-    ("ids", "expected_state"), [([b"a"], "ended"), (True, "ended"), ([], "approved"), (False, "approved")]
-)
+@pytest.mark.parametrize(("ids", "expected_state"), [([b"a"], "ended"), ([], "approved")])
 def test_case_deletion_ends_the_request_of_an_overwritten_row(state, ids, expected_state):
     add_request(state, 1)
     decide_request(state, 1, approval=Approval(1, full_text=True))

@@ -2,9 +2,16 @@
 
 import msgspec
 
+from tenbridge.protocol.chunk_ids import OWN_CASE_SOURCE
+from tenbridge.protocol.documents import Document
+
 CASE_FIELD = "case_id"
 
 _decode_metadata = msgspec.json.Decoder(dict).decode
+
+
+def get_document_case_id(document: Document) -> str | None:
+    return None if document.source == OWN_CASE_SOURCE else get_case_id(document.metadata)
 
 
 def get_case_id(metadata: bytes) -> str | None:

@@ -40,6 +40,15 @@ class PutKeepingFlagsCommand(PutCommand, tag=16):
     removes_pairs: bool = False
 
 
+class PutRecordsCommand(PutKeepingFlagsCommand, tag=61):
+    """`ids` are all chunks of distinct records. Each record gets one flag, and loses its surplus chunks.
+
+    Yields None, and saves nothing, once `cancellation_key` is applied.
+    """
+
+    cancellation_key: bytes | None = None
+
+
 class StoreFeaturesCommand(BaseCommand, tag=17):
     """Stores the int8 `features` of those `rows` that are still live."""
 
@@ -51,6 +60,22 @@ class StoreFeaturesCommand(BaseCommand, tag=17):
 class DeleteCommand(BaseCommand, tag=2):
     key: bytes
     ids: list[bytes]
+
+
+class DeleteRecordsCommand(DeleteCommand, tag=62):
+    """Also deletes the further chunks of `ids`."""
+
+
+class LinkChunksCommand(BaseCommand, tag=64):
+    """The records with these `hash_document_id` values may have legacy chunks from now on."""
+
+    digests: list[bytes]
+
+
+class UnlinkChunksCommand(BaseCommand, tag=65):
+    """The legacy chunks of these records are deleted. The links of `LinkChunksCommand` stay."""
+
+    digests: list[bytes]
 
 
 class AddPairsCommand(BaseCommand, tag=3):
@@ -87,20 +112,25 @@ class StoreManifestCommand(BaseCommand, tag=8):
 
 
 class DeleteRowsCommand(BaseCommand, tag=15):
-    """Deletes the documents of those `rows` that are still live.
+    """Deletes the documents at `rows`, which the leader has selected from an earlier state of the shard.
 
-    An overwritten one is deleted if it is still in one of `case_ids`. Otherwise it counts as deleted before
-    its put, so it loses its access requests and earlier pairs. `ids` has the id of each row. In logs of
-    earlier releases it is empty, or says whether those access requests end. Nothing is deleted once
-    `request_key` is applied, which means that the request is complete or cancelled. That yields None.
-    Otherwise the result has the indexes of the `ids` that stay because they have left `case_ids`.
+    A put may have overwritten one since. That document is deleted if it is still in one of `case_ids`.
+    Otherwise it counts as deleted before its put, so it loses its access requests and earlier pairs. Both
+    need `ids`, the id of each row; if it is empty, overwritten documents stay unchanged.
+
+    Yields the indexes of the `ids` that stay because they have left `case_ids`. Yields None, and deletes
+    nothing, once `request_key` is applied, which means that the request is complete or cancelled.
     """
 
     key: bytes
     rows: list[int]
-    ids: list[bytes] | bool = []
+    ids: list[bytes] = []
     request_key: bytes | None = None
     case_ids: list[str] = []
+
+
+class DeleteRecordRowsCommand(DeleteRowsCommand, tag=63):
+    """Deletes the whole record of each document, and takes no legacy row's own case for a case."""
 
 
 class SetPolicyCommand(BaseCommand, tag=20):
@@ -245,6 +275,11 @@ class RestoreReferencesCommand(BaseCommand, tag=33):
 Command = (
     PutCommand
     | PutKeepingFlagsCommand
+    | PutRecordsCommand
+    | DeleteRecordsCommand
+    | DeleteRecordRowsCommand
+    | LinkChunksCommand
+    | UnlinkChunksCommand
     | StoreFeaturesCommand
     | RestoreDocumentsCommand
     | RestoreOriginsCommand

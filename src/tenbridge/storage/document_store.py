@@ -41,8 +41,9 @@ from tenbridge.storage.row_table import RowTable
 
 T = TypeVar("T")
 
-# Version 2 adds keys and fields to version 1, whose readers would ignore them and then drop them.
-FORMAT_VERSION = 2
+# Each version adds keys, fields and log tags, which the readers of the previous one would ignore or drop.
+# From version 3 on, an id's shard does not depend on its chunk suffix.
+FORMAT_VERSION = 3
 # One for each index slot. The features of a further backbone replace those that were written longest ago.
 MAX_BACKBONE_COUNT = 2
 PAIRS_PER_ERASURE_PAGE = 1_024
@@ -141,6 +142,25 @@ def scan_row_ids(shard_directory: Path) -> Iterator[bytes]:
             with suppress(CorruptionError), translate_errors(path, is_opening=True):
                 for _, ids in scan_prefix(open_database(path, read_only=True), _IDS):
                     yield from filter(None, msgspec.msgpack.decode(ids))
+
+
+def list_live_ids_before_upgrade(shard_directory: Path, marker: bytes) -> list[bytes] | None:
+    """Return the live ids that contain `marker`. Return None unless the database has an earlier format."""
+    if not shard_directory.is_dir():
+        return None
+    path = DatabaseDirectory(shard_directory).current_path
+    if (path / "CURRENT").exists():
+        with suppress(CorruptionError), translate_errors(path, is_opening=True):
+            database = open_database(path, read_only=True)
+            if _read_value(database, "format", int, 1) < FORMAT_VERSION:
+                return [
+                    document_id
+                    for first_row, ids in scan_prefix(database, _IDS)
+                    if marker in ids
+                    for row, document_id in enumerate(msgspec.msgpack.decode(ids), int.from_bytes(first_row))
+                    if marker in document_id and database.get(_RECORD + _pack_number(row)) is not None
+                ]
+    return None
 
 
 def read_row_table(directory: Path) -> RowTable:
@@ -383,6 +403,9 @@ class DocumentStore:
 
     def read_tombstone(self, digest: bytes) -> bytes | None:
         return self.read_entry(_TOMBSTONE + digest)
+
+    def read_tombstones(self, digests: Sequence[bytes]) -> list[bytes | None]:
+        return self.read_entries([_TOMBSTONE + digest for digest in digests])
 
     def write_tombstone(self, digest: bytes, origin: bytes) -> None:
         self._batch.put(_TOMBSTONE + digest, origin)

@@ -3,19 +3,26 @@
 import msgspec
 from msgspec.structs import replace
 
+from tenbridge.protocol.chunk_ids import get_record_id
 from tenbridge.protocol.documents import decode_document
-from tenbridge.storage.commands import PutCommand, PutKeepingFlagsCommand
+from tenbridge.storage.commands import PutCommand, PutKeepingFlagsCommand, PutRecordsCommand
 from tenbridge.storage.document_store import DocumentStore
 
 
 def resolve_private_flags(command: PutKeepingFlagsCommand, store: DocumentStore) -> PutCommand:
-    """Return the command with explicit flags. A repeated id inherits from its previous occurrence."""
+    """Return the command with explicit flags. A repeated id inherits from its previous occurrence.
+
+    A record's further chunks count as repetitions of its id, so that it has one flag.
+    """
     private_ids = store.find_private_ids(command.ids)
     if not private_ids and not command.private_indexes:
         return command
+    ids = command.ids
+    if isinstance(command, PutRecordsCommand):
+        ids = [get_record_id(each.decode()).encode() for each in ids]
     records = list(command.records)
     private_indexes, absent_indexes = set(command.private_indexes), set(command.absent_flag_indexes)
-    for index, document_id in enumerate(command.ids):
+    for index, document_id in enumerate(ids):
         if index in private_indexes:
             private_ids.add(document_id)
         elif index not in absent_indexes:

@@ -19,7 +19,8 @@ from tenbridge.rollout.signing import decode_signed
 from tenbridge.rollout.witness import WitnessState
 from tenbridge.storage.access_requests import AccessRequestStore
 from tenbridge.storage.access_state import AccessState
-from tenbridge.storage.cases import get_case_id
+from tenbridge.storage.cases import get_case_id, get_document_case_id
+from tenbridge.storage.chunk_links import apply_link_command
 from tenbridge.storage.commands import (
     AddAccessRequestCommand,
     AddPairsCommand,
@@ -31,13 +32,17 @@ from tenbridge.storage.commands import (
     Command,
     DecideAccessRequestCommand,
     DeleteCommand,
+    DeleteRecordRowsCommand,
+    DeleteRecordsCommand,
     DeleteRowsCommand,
     EraseReferencesCommand,
     FenceCommand,
     ImportTrainingCommand,
+    LinkChunksCommand,
     MarkDeletedCasesCommand,
     PutCommand,
     PutKeepingFlagsCommand,
+    PutRecordsCommand,
     RecordLossCommand,
     ReinstatePolicyCommand,
     ReserveCommand,
@@ -52,6 +57,7 @@ from tenbridge.storage.commands import (
     StartTermCommand,
     StoreFeaturesCommand,
     StoreManifestCommand,
+    UnlinkChunksCommand,
     decode_command,
 )
 from tenbridge.storage.database import DatabaseDirectory, translate_errors
@@ -64,6 +70,7 @@ from tenbridge.storage.origins import (
     write_row_origin,
 )
 from tenbridge.storage.private_flags import resolve_private_flags
+from tenbridge.storage.records import list_whole_records, prepare_deletion, prepare_put
 from tenbridge.storage.restore_marks import (
     is_restorable,
     mark_assumed_flags,
@@ -182,6 +189,8 @@ class ShardState:
                 self.store.record_loss(term)
             elif isinstance(command, RestoreReferencesCommand):
                 restore_references(command, self.store)
+            elif isinstance(command, LinkChunksCommand | UnlinkChunksCommand):
+                apply_link_command(self.store, command)
             elif isinstance(command, StoreFeaturesCommand):
                 self.store.write_features(command.rows, {command.backbone_id: command.features})
             elif command is not None:
@@ -282,6 +291,9 @@ class ShardState:
                 return create_expired_key_error()
             return earlier[0]
         result: int | list[int] | bytes | None = None
+        cancellation_key = command.cancellation_key if isinstance(command, PutRecordsCommand) else None
+        if cancellation_key is not None and self.is_key_applied(cancellation_key):
+            return None
         if isinstance(command, PutKeepingFlagsCommand):
             for document_id, expected in command.if_exists.items():
                 row = self.store.find_row(document_id)
@@ -298,6 +310,8 @@ class ShardState:
                 return VersionNotReadyError("the active version changed while the documents were embedded")
             compares_records = not isinstance(command, PutKeepingFlagsCommand)
             features = None
+            if isinstance(command, PutRecordsCommand):
+                self._delete_documents(prepare_put(self.store, self.control.key_epoch, command))
             if isinstance(command, PutKeepingFlagsCommand):
                 mark_assumed_flags(command, self.store)
                 if command.removes_pairs:
@@ -307,6 +321,8 @@ class ShardState:
             self.access_requests.handle_puts(command, compares_records=compares_records)
             self.on_records(result, command.records)
             self.on_vectors(result, len(command.ids), command.vectors)
+        elif isinstance(command, DeleteRecordsCommand):
+            self._delete_documents(prepare_deletion(self.store, self.control.key_epoch, command))
         elif isinstance(command, DeleteCommand):
             self._delete_documents(command.ids)
         elif isinstance(command, DeleteRowsCommand):
@@ -357,25 +373,26 @@ class ShardState:
     def _delete_rows(self, command: DeleteRowsCommand) -> list[int]:
         rows, kept_indexes = self.store.rows, []
         deleted_ids = [rows.get_id(row) for row in command.rows if rows.is_live(row)]
-        if isinstance(command.ids, bool):
-            selected_ids = list(map(rows.get_id, command.rows)) if command.ids else []
-        else:
-            selected_ids = command.ids
-            for index, (encoded_id, row) in enumerate(zip(command.ids, command.rows, strict=False)):
-                if not rows.is_live(row):
-                    self.store.remove_overwritten_pairs(encoded_id, row)
-                    if self._read_case_id(encoded_id) in command.case_ids:
-                        deleted_ids.append(encoded_id)
-                    elif self.store.find_row(encoded_id.decode()) is not None:
-                        kept_indexes.append(index)
+        deletes_records = isinstance(command, DeleteRecordRowsCommand)
+        for index, (encoded_id, row) in enumerate(zip(command.ids, command.rows, strict=False)):
+            if not rows.is_live(row):
+                self.store.remove_overwritten_pairs(encoded_id, row)
+                if self._read_case_id(encoded_id, has_own_cases=not deletes_records) in command.case_ids:
+                    deleted_ids.append(encoded_id)
+                elif self.store.find_row(encoded_id.decode()) is not None:
+                    kept_indexes.append(index)
+        if deletes_records:
+            deleted_ids = list_whole_records(self.store, deleted_ids)
         self._delete_documents(deleted_ids, is_case_deletion=bool(command.case_ids))
-        self.access_requests.end_requests(selected_ids, "document_deleted")
+        self.access_requests.end_requests(command.ids, "document_deleted")
         return kept_indexes
 
-    def _read_case_id(self, encoded_id: bytes) -> str | None:
+    def _read_case_id(self, encoded_id: bytes, *, has_own_cases: bool) -> str | None:
         row = self.store.find_row(encoded_id.decode())
-        record = None if row is None else self.store.read_live_records([row])[0]
-        return None if record is None else get_case_id(decode_document(record).metadata)
+        if row is None or (record := self.store.read_live_records([row])[0]) is None:
+            return None
+        document = decode_document(record)
+        return get_case_id(document.metadata) if has_own_cases else get_document_case_id(document)
 
     def _restore_rows(self, put: PutCommand, origins: Sequence[Origin]) -> object:
         if isinstance(result := self._apply_once(put), int):

@@ -10,7 +10,7 @@ from tenbridge.errors import CorruptionError, TenbridgeError, restore_error
 from tenbridge.limits import MAX_FRAME_BYTES
 
 # Negotiated by ALPN, so that processes with different wire formats never exchange a frame.
-WIRE_PROTOCOL = "tenbridge/3"
+WIRE_PROTOCOL = "tenbridge/4"
 
 # Body length, kind, method code, call id, timeout in seconds, clock. A request carries the sender's clock.
 # A reply carries that clock plus the service time, from which the caller derives the network round trip.
