@@ -12,6 +12,7 @@ from tenbridge.limits import MAX_METADATA_BYTES, MAX_QUERY_BYTES, MAX_TEXT_BYTES
 from tenbridge.protocol.api import DocumentLine, PutDocumentRequest, TrainingPairLine
 from tenbridge.protocol.document_limits import check_id, check_size, create_record
 from tenbridge.protocol.documents import Document, TrainingPair
+from tenbridge.protocol.numbers import parse_exact_number
 from tenbridge.validation import check_unique_field
 from tenbridge.web.json import decode_json
 
@@ -88,7 +89,7 @@ def find_line_id(line: bytes) -> str | None:
 
 
 def _decode_document(content: bytes, target_type: type[T]) -> T:
-    document = decode_json(_limit_document_size(content), target_type)
+    document = decode_json(_limit_document_size(content), target_type, float_hook=parse_exact_number)
     try:
         check_unique_field(content, "private")
     except ValueError as error:

@@ -1,5 +1,6 @@
 """JSON request and response bodies."""
 
+from collections.abc import Callable
 from functools import cache
 from typing import Any, TypeVar
 
@@ -20,20 +21,27 @@ _encode_json = msgspec.json.Encoder().encode
 
 
 @cache
-def _get_decoder(target_type: Any) -> msgspec.json.Decoder[Any]:
-    return msgspec.json.Decoder(target_type)
+def _get_decoder(target_type: Any, float_hook: Callable[[str], Any] | None) -> msgspec.json.Decoder[Any]:
+    return msgspec.json.Decoder(target_type, float_hook=float_hook)
 
 
-def decode_json(body: bytes, target_type: type[T], max_value_count: int | None = None) -> T:
+def decode_json(
+    body: bytes,
+    target_type: type[T],
+    max_value_count: int | None = None,
+    *,
+    float_hook: Callable[[str], Any] | None = None,
+) -> T:
     """Decode `body`, or raise InvalidRequestError naming the offending field and value.
 
     Decoding costs time and memory per value, so `max_value_count` is checked first.
+    `float_hook` converts the untyped literals that have a fraction or an exponent, or raises ValueError.
     """
     if max_value_count is not None and len(body) > max_value_count:
         _check_value_count(body, max_value_count)
     try:
         try:
-            value: T = _get_decoder(target_type).decode(body)  # type: ignore[arg-type]
+            value: T = _get_decoder(target_type, float_hook).decode(body)  # type: ignore[arg-type]
         except msgspec.ValidationError as error:
             if len(body) > MAX_QUOTED_BODY_BYTES:
                 raise InvalidRequestError(str(error)[:MAX_DETAIL_CHARACTERS]) from error
