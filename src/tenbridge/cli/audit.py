@@ -1,20 +1,22 @@
 """Commands that verify, archive and export audit logs."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any
+from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 
 import msgspec
 import typer
 
 from tenbridge.cli.connection import Connection, JsonFlag, add_connection_options
 from tenbridge.cli.output import print_diagnostic, print_json, print_table, print_text
-from tenbridge.errors import InvalidRequestError, UnavailableError
+from tenbridge.errors import InvalidRequestError, TenbridgeError, UnavailableError
 from tenbridge.validation import convert_value
 
 if TYPE_CHECKING:
     from tenbridge.protocol.admin_api import AuditQuery, AuditRecord
+
+T = TypeVar("T")
 
 app = typer.Typer(help="Verify, archive and export audit logs.", no_args_is_help=True)
 
@@ -31,12 +33,14 @@ def verify_logs(
     directories = _find_logs(path)
     if head is not None and len(directories) > 1:
         raise InvalidRequestError(f"--head applies to one log, but path={path} holds {len(directories)}")
-    summaries = {str(each): verify_chain(each, head and head.strip().lower()) for each in directories}
+    summaries = _process_logs(directories, lambda each: verify_chain(each, head and head.strip().lower()))
     if as_json:
         print_json(summaries)
-    else:
+    elif summaries:
         headers = ("log", "first block", "blocks", "records", "dropped", "crashes", "head")
         print_table(headers, [(name, *msgspec.structs.astuple(each)) for name, each in summaries.items()])
+    if len(summaries) < len(directories):
+        raise typer.Exit(1)
 
 
 @app.command("archive")
@@ -50,13 +54,16 @@ def archive_logs(
 
     if destination.resolve().is_relative_to(path.resolve()):
         raise InvalidRequestError(f"destination={destination} must lie outside path={path}")
-    counts = {
-        str(each): archive_files(each, destination / each.relative_to(path)) for each in _find_logs(path)
-    }
+    directories = _find_logs(path)
+    counts = _process_logs(
+        directories, lambda each: archive_files(each, destination / each.relative_to(path))
+    )
     if as_json:
         print_json(counts)
-    else:
+    elif counts:
         print_table(("log", "archived files"), list(counts.items()))
+    if len(counts) < len(directories):
+        raise typer.Exit(1)
 
 
 @app.command("export")
@@ -97,6 +104,17 @@ def export_records(
         print_diagnostic(f"error: the log of {process} is incomplete: {detail}")
     if problems:
         raise typer.Exit(1)
+
+
+def _process_logs(directories: list[Path], process_log: Callable[[Path], T]) -> dict[str, T]:
+    """Return the results by directory. The logs are independent, so an error is printed and ends only one."""
+    results = {}
+    for directory in directories:
+        try:
+            results[str(directory)] = process_log(directory)
+        except (TenbridgeError, OSError) as error:
+            print_diagnostic(f"error: log={directory}: {error}")
+    return results
 
 
 def _read_site(

@@ -1,13 +1,12 @@
 """An error in one audit log must not stop a command for the other logs under its PATH."""
 
+import json
+
 import pytest
 
 from tenbridge.audit.chain import list_files
 from tests.audit.support import write_blocks
-from tests.known_issues.support import KnownIssueError, detect_known_issue
 from tests.support.commands import run_command
-
-pytestmark = pytest.mark.xfail(reason="the first error ends the command", raises=KnownIssueError, strict=True)
 
 
 @pytest.fixture
@@ -24,8 +23,7 @@ def test_verify_names_every_damaged_log(tmp_path, oldest_paths):
         path.write_bytes(path.read_bytes().replace(b"abcdef", b"fedcba"))
     stderr = run_command("audit", "verify", tmp_path / "data", expected_exit_code=1).stderr
     assert str(oldest_paths[0]) in stderr
-    with detect_known_issue():
-        assert str(oldest_paths[1]) in stderr
+    assert str(oldest_paths[1]) in stderr
 
 
 def test_archive_continues_after_a_conflict_in_one_log(tmp_path, oldest_paths):
@@ -34,5 +32,18 @@ def test_archive_continues_after_a_conflict_in_one_log(tmp_path, oldest_paths):
     (destination / "first" / oldest_paths[0].name).write_bytes(b"different content")
     stderr = run_command("audit", "archive", tmp_path / "data", destination, expected_exit_code=1).stderr
     assert f"first/{oldest_paths[0].name}" in stderr
-    with detect_known_issue():
-        assert (destination / "second" / oldest_paths[1].name).exists()
+    assert (destination / "second" / oldest_paths[1].name).exists()
+
+
+def test_verify_prints_the_heads_of_the_intact_logs(tmp_path, oldest_paths):
+    oldest_paths[0].write_bytes(oldest_paths[0].read_bytes().replace(b"abcdef", b"fedcba"))
+    stdout = run_command("audit", "verify", tmp_path / "data", "--json", expected_exit_code=1).stdout
+    assert list(json.loads(stdout)) == [str(oldest_paths[1].parent)]
+
+
+def test_archive_continues_after_a_file_system_error_in_one_log(tmp_path, oldest_paths):
+    (destination := tmp_path / "archive").mkdir()
+    (destination / "first").write_text("not a directory")
+    stderr = run_command("audit", "archive", tmp_path / "data", destination, expected_exit_code=1).stderr
+    assert str(oldest_paths[0].parent) in stderr
+    assert (destination / "second" / oldest_paths[1].name).exists()
