@@ -77,6 +77,12 @@ class DatabaseCorruptionError(CorruptionError):
     retryable = True
 
 
+class UnexpectedResponseError(CorruptionError):
+    """A proxy or another service answered a client. A write may or may not have happened."""
+
+    code = "unexpected_response"
+
+
 class UnavailableError(TenbridgeError):
     """A temporary failure. A write may or may not have happened; retry it with the same key."""
 

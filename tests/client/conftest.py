@@ -17,7 +17,7 @@ from tenbridge.security import certificates
 class ScriptedHandler(BaseHTTPRequestHandler):
     """Answers with the server's next `(status, body, headers?)`. None closes the connection instead.
 
-    A function returns one of those, and may block.
+    A function returns one of those, and may block. An error with a `code` gets a problem's other members.
     """
 
     def handle_request(self):
@@ -27,6 +27,8 @@ class ScriptedHandler(BaseHTTPRequestHandler):
         if (reply := reply() if callable(reply) else reply) is None:
             return
         status, content, headers = (*reply, {})[:3]
+        if status >= 400 and isinstance(content, dict) and "code" in content:
+            content = {"type": "about:blank", "title": "Error", "status": status, "detail": "", **content}
         content = content if isinstance(content, bytes) else json.dumps(content).encode()
         self.send_response(status)
         for name, value in {**headers, "Content-Length": len(content)}.items():
@@ -34,7 +36,7 @@ class ScriptedHandler(BaseHTTPRequestHandler):
         self.end_headers()
         self.wfile.write(content)
 
-    do_GET = do_POST = do_PUT = do_DELETE = handle_request  # noqa: N815
+    do_GET = do_POST = do_PUT = do_DELETE = do_PATCH = handle_request  # noqa: N815
 
 
 class BlockingClient:

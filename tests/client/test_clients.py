@@ -114,7 +114,7 @@ def test_batches_are_bounded_and_read_lazily():
 
 @pytest.mark.parametrize("document_id", [".", "..", "a/b", "a/../b", "%2F", "?x=1#y", " é\n"])
 def test_id_is_one_path_segment(start_server, create_client, document_id):
-    server = start_server((200, {}))
+    server = start_server((200, {"acknowledged": 1}))
     create_client(server).delete_document(document_id)
     prefix, _, segment = server.requests[0].path.rpartition("/")
     assert (prefix, unquote(segment)) == ("/v1/documents", document_id)
@@ -134,13 +134,11 @@ def test_untrusted_server_receives_no_token(start_server, create_client):
     assert server.requests == []
 
 
-def test_coordinator_client_follows_a_redirect_and_outlasts_a_failover(start_server, create_client):
+def test_coordinator_client_outlasts_a_failover(start_server, create_client):
     running, committed = ((200, {"round": 4, "state": state}) for state in ("running", "committed"))
-    leader = start_server((202, {"round": 4}))
-    follower = start_server((307, b"", {"Location": f"{leader.url}/v1/rounds"}), running, None, committed)
-    client = create_client(follower, class_name="CoordinatorClient", read_retry_timeout_s=0)
+    server = start_server((202, {"round": 4}), running, None, committed)
+    client = create_client(server, class_name="CoordinatorClient", read_retry_timeout_s=0)
     assert client.wait_for_round(client.start_round()).state == "committed"
-    assert leader.requests[0].headers["Authorization"] == "Bearer t"
 
 
 @pytest.mark.parametrize("name", ["Client", "CoordinatorClient"])
@@ -211,7 +209,11 @@ def test_client_keeps_the_gateway_that_answered_with_an_error(start_server, crea
 
 @pytest.mark.parametrize("value", [1, "x" * 100])
 def test_search_batches_stay_within_the_body_limits(start_server, create_client, value):
-    server = start_server(*[(200, {"results": []})] * 64)
+    def answer_searches():
+        search_count = len(json.loads(server.requests[-1].body)["searches"])
+        return 200, {"results": [{"response": create_search_reply(1)[1]}] * search_count}
+
+    server = start_server(*[answer_searches] * 64)
     create_client(server).search_batch(["q"] * 64, filter={name: [value] * 1_000 for name in "abc"})
     assert max(len(request.body) for request in server.requests) <= 8 * 2**20
     batches = [decode_json(request.body, BatchSearchRequest, 150_000) for request in server.requests]

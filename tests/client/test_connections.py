@@ -12,7 +12,7 @@ import pytest
 
 from tenbridge import AsyncClient, Client
 
-DELETED = (200, {})
+DELETED = (200, {"acknowledged": 1})
 
 
 @pytest.fixture(autouse=True)

@@ -1,5 +1,6 @@
 """Commands that search."""
 
+from collections import Counter
 from enum import StrEnum
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
@@ -8,7 +9,7 @@ import typer
 
 from tenbridge.cli.connection import Connection, JsonFlag, add_connection_options
 from tenbridge.cli.input import read_lines
-from tenbridge.cli.output import print_json, print_table, print_text
+from tenbridge.cli.output import print_diagnostic, print_json, print_table, print_text
 from tenbridge.cli.search_options import parse_filter
 from tenbridge.errors import InsufficientCoverageError
 from tenbridge.limits import MAX_K
@@ -98,6 +99,8 @@ def search_batch(
     connection: Connection,
     queries_file: Annotated[Path, typer.Argument(help="A file with one query per line; - is stdin.")],
     k: Annotated[int, typer.Option("-k", "--k", help="Number of hits per query.")] = 10,
+    min_coverage: Annotated[float | None, typer.Option(help="Raise the share of sites required.")] = None,
+    timeout_ms: Annotated[float | None, typer.Option(help="Each search's deadline.")] = None,
     purpose: Annotated[str | None, typer.Option(help="The reason for the searches.")] = None,
     terms: TermsOption = None,
     conditions: FilterOption = None,
@@ -107,7 +110,7 @@ def search_batch(
     ranking: RankingOption = RankingChoice.HYBRID,
     as_json: JsonFlag = False,
 ) -> None:
-    """Run many searches. The exit status is 1 if any of them failed."""
+    """Run many searches. The exit status is 1 if any of them failed or still lacks a site."""
     queries = [
         remove_quotes(line) if ignore_quotes else line for line in read_lines(queries_file) if line.strip()
     ]
@@ -115,6 +118,8 @@ def search_batch(
         results = client.search_batch(
             [{"query": query, "terms": [*(terms or ()), *find_quoted_phrases(query)]} for query in queries],
             k=k,
+            min_coverage=min_coverage,
+            timeout_ms=timeout_ms,
             ranking=ranking.value,
             purpose=purpose,
             filter=parse_filter(conditions or (), sites or ()),
@@ -131,7 +136,17 @@ def search_batch(
                 )
             elif (error := result.error) is not None:
                 print_text(f"FAILED ({error.code}): {_describe_error(error.detail, error.fields)}")
-    if any(result.error is not None for result in results):
+    failed_count = sum(result.response is None for result in results)
+    missing_counts = Counter(
+        missing for result in results if result.response for missing in result.response.missing_sites
+    )
+    if failed_count:
+        print_diagnostic(f"error: {failed_count:,} of {len(results):,} searches failed")
+    for missing, count in missing_counts.items():
+        print_diagnostic(
+            f"error: {count:,} of {len(results):,} searches lack {missing.site} ({missing.reason})"
+        )
+    if failed_count or missing_counts:
         raise typer.Exit(1)
 
 

@@ -1,5 +1,6 @@
 """Splits an iterable of any length into NDJSON request bodies, holding one body at a time."""
 
+import codecs
 import math
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field, fields, is_dataclass
@@ -28,6 +29,12 @@ class Batch:
 
     def encode_body(self) -> bytes:
         return b"\n".join(self.lines)
+
+    def matches_response(self, response: BulkResponse) -> bool:
+        """The gateway saves or rejects every line that is not blank, after a byte order mark."""
+        lines = [self.lines[0].removeprefix(codecs.BOM_UTF8), *self.lines[1:]]
+        line_count = sum(bool(line.strip()) for line in lines)
+        return response.acknowledged + len(response.errors) == line_count
 
     def merge_response(self, response: BulkResponse) -> BulkResponse:
         """Add the local errors, and number all errors by position in the whole input."""

@@ -8,12 +8,13 @@ import time
 from collections.abc import Callable, Coroutine, Sequence
 from concurrent import futures
 from contextlib import nullcontext
-from functools import cached_property, wraps
+from functools import partial, wraps
 from typing import Any, Concatenate, NamedTuple, ParamSpec, Self, TypeVar
 
 import httpx
 
 from tenbridge.client.connections import MAX_IDLE_CONNECTIONS, AsyncConnectionPool
+from tenbridge.client.process_local import ProcessLocal
 from tenbridge.client.session import (
     AttemptResult,
     CallWrapper,
@@ -29,6 +30,11 @@ P = ParamSpec("P")
 T = TypeVar("T")
 
 MAX_CONCURRENT_CALLS = 100
+
+
+class _LoopResources(NamedTuple):
+    http: httpx.AsyncClient
+    call_semaphore: asyncio.Semaphore
 
 
 class BaseClient:
@@ -56,16 +62,21 @@ class BaseClient:
             self._ssl_context = ssl.create_default_context(cafile=ca_file)
         except OSError as error:
             raise ConfigurationError(f"ca_file={ca_file}: {error}") from error
+        self._create_pools()
+
+    def _create_pools(self) -> None:
+        raise NotImplementedError
 
 
 class SyncDriver(BaseClient):
-    """Threads may share one client."""
+    """Threads may share one client, and a forked process may use it."""
 
-    @cached_property
-    def _http(self) -> httpx.Client:
+    def _create_pools(self) -> None:
         # The callers' threads bound the connections. A request that leaves httpcore's queue can leak one.
         limits = httpx.Limits(max_connections=None, max_keepalive_connections=MAX_IDLE_CONNECTIONS)
-        return httpx.Client(verify=self._ssl_context, trust_env=False, limits=limits)
+        self._http = ProcessLocal(
+            partial(httpx.Client, verify=self._ssl_context, trust_env=False, limits=limits)
+        )
 
     def __enter__(self) -> Self:
         return self
@@ -74,7 +85,7 @@ class SyncDriver(BaseClient):
         self.close()
 
     def close(self) -> None:
-        self._http.close()
+        self._http.get_value().close()
 
     def _run_operation(self, operation: Operation[T]) -> T:
         result: object = None
@@ -90,7 +101,7 @@ class SyncDriver(BaseClient):
                 result = self._run_hedge(step)
             else:
                 try:
-                    result = self._http.send(step)
+                    result = self._http.get_value().send(step)
                 except httpx.RequestError as error:
                     result = _translate_error(step, error)
 
@@ -120,21 +131,15 @@ class SyncDriver(BaseClient):
         return future
 
 
-class _LoopResources(NamedTuple):
-    http: httpx.AsyncClient
-    call_semaphore: asyncio.Semaphore
-
-
 class AsyncDriver(BaseClient):
-    """Tasks may share one client. A cancelled write may still be applied."""
+    """Tasks may share one client, and a forked process may use it. A cancelled write may still be applied."""
 
-    @cached_property
-    def _loop_resources(self) -> dict[asyncio.AbstractEventLoop, _LoopResources]:
-        return {}
+    def _create_pools(self) -> None:
+        self._loop_resources = ProcessLocal[dict[asyncio.AbstractEventLoop, _LoopResources]](dict)
 
     def _get_resources(self) -> _LoopResources:
         """Connections and semaphores work only in the event loop that first used them."""
-        resources, loop = self._loop_resources, asyncio.get_running_loop()
+        resources, loop = self._loop_resources.get_value(), asyncio.get_running_loop()
         if loop not in resources:
             for closed_loop in [each for each in list(resources) if each.is_closed()]:
                 resources.pop(closed_loop, None)

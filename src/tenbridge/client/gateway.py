@@ -3,6 +3,7 @@
 import operator
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from functools import partial
 from itertools import islice
 from numbers import Real
 from typing import Any, Literal
@@ -15,7 +16,8 @@ from tenbridge.client import access_requests, administration, backup, erasure
 from tenbridge.client.batching import DEFAULT_BATCH_SIZE, check_bulk_arguments, encode_json, split_batches
 from tenbridge.client.drivers import AsyncDriver, SyncDriver, create_async_method, create_sync_method
 from tenbridge.client.pacing import BatchPacer
-from tenbridge.client.session import Call, Operation, Session, Sleep, create_write, generate_backoff_delays
+from tenbridge.client.search_retries import DEFAULT_SEARCH_TIMEOUT_MS, SearchRepeater
+from tenbridge.client.session import Call, Operation, Session, create_write
 from tenbridge.errors import InvalidRequestError, TenbridgeError, UnavailableError
 from tenbridge.limits import (
     MAX_BATCH_BODY_BYTES,
@@ -33,6 +35,7 @@ from tenbridge.protocol.api import (
     BatchSearchResult,
     BulkResponse,
     CancellationRequest,
+    CancellationResponse,
     CaseDocumentsRequest,
     CaseDocumentsResponse,
     ChunkIdsResponse,
@@ -60,12 +63,9 @@ from tenbridge.validation import convert_value
 BatchCallback = Callable[[BulkResponse], None]
 
 _NDJSON = "application/x-ndjson"
-_DEFAULT_SEARCH_TIMEOUT_MS = 1_000
 # A gateway that is silent this long after the search's own timeout has stalled.
 _SEARCH_TIMEOUT_MARGIN_S = 4
 _MAX_VERSION_ATTEMPTS = 3
-# This many consecutive requests without a completed search indicate an outage, not an oversized batch.
-_MAX_FAILED_BATCH_REQUESTS = 3
 # Covers a search's `min_version` and its share of the enclosing object, in bytes and in JSON values.
 _SEARCH_OVERHEAD = 64
 
@@ -123,12 +123,14 @@ def search_batch(
     """Run any number of searches, and return a `response` or an `error` for each, in order.
 
     An item is a query text, or a mapping of `query` and other arguments of `search`. `options` are the
-    arguments that all items share, such as `k=5`.
+    arguments that all items share, such as `k=5`. A search that fails or lacks a site is repeated in smaller
+    requests. Check `missing_sites`: those sites refused it, or stayed missing for the retry timeout.
     """
     check_bulk_arguments(searches, MAX_BATCH_SEARCHES)
     results: list[BatchSearchResult] = []
+    repeater = SearchRepeater(session, partial(_send_searches, session))
     for batch in _split_searches(searches, options):
-        results += yield from _retry_searches(session, batch)
+        results += yield from repeater.run_batch(batch)
     return results
 
 
@@ -190,12 +192,14 @@ def put_document(
     With `private=None`, a live record keeps its flag, and a new one is shared.
     """
     body = encode_json(PutDocumentRequest(text, metadata, private, chunks))
-    return session.fetch_json(create_write("PUT", _get_document_path(document_id), body), PutDocumentResponse)
+    call = create_write("PUT", _get_document_path(document_id), body)
+    return session.fetch_json(call, PutDocumentResponse, lambda response: response.id == document_id)
 
 
 def get_document(session: Session, /, document_id: str) -> Operation[DocumentResponse]:
     """Return a document of the client's own site, or raise NotFoundError."""
-    return session.fetch_json(Call("GET", _get_document_path(document_id)), DocumentResponse)
+    call = Call("GET", _get_document_path(document_id))
+    return session.fetch_json(call, DocumentResponse, lambda response: response.id == document_id)
 
 
 def read_documents(session: Session, /, document_ids: Iterable[str]) -> Operation[list[StoredDocument]]:
@@ -259,12 +263,15 @@ def list_case_documents(
 
 def cancel_write(session: Session, /, cancellation: CancellationRequest) -> Operation[None]:
     """Return once no further part of that write can be applied. Its applied parts stay."""
-    yield from session.fetch_content(create_write("POST", "/v1/cancellations", encode_json(cancellation)))
+    call = create_write("POST", "/v1/cancellations", encode_json(cancellation))
+    key = cancellation.idempotency_key
+    yield from session.fetch_json(call, CancellationResponse, lambda response: response.cancelled_key == key)
 
 
 def delete_document(session: Session, /, document_id: str) -> Operation[None]:
     """Return once no replica can return any chunk of the record. An unknown id is not an error."""
-    yield from session.fetch_content(create_write("DELETE", _get_document_path(document_id)))
+    call = create_write("DELETE", _get_document_path(document_id))
+    yield from session.fetch_json(call, DeletionResponse, lambda response: response.acknowledged == 1)
 
 
 def delete_documents(
@@ -327,68 +334,17 @@ def _list_terms(terms: Iterable[str]) -> list[str]:
     return [terms] if isinstance(terms, str) else list(terms)
 
 
-def _retry_searches(session: Session, batch: list[SearchRequest]) -> Operation[list[BatchSearchResult]]:
-    """Repeat failed searches in smaller requests, because those of one request compete for its timeout."""
-    results: dict[int, BatchSearchResult] = {}
-    pending_indexes, request_size, failure_count = list(range(len(batch))), len(batch), 0
-    progress_time, backoff_delays_s = time.monotonic(), generate_backoff_delays()
-    while pending_indexes:
-        indexes, pending_indexes = pending_indexes[:request_size], pending_indexes[request_size:]
-        # A gateway that reaches no node still answers a batch with 200.
-        for _ in range(session.server_count):
-            replies = yield from _send_searches(session, [batch[index] for index in indexes])
-            new_results = dict(zip(indexes, replies, strict=False))
-            results |= new_results
-            failed_indexes = _list_retryable_indexes(new_results)
-            if completed_count := len(indexes) - len(failed_indexes):
-                break
-            session.prefer_next_server()
-        failure_count = 0 if completed_count else failure_count + 1
-        if completed_count:
-            progress_time, backoff_delays_s = time.monotonic(), generate_backoff_delays()
-        else:
-            delay_s = next(backoff_delays_s)
-            if time.monotonic() + delay_s - progress_time <= session.read_retry_timeout_s:
-                yield Sleep(delay_s)
-            elif failure_count >= _MAX_FAILED_BATCH_REQUESTS:
-                break
-            elif len(indexes) == 1:
-                continue
-        if failed_indexes:
-            pending_indexes += failed_indexes
-            request_size = max(completed_count // 2, 1)
-    return list(results.values())
-
-
-def _list_retryable_indexes(results: Mapping[int, BatchSearchResult]) -> list[int]:
-    """`results` are those of one request, whose responses share one size limit."""
-    has_response = any(result.response for result in results.values())
-    return [
-        index
-        for index, result in results.items()
-        if (error := result.error)
-        and (error.retryable or (has_response and "max_response_bytes" in error.fields))
-        and not _is_refused_search(error.fields)
-    ]
-
-
-def _is_refused_search(fields: Mapping[str, Any]) -> bool:
-    """Return whether an error's `fields` show that refusals alone prevent the required coverage.
-
-    A batch does not repeat such a search, because each attempt counts against the quotas of the other sites.
-    """
-    if "required_site_count" not in fields:
-        return False
-    refused_count = sum(each["reason"] == "refused" for each in fields["missing_sites"])
-    return bool(fields["coverage"]["site_count"] - refused_count < fields["required_site_count"])
-
-
 def _send_searches(session: Session, batch: list[SearchRequest]) -> Operation[list[BatchSearchResult]]:
+    def answers_all_searches(response: BatchSearchResponse) -> bool:
+        return len(response.results) == len(batch) and all(
+            each.response or each.error for each in response.results
+        )
+
     timeout_s = max(_compute_timeout(session, request) for request in batch)
     for _ in range(_MAX_VERSION_ATTEMPTS):
         body = encode_json(BatchSearchRequest([_raise_min_version(session, request) for request in batch]))
         call = Call("POST", "/v1/search/batch", body, timeout_s=timeout_s)
-        results = (yield from session.fetch_json(call, BatchSearchResponse)).results
+        results = (yield from session.fetch_json(call, BatchSearchResponse, answers_all_searches)).results
         if session.accept_versions([result.response.model_version for result in results if result.response]):
             return results
     raise _create_version_error(session)
@@ -399,7 +355,10 @@ def _send_deletion(
 ) -> Operation[DeletionResponse]:
     try:
         call = create_write("POST", "/v1/deletions", encode_json(request))
-        return (yield from session.fetch_json(call, DeletionResponse))
+        id_count = len(request.ids or ()) + len(request.case_ids or ())
+        return (
+            yield from session.fetch_json(call, DeletionResponse, lambda each: each.acknowledged == id_count)
+        )
     except TenbridgeError as error:
         error.fields["completed_count"] = completed_count
         raise
@@ -421,7 +380,7 @@ def _send_lines(
             if any(batch.lines):
                 call = create_write("POST", path, batch.encode_body(), _NDJSON)
                 start_time = time.monotonic()
-                response = yield from session.fetch_json(call, BulkResponse)
+                response = yield from session.fetch_json(call, BulkResponse, batch.matches_response)
                 if pacer is not None and response.acknowledged:
                     pacer.record_success(batch.cost, time.monotonic() - start_time)
         except TenbridgeError as error:
@@ -442,7 +401,7 @@ def _compute_timeout(session: Session, request: SearchRequest) -> float:
     if isinstance(request.timeout_ms, Real) and 0 < request.timeout_ms <= MAX_TIMEOUT_MS:
         return request.timeout_ms / 1000 + _SEARCH_TIMEOUT_MARGIN_S
     return (
-        session.timeout_s if request.exact else _DEFAULT_SEARCH_TIMEOUT_MS / 1000
+        session.timeout_s if request.exact else DEFAULT_SEARCH_TIMEOUT_MS / 1000
     ) + _SEARCH_TIMEOUT_MARGIN_S
 
 

@@ -1,4 +1,4 @@
-"""Failover, retries and error decoding, without I/O.
+"""Failover and retries, without I/O.
 
 An operation is a generator that yields steps and receives their results. The drivers in `drivers.py`
 perform the steps, so the synchronous and asynchronous clients share every decision.
@@ -12,24 +12,21 @@ import time
 from collections.abc import AsyncIterator, Callable, Generator, Iterator, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass
-from http import HTTPStatus
+from functools import partial
 from typing import Any, NamedTuple, TypeVar
 
 import httpx
-import msgspec
 
 from tenbridge.client.hedging import SearchHedger
 from tenbridge.client.pacing import BatchPacer
+from tenbridge.client.process_local import ProcessLocal
+from tenbridge.client.responses import decode_content, decode_response
 from tenbridge.errors import (
     ConfigurationError,
-    CorruptionError,
-    DeadlineExceededError,
     InvalidRequestError,
-    NotLeaderError,
     TenbridgeError,
-    UnavailableError,
+    UnexpectedResponseError,
     UnreachableError,
-    restore_error,
 )
 
 logger = logging.getLogger(__name__)
@@ -43,9 +40,7 @@ _CONNECT_TIMEOUT_S = 5.0
 _INITIAL_BACKOFF_S = 0.1
 _MAX_BACKOFF_S = 2.0
 _RETRY_WARNING_DELAY_S = 5.0
-_MAX_REDIRECTS = 3
 _WRITE_BYTES = 64 * 1024
-_PROBLEM_MEMBERS = ("type", "title", "status", "code", "detail")
 
 
 class ConnectError(UnreachableError):
@@ -85,10 +80,11 @@ class Hedge(NamedTuple):
     @staticmethod
     def is_decisive(index: int, result: "AttemptResult") -> bool:
         """The second attempt's error must not fail a call that would succeed without it."""
-        return isinstance(result, bytes) or (index == 0 and not _allows_failover(result))
+        return not isinstance(result, TenbridgeError) or (index == 0 and not _allows_failover(result))
 
 
-AttemptResult = bytes | TenbridgeError
+# The decoded response, or a TenbridgeError.
+AttemptResult = Any
 # The result of a request step is an httpx.Response, or the TenbridgeError of a transport failure.
 Operation = Generator[httpx.Request | Sleep | Hedge, Any, T]
 
@@ -144,11 +140,11 @@ class Session:
             )
         self.timeout_s = timeout_s
         self.min_version: int | None = None
-        self._version_lock = threading.Lock()
+        self._version_lock = ProcessLocal(threading.Lock)
         self.document_pacer = BatchPacer()
         self._urls = [_check_url(url) for url in urls]
         self._preferred_index = 0
-        self._hedger = SearchHedger()
+        self._hedger = ProcessLocal(SearchHedger)
         self._has_reached_server = False
         self._token = token
         self._wrap_call = wrap_call
@@ -164,23 +160,25 @@ class Session:
 
     def accept_versions(self, versions: Sequence[int]) -> bool:
         """Raise `min_version` to the newest of `versions`. Return False if one was below it already."""
-        with self._version_lock:
+        with self._version_lock.get_value():
             previous_version = self.min_version or 0
             self.min_version = max([previous_version, *versions]) or None
         return all(version >= previous_version for version in versions)
 
-    def fetch_json(self, call: Call, response_type: type[T]) -> Operation[T]:
-        content = yield from self.fetch_content(call)
-        try:
-            return msgspec.json.decode(content, type=response_type)
-        except msgspec.DecodeError as error:
-            raise CorruptionError(f"{call.method} {call.path}: unexpected response: {error}") from error
+    def fetch_json(
+        self, call: Call, response_type: type[T], matches_request: Callable[[T], bool] | None = None
+    ) -> Operation[T]:
+        """Only a body of `response_type` that passes `matches_request` is the server's acknowledgement."""
+        decode = partial(decode_content, response_type=response_type, matches_request=matches_request)
+        with self._wrap_call(call):
+            return (yield from self._retry_call(call, decode))
 
     def fetch_content(self, call: Call) -> Operation[bytes]:
+        """Return any body with a status of 2xx. The caller must verify it."""
         with self._wrap_call(call):
-            return (yield from self._retry_call(call))
+            return (yield from self._retry_call(call, bytes))
 
-    def _retry_call(self, call: Call) -> Operation[bytes]:
+    def _retry_call(self, call: Call, decode: Callable[[bytes], T]) -> Operation[T]:
         """Try every server, starting with the last that answered; then back off and repeat."""
         start_time = time.monotonic()
         backoff_delays_s = generate_backoff_delays()
@@ -189,12 +187,12 @@ class Session:
             errors = []
             first_index = self._preferred_index
             indexes = [*range(first_index, len(self._urls)), *range(first_index)]
-            attempts = [self._send_request(self._urls[index] + call.path, call) for index in indexes]
-            results = (
+            attempts = [self._send_request(self._urls[index] + call.path, call, decode) for index in indexes]
+            results: dict[int, T | TenbridgeError] = (
                 (yield from self._hedge_attempts(attempts[:2])) if call.is_hedged and attempts[1:] else {}
             )
             for offset, result in results.items():
-                if isinstance(result, bytes):
+                if not isinstance(result, TenbridgeError):
                     self._preferred_index = indexes[offset]
                     return result
             for offset, attempt in enumerate(attempts):
@@ -224,61 +222,38 @@ class Session:
     def _hedge_attempts(
         self, attempts: list[Operation[AttemptResult]]
     ) -> Operation[dict[int, AttemptResult]]:
-        hedger, start_time = self._hedger, time.monotonic()
+        hedger, start_time = self._hedger.get_value(), time.monotonic()
         results: dict[int, AttemptResult] = yield Hedge(attempts, hedger.compute_delay(), hedger.spend_budget)
-        if any(isinstance(result, bytes) for result in results.values()):
+        if not all(isinstance(result, TenbridgeError) for result in results.values()):
             hedger.record_search(time.monotonic() - start_time)
         return results
 
-    def _send_request(self, url: str, call: Call) -> Operation[AttemptResult]:
+    def _send_request(
+        self, url: str, call: Call, decode: Callable[[bytes], T]
+    ) -> Operation[T | TenbridgeError]:
+        """No server redirects, so a redirect comes from a proxy, and its target must not get the token."""
         timeout_s = call.timeout_s or self.timeout_s
         timeout = httpx.Timeout(timeout_s, connect=min(timeout_s, _CONNECT_TIMEOUT_S))
         headers = {"Authorization": f"Bearer {self._token}", "Content-Type": call.content_type}
         if call.idempotency_key is not None:
             headers["Idempotency-Key"] = call.idempotency_key
-        for _ in range(_MAX_REDIRECTS + 1):
-            try:
-                request = httpx.Request(call.method, url, content=call.body, headers=headers)
-            except httpx.InvalidURL as error:
-                return InvalidRequestError(f"the path has {len(call.path)} characters: {error}")
-            request.extensions = {"timeout": timeout.as_dict()}
-            request.stream = _SlicedBody(request.content)
-            response: httpx.Response | TenbridgeError = yield request
-            if not isinstance(response, ConnectError):
-                self._has_reached_server = True
-            if isinstance(response, TenbridgeError):
-                return response
-            if response.status_code != HTTPStatus.TEMPORARY_REDIRECT:
-                return response.content if response.is_success else _decode_problem(response)
-            url = _check_url(str(request.url.join(response.headers.get("Location", ""))))
-        return NotLeaderError(f"url={url} was reached after more than {_MAX_REDIRECTS} redirects")
+        try:
+            request = httpx.Request(call.method, url, content=call.body, headers=headers)
+        except httpx.InvalidURL as error:
+            return InvalidRequestError(f"the path has {len(call.path)} characters: {error}")
+        request.extensions = {"timeout": timeout.as_dict()}
+        request.stream = _SlicedBody(request.content)
+        response: httpx.Response | TenbridgeError = yield request
+        if not isinstance(response, ConnectError):
+            self._has_reached_server = True
+        if isinstance(response, TenbridgeError):
+            return response
+        return decode_response(response, decode)
 
 
 def _allows_failover(error: TenbridgeError) -> bool:
-    """A ConfigurationError, such as an expired certificate, may concern only one server."""
-    return error.retryable or isinstance(error, ConfigurationError)
-
-
-def _decode_problem(response: httpx.Response) -> TenbridgeError:
-    try:
-        problem = msgspec.json.decode(response.content, type=dict[str, Any])
-    except msgspec.DecodeError:
-        problem = {}
-    fields = {name: value for name, value in problem.items() if name not in _PROBLEM_MEMBERS}
-    if (retry_after := response.headers.get("Retry-After", "")).isdecimal():
-        fields["retry_after_s"] = int(retry_after)
-    if request_id := response.headers.get("X-Request-Id"):
-        fields["request_id"] = request_id
-    detail = problem.get("detail") or f"host={response.url.host} answered status={response.status_code}"
-    if response.status_code == HTTPStatus.REQUEST_TIMEOUT:
-        return DeadlineExceededError(str(detail), **fields)
-    error = restore_error(str(problem.get("code")), str(detail), fields)
-    if type(error) is not TenbridgeError:
-        return error
-    # The code is newer than this client, or a proxy answered: only the status tells whether to retry.
-    error.fields |= {"code": problem.get("code"), "status": response.status_code}
-    is_temporary = response.status_code == HTTPStatus.TOO_MANY_REQUESTS or 502 <= response.status_code <= 504
-    return UnavailableError(error.detail, **error.fields) if is_temporary else error
+    """An expired certificate or a misconfigured proxy may concern only one server."""
+    return error.retryable or isinstance(error, ConfigurationError | UnexpectedResponseError)
 
 
 def _check_url(url: str) -> str:

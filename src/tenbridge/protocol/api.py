@@ -315,6 +315,12 @@ class CancellationRequest(RequestBody, frozen=True):
             raise ValueError(f"path must be one of {', '.join(CANCELLABLE_PATHS)}")
 
 
+class CancellationResponse(Struct, frozen=True):
+    """`cancelled_key` is the request's `idempotency_key`."""
+
+    cancelled_key: str
+
+
 class DeletionRequest(RequestBody, frozen=True):
     """Deletes `ids`, and the documents whose `metadata.case_id` is in `case_ids`, other than `except_ids`.
 

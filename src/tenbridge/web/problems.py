@@ -62,7 +62,8 @@ async def problem_middleware(request: web.Request, handler: Handler) -> web.Stre
     except TenbridgeError as error:
         return create_problem_response(error)
     except web.HTTPNotFound:
-        return create_problem_response(NotFoundError(f"path={request.path!r} matches no route"))
+        detail = f"path={request.path!r} matches no route"
+        return create_problem_response(NotFoundError(detail, unknown_path=True))
     except web.HTTPMethodNotAllowed as error:
         detail = f"method={request.method} is not allowed for path={request.path!r}"
         response = create_problem_response(MethodNotAllowedError(detail))

@@ -15,6 +15,7 @@ from tenbridge.gateway.writes.writer import DocumentWriter
 from tenbridge.protocol.api import (
     BulkResponse,
     CancellationRequest,
+    CancellationResponse,
     DeletionRequest,
     DeletionResponse,
     DocumentLine,
@@ -24,7 +25,6 @@ from tenbridge.protocol.api import (
     TrainingPairLine,
 )
 from tenbridge.protocol.documents import GET_DOCUMENT, GetRequest, compute_shard
-from tenbridge.protocol.method import Empty
 from tenbridge.transport.network import SiteClient
 from tenbridge.web.json import JSON_MEDIA_TYPE, create_json_response, decode_json
 from tenbridge.web.routes import Route, annotate_request, get_token, record_write_attempt
@@ -95,7 +95,7 @@ class DocumentRoutes:
                 "Keep the rest of an unanswered write from being applied",
                 ("loader",),
                 CancellationRequest,
-                Empty,
+                CancellationResponse,
             ),
             Route(
                 "GET",
@@ -177,8 +177,9 @@ class DocumentRoutes:
 
     async def _cancel_write(self, request: web.Request) -> web.Response:
         async with self._admission.read_request(request, request.path, MAX_CANCELLATION_BYTES) as admitted:
-            await self._writer.cancel_write(decode_json(admitted.body, CancellationRequest))
-        return create_json_response(Empty())
+            cancellation = decode_json(admitted.body, CancellationRequest)
+            await self._writer.cancel_write(cancellation)
+        return create_json_response(CancellationResponse(cancellation.idempotency_key))
 
     async def _get_document(self, request: web.Request) -> web.Response:
         document_id = _read_path_id(request)
