@@ -7,8 +7,9 @@ import pytest
 
 from benchmarks.quality.simulation import open_model
 from tenbridge.encoder.base import InvalidModelError
+from tenbridge.encoder.folding import get_folding_table
 from tenbridge.encoder.hashed import create_hashed_encoder
-from tenbridge.encoder.lexical import MIN_PUBLISHED_FREQUENCY, LexicalModel, count_terms
+from tenbridge.encoder.lexical import MIN_PUBLISHED_FREQUENCY, LexicalModel, count_terms, extract_terms
 from tenbridge.encoder.model_file import ModelFile, map_model_file, replace_lexical_model
 
 UNIFORM = LexicalModel(1)
@@ -127,3 +128,28 @@ def test_invalid_lexical_tensors_are_refused(tmp_path, tensors):
     model = map_model_file(tmp_path / "model")
     with pytest.raises(InvalidModelError):
         open_model(ModelFile(model.configuration, model.tensors | tensors).serialize())
+
+
+@pytest.mark.parametrize(("query", "name"), [("کریمی", "كريمي"), ("كريمي", "کریمی"), ("ガトウ", "カ゛トウ")])
+def test_spellings_of_a_letter_have_the_same_score(query, name):
+    respelled, typed = UNIFORM.score_texts([query], [f"paid {name}", f"paid {query}"])[0]
+    assert respelled == typed > 0
+
+
+def test_statistics_from_before_the_persian_kaf_was_folded_keep_their_weights(monkeypatch):
+    texts, query = ["بانک x1"] * 100 + ["x2"] * 100, "بانک x3"
+    expected = LexicalModel.from_counts(count_terms(texts), 1).parse_query(query)
+    table = get_folding_table()
+    replacements = np.frombuffer(table.replacements, np.uint32).copy()
+    replacements[np.frombuffer(table.offsets, np.uint32)[ord("ک")]] = ord("ک")
+    with monkeypatch.context() as patch:
+        earlier_table = table._replace(replacements=replacements.tobytes())
+        patch.setattr("tenbridge.encoder.lexical.get_folding_table", lambda: earlier_table)
+        earlier_counts = count_terms(texts)
+    assert not np.array_equal(earlier_counts, count_terms(texts))
+    assert LexicalModel.from_counts(earlier_counts, 1).parse_query(query) == expected
+
+
+def test_timestamp_keeps_the_scored_words_of_stored_statistics():
+    timestamp, words = extract_terms(["2023-08-17T09:41:07Z"]), extract_terms(["2023 08 17T09 41 07Z"])
+    assert (list(timestamp.hashes), timestamp.total_length) == (list(words.hashes), words.total_length)

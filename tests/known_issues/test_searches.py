@@ -45,13 +45,3 @@ def test_phrase_with_more_candidates_than_the_read_limit_is_answered(start_clust
 @pytest.mark.xfail(reason="`9 500` may be two numbers", raises=AssertionError, strict=True)
 def test_amount_does_not_match_the_last_group_of_a_larger_one():
     assert not matches_term("$500", "a transfer of 9 500")
-
-
-@pytest.mark.xfail(reason="`15 250 000` may be one number", raises=AssertionError, strict=True)
-def test_spaced_amount_is_found_after_a_short_number():
-    assert matches_term("€250,000", "On March 15 250 000 EUR left the account")
-
-
-@pytest.mark.xfail(reason="`100 000 120` may be one number", raises=AssertionError, strict=True)
-def test_spaced_amount_is_found_before_a_number_of_three_digits():
-    assert matches_term("$100 000", "paid $100 000 120 days late")

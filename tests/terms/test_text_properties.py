@@ -10,6 +10,7 @@ from hypothesis import assume, given
 from hypothesis import strategies as st
 
 import tenbridge
+from tenbridge.encoder import folding
 from tenbridge.encoder.folding import fold_text
 from tenbridge.terms.text import contains_phrases, find_identifiers, hash_term, locate_identifiers
 from tenbridge.training.identifiers import IdentifierFilter
@@ -123,8 +124,18 @@ def test_folding_is_idempotent_and_ignores_the_case_of_every_character():
         assert next((pair for pair in pairs if pair[0] != pair[1]), None) is None
 
 
+def test_folding_table_omits_no_character_that_folding_changes():
+    characters = filter(str.isprintable, map(chr, range(sys.maxunicode + 1)))
+    changed = {each for each in characters if folding._fold_character(each) != each}
+    assert changed | set(map(chr, folding._TRANSLATION)) <= set(folding._list_foldable_characters())
+
+
 @pytest.mark.parametrize(
-    "unit", ["\u0301\u0316", "1 ", "1.", "111,", "a-", "a.", "a@", "ab12 ", "(1)", "\ufdfa"]
+    "unit",
+    [
+        *["\u0301\u0316", "1 ", "1.", "111,", "a-", "a.", "a@", "ab12 ", "(1)", "\ufdfa"],
+        *["o'", "+1 ", "00 ", "1 of ", "1.1.2024t", "de89 "],
+    ],
 )
 def test_long_repetitive_text_is_searched(unit):
     """Quadratic work would exceed the test suite's timeout here."""

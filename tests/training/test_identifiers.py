@@ -185,3 +185,18 @@ def test_skipping_text_before_the_first_digit_changes_no_match(text):
     folded = fold_text(text).text
     expected = {match.span() for pattern in identifiers._NUMBERS for match in pattern.finditer(folded)}
     assert set(identifiers._find_numbers(folded)) == expected
+
+
+@pytest.mark.parametrize(
+    "spellings",
+    [
+        ["کاظمی", "كاظمي"],
+        ["ガトウ", "カ゛トウ"],
+        ["O'Dwyer", "ODWYER"],
+        ["Nordvik SA", "Nordvik S.A"],
+        ["حسن زاده", "حسن\u200cزاده"],  # noqa: RUF001
+    ],
+)
+def test_excluded_term_removes_its_other_spelling(spellings):
+    for term, name in (spellings, spellings[::-1]):
+        assert IdentifierFilter([term]).remove_identifiers(f"paid {name} twice").split() == ["paid", "twice"]

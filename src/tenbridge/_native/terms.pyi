@@ -43,13 +43,13 @@ def probe_ranges(
 def fold_text(text: str, table: tuple[bytes, bytes, bytes], /) -> bytes:
     """Return uint32 values: each folded character's index in `text`, `len(text)`, then the characters."""
 
-def list_words(text: str, table: tuple[bytes, bytes, bytes], /) -> bytes:
+def list_words(text: str, table: tuple[bytes, bytes, bytes], joins_punctuation: bool, /) -> bytes:
     """Return the uint64 values (hash, start, stop) of each word."""
 
-def find_identifiers(query: str, table: tuple[bytes, bytes, bytes], /) -> bytes:
+def find_identifiers(query: str, table: tuple[bytes, bytes, bytes], is_possible: bool, /) -> bytes:
     """Return the uint64 values (hash, start, stop) of each key of each identifier."""
 
-def hash_term(term: str, table: tuple[bytes, bytes, bytes], /) -> bytes: ...
+def hash_term(term: str, table: tuple[bytes, bytes, bytes], is_possible: bool, /) -> bytes: ...
 def match_terms(text: str, table: tuple[bytes, bytes, bytes], terms: bytes, /) -> bytes: ...
 def encode_key_ranges(metadata: bytes, /) -> bytes:
     """Return (field, low, high) for each key under which `build_segment` indexes `metadata`, in order."""

@@ -15,7 +15,7 @@ import numpy as np
 from tenbridge._native import terms as native
 from tenbridge.encoder.features import CharacterClass, get_character_classes
 
-_ZERO_WIDTH_SPACE = "\u200b"
+_ZERO_WIDTH_SPACE, _ZERO_WIDTH_NON_JOINER = "\u200b", "\u200c"
 # No later code point has a decomposition or a letter case.
 _TABLE_SIZE = 0x30000
 _BLOCK_SIZE = 64
@@ -64,6 +64,8 @@ _EQUIVALENT_CHARACTERS = {
     " ": "\u0085\u1680\u2028\u2029",
 }
 _TRANSLATION = {ord(each): target for target, sources in _EQUIVALENT_CHARACTERS.items() for each in sources}
+# They belong to the previous kana, although their decompositions start with a space.
+_SPACING_SOUND_MARKS = "\u309b\u309c"
 
 
 class FoldingTable(NamedTuple):
@@ -107,18 +109,21 @@ def fold_text(text: str) -> FoldedText:
 
 
 def list_variants(text: str) -> tuple[str, ...]:
-    """A zero-width space may be inside a word or between two, so a text with one is read in both ways."""
-    return (text, text.replace(_ZERO_WIDTH_SPACE, " ")) if _ZERO_WIDTH_SPACE in text else (text,)
+    """A zero-width space or non-joiner may be inside a word or between two, so it is read in both ways."""
+    spaced = text.replace(_ZERO_WIDTH_SPACE, " ").replace(_ZERO_WIDTH_NON_JOINER, " ")
+    return (text,) if spaced == text else (text, spaced)
 
 
 def _list_foldable_characters() -> list[str]:
-    """Most code points are unassigned, or in blocks of letters without case or decomposition."""
+    """Most code points are unassigned, or in blocks of letters without case, decomposition or equivalent."""
     characters = np.arange(_TABLE_SIZE, dtype="<u4").tobytes().decode("utf-32-le", "surrogatepass")
     blocks = (characters[start : start + _BLOCK_SIZE] for start in range(0, _TABLE_SIZE, _BLOCK_SIZE))
+    translated_blocks = {code_point // _BLOCK_SIZE for code_point in _TRANSLATION}
     return [
         character
-        for block in blocks
-        if not (block.isalpha() and block == block.casefold() and unicodedata.is_normalized("NFKD", block))
+        for index, block in enumerate(blocks)
+        if index in translated_blocks
+        or not (block.isalpha() and block == block.casefold() and unicodedata.is_normalized("NFKD", block))
         for character in block
         if character.isprintable() or character.isspace()
     ]
@@ -130,6 +135,8 @@ def _fold_character(character: str) -> str:
         return str(unicodedata.decimal(character))
     if category == "Sc":
         return "$"
+    if character in _SPACING_SOUND_MARKS:
+        return unicodedata.normalize("NFKD", character).lstrip()
     folded = unicodedata.normalize("NFKD", unicodedata.normalize("NFKD", character).casefold())
     # "™" and a footnote's "¹" are no part of the adjacent word. The "₂" of a formula is.
     is_abbreviation = category == "So" and len(folded) > 1 and folded[0].isascii() and folded[-2].isascii()

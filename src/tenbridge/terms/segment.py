@@ -19,7 +19,7 @@ from tenbridge.index.mapping import guard_mapping
 from tenbridge.storage.rows import RowSnapshot
 
 # The number is the format version. Files of another version are deleted and built again.
-FILE_SUFFIX = ".terms4"
+FILE_SUFFIX = ".terms5"
 # Larger builds cost more per row (journal/term-index.md).
 MAX_BUILD_BYTES = 2 * 1024 * 1024
 # Half the limit of `_native/scored_terms.h`. Only a segment of mostly dead rows reaches it.

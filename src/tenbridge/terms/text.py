@@ -2,6 +2,9 @@
 
 A hashed term holds alternative readings: "case 654 321" is three words, or a word and an identifier. A term
 of one value needs only that word key. A longer one must be verified with `contains_phrases`.
+
+An exact key gives a hit. A possible key stands for a reading that may be wrong, such as "00" for the "+" of a
+phone number, so it gives only a notice.
 """
 
 import re
@@ -18,15 +21,19 @@ from tenbridge.encoder.folding import get_folding_table, list_variants
 SourceKey = tuple[int, int, int]
 
 # Equal to the values in queries.h.
-_NEXT_READING, _ALTERNATIVE, _MARKER_COUNT = 0, 4, 5
+_NEXT_READING, _ALTERNATIVE, _MARKER_COUNT = 0, 4, 6
 _DIGIT = re.compile(r"\d")
 
 
 class Identifiers(NamedTuple):
-    """The identifiers of a query. A document matches if it has any of `hashes` as a word key."""
+    """The identifiers of a query. A document matches if it has any of `hashes` as a word key.
+
+    It may match if it has any of `possible_hashes`, which are distinct from `hashes`.
+    """
 
     spellings: tuple[str, ...]
     hashes: tuple[int, ...]
+    possible_hashes: tuple[int, ...] = ()
 
 
 _NO_IDENTIFIERS = Identifiers((), ())
@@ -37,26 +44,32 @@ def find_identifiers(query: str) -> Identifiers:
     if not _DIGIT.search(query):
         return _NO_IDENTIFIERS
     spellings = {value: query[start:stop] for value, start, stop in locate_identifiers(query)}
-    return Identifiers(tuple(dict.fromkeys(spellings.values())), tuple(spellings))
+    if not spellings:
+        return _NO_IDENTIFIERS
+    hashes = array("Q", native.find_identifiers(query, get_folding_table(), True))[::3]
+    possible_hashes = tuple([value for value in dict.fromkeys(hashes) if value not in spellings])
+    return Identifiers(tuple(dict.fromkeys(spellings.values())), tuple(spellings), possible_hashes)
 
 
 def locate_identifiers(text: str) -> Iterator[SourceKey]:
     """An identifier can have several keys, and can contain other identifiers."""
-    return _unpack_keys(native.find_identifiers(text, get_folding_table()))
+    return _unpack_keys(native.find_identifiers(text, get_folding_table(), False))
 
 
-def locate_words(text: str) -> Iterator[SourceKey]:
-    return _unpack_keys(native.list_words(text, get_folding_table()))
+def locate_words(text: str, *, joins_punctuation: bool = False) -> Iterator[SourceKey]:
+    """With `joins_punctuation`, "O'Dwyer" and "S.A." are the words "odwyer" and "sa"."""
+    return _unpack_keys(native.list_words(text, get_folding_table(), joins_punctuation))
 
 
 def hash_term(term: str) -> tuple[int, ...]:
     """Return the readings of a word, phrase or identifier, or nothing if it has no letter or digit."""
-    readings = dict.fromkeys(
-        reading
-        for variant in list_variants(term)
-        for reading in _split_readings(array("Q", native.hash_term(variant, get_folding_table())))
-    )
-    return tuple(value for reading in readings for value in (_NEXT_READING, *reading))[1:]
+    return _hash_readings(term, is_possible=False)
+
+
+def hash_possible_term(term: str) -> tuple[int, ...]:
+    """Like `hash_term`, with the uncertain readings too. Return nothing if `term` has none."""
+    values = _hash_readings(term, is_possible=True)
+    return () if values == hash_term(term) else values
 
 
 def count_term_words(term: Sequence[int]) -> int:
@@ -85,6 +98,16 @@ def contains_phrases(text: str, phrases: Sequence[Sequence[int]]) -> bool:
     terms = b"".join([array("Q", (len(phrase), *phrase)) for phrase in phrases])
     matches = [native.match_terms(variant, get_folding_table(), terms) for variant in list_variants(text)]
     return all(map(any, zip(*matches, strict=True)))
+
+
+def _hash_readings(term: str, *, is_possible: bool) -> tuple[int, ...]:
+    table = get_folding_table()
+    readings = dict.fromkeys(
+        reading
+        for variant in list_variants(term)
+        for reading in _split_readings(array("Q", native.hash_term(variant, table, is_possible)))
+    )
+    return tuple(value for reading in readings for value in (_NEXT_READING, *reading))[1:]
 
 
 def _unpack_keys(content: bytes) -> Iterator[SourceKey]:

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator
 
 from tenbridge.encoder.folding import fold_text, list_variants
 from tenbridge.encoder.normalization import normalize_unicode
-from tenbridge.terms.text import locate_identifiers, locate_words
+from tenbridge.terms.text import SourceKey, locate_identifiers, locate_words
 
 _Span = tuple[int, int]
 
@@ -34,14 +34,16 @@ _DIGIT = re.compile(r"\d")
 class IdentifierFilter:
     """Removes account, card and phone numbers, IBANs, e-mail addresses and `excluded_terms`.
 
-    All are found in the folded text, as in a search. A term matches whole words, whatever is between them.
+    All are found in the folded text, as in a search. A term matches whole words, whatever is between them,
+    and also with or without the punctuation of a name such as "O'Dwyer".
     """
 
     def __init__(self, excluded_terms: Iterable[str] = ()) -> None:
         self._terms = {
-            tuple(value for value, _, _ in locate_words(variant))
+            tuple(value for value, _, _ in words)
             for term in excluded_terms
             for variant in {*list_variants(term), normalize_unicode(term)}
+            for words in _list_word_sequences(variant)
         } - {()}
         self._term_lengths = sorted({len(term) for term in self._terms}, reverse=True)
 
@@ -57,7 +59,8 @@ class IdentifierFilter:
         for variant in list_variants(text):
             folded, indexes = fold_text(variant)
             spans += [(indexes[start], indexes[stop - 1] + 1) for start, stop in _find_identifiers(folded)]
-            spans += self._find_terms(variant) if self._terms else ()
+            for words in _list_word_sequences(variant) if self._terms else ():
+                spans += self._find_terms(words)
         kept_parts = []
         kept_start = 0
         for start, stop in sorted(spans):
@@ -66,8 +69,7 @@ class IdentifierFilter:
             kept_start = max(kept_start, stop)
         return " ".join([*kept_parts, text[kept_start:]])
 
-    def _find_terms(self, text: str) -> Iterator[_Span]:
-        words = list(locate_words(text))
+    def _find_terms(self, words: list[SourceKey]) -> Iterator[_Span]:
         hashes = tuple(value for value, _, _ in words)
         for index, (_, start, _) in enumerate(words):
             for length in self._term_lengths:
@@ -75,6 +77,11 @@ class IdentifierFilter:
                     _, _, stop = words[index + len(candidate) - 1]
                     yield start, stop
                     break
+
+
+def _list_word_sequences(text: str) -> list[list[SourceKey]]:
+    words, joined_words = list(locate_words(text)), list(locate_words(text, joins_punctuation=True))
+    return [words] if len(words) == len(joined_words) else [words, joined_words]
 
 
 def _find_identifiers(folded: str) -> Iterator[_Span]:

@@ -1,17 +1,21 @@
 /* Chooses the identifiers of a query. A document has a key for every run of groups, so a query must look up only
  * whole identifiers: a part of one would match different numbers. */
+#include "dates.h"
 #include "hash.h"
-#include "patterns.h"
+#include "ibans.h"
+#include "phones.h"
 #include "queries.h"
 
-/* Among other numbers, a part with this many digits is an identifier by itself too. */
-enum { MIN_STANDALONE_DIGITS = 8 };
-enum { MAX_CALLING_CODE_DIGITS = 3, MAX_DOMESTIC_PREFIX_DIGITS = 4, MAX_SUBSCRIBER_DIGITS = 8 };
-enum { MAX_LETTER_GROUPS = 3, MIN_DOMESTIC_PHONE_DIGITS = 9 };
+enum { MAX_DOMESTIC_PREFIX_DIGITS = 4, MAX_SUBSCRIBER_DIGITS = 8, MAX_LETTER_GROUPS = 3 };
 
 typedef struct {
     const Text *query;
     Buffer *keys;
+    bool is_possible;
+    /* The shortest international phone number that starts the current run, or an empty range. It is certain if it has
+     * "+" and the whole run can be that number. */
+    const Word *phone_first, *phone_stop;
+    bool is_phone_certain;
 } Output;
 
 /* "12.345.678" can also be an identifier's groups, so it is not separate. */
@@ -77,29 +81,52 @@ static bool is_unambiguous_iban(const Word *first, const Word *stop) {
     return word == stop || has_iban_checksum(first, stop);
 }
 
-size_t hash_identifier(const Word *first, const Word *stop, uint64_t hashes[MAX_IDENTIFIER_HASHES]) {
-    PhoneNumber number;
-    if (read_phone_number(first, stop, &number)) {
-        hashes[0] = number.international_hash, hashes[1] = number.domestic_hash, hashes[2] = number.prefixed_hash;
-        return 3;
+/* "ACC12345678" may be a label and a number. Short numbers are frequent inside codes such as hexadecimal digests, so
+ * they count only if the identifier has no other digit. */
+static void add_embedded_numbers(const Characters *identifier, size_t digit_count, Alternatives *keys) {
+    size_t min_length = digit_count < MIN_LENGTH ? MIN_LENGTH : digit_count;
+    if (min_length > MIN_STANDALONE_DIGITS) min_length = MIN_STANDALONE_DIGITS;
+    for (size_t start = 0, index = 0; index <= identifier->length; index++) {
+        if (index < identifier->length && is_ascii_digit(identifier->values[index])) continue;
+        if (index - start >= min_length)
+            add_alternative(keys, hash_characters(HASH_SEED, identifier->values + start, index - start));
+        start = index + 1;
     }
+}
+
+static void add_unpadded_number(const Characters *digits, Alternatives *keys) {
+    size_t start = 0;
+    while (start < digits->length && digits->values[start] == '0') start++;
+    if (digits->length - start >= MIN_STANDALONE_DIGITS)
+        add_alternative(keys, hash_characters(HASH_SEED, digits->values + start, digits->length - start));
+}
+
+void add_identifier_keys(const Word *first, const Word *stop, bool is_possible, Alternatives *keys) {
     JoinedWords words = join_words(first, stop);
-    hashes[0] = words.hash;
-    if (first->characters[0] != '0' || words.digit_count < words.length || words.length < MIN_DOMESTIC_PHONE_DIGITS)
-        return 1;
-    hashes[1] = hash_subscriber_number(first, stop);
-    return 2;
+    add_alternative(keys, words.hash);
+    add_phone_keys(first, stop, keys);
+    Characters characters;
+    if (!is_possible || !copy_characters(first, stop, &characters)) return;
+    if (find_iban_stop(first) == stop) {
+        /* Another bank may have an account with the same number. */
+        add_account_keys(first, stop, keys);
+    } else if (words.digit_count < words.length) {
+        add_embedded_numbers(&characters, words.digit_count, keys);
+    } else {
+        add_possible_phone_keys(first, stop, keys);
+        add_unpadded_number(&characters, keys);
+    }
 }
 
 static bool is_unambiguous_phone_number(const Word *first, const Word *stop) {
-    PhoneNumber number;
-    return read_phone_number(first, stop, &number);
+    return first->characters[-1] == '+' && is_international_number(first, stop);
 }
 
 static void emit_key(const Output *output, uint64_t hash, const Word *first, const Word *stop) {
     const uint32_t *start = first->characters, *end = stop[-1].characters + stop[-1].length;
     bool has_bracket = stop > first + 1 && is_any_of(start[first->length], ")]");
     start -= has_bracket || is_unambiguous_phone_number(first, stop);
+    start -= has_bracket && *start == '+' && is_any_of(start[-1], "([");
     end += is_check_character(stop - 1);
     SourceKey key = {hash, get_source_index(output->query, start), get_source_index(output->query, end - 1) + 1};
     append_bytes(output->keys, &key, sizeof key);
@@ -115,9 +142,17 @@ static const Word *find_indexed_stop(const Word *first, const Word *stop) {
 
 static void emit_identifier(const Output *output, const Word *first, const Word *stop) {
     if (stop <= first || find_indexed_stop(first, stop) < stop || !is_identifier(join_words(first, stop))) return;
-    uint64_t hashes[MAX_IDENTIFIER_HASHES];
-    for (size_t count = hash_identifier(first, stop, hashes), i = 0; i < count; i++)
-        emit_key(output, hashes[i], first, stop);
+    /* A subscriber number without its area code is another number, and so is the start of one. */
+    bool cuts_phone_number = first < output->phone_stop && (first > output->phone_first || stop < output->phone_stop);
+    if (cuts_phone_number && (output->is_phone_certain || !output->is_possible)) return;
+    Alternatives keys = {0};
+    add_identifier_keys(first, stop, output->is_possible, &keys);
+    /* "12345678EUR" is a number and its currency, as "12345678 EUR" is. */
+    if (stop == first + 1 && first->digit_count >= MIN_LENGTH && has_attached_currency(first)) {
+        size_t start = count_leading_digits(first) ? 0 : first->length - first->digit_count;
+        add_alternative(&keys, hash_characters(HASH_SEED, first->characters + start, first->digit_count));
+    }
+    for (size_t i = 0; i < keys.count; i++) emit_key(output, keys.hashes[i], first, stop);
 }
 
 /* The trunk prefix 0 with an area code, and a subscriber number, as in "030/12345678". */
@@ -171,6 +206,14 @@ static bool is_card_number(const Word *first) {
     return sum % 10 == 0;
 }
 
+/* The Luhn check outweighs an uncertain phone number, as in "+500 4417 1234 5678 9113". */
+static void emit_card_numbers(const Output *output, const Word *first, const Word *stop) {
+    Output card_output = *output;
+    if (!output->is_phone_certain) card_output.phone_stop = output->phone_first;
+    for (const Word *word = first; stop - word >= CARD_GROUPS; word++)
+        if (is_card_number(word)) emit_identifier(&card_output, word, word + CARD_GROUPS);
+}
+
 /* The last groups of "1234 5678 9 500 EUR" may be an amount. Emits what precedes each reading of that amount. */
 static void emit_identifiers_before_amount(const Output *output, const Word *first, const Word *stop) {
     Amount amount;
@@ -188,13 +231,12 @@ static void emit_identifiers_before_amount(const Output *output, const Word *fir
 static void emit_run(const Output *output, const Word *first, const Word *stop) {
     size_t initial_size = output->keys->size;
     emit_identifier(output, first, stop);
-    /* A subscriber number without its area code is another number. A long first part is no calling code. */
-    if (!is_unambiguous_phone_number(first, stop) ||
-        join_words(first, find_part_stop(first)).digit_count > MAX_CALLING_CODE_DIGITS)
-        emit_standalone_parts(output, first, stop, SPACE_JOINED);
+    emit_standalone_parts(output, first, stop, SPACE_JOINED);
+    if (first == output->phone_first && output->phone_stop < stop &&
+        output->phone_stop->digit_count >= MIN_STANDALONE_DIGITS)
+        emit_identifier(output, first, output->phone_stop);
     emit_listed_identifiers(output, first, stop);
-    for (const Word *word = first; stop - word >= CARD_GROUPS; word++)
-        if (is_card_number(word)) emit_identifier(output, word, word + CARD_GROUPS);
+    emit_card_numbers(output, first, stop);
     const Word *indexed_stop = find_indexed_stop(first, stop);
     if (indexed_stop < stop && output->keys->size == initial_size && is_identifier(join_words(first, indexed_stop))) {
         emit_identifier(output, first, indexed_stop);
@@ -225,10 +267,20 @@ static bool starts_subrun(const Word *word) {
                                            is_label(word - 1) || follows_currency(word - 1));
 }
 
-/* Emits the run, and each of its subruns as a run of its own. A phone number has no subruns. */
-static void emit_run_readings(const Output *output, const Word *first, const Word *stop) {
+/* Returns the end of the shortest international phone number in [first, stop) that starts at `first`, or `first`. A
+ * long word that starts with "00" is an account by itself. */
+static const Word *find_phone_stop(const Word *first, const Word *stop) {
+    if (!follows_plus(first) && !(starts_with_00(first) && first->length < MIN_STANDALONE_DIGITS)) return first;
+    for (const Word *word = first + 1; word <= stop && word - first <= MAX_GROUPS; word++)
+        if (is_international_number(first, word)) return word;
+    return first;
+}
+
+/* Emits the run, and each of its subruns as a run of its own. */
+static void emit_run_readings(const Output *query_output, const Word *first, const Word *stop) {
+    const Output *output = &(Output){query_output->query, query_output->keys, query_output->is_possible, first,
+                                     find_phone_stop(first, stop), is_unambiguous_phone_number(first, stop)};
     emit_run(output, first, stop);
-    if (is_unambiguous_phone_number(first, stop)) return;
     for (const Word *start = first, *word = first + 1; start < stop; word++) {
         if (word < stop && !starts_subrun(word)) continue;
         if (word - start < stop - first) emit_run(output, start, word);
@@ -268,6 +320,7 @@ static const Word *emit_identifiers_at(const Output *output, const Word *first) 
     return stop;
 }
 
-void find_identifiers(const Text *query, Buffer *keys) {
-    for (const Word *word = query->words; word < query->end;) word = emit_identifiers_at(&(Output){query, keys}, word);
+void find_identifiers(const Text *query, bool is_possible, Buffer *keys) {
+    Output output = {query, keys, is_possible, query->words, query->words, false};
+    for (const Word *word = query->words; word < query->end;) word = emit_identifiers_at(&output, word);
 }

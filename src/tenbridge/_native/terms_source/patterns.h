@@ -8,7 +8,11 @@
 enum { MIN_DIGITS = 4, MIN_LENGTH = 6, MAX_LENGTH = 40, MAX_GROUPS = 12 };
 /* A word with letters and fewer digits, such as "Q3", is no group of a number with letters attached. */
 enum { MIN_ATTACHED_GROUP_DIGITS = 3 };
-enum { MIN_PHONE_DIGITS = 10, CARD_GROUPS = 4, CARD_GROUP_DIGITS = 4 };
+/* Among other numbers, a part with this many digits is an identifier by itself too. */
+enum { MIN_STANDALONE_DIGITS = 8 };
+enum { CARD_GROUPS = 4, CARD_GROUP_DIGITS = 4, MAX_ALTERNATIVES = 16 };
+/* Above every code point, so that no word has the hash of a derived key. */
+enum { AMOUNT_PREFIX_SALT = 0x300000, PREFIXED_PHONE_SALT, DATE_SALT, POSSIBLE_DATE_SALT };
 
 typedef struct {
     const Word *integer_stop, *stop;
@@ -18,13 +22,22 @@ typedef struct {
     bool is_spaced; /* As in "73 710,00", which may also be two numbers */
 } Amount;
 
-/* The hashes of a number that starts with "+", in its other spellings. */
+/* Keys of one value, any of which a document may have. */
 typedef struct {
-    uint64_t international_hash; /* Without the "(0)" of "+44 (0)20" */
-    uint64_t prefixed_hash;      /* With "00" for the "+" */
-    uint64_t domestic_hash;      /* As it is dialled in its country */
-    uint64_t subscriber_hash;    /* See hash_subscriber_number */
-} PhoneNumber;
+    uint64_t hashes[MAX_ALTERNATIVES];
+    size_t count;
+} Alternatives;
+
+static inline void add_alternative(Alternatives *alternatives, uint64_t hash) {
+    for (size_t i = 0; i < alternatives->count; i++)
+        if (alternatives->hashes[i] == hash) return;
+    if (alternatives->count < MAX_ALTERNATIVES) alternatives->hashes[alternatives->count++] = hash;
+}
+
+typedef struct {
+    uint32_t values[MAX_LENGTH];
+    size_t length;
+} Characters;
 
 typedef struct {
     uint64_t hash; /* Of the concatenation */
@@ -41,12 +54,26 @@ static inline bool is_identifier(JoinedWords words) {
 
 size_t count_leading_digits(const Word *word);
 size_t count_trailing_digits(const Word *word);
+unsigned parse_digits(const uint32_t *digits, size_t count);
+/* Returns whether `word` starts with one to four digits whose value is within the bounds. */
+bool has_value(const Word *word, unsigned minimum, unsigned maximum);
+/* Spaces surround each entry of `list`, which may be NULL. */
+bool is_listed(const char *list, const uint32_t *characters, size_t length);
+/* Concatenates the words. Returns false if they have more than MAX_LENGTH characters. */
+bool copy_characters(const Word *first, const Word *stop, Characters *output);
+
+/* Returns whether `separator` precedes `word`, with a digit on each side. */
+static inline bool continues_digits(const Word *word, uint32_t separator) {
+    return word->separator == separator && is_ascii_digit(word->characters[-2]) && is_ascii_digit(word->characters[0]);
+}
 
 /* Reads a number with thousands separators, or a fraction of one or two digits. "2.0" needs a currency. */
 bool read_amount(const Word *first, Amount *amount);
 /* A short number has this key where it is a group of an amount, so that "$50" does not select every "$12.50". */
 uint64_t hash_amount_group(const Word *word);
 static inline bool may_be_amount_group(const Word *word) { return is_number(word, 1, 3); }
+/* The possible key of the "1 250" in "1 250 120". A prefix with MIN_LENGTH digits has the key of a run instead. */
+uint64_t hash_amount_prefix(uint64_t integer_hash);
 /* Returns whether `word` is digits with a currency before or after them, as "EUR950" is. */
 bool has_attached_currency(const Word *word);
 uint64_t hash_attached_currency(const Word *word);
@@ -57,21 +84,12 @@ bool has_adjacent_currency(const Word *first, const Word *stop);
 /* Returns whether a dash, dot or slash attaches [first, stop) to a word with a digit. */
 bool has_attached_number(const Word *first, const Word *stop);
 
-/* Two letters and two digits start an IBAN. It ends at the length that its country prescribes. A word that is an
- * identifier by itself, such as a VAT number, starts a longer IBAN only if the checksum is valid. */
-bool has_iban_prefix(const Word *word);
-const Word *find_iban_stop(const Word *first);
-bool has_iban_checksum(const Word *first, const Word *stop);
-
-/* A date, a range of two dates, or a time. */
-const Word *find_date_stop(const Word *first);
-
 /* The separators of an address matter, so hash_address includes them. */
 const Word *find_ip_address_stop(const Word *first);
 const Word *find_email_address_stop(const Word *first);
 uint64_t hash_address(const Word *first, const Word *stop);
 
-/* Requires a "+": a number that starts with "00" may be a zero-padded account. */
-bool read_phone_number(const Word *first, const Word *stop, PhoneNumber *number);
-/* Returns the key that a domestic number, which starts with 0, shares with its international spelling. */
-uint64_t hash_subscriber_number(const Word *first, const Word *stop);
+/* A name that is also written without its punctuation, such as "O'Dwyer", "S.A." and "A/S". */
+const Word *find_punctuated_stop(const Word *first);
+/* As "d'une" is, which differs from "dune". */
+bool is_elision(const Word *first);

@@ -1,20 +1,46 @@
 /* The readings of a term, and their verification against a text. */
+#include "dates.h"
 #include "hash.h"
-#include "patterns.h"
+#include "ibans.h"
 #include "queries.h"
 
 enum { FILTER_SIZE = 4096, FULL_DATE_DIGITS = 8, MIN_GROUPED_ACCOUNT_DIGITS = 8 };
 
-static void append_value(Buffer *output, uint64_t value) { append_bytes(output, &value, sizeof value); }
+typedef struct {
+    const Text *term;
+    Buffer *values;
+    bool is_possible;
+    bool respells_words; /* A date and a punctuated name become the key that their spellings share */
+} Output;
 
-/* "73,710.00" must not match the integer part of "73,710.50". */
-static void append_amount(Buffer *output, const Amount *amount) {
-    bool has_zero_fraction = amount->stop > amount->integer_stop && amount->hash == amount->integer_hash;
-    append_value(output, has_zero_fraction ? WHOLE_AMOUNT : SEPARATE_AMOUNT);
-    append_value(output, amount->hash);
+static void append_value(const Output *output, uint64_t value) { append_bytes(output->values, &value, sizeof value); }
+
+static void append_alternatives(const Output *output, const Alternatives *keys) {
+    for (size_t i = 0; i < keys->count; i++) {
+        if (i) append_value(output, ALTERNATIVE);
+        append_value(output, keys->hashes[i]);
+    }
 }
 
-static void append_words(Buffer *output, const Word *first, const Word *stop) {
+static void append_marker(const Output *output, uint64_t marker) {
+    if (output->is_possible) append_value(output, GROUP_RANGE);
+    append_value(output, marker);
+}
+
+static void append_amount_key(const Output *output, uint64_t marker, uint64_t hash, size_t digit_count) {
+    append_marker(output, marker);
+    Alternatives keys = {{hash}, 1};
+    if (output->is_possible && digit_count > 3 && digit_count < MIN_LENGTH) add_alternative(&keys, hash_amount_prefix(hash));
+    append_alternatives(output, &keys);
+}
+
+/* "73,710.00" must not match the integer part of "73,710.50". */
+static void append_amount(const Output *output, const Amount *amount) {
+    bool has_zero_fraction = amount->stop > amount->integer_stop && amount->hash == amount->integer_hash;
+    append_amount_key(output, has_zero_fraction ? WHOLE_AMOUNT : SEPARATE_AMOUNT, amount->hash, amount->integer_digit_count);
+}
+
+static void append_words(const Output *output, const Word *first, const Word *stop) {
     for (const Word *word = first; word < stop; word++) {
         append_value(output, word->hash);
         if (!may_be_amount_group(word)) continue;
@@ -23,14 +49,10 @@ static void append_words(Buffer *output, const Word *first, const Word *stop) {
     }
 }
 
-static void append_identifier(Buffer *output, const Word *first, const Word *stop) {
-    uint64_t typed_hash = join_words(first, stop).hash, hashes[MAX_IDENTIFIER_HASHES];
-    append_value(output, typed_hash);
-    for (size_t count = hash_identifier(first, stop, hashes), i = 0; i < count; i++) {
-        if (hashes[i] == typed_hash) continue;
-        append_value(output, ALTERNATIVE);
-        append_value(output, hashes[i]);
-    }
+static void append_identifier(const Output *output, const Word *first, const Word *stop) {
+    Alternatives keys = {0};
+    add_identifier_keys(first, stop, output->is_possible, &keys);
+    append_alternatives(output, &keys);
 }
 
 static bool has_currency_symbol(const Word *first, const Word *stop) {
@@ -39,15 +61,15 @@ static bool has_currency_symbol(const Word *first, const Word *stop) {
 }
 
 /* Appends "EUR950" as "EUR 950". */
-static void append_currency_and_amount(Buffer *output, const Word *first, const Word *stop) {
+static void append_currency_and_amount(const Output *output, const Word *first, const Word *stop) {
     size_t prefix_length = count_leading_digits(first) ? 0 : first->length - first->digit_count;
     Amount amount;
     if (prefix_length) append_value(output, hash_attached_currency(first));
     if (read_amount(first, &amount)) {
         append_amount(output, &amount);
     } else {
-        append_value(output, SEPARATE_AMOUNT);
-        append_value(output, hash_characters(HASH_SEED, first->characters + prefix_length, first->digit_count));
+        uint64_t hash = hash_characters(HASH_SEED, first->characters + prefix_length, first->digit_count);
+        append_amount_key(output, SEPARATE_AMOUNT, hash, first->digit_count);
     }
     if (!prefix_length) append_value(output, hash_attached_currency(stop - 1));
 }
@@ -61,18 +83,53 @@ static bool is_amount_with_attached_currency(const Word *first, const Word *stop
 /* A term that is one value of another kind than WORDS is not also read as a phrase of its words. */
 typedef enum { WORDS, ADDRESS, AMOUNT, IDENTIFIER, IDENTIFIER_OR_AMOUNT } ValueKind;
 
+/* "1/11/2024" and "11/1/2024" have the same digits, so a date of numbers is joined only if it has all eight. */
+static bool is_joined_date(const Word *first, JoinedWords words) {
+    return first[1].joint && words.length == FULL_DATE_DIGITS;
+}
+
+static ValueKind append_date(const Output *output, const Word *first, const Date *date) {
+    JoinedWords words = join_words(first, date->stop);
+    bool is_joined = date->stop == first + 1 || (is_numeric_date(first) && is_joined_date(first, words));
+    Alternatives keys = {0};
+    if (is_joined) add_alternative(&keys, words.hash);
+    if (date->is_certain) add_stored_date_keys(date, &keys);
+    if (output->is_possible) add_possible_date_keys(date, &keys);
+    append_alternatives(output, &keys);
+    return is_joined ? IDENTIFIER : WORDS;
+}
+
+/* Appends a name without its punctuation, and returns its end, or NULL. Initials alone may be another word, as "U.S."
+ * is "us". */
+static const Word *append_punctuated_name(const Output *output, const Word *first) {
+    const Word *stop = find_punctuated_stop(first);
+    if (!stop) return NULL;
+    JoinedWords words = join_words(first, stop);
+    bool is_only_initials =
+        first == output->term->words && stop == output->term->end && words.length == (size_t)(stop - first);
+    if (is_only_initials && !output->is_possible) return NULL;
+    append_value(output, words.hash);
+    return stop;
+}
+
 /* Appends the keys of the value that starts at `first`, and sets `stop` to its end. */
-static ValueKind append_joined_value(Buffer *output, const Word *first, const Word **stop) {
+static ValueKind append_joined_value(const Output *output, const Word *first, const Word **stop) {
     if ((*stop = find_email_address_stop(first)) || (*stop = find_ip_address_stop(first))) {
         append_value(output, hash_address(first, *stop));
         return ADDRESS;
     }
     const Word *date_stop = find_date_stop(first), *run_stop = date_stop ? date_stop : find_run_stop(first);
+    Date date;
+    if (output->respells_words && read_date(first, &date) && (date.is_certain || output->is_possible) &&
+        (date_stop || !run_stop || run_stop <= date.stop)) {
+        *stop = date.stop;
+        return append_date(output, first, &date);
+    }
+    if (output->respells_words && !run_stop && (*stop = append_punctuated_name(output, first))) return WORDS;
     *stop = run_stop ? run_stop : first + 1;
     JoinedWords words = join_words(first, *stop);
-    /* "1/11/2024" and "11/1/2024" have the same digits, so a date is joined only if it has all eight. */
     bool is_joined = is_identifier(words) && words.length <= MAX_LENGTH && *stop - first <= MAX_GROUPS &&
-                     (!date_stop || (first[1].joint && words.length == FULL_DATE_DIGITS));
+                     (!date_stop || is_joined_date(first, words));
     /* A currency's code also stands beside account numbers. Its symbol marks an amount. */
     bool is_account = is_joined && !has_currency_symbol(first, *stop) &&
                       (*stop == first + 1 || words.digit_count >= MIN_GROUPED_ACCOUNT_DIGITS);
@@ -89,14 +146,13 @@ static ValueKind append_joined_value(Buffer *output, const Word *first, const Wo
     }
     if (has_currency && *stop == first + 1 && first->digit_count == first->length && !first->continues_amount &&
         !first[1].continues_amount) {
-        append_value(output, SEPARATE_AMOUNT);
-        append_value(output, first->hash);
+        append_amount_key(output, SEPARATE_AMOUNT, first->hash, first->length);
         return AMOUNT;
     }
     bool is_one_word = *stop == first + 1 && !first->continues_amount;
     if ((is_one_word && has_attached_currency(first)) ||
         (is_account && (is_one_word || first[1].continues_amount) && has_adjacent_currency(first, *stop))) {
-        append_value(output, ACCOUNT_OR_AMOUNT);
+        append_marker(output, ACCOUNT_OR_AMOUNT);
         append_identifier(output, first, *stop);
         return IDENTIFIER_OR_AMOUNT;
     }
@@ -106,13 +162,13 @@ static ValueKind append_joined_value(Buffer *output, const Word *first, const Wo
 }
 
 /* An amount stays one value, because the words of "250,000" would match "1 250 000". Returns its kind, or WORDS. */
-static ValueKind append_words_and_amounts(Buffer *output, const Text *term) {
+static ValueKind append_words_and_amounts(const Output *output, const Text *term) {
     ValueKind amount_kind = WORDS;
     for (const Word *first = term->words, *stop; first < term->end; first = stop) {
-        size_t initial_size = output->size;
+        size_t initial_size = output->values->size;
         ValueKind kind = append_joined_value(output, first, &stop);
         if (is_amount_with_attached_currency(first, stop)) {
-            output->size = initial_size;
+            output->values->size = initial_size;
             append_currency_and_amount(output, first, stop);
             if (kind == WORDS) kind = AMOUNT;
         }
@@ -120,7 +176,7 @@ static ValueKind append_words_and_amounts(Buffer *output, const Text *term) {
             amount_kind = kind;
             continue;
         }
-        output->size = initial_size;
+        output->values->size = initial_size;
         append_words(output, first, stop);
     }
     return amount_kind;
@@ -133,18 +189,22 @@ static bool may_be_one_word(const Text *term) {
     return join_words(term->words, term->end).digit_count >= MIN_LENGTH;
 }
 
-void hash_term(const Text *term, Buffer *output) {
+void hash_term(const Text *term, bool is_possible, Buffer *values) {
     if (term->words == term->end) return;
+    const Output *respelled = &(Output){term, values, is_possible, true};
+    const Output *output = &(Output){term, values, is_possible, false};
     const Word *first = term->words, *stop;
-    if (append_joined_value(output, first, &stop) != WORDS && stop == term->end &&
+    if (append_joined_value(respelled, first, &stop) != WORDS && stop == term->end &&
         !is_amount_with_attached_currency(first, stop))
         return;
-    while (stop < term->end) append_joined_value(output, stop, &stop);
+    while (stop < term->end) append_joined_value(respelled, stop, &stop);
+    append_value(output, NEXT_READING);
+    for (stop = first; stop < term->end;) append_joined_value(output, stop, &stop);
     append_value(output, NEXT_READING);
     ValueKind amount_kind = append_words_and_amounts(output, term);
     if (may_be_one_word(term)) {
         append_value(output, NEXT_READING);
-        if (amount_kind != WORDS) append_value(output, amount_kind == AMOUNT ? SEPARATE_AMOUNT : ACCOUNT_OR_AMOUNT);
+        if (amount_kind != WORDS) append_marker(output, amount_kind == AMOUNT ? SEPARATE_AMOUNT : ACCOUNT_OR_AMOUNT);
         append_value(output, join_words(term->words, term->end).hash);
     }
 }
@@ -207,6 +267,24 @@ static bool satisfies_marker(uint64_t marker, const Word *first, const Word *sto
            is_separate_amount(first, stop);
 }
 
+/* Returns whether [first, stop) is some groups of a spaced amount, and the rest can be other numbers: "15 250 000" may
+ * be a day and an amount. No number starts with a zero. */
+static bool is_group_range(const Word *first, const Word *stop) {
+    Amount amount;
+    bool is_first_group = read_amount(first, &amount) && amount.is_spaced;
+    if (first->continues_amount || (stop > first + 1 && !is_first_group && first[1].separator == ' ')) return false;
+    if (is_first_group && amount.integer_stop > stop) return stop->characters[0] != '0';
+    bool is_whole = !read_amount(first, &amount) || amount.is_spaced || amount.integer_stop <= stop;
+    return is_whole && first->separator == ' ' && read_amount(first - 1, &amount) && amount.is_spaced;
+}
+
+/* `values` is a step of a reading, which starts with its markers. */
+static bool satisfies_markers(const uint64_t *values, const uint64_t *values_end, const Word *first, const Word *stop) {
+    if (*values != GROUP_RANGE || values + 1 == values_end) return satisfies_marker(*values, first, stop);
+    return satisfies_marker(values[1], first, stop) ||
+           (is_group_range(first, stop) && !(values[1] == WHOLE_AMOUNT && stop->continues_amount));
+}
+
 static bool contains_value(const uint64_t *first, const uint64_t *stop, uint64_t value) {
     while (first < stop && *first != value) first++;
     return first < stop;
@@ -226,7 +304,7 @@ static bool match_reading(Matcher *matcher, const uint64_t *first, const uint64_
             WordKey key = keys[index];
             if (!contains_value(value, step_stop, key.hash)) continue;
             if (step > first_step && matcher->steps[key.start] != step - 1) continue;
-            if (!satisfies_marker(*value, words + key.start, words + key.stop)) continue;
+            if (!satisfies_markers(value, step_stop, words + key.start, words + key.stop)) continue;
             matcher->steps[key.stop] = step;
             has_match = true;
         }

@@ -1,7 +1,10 @@
-/* The word keys that a search looks up. No function here needs the GIL. */
+/* The word keys that a search looks up. No function here needs the GIL.
+ *
+ * An exact key gives a hit. A possible key stands for a reading that may be wrong, and gives only a notice. */
 #pragma once
 
 #include "keys.h"
+#include "patterns.h"
 
 /* A term is alternative readings, with NEXT_READING between them. A reading is the hashes of adjacent word keys.
  * The other markers precede a hash. terms/text.py repeats the values. */
@@ -11,26 +14,26 @@ enum {
     SEPARATE_AMOUNT,   /* The key is no group of a longer number */
     ACCOUNT_OR_AMOUNT, /* As SEPARATE_AMOUNT where the text reads as an amount */
     ALTERNATIVE,       /* The hash may take the place of the previous one */
+    GROUP_RANGE,       /* Precedes an amount's marker: the key may also be some groups of a spaced amount */
     MARKER_COUNT,
 };
-enum { MAX_IDENTIFIER_HASHES = 3 };
 
 /* A key of the word or identifier that the code points [start, stop) of the source text spell. */
 typedef struct {
     uint64_t hash, start, stop;
 } SourceKey;
 
-/* Appends SourceKeys to `output`. */
-void find_identifiers(const Text *query, Buffer *output);
+/* Appends the SourceKeys of the exact keys to `output`. `is_possible` adds the possible keys. */
+void find_identifiers(const Text *query, bool is_possible, Buffer *output);
 
 /* Returns the end of the longest possible identifier that starts at `first`, or NULL. */
 const Word *find_run_stop(const Word *first);
 
-/* Sets the hashes under which documents have the identifier [first, stop), and returns their number. */
-size_t hash_identifier(const Word *first, const Word *stop, uint64_t hashes[MAX_IDENTIFIER_HASHES]);
+/* Adds the keys under which documents have the identifier [first, stop). `is_possible` adds its possible keys too. */
+void add_identifier_keys(const Word *first, const Word *stop, bool is_possible, Alternatives *keys);
 
-/* Appends the term's values to `output`. */
-void hash_term(const Text *term, Buffer *output);
+/* Appends the term's values to `output`. With `is_possible`, they also match its uncertain readings. */
+void hash_term(const Text *term, bool is_possible, Buffer *output);
 
 /* `terms` holds each term's value count and then its values. Appends one byte per term to `output`: 1 if `text`
  * contains any of its readings, else 0. */

@@ -76,12 +76,25 @@ static uint8_t find_nearest_level(const float *levels, size_t level_count, size_
     return index;
 }
 
+/* The statistics of stored models count the "17T09" and "07Z" of a timestamp as words, which parse_text cuts. Adds
+ * the uncut word that starts with `first`, and returns its last part. */
+static const Word *add_timestamp_word(TextTerms *terms, const Word *first) {
+    const Word *last = first + (first[1].separator == 't');
+    size_t length = last->characters + last->length + (last == first) - first->characters;
+    add_term(terms, hash_characters(HASH_SEED, first->characters, length), STEM_TERM, first, last + 1);
+    return last;
+}
+
 bool collect_text_terms(TextTerms *terms, const Text *text, bool is_query) {
     terms->count = terms->length = 0;
     if (!resize_slots(terms, MIN_SLOT_COUNT)) return false;
     for (const Word *word = text->words; word < text->end; word++) {
         if (is_stop_word(word)) continue;
         terms->length++;
+        if (word->digit_count && is_any_of(word->characters[word->length], "tz")) {
+            word = add_timestamp_word(terms, word);
+            continue;
+        }
         Amount amount;
         if (word[1].continues_amount && read_amount(word, &amount)) {
             add_term(terms, amount.hash, STEM_TERM, word, amount.stop);
@@ -118,6 +131,20 @@ static uint8_t find_idf_code(const IdfTable *table, uint64_t hash) {
     return highest;
 }
 
+/* Returns the IDF code of the stem of `word`. Models from before folding replaced the Persian kaf counted a Persian
+ * word under the hash with that letter, and would otherwise take every such word for rare. */
+static uint8_t find_stem_idf_code(const IdfTable *table, const Word *word, uint64_t stem) {
+    uint8_t code = find_idf_code(table, stem);
+    uint64_t persian_hash = HASH_SEED;
+    bool has_kaf = false;
+    for (const uint32_t *next = word->characters; next < word->characters + word->length; next++) {
+        has_kaf |= *next == ARABIC_KAF;
+        persian_hash = extend_hash(persian_hash, *next == ARABIC_KAF ? PERSIAN_KAF : *next);
+    }
+    uint8_t persian_code = has_kaf ? find_idf_code(table, persian_hash) : code;
+    return persian_code < code ? persian_code : code;
+}
+
 /* Among words of equal IDF, as all are without statistics, a longer one is probably rarer. */
 static bool is_preferred(ChosenTerm left, ChosenTerm right) {
     if (left.term->kind != right.term->kind) return left.term->kind < right.term->kind;
@@ -147,8 +174,11 @@ size_t choose_query_terms(const TextTerms *terms, const IdfTable *table, ChosenT
     size_t count = 0;
     for (const TextTerm *term = terms->terms; term < terms->terms + terms->count; term++) {
         /* A frequent word is not misspelt, and a frequent form identifies no document. */
-        if (term->kind >= LONG_FUZZY_TERM && find_idf_code(table, hash_stem(term->first)) < table->rare_code) continue;
-        uint8_t code = find_idf_code(table, term->hash);
+        if (term->kind >= LONG_FUZZY_TERM &&
+            find_stem_idf_code(table, term->first, hash_stem(term->first)) < table->rare_code)
+            continue;
+        uint8_t code =
+            term->kind == STEM_TERM ? find_stem_idf_code(table, term->first, term->hash) : find_idf_code(table, term->hash);
         if (term->kind == FORM_TERM && code < table->rare_code) continue;
         ChosenTerm next = {term, code * sqrtf(term->frequency), code};
         if (count == MAX_QUERY_TERMS && !is_preferred(next, chosen[count - 1])) continue;

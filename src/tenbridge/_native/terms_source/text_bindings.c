@@ -6,7 +6,7 @@
 /* A shorter text takes a few microseconds, which is less than getting the GIL back can take. */
 enum { MAX_TEXT_BYTES_WITH_GIL = 1024 };
 
-typedef void (*TextFunction)(const Text *text, Buffer *output);
+typedef void (*TextFunction)(const Text *text, bool option, Buffer *output);
 
 typedef struct {
     PyObject *content;
@@ -55,12 +55,13 @@ static PyObject *call_text_function(TextFunction function, PyObject *arguments) 
     PyObject *string;
     FoldingTable table;
     TextCall call;
-    if (!PyArg_ParseTuple(arguments, "UO&", &string, convert_folding_table, &table)) return NULL;
-    if (start_call(&call, string, &table)) function(&call.text, &call.output);
+    int option = false;
+    if (!PyArg_ParseTuple(arguments, "UO&|p", &string, convert_folding_table, &table, &option)) return NULL;
+    if (start_call(&call, string, &table)) function(&call.text, option, &call.output);
     return finish_call(&call);
 }
 
-static void copy_folded_text(const Text *text, Buffer *output) {
+static void copy_folded_text(const Text *text, bool Py_UNUSED(option), Buffer *output) {
     size_t size = text->characters.size - 2 * sizeof(uint32_t);
     const uint32_t *characters = (const uint32_t *)text->characters.data + 1;
     for (size_t i = 0; i <= size / sizeof(uint32_t); i++)
@@ -73,9 +74,11 @@ static size_t find_source_stop(const Text *text, const Word *word) {
     return Py_MAX(get_source_index(text, end - 1) + 1, get_source_index(text, end));
 }
 
-static void list_words(const Text *text, Buffer *output) {
-    for (const Word *word = text->words; word < text->end; word++) {
-        SourceKey key = {word->hash, get_source_index(text, word->characters), find_source_stop(text, word)};
+static void list_words(const Text *text, bool joins_punctuation, Buffer *output) {
+    for (const Word *word = text->words, *stop; word < text->end; word = stop) {
+        if (!joins_punctuation || !(stop = find_punctuated_stop(word))) stop = word + 1;
+        SourceKey key = {join_words(word, stop).hash, get_source_index(text, word->characters),
+                         find_source_stop(text, stop - 1)};
         append_bytes(output, &key, sizeof key);
     }
 }

@@ -1,7 +1,10 @@
-/* The word keys of a document. Any of them may be what a query or a term looks up. */
+/* The word keys of a document. Any of them may be what a query or a term looks up. Possible keys, which stand
+ * for an uncertain reading, have salted hashes that no exact lookup uses. */
+#include "dates.h"
 #include "hash.h"
+#include "ibans.h"
 #include "keys.h"
-#include "patterns.h"
+#include "phones.h"
 
 typedef struct {
     const Word *words;
@@ -26,11 +29,35 @@ static void emit_embedded_numbers(const Output *output, const Word *word) {
     }
 }
 
-static void emit_phone_number(const Output *output, const Word *first, const Word *stop) {
-    PhoneNumber number;
-    if (!read_phone_number(first, stop, &number)) return;
-    emit_key(output, number.international_hash, first, stop);
-    emit_key(output, number.subscriber_hash, first, stop);
+typedef void (*AlternativesFunction)(const Word *first, const Word *stop, Alternatives *keys);
+
+static void emit_alternatives(const Output *output, AlternativesFunction add_keys, const Word *first, const Word *stop) {
+    Alternatives keys;
+    keys.count = 0;
+    add_keys(first, stop, &keys);
+    for (size_t i = 0; i < keys.count; i++) emit_key(output, keys.hashes[i], first, stop);
+}
+
+static inline void emit_phone_number(const Output *output, const Word *first, const Word *stop) {
+    if (follows_plus(first) || starts_with_00(first)) emit_alternatives(output, add_stored_phone_keys, first, stop);
+}
+
+static void emit_date(const Output *output, const Word *first) {
+    Date date;
+    if (!read_date(first, &date)) return;
+    Alternatives keys = {0};
+    add_stored_date_keys(&date, &keys);
+    for (size_t i = 0; i < keys.count; i++) emit_key(output, keys.hashes[i], first, date.stop);
+}
+
+static void emit_amount(const Output *output, const Word *first) {
+    Amount amount;
+    if (!read_amount(first, &amount)) return;
+    emit_key(output, amount.integer_hash, first, amount.integer_stop);
+    emit_key(output, amount.hash, first, amount.stop);
+    if (!amount.is_spaced || amount.integer_stop <= first + 2 || first->digit_count + first[1].length >= MIN_LENGTH) return;
+    uint64_t hash = hash_characters(HASH_SEED, first->characters + first->length - first->digit_count, first->digit_count);
+    emit_key(output, hash_amount_prefix(extend_word_hash(hash, first + 1, first + 2)), first, first + 2);
 }
 
 /* "1.250.000" contains neither 1250 nor 250000. */
@@ -79,13 +106,10 @@ static void emit_number_keys(const Output *output, const Word *word) {
     if (count >= MIN_ATTACHED_GROUP_DIGITS && count < word->length && count_trailing_digits(word) == count)
         emit_runs(output, word,
                   extend_run((JoinedWords){.hash = HASH_SEED}, word->characters + word->length - count, count, count));
-    Amount amount;
-    if (read_amount(word, &amount)) {
-        emit_key(output, amount.integer_hash, word, amount.integer_stop);
-        emit_key(output, amount.hash, word, amount.stop);
-    }
+    emit_amount(output, word);
     const Word *stop = find_ip_address_stop(word);
     if (stop) emit_key(output, hash_address(word, stop), word, stop);
+    if ((stop = find_iban_stop(word))) emit_alternatives(output, add_account_keys, word, stop);
 }
 
 /* The currency of "EUR950" has a key that spans no word, so that it is adjacent to the number's. */
@@ -101,6 +125,9 @@ void emit_text_keys(const Text *text, WordKeyConsumer consume, void *context) {
         if (!is_inside_amount(word)) emit_runs(&output, word, join_words(word, word + 1));
         const Word *stop = find_email_address_stop(word);
         if (stop) emit_key(&output, hash_address(word, stop), word, stop);
+        emit_date(&output, word);
+        if (!word->digit_count && (stop = find_punctuated_stop(word)) && !is_elision(word))
+            emit_key(&output, join_words(word, stop).hash, word, stop);
         if (has_currency && count_leading_digits(word))
             emit_key(&output, hash_attached_currency(word), word + 1, word + 1);
     }

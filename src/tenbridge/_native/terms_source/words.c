@@ -1,11 +1,14 @@
 #include "words.h"
 
+#include "dates.h"
 #include "hash.h"
-#include "patterns.h"
+#include "ibans.h"
+#include "phones.h"
 
 /* The first five equal CharacterClass in encoder/features.py. The others are the ASCII part of SPACED. */
 enum { SEPARATOR, SPACED, UNSPACED, MARK, IGNORED, LETTER, DIGIT };
-enum { ZERO_WIDTH_SPACE = 0x200b, EM_DASH = 0x2014, PROLONGED_SOUND_MARK = 0x30fc, LAST_IDEOGRAPH = 0x3ffff };
+enum { ZERO_WIDTH_SPACE = 0x200b, ZERO_WIDTH_NON_JOINER = 0x200c };
+enum { EM_DASH = 0x2014, PROLONGED_SOUND_MARK = 0x30fc, LAST_IDEOGRAPH = 0x3ffff };
 enum { MAX_LETTER_GROUP = 4, MAX_GAP = 3, MAX_AREA_CODE_DIGITS = 5, MAX_COUNTRY_CODE_DIGITS = 3, PADDING_WORDS = 4 };
 enum { IBAN_LABEL_LENGTH = 4 };
 
@@ -54,7 +57,8 @@ static void fold_code_point(Text *text, const FoldingTable *table, uint32_t code
         if (start < stop && stop <= table->replacement_count)
             next = table->replacements + start, end = table->replacements + stop;
     }
-    if (*next != code_point) source_index |= CHANGED_CHARACTER;
+    /* A capitalised word gets fuzzy terms, which would rank one spelling of kaf above the other. */
+    if (*next != code_point && code_point != PERSIAN_KAF) source_index |= CHANGED_CHARACTER;
     for (; next < end; next++)
         if (classify_character(table, *next) != IGNORED) append_character(text, *next, source_index);
 }
@@ -70,8 +74,9 @@ static bool fold_text(Text *text, Span content, const FoldingTable *table, bool 
             continue;
         }
         uint32_t code_point = decode_sequence(&content);
-        text->has_zero_width_space |= code_point == ZERO_WIDTH_SPACE;
-        if (code_point == ZERO_WIDTH_SPACE && splits_at_zero_width_space) code_point = ' ';
+        bool is_zero_width_space = code_point == ZERO_WIDTH_SPACE || code_point == ZERO_WIDTH_NON_JOINER;
+        text->has_zero_width_space |= is_zero_width_space;
+        if (is_zero_width_space && splits_at_zero_width_space) code_point = ' ';
         /* One dash would attach the neighbouring word, as a hyphen does in an e-mail address. */
         if (code_point == EM_DASH) fold_code_point(text, table, code_point, source_index);
         fold_code_point(text, table, code_point, source_index++);
@@ -116,16 +121,24 @@ static Joint classify_joint(const uint32_t *gap, size_t length) {
     return SPACE_JOINED;
 }
 
-/* Joins the words of "+1 (202) 555" if `code` is the one in brackets. */
+/* As "44" and "0044" may be. */
+static bool may_be_calling_code(const Word *word) {
+    return is_number(word, 1, MAX_COUNTRY_CODE_DIGITS + (starts_with_00(word) ? 2 : 0));
+}
+
+/* Joins the words of "+1 (202) 555" or "(+49) 30" if `code` is the one in brackets. */
 static void join_area_code(Word *code) {
-    const uint32_t *opening = code->characters - 1, *closing = code->characters + code->length;
+    bool has_plus = code->characters[-1] == '+';
+    const uint32_t *opening = code->characters - 1 - has_plus, *closing = code->characters + code->length;
     if (!is_number(code, 1, MAX_AREA_CODE_DIGITS) || !is_any_of(*opening, "([") || !is_any_of(*closing, ")]") ||
         !code[1].digit_count)
         return;
-    size_t gap_length = code[1].characters - (closing + 1);
+    /* An area code in brackets may follow, as in "(+44) (20) 7946". */
+    bool precedes_bracket = (has_plus || starts_with_00(code)) && code[1].characters[-1] == '(';
+    size_t gap_length = code[1].characters - (closing + 1) - precedes_bracket;
     if (gap_length && !classify_joint(closing + 1, gap_length)) return;
     code[1].joint = DASH_JOINED;
-    if (!is_number(code - 1, 1, MAX_COUNTRY_CODE_DIGITS)) return;
+    if (has_plus || !may_be_calling_code(code - 1)) return;
     const uint32_t *gap = code[-1].characters + code[-1].length;
     if (gap == opening || classify_joint(gap, opening - gap)) code->joint = DASH_JOINED;
 }
@@ -156,6 +169,19 @@ static bool has_iban_label(const Word *word) {
            has_iban_prefix(&(Word){word->characters + IBAN_LABEL_LENGTH, .length = word->length - IBAN_LABEL_LENGTH});
 }
 
+/* The "T" and "Z" of "2023-08-17T09:41:07Z" are separators, so that the date and time have the words of any other
+ * spelling. Ends `word` before such a letter, and returns whether it had one. `index` counts the earlier words. */
+static bool cut_timestamp_letter(const FoldingTable *table, Word *word, size_t index) {
+    size_t count = count_leading_digits(word);
+    const uint32_t *letter = word->characters + count;
+    bool ends_date = *letter == 't' && is_ascii_digit(letter[1]) && count && index >= 2 && is_numeric_date(word - 2);
+    bool ends_time = *letter == 'z' && count == 2 && word->length == 3 && continues_digits(word, ':');
+    if (!ends_date && !ends_time) return false;
+    Word digits = read_word(table, word->characters, DIGIT, count);
+    word->hash = digits.hash, word->length = word->digit_count = count, word->is_group = true;
+    return true;
+}
+
 static bool split_words(Text *text, const FoldingTable *table) {
     uint32_t *characters = (uint32_t *)text->characters.data, *next = characters + 1;
     const uint32_t *gap = characters, *end = characters + text->characters.size / sizeof *characters - 1;
@@ -177,7 +203,10 @@ static bool split_words(Text *text, const FoldingTable *table) {
         word->is_capitalized = ((const uint32_t *)text->source_indexes.data)[next - characters] & CHANGED_CHARACTER;
         word->separator = next - gap == 1 ? *gap : 0;
         word->joint = classify_joint(gap, next - gap);
-        gap = next += word->length;
+        bool has_letter = word->digit_count && word->digit_count < word->length &&
+                          cut_timestamp_letter(table, word, word - (Word *)buffer->data - 1);
+        gap = next + word->length;
+        next += word->length + has_letter;
     }
     for (size_t i = 0; i < PADDING_WORDS; i++) append_bytes(buffer, &(Word){.characters = end}, sizeof(Word));
     return !buffer->has_failed;

@@ -3,7 +3,7 @@
 
 #include "buffer.h"
 
-enum { MIN_CHECKED_DIGITS = 6 };
+enum { MIN_CHECKED_DIGITS = 6, ARABIC_KAF = 0x643, PERSIAN_KAF = 0x6a9 };
 
 /* `FoldingTable` of encoder/folding.py, for the code points below `size`. */
 typedef struct {
@@ -40,7 +40,7 @@ typedef struct {
  * follows the characters, so patterns can look at neighbours without checking bounds. */
 typedef struct {
     const Word *words, *end;
-    bool has_zero_width_space;
+    bool has_zero_width_space; /* Or a zero-width non-joiner, which parse_text treats alike */
     Buffer characters, source_indexes, word_buffer;
 } Text;
 
