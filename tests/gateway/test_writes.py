@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from tenbridge.errors import LimitExceededError, OverloadedError, UnavailableError
+from tenbridge.gateway.parsing import RecordPut
 from tenbridge.gateway.writes import bodies
 from tenbridge.gateway.writes import writer as writer_module
 from tenbridge.gateway.writes.bodies import ByteBudget, WriteRequest
@@ -29,6 +30,7 @@ class FakeSite:
         if self.failures:
             raise self.failures.pop()
         self.texts.update((document.id, document.text) for document in request.documents)
+        return PutReply(1)
 
     async def load_documents(self, documents):
         body = "\n".join(json.dumps({"id": document_id, "text": text}) for document_id, text in documents)
@@ -45,7 +47,8 @@ def test_last_line_of_an_id_wins_and_keys_do_not_depend_on_timing():
         assert site.texts == dict(documents)
         entries.append({request.key: request.documents for request in site.requests})
         assert len(entries[-1]) == len(site.requests)
-        assert max(len(request.documents) for request in site.requests) == MAX_ENTRY_DOCUMENTS
+        # An entry holds only the last of its lines with one id.
+        assert 1_000 < max(len(request.documents) for request in site.requests) <= MAX_ENTRY_DOCUMENTS
     assert entries[0] == entries[1]
 
 
@@ -80,7 +83,7 @@ def test_private_write_has_time_to_wait_out_a_lease():
 
     writer = DocumentWriter(SimpleNamespace(entry=FakeSite.entry, call_leader=call_leader), lease_duration_s)
     write = WriteRequest(b'{"id": "a", "text": "text", "private": true}', b"digest")
-    assert asyncio.run(writer.put_document(write, Document("a", "text", private=True))) == 1
+    assert asyncio.run(writer.put_record(write, RecordPut([Document("a", "text", private=True)]))) == 1
     assert asyncio.run(writer.put_documents(write)).acknowledged == 1
 
 

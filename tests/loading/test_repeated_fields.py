@@ -45,4 +45,4 @@ def test_gateway_rejects_a_repeated_flag(fields, text_length):
 
 
 def test_gateway_accepts_the_name_in_other_values():
-    assert parse_document_body("a", f"{{{SINGLE_FLAG}}}".encode()).private
+    assert parse_document_body("a", f"{{{SINGLE_FLAG}}}".encode()).chunks[0].private

@@ -156,7 +156,7 @@ def test_delete_reads_every_ids_file(cluster, client, load_csv, tmp_path):
     [["901.0"], ["901  "], ['"901"'], ["--case", "901.0"], ["--case", "901 "], ["--case", "row:901"]],
 )
 def test_delete_that_may_mean_another_document_fails(cluster, client, load_csv, arguments):
-    load_csv("id,text\n901,a\n", "--chunk-size", 100)
+    load_csv("id,text\n901,a\n" if "row:901" in arguments else "id,case_id,text\n901,901,a\n")
     spelling = arguments[-1]
     client.put_document(spelling, "b", {"case_id": spelling})
     # The case may be stored in both paddings.
@@ -166,15 +166,15 @@ def test_delete_that_may_mean_another_document_fails(cluster, client, load_csv, 
     assert "id='901' is" in result.stderr and read_texts(client, "901", spelling) == ["a", None]
 
 
-def test_delete_does_not_need_the_lookup_of_other_spellings(cluster, client, monkeypatch):
+def test_delete_is_applied_and_fails_without_the_lookup_of_other_spellings(cluster, client, monkeypatch):
     client.put_document("81", "a")
     with monkeypatch.context() as patch:
         patch.setattr(Client, "read_documents", Mock(side_effect=UnavailableError("shard=1 is down")))
         result = CliRunner().invoke(app, ["delete", "81", "--directory", str(cluster.directory)])
-    assert result.exit_code == 0 and read_texts(client, "81") == [None]
+    assert result.exit_code == 1 and read_texts(client, "81") == [None]
 
 
-def test_delete_with_another_shard_down_succeeds_only_for_stored_ids(start_cluster):
+def test_delete_with_another_shard_down_is_applied_and_fails(start_cluster):
     cluster = start_cluster(sites=1, shards=2, replicas=1, nodes_per_site=2)
     client = cluster.create_client(role="loader")
     stored_id, missing_id, *_ = (
@@ -183,7 +183,7 @@ def test_delete_with_another_shard_down_succeeds_only_for_stored_ids(start_clust
     client.put_documents({"id": each, "text": "a"} for each in (stored_id, f"{missing_id} "))
     cluster.pause("site-00-node-1")
     try:
-        assert invoke_delete(cluster, stored_id).exit_code == 0 and read_texts(client, stored_id) == [None]
+        assert invoke_delete(cluster, stored_id).exit_code == 1 and read_texts(client, stored_id) == [None]
         assert f"id={missing_id!r} may be stored" in str(invoke_delete(cluster, missing_id).exception)
     finally:
         cluster.resume("site-00-node-1")

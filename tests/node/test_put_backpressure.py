@@ -7,7 +7,8 @@ import pytest
 from tenbridge.errors import NotLeaderError, OverloadedError
 from tenbridge.node.documents import service as document_service
 from tenbridge.node.state import backlog
-from tenbridge.protocol.documents import Document
+from tenbridge.protocol.documents import Document, PutRequest
+from tenbridge.storage.commands import PutKeepingFlagsCommand
 from tests.support.async_waiting import wait_until
 
 
@@ -74,13 +75,14 @@ def test_only_bulk_puts_wait_for_the_backlog_of_another_shard(monkeypatch):
     other_replica.terms.count_backlog_bytes.return_value = backlog.MAX_NODE_BACKLOG_BYTES
     shards = Mock(replicas={1: other_replica}, get_replica=lambda _: replica)
     service = document_service.DocumentService(Mock(), shards, Mock(), Mock(), Mock(), Mock())
-    service.create_put_command = AsyncMock()
+    service.create_put_command = AsyncMock(return_value=PutKeepingFlagsCommand(b"key", [], [], {}))
+    replica.state.store.read_result.return_value = None
 
     async def run_puts():
         documents = [Document("a", "text"), Document("b", "text")]
-        bulk_put = asyncio.create_task(service._put_documents(Mock(), Mock(documents=documents)))
+        bulk_put = asyncio.create_task(service._put_documents(Mock(), PutRequest(0, b"1", documents)))
         await asyncio.sleep(10 * backlog.POLL_INTERVAL_S)
-        await asyncio.wait_for(service._put_documents(Mock(), Mock(documents=documents[:1])), 60)
+        await asyncio.wait_for(service._put_documents(Mock(), PutRequest(0, b"2", documents[:1])), 60)
         assert replica.commit_command.await_count == 1
         other_replica.terms.count_backlog_bytes.return_value = 0
         await asyncio.wait_for(bulk_put, 60)

@@ -18,7 +18,8 @@ from tenbridge.loading.identifiers import (
     respell_case_id,
     respell_number,
 )
-from tenbridge.loading.options import OWN_CASE_PREFIX
+from tenbridge.protocol.chunk_ids import OWN_CASE_SOURCE, get_parent_id
+from tenbridge.protocol.document_limits import check_record_id
 from tenbridge.protocol.padding import remove_id_padding
 
 if TYPE_CHECKING:
@@ -26,14 +27,16 @@ if TYPE_CHECKING:
 
 app = typer.Typer()
 
-# A lookup needs all shards, and must not fail a deletion that needs only some.
+# A lookup needs all shards, and must not delay a deletion that needs only some.
 _LOOKUP_OPTIONS = {"timeout_s": 3, "read_retry_timeout_s": 0, "write_retry_timeout_s": 0}
 _QUOTED_CELL = re.compile(r'=?"(.+)"')
 _MAX_WARNINGS = 20
+# Earlier releases gave a split row without a case the case `ID` or `row:ID`.
+_OWN_CASE_PREFIX = "row:"
 
 
 class _StoredSpelling(NamedTuple):
-    """Another spelling of a deleted id or case. `is_error` says that it may be the intended one."""
+    """A document or case that stays, and resembles a deleted one. `is_error` says that it may be intended."""
 
     detail: str
     is_error: bool
@@ -60,6 +63,8 @@ def get_document(
         row = (document.id, document.revision, "yes" if document.private else "no", document.metadata or None)
         print_table(("id", "revision", "private", "metadata"), [row])
         print_text(f"\n{document.text}")
+        if document.chunk_count:
+            print_diagnostic(f"note: this is one of the {document.chunk_count:,} chunks of its record")
 
 
 @app.command("delete")
@@ -75,38 +80,34 @@ def delete_documents(
     ] = None,
     as_json: JsonFlag = False,
 ) -> None:
-    """Delete documents of your own site. No later search returns them."""
+    """Delete records of your own site, with all their chunks. No later search returns them."""
     if not document_ids and not case_ids and not ids_file:
         raise InvalidRequestError("no document is selected: pass ids, --ids-file or --case")
     all_ids = [*(document_ids or ()), *(line for path in ids_file or () for line in read_lines(path))]
-    lookup_error = None
-    stored_ids = None
-    try:
-        spellings = _find_id_spellings(connection, all_ids, set())
-    except TenbridgeError as error:
-        spellings, lookup_error = [], error
-        # This read needs only the shards of the deletion, but it also waits for its audit record.
+    for each in filter(_is_valid_id, all_ids):
+        check_record_id(each)
+    spellings, lookup_error = _look_up_ids(connection, all_ids, set())
+    stored_ids: set[str] = set()
+    if lookup_error:
+        # The second lookup follows the deletion, and must know which of the given ids were stored.
         with suppress(TenbridgeError), connection.open_gateway("loader", **_LOOKUP_OPTIONS) as client:
             stored_ids = {each.id for each in client.read_documents(filter(_is_valid_id, all_ids))}
     with connection.open_gateway("loader") as client:
         # A case deletion needs all shards too, so this lookup waits as long.
-        spellings += _find_case_spellings(client, case_ids or [])
-        if all_ids and case_ids:
-            # The gateway refuses an ambiguous case only while that still holds its other documents.
-            client.delete_cases(set(case_ids).difference(all_ids), dry_run=True)
+        case_spellings = _find_case_spellings(client, case_ids, all_ids) if case_ids else []
         document_count, case_count = client.delete_documents(all_ids).acknowledged, len(case_ids or ())
         client.delete_cases(case_ids or [])
     if lookup_error:
-        with suppress(TenbridgeError):
-            spellings += _find_id_spellings(connection, all_ids, stored_ids or set())
-            lookup_error = None
+        spellings, lookup_error = _look_up_ids(connection, all_ids, stored_ids)
+    spellings += case_spellings
     problems = [each.detail for each in spellings if each.is_error]
     for detail in [each.detail for each in spellings if not each.is_error][:_MAX_WARNINGS]:
         print_diagnostic(f"warning: {detail}")
     if lookup_error:
-        _report_failed_lookup(all_ids, stored_ids, lookup_error)
-    else:
-        _warn_about_chunks(connection, all_ids)
+        raise UnavailableError(
+            f"the ids are deleted as given, but id={all_ids[0]!r} may be stored in another spelling; "
+            f"repeat the command, because that lookup failed: {lookup_error}"
+        ) from lookup_error
     if problems:
         raise InvalidRequestError(f"{problems[0]}. Not deleted: {len(problems):,}; all others are deleted")
     if as_json:
@@ -118,53 +119,67 @@ def delete_documents(
         print_text(f"Cases deleted or already absent: {case_count:,}")
 
 
-def _warn_about_chunks(connection: Connection, ids: list[str]) -> None:
-    with suppress(TenbridgeError), connection.open_gateway("loader", **_LOOKUP_OPTIONS) as client:
-        chunks = client.read_documents(client.find_chunk_ids(ids))
-        if chunk_ids := sorted(chunk.id for chunk in chunks if chunk.is_chunk):
-            print_diagnostic(
-                f"warning: further chunks of these ids stay: {len(chunk_ids):,}, such as {chunk_ids[0]!r}"
-            )
-
-
-def _report_failed_lookup(ids: list[str], stored_ids: set[str] | None, error: TenbridgeError) -> None:
-    """Fail if another spelling of an id may be the intended one. `stored_ids` is None if its read failed."""
-    if stored_ids is None:
-        uncertain_ids = [each for each in ids if normalize_case_id(_read_cell(each)) != each]
-    else:
-        uncertain_ids = [each for each in ids if each not in stored_ids]
-    if uncertain_ids:
-        raise UnavailableError(
-            f"the ids are deleted as given, but id={uncertain_ids[0]!r} may be stored in another spelling; "
-            f"repeat the command, because that lookup failed: {error}"
-        ) from error
-    print_diagnostic(f"warning: other spellings of the ids were not looked up: {error}")
-
-
-def _find_id_spellings(
+def _look_up_ids(
     connection: Connection, ids: list[str], deleted_ids: set[str]
-) -> list[_StoredSpelling]:
+) -> tuple[list[_StoredSpelling], TenbridgeError | None]:
+    try:
+        with connection.open_gateway("loader", **_LOOKUP_OPTIONS) as client:
+            return _find_id_spellings(client, ids, deleted_ids) + _find_unmarked_chunks(client, ids), None
+    except TenbridgeError as error:
+        return [], error
+
+
+def _find_id_spellings(client: "Client", ids: list[str], deleted_ids: set[str]) -> list[_StoredSpelling]:
     originals = {other: each for each in ids for other in _list_id_spellings(each) if _is_valid_id(other)}
-    with connection.open_gateway("loader", **_LOOKUP_OPTIONS) as client:
-        other_ids = {each.id for each in client.read_documents(originals.keys() - ids)}
-        other_ids |= set(client.find_padded_ids(list(originals))).difference(ids)
-        pairs = [(originals[remove_id_padding(each)], each) for each in sorted(other_ids)]
-        given_ids = [given for given, _ in pairs if _is_valid_id(given)]
-        stored_ids = deleted_ids | {each.id for each in client.read_documents(given_ids)}
+    other_ids = {each.id for each in client.read_documents(originals.keys() - ids)}
+    other_ids |= set(client.find_padded_ids(list(originals))).difference(ids)
+    pairs = [(originals[remove_id_padding(each)], each) for each in sorted(other_ids)]
+    given_ids = [given for given, _ in pairs if _is_valid_id(given)]
+    stored_ids = deleted_ids | {each.id for each in client.read_documents(given_ids)}
     return [_describe_spelling("id", given, other, given not in stored_ids) for given, other in pairs]
 
 
-def _find_case_spellings(client: "Client", case_ids: list[str]) -> list[_StoredSpelling]:
-    """Formats differ in a case's padding, so one case can be stored in two spellings."""
+def _find_unmarked_chunks(client: "Client", ids: list[str]) -> list[_StoredSpelling]:
+    """The gateway keeps the first release's chunks, which have no mark. Each has its row's metadata."""
+    candidate_ids = set(client.find_chunk_ids(filter(_is_valid_id, ids))).difference(ids)
+    candidates = [
+        (each, get_parent_id(each.id) or "")
+        for each in client.read_documents(candidate_ids)
+        if each.is_chunk is None and each.metadata.get("case_id") not in (None, each.id)
+    ]
+    rows = {each.id: each for each in client.read_documents({row_id for _, row_id in candidates})}
+    return [
+        _StoredSpelling(
+            f"id={each.id!r} is stored, and may be an unmarked chunk of id={row_id!r}; pass it if it is", True
+        )
+        for each, row_id in candidates
+        if rows.get(row_id, each).metadata == each.metadata
+    ]
+
+
+def _find_case_spellings(client: "Client", case_ids: list[str], ids: list[str]) -> list[_StoredSpelling]:
+    """Formats differ in a case's padding, so one case can be stored in two spellings.
+
+    A record without a case has no case to delete, although earlier releases deleted it as a case of its id.
+    """
     originals = {
         other: each for each in case_ids for other in _list_case_spellings(each) if _is_valid_id(other)
     }
     stored_ids = {each.case_id for each in client.list_case_documents(list(originals), ignore_padding=True)}
     pairs = [(originals[each.strip()], each) for each in sorted(stored_ids.difference(case_ids))]
-    return [
+    spellings = [
         _describe_spelling("case_id", given, other, given not in stored_ids or given.strip() == other.strip())
         for given, other in pairs
     ]
+    for record in client.read_documents(originals.keys() - ids):
+        if record.source == OWN_CASE_SOURCE or record.metadata.get("case_id") in (None, ""):
+            case_id = originals[record.id]
+            detail = (
+                f"id={record.id!r} is stored without a case, and is not deleted with case_id={case_id!r}; "
+                "pass its id if you mean it"
+            )
+            spellings.append(_StoredSpelling(detail, case_id not in stored_ids))
+    return spellings
 
 
 def _describe_spelling(name: str, given: str, other: str, is_error: bool) -> _StoredSpelling:
@@ -179,7 +194,7 @@ def _list_id_spellings(document_id: str) -> set[str]:
 
 def _list_case_spellings(case_id: str) -> set[str]:
     loaded_id = respell_case_id(normalize_case_id(_read_cell(case_id)))
-    spellings = (case_id, loaded_id, OWN_CASE_PREFIX + case_id, case_id.removeprefix(OWN_CASE_PREFIX))
+    spellings = (case_id, loaded_id, _OWN_CASE_PREFIX + case_id, case_id.removeprefix(_OWN_CASE_PREFIX))
     return set(map(str.strip, spellings))
 
 

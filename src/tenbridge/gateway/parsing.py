@@ -1,14 +1,19 @@
 """Decodes ids, documents and NDJSON lines. Sizes are checked first, because decoding holds the event loop."""
 
 import reprlib
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 from urllib.parse import unquote
 
 import msgspec
-from msgspec.structs import replace
 
 from tenbridge.errors import InvalidRequestError, LimitExceededError
-from tenbridge.limits import MAX_METADATA_BYTES, MAX_QUERY_BYTES, MAX_TEXT_BYTES
+from tenbridge.limits import (
+    MAX_METADATA_BYTES,
+    MAX_QUERY_BYTES,
+    MAX_RECORD_BYTES,
+    MAX_RECORD_CHUNKS,
+    MAX_TEXT_BYTES,
+)
 from tenbridge.protocol.api import DocumentLine, PutDocumentRequest, TrainingPairLine
 from tenbridge.protocol.document_limits import check_id, check_size, create_record
 from tenbridge.protocol.documents import Document, TrainingPair
@@ -20,6 +25,8 @@ T = TypeVar("T")
 
 # A valid line is shorter than this even if every byte of it is written as a six-byte escape.
 MAX_LINE_BYTES = 2 * 1024 * 1024
+# Escapes at most triple the size of any text but control characters.
+MAX_CHUNKED_LINE_BYTES = 4 * MAX_RECORD_BYTES
 MAX_ESCAPED_METADATA_BYTES = 6 * MAX_METADATA_BYTES
 # The event loop serves searches between slices, which take about a millisecond to parse.
 SLICE_LINES = 512
@@ -33,6 +40,13 @@ _EncodedDocument: Any = msgspec.defstruct(
     forbid_unknown_fields=True,
     omit_defaults=True,
 )
+
+
+class RecordPut(NamedTuple):
+    """`condition` is the revision with which the record must exist, or whether it must exist."""
+
+    chunks: list[Document]
+    condition: bool | int | None = None
 
 
 def check_query(query: str) -> None:
@@ -52,22 +66,24 @@ def decode_path_id(encoded_id: str) -> str:
     return document_id
 
 
-def parse_document_body(document_id: str, body: bytes) -> Document:
+def parse_document_body(document_id: str, body: bytes) -> RecordPut:
     parsed = _decode_document(body, PutDocumentRequest)
-    return create_record(DocumentLine(document_id, parsed.text, parsed.metadata, parsed.private))[0]
+    line = DocumentLine(document_id, parsed.text, parsed.metadata, parsed.private, chunks=parsed.chunks)
+    return RecordPut(create_record(line))
 
 
-def parse_document_line(line: bytes) -> tuple[str, tuple[Document, bool | int | None], int]:
+def parse_document_line(line: bytes) -> tuple[str, RecordPut, int]:
     """Return the id that selects the shard, the item, and an upper bound of the item's size in bytes."""
     parsed = _decode_document(line, DocumentLine)
-    document = create_record(replace(parsed, chunks=None))[0]
-    condition = parsed.if_revision or parsed.if_exists
-    return document.id, (document, condition), len(line) + len(document.metadata)
+    chunks = create_record(parsed)
+    size = len(line) + len(chunks) * len(chunks[0].metadata) + (len(chunks) - 1) * len(chunks[-1].id)
+    return parsed.id, RecordPut(chunks, parsed.if_revision or parsed.if_exists), size
 
 
 def parse_pair_line(line: bytes) -> tuple[str, TrainingPair, int]:
     """Return the same as `parse_document_line`."""
-    _check_line_size(line)
+    if len(line) > MAX_LINE_BYTES:
+        raise _create_size_error(len(line))
     parsed = decode_json(line, TrainingPairLine)
     check_query(parsed.query)
     check_id(parsed.document_id, "document_id")
@@ -82,7 +98,7 @@ class _LineIdentity(msgspec.Struct):
 def find_line_id(line: bytes) -> str | None:
     """Return the id of a refused line, if it can be read."""
     try:
-        identity = decode_json(line, _LineIdentity) if len(line) <= MAX_LINE_BYTES else _LineIdentity()
+        identity = decode_json(line, _LineIdentity) if _fits_line_limit(line) else _LineIdentity()
     except InvalidRequestError:
         return None
     return identity.document_id if identity.id is None else identity.id
@@ -104,16 +120,26 @@ def _limit_document_size(content: bytes) -> bytes:
     """
     if len(content) <= MAX_ESCAPED_METADATA_BYTES:
         return content
-    _check_line_size(content)
+    if not _fits_line_limit(content):
+        raise _create_size_error(len(content))
     document = decode_json(content, _EncodedDocument)
+    chunks = bytes(document.chunks)
+    if len(content) - len(chunks) > MAX_LINE_BYTES:
+        raise _create_size_error(len(content))
+    # The decoder would build the whole list before it checks its length.
+    if chunks.count(b'"') - chunks.count(b'\\"') > 2 * MAX_RECORD_CHUNKS:
+        raise LimitExceededError(f"chunks exceeds the limit of {MAX_RECORD_CHUNKS} values")
     if (size := len(bytes(document.metadata).translate(None, b" \t\r\n"))) > MAX_ESCAPED_METADATA_BYTES:
         raise LimitExceededError(f"metadata has {size} bytes, above the limit of {MAX_METADATA_BYTES} bytes")
     return msgspec.json.encode(document)
 
 
-def _check_line_size(line: bytes) -> None:
-    if len(line) > MAX_LINE_BYTES:
-        raise LimitExceededError(
-            f"the JSON value has {len(line)} bytes; text has a limit of {MAX_TEXT_BYTES} bytes, "
-            f"and metadata of {MAX_METADATA_BYTES} bytes"
-        )
+def _fits_line_limit(line: bytes) -> bool:
+    return len(line) <= MAX_LINE_BYTES or (len(line) <= MAX_CHUNKED_LINE_BYTES and b'"chunks"' in line)
+
+
+def _create_size_error(size: int) -> LimitExceededError:
+    return LimitExceededError(
+        f"the JSON value has {size} bytes; text has a limit of {MAX_TEXT_BYTES} bytes, metadata of "
+        f"{MAX_METADATA_BYTES} bytes, and a record of chunks of {MAX_RECORD_BYTES} bytes"
+    )

@@ -21,6 +21,7 @@ from tenbridge.node.builds.training_policy import TrainingPolicy
 from tenbridge.node.documents.access_requests import ForeignAccessService, ShardAccessService
 from tenbridge.node.documents.backup import BackupService
 from tenbridge.node.documents.case_deletion import CaseDeletionService
+from tenbridge.node.documents.legacy_chunks import LegacyChunkService
 from tenbridge.node.documents.lookups import DocumentLookupService
 from tenbridge.node.documents.service import DocumentService
 from tenbridge.node.maintenance.erasure import ErasureService
@@ -36,6 +37,7 @@ from tenbridge.node.state.placement import PlacementRecorder, check_placement
 from tenbridge.node.state.policy import PolicyService
 from tenbridge.node.state.positions import PositionService
 from tenbridge.node.state.readmission import ReadmissionService
+from tenbridge.node.state.reserved_ids import check_reserved_ids
 from tenbridge.node.state.rollout import SiteControl
 from tenbridge.node.state.shards import LocalShards
 from tenbridge.node.state.versions import VersionSlots
@@ -62,6 +64,7 @@ def run(config_path: Path) -> None:
             fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError as error:
             raise ConfigurationError(f"data_directory={config.data_directory} is in use") from error
+        check_reserved_ids(config.data_directory)
         check_placement(config.data_directory, site, config.name)
         remove_staging_directory(config.data_directory)
         run_service(config.name, partial(_serve, config_path, config, consortium))
@@ -119,7 +122,7 @@ async def _run_services(
     documents = DocumentService(network, shards, slots, control, loss_guard, tasks)
     BackupService(network, shards, documents, loss_guard, tasks)
     CaseDeletionService(network, shards, control)
-    DocumentLookupService(network, shards)
+    LegacyChunkService(network, shards, DocumentLookupService(network, shards))
     policy = PolicyService(network, shards, directory, tasks)
     SearchService(network, consortium, shards, control, policy, audit, budget)
     ForeignAccessService(network, audit)

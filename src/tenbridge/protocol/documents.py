@@ -1,8 +1,8 @@
 """Reads and writes of one shard's documents.
 
 Writes go to the shard's leader. `key` is the idempotency key: a shard applies each key once and returns
-the first result to every repetition. A request holds at most `MAX_ENTRY_DOCUMENTS` documents or
-`MAX_ENTRY_ITEMS` other items and, unless it holds only one, `MAX_ENTRY_BYTES` bytes.
+the first result to every repetition. Unless it holds only one record or item, a request holds at most
+`MAX_ENTRY_BYTES` bytes, and `MAX_ENTRY_DOCUMENTS` documents or `MAX_ENTRY_ITEMS` other items.
 """
 
 import hashlib
@@ -66,18 +66,23 @@ class StoredPair(TrainingPair, frozen=True):
 
 
 class PutRequest(Struct, frozen=True):
-    """An integer in `if_exists` is the revision with which that document must exist."""
+    """`documents` are all chunks of distinct records. An integer in `if_exists` is a required revision.
+
+    Nothing is saved once `cancellation_key` is applied.
+    """
 
     shard: int
     key: bytes
     documents: list[Document]
     if_exists: dict[str, bool | int] = {}
+    cancellation_key: bytes | None = None
 
 
 class PutReply(Struct, frozen=True):
-    """Document i has revision `first_revision + i`."""
+    """Document i has revision `first_revision + i`. Those at `linked_indexes` may have legacy chunks."""
 
     first_revision: int
+    linked_indexes: list[int] = []
 
 
 class DeleteRequest(Struct, frozen=True):
@@ -86,13 +91,33 @@ class DeleteRequest(Struct, frozen=True):
     ids: list[str]
 
 
+class DeleteReply(Struct, frozen=True):
+    """The ids at `linked_indexes` may have legacy chunks."""
+
+    linked_indexes: list[int]
+
+
+class LinkRequest(Struct, frozen=True):
+    """Says whether the records with these `hash_document_id` values may have legacy chunks."""
+
+    shard: int
+    digests: list[bytes]
+    is_linked: bool
+
+
+class LegacyDeletionRequest(Struct, frozen=True):
+    """Deletes each `ID#N` with `is_chunk`, unless 1 < N <= `chunk_counts[ID]` or it is in `except_ids`."""
+
+    shard: int
+    key: bytes
+    chunk_counts: dict[str, int]
+    except_ids: list[str]
+
+
 class DeleteCasesRequest(Struct, frozen=True):
     """Deletes the shard's documents whose `metadata.case_id` is in `case_ids`, and replies with their count.
 
     `except_id_slices` are MessagePack arrays of ids to keep, so that no process decodes all of them at once.
-
-    `tenbridge load` may move a chunk from `ID#2` to `ID#02`, on a shard that the deletion has passed. So once
-    all shards have replied, each gets a second request with `moved_chunks_only`, which ends with the barrier.
     """
 
     shard: int
@@ -100,7 +125,6 @@ class DeleteCasesRequest(Struct, frozen=True):
     case_ids: list[str]
     except_id_slices: list[bytes]
     dry_run: bool = False
-    moved_chunks_only: bool = False
 
 
 class CaseListRequest(Struct, frozen=True):
@@ -164,7 +188,11 @@ class ReadReply(Struct, frozen=True):
 
 
 PUT_DOCUMENTS = Method("put_documents", PutRequest, PutReply, Caller.OWN_GATEWAY, bulk=True)
-DELETE_DOCUMENTS = Method("delete_documents", DeleteRequest, Empty, Caller.OWN_GATEWAY)
+DELETE_DOCUMENTS = Method("delete_documents", DeleteRequest, DeleteReply, Caller.OWN_GATEWAY)
+LINK_CHUNKS = Method("link_chunks", LinkRequest, Empty, Caller.OWN_GATEWAY)
+DELETE_LEGACY_CHUNKS = Method(
+    "delete_legacy_chunks", LegacyDeletionRequest, Empty, Caller.OWN_GATEWAY, bulk=True
+)
 DELETE_CASES = Method("delete_cases", DeleteCasesRequest, int, Caller.OWN_GATEWAY, bulk=True)
 LIST_CASE_DOCUMENTS = Method(
     "list_case_documents", CaseListRequest, CaseListReply, Caller.OWN_GATEWAY, bulk=True

@@ -13,6 +13,7 @@ import msgspec
 
 from tenbridge.clock import read_clock
 from tenbridge.errors import ConfigurationError
+from tenbridge.limits import MAX_FRAME_BYTES
 from tenbridge.replication.leases import ClockMonitor
 from tenbridge.replication.messages import (
     Chunk,
@@ -46,6 +47,14 @@ _SNAPSHOT_MESSAGES = (SnapshotOffer, ChunkRequest, Chunk)
 
 def get_group_directory(directory: Path, group: int) -> Path:
     return directory / f"shard-{group}"
+
+
+def _encode_payloads(messages: list[Message]) -> list[bytes]:
+    """Several groups' largest entries exceed one frame together, and the peer would close the connection."""
+    payload = encode_messages(messages)
+    return (
+        [payload] if len(payload) <= MAX_FRAME_BYTES // 2 else [encode_messages([each]) for each in messages]
+    )
 
 
 def _choose_heartbeat_phase(groups: Mapping[int, tuple[Sequence[str], StateMachine]]) -> float:
@@ -210,7 +219,8 @@ class ReplicationHost:
             self._process_groups(self._loop)
             outgoing, self._outgoing = self._outgoing, defaultdict(list)
             for peer, messages in outgoing.items():
-                self._send_payload(peer, encode_messages(messages))
+                for payload in _encode_payloads(messages):
+                    self._send_payload(peer, payload)
         except Exception as error:
             self._report_failure(error)
 

@@ -53,7 +53,8 @@ class Timing:
 class LogLimits:
     """Limits of one replica."""
 
-    max_entry_bytes: int = 8 * _MIB
+    # The largest record, with its ids, and its vectors under two models of the highest dimension.
+    max_entry_bytes: int = 32 * _MIB
     # Sent to one follower and not yet acknowledged. Eight groups stay below the transport's 32 MB.
     window_bytes: int = 2 * _MIB
     # Proposals are refused above either of these.

@@ -1,7 +1,7 @@
 """The routes that read and write the own site's documents."""
 
 from collections.abc import Awaitable, Callable
-from itertools import chain, islice
+from itertools import islice
 
 import msgspec
 from aiohttp import web
@@ -24,6 +24,7 @@ from tenbridge.protocol.api import (
     PutDocumentResponse,
     TrainingPairLine,
 )
+from tenbridge.protocol.document_limits import check_record_id
 from tenbridge.protocol.documents import GET_DOCUMENT, GetRequest, compute_shard
 from tenbridge.transport.network import SiteClient
 from tenbridge.web.json import JSON_MEDIA_TYPE, create_json_response, decode_json
@@ -55,7 +56,7 @@ class DocumentRoutes:
                 "POST",
                 "/v1/documents",
                 self._put_documents,
-                "Save documents, one per line",
+                "Save records, one per line",
                 DocumentLine,
                 BulkResponse,
                 NDJSON_MEDIA_TYPE,
@@ -73,18 +74,18 @@ class DocumentRoutes:
                 "PUT",
                 _DOCUMENT_PATH,
                 self._put_document,
-                "Save one document",
+                "Save one record, in place of all its chunks",
                 PutDocumentRequest,
                 PutDocumentResponse,
             ),
             create_route(
-                "DELETE", _DOCUMENT_PATH, self._delete_document, "Delete one document", None, DeletionResponse
+                "DELETE", _DOCUMENT_PATH, self._delete_document, "Delete one record", None, DeletionResponse
             ),
             create_route(
                 "POST",
                 "/v1/deletions",
                 self._delete_documents,
-                "Delete documents or whole cases",
+                "Delete records or whole cases",
                 DeletionRequest,
                 DeletionResponse,
             ),
@@ -146,11 +147,13 @@ class DocumentRoutes:
         return await self._writer.add_training_pairs(write)
 
     async def _put_document(self, request: web.Request, write: WriteRequest) -> PutDocumentResponse:
-        document = parse_document_body(_read_path_id(request), write.body)
-        return PutDocumentResponse(document.id, await self._writer.put_document(write, document))
+        record_id = _read_path_id(request)
+        revision = await self._writer.put_record(write, parse_document_body(record_id, write.body))
+        return PutDocumentResponse(record_id, revision)
 
     async def _delete_document(self, request: web.Request, write: WriteRequest) -> DeletionResponse:
-        await self._writer.delete_documents(write, [_read_path_id(request)])
+        check_record_id(record_id := _read_path_id(request))
+        await self._writer.delete_documents(write, [record_id])
         return DeletionResponse(1)
 
     async def _delete_documents(self, request: web.Request, write: WriteRequest) -> DeletionResponse:
@@ -165,8 +168,6 @@ class DocumentRoutes:
             dry_run=dry_run,
         )
         await record_write_attempt(request)
-        if case_ids:
-            await self._writer.check_case_deletion(case_ids, chain(deletion.ids, deletion.except_ids))
         await self._writer.delete_documents(write, deletion.ids)
         document_count = 0
         if case_ids:
@@ -190,8 +191,14 @@ class DocumentRoutes:
         if reply.document is None:
             raise NotFoundError(f"id={document_id!r} names no document of this site")
         metadata = msgspec.json.decode(reply.document.metadata)
+        chunk_count = None if reply.document.chunk_count == 1 else reply.document.chunk_count
         return create_json_response(
             DocumentResponse(
-                document_id, reply.document.text, metadata, reply.revision, bool(reply.document.private)
+                document_id,
+                reply.document.text,
+                metadata,
+                reply.revision,
+                bool(reply.document.private),
+                chunk_count,
             )
         )

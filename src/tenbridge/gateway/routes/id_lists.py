@@ -3,14 +3,14 @@
 import asyncio
 import re
 import reprlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 
 from tenbridge.errors import InvalidRequestError, LimitExceededError
 from tenbridge.gateway.parsing import SLICE_BYTES, SLICE_LINES
 from tenbridge.limits import MAX_CASE_IDS, MAX_ID_BYTES, MAX_LOOKUP_IDS
 from tenbridge.protocol.api import DeletionRequest, IdListRequest
-from tenbridge.protocol.document_limits import check_id
+from tenbridge.protocol.document_limits import check_id, check_record_id
 from tenbridge.web.json import decode_json
 
 # These patterns only find where to cut. The JSON decoder validates every part.
@@ -28,6 +28,7 @@ class IdList:
     slices: list[memoryview] = field(default_factory=list)
     last_ids: list[str] = field(default_factory=list)
     id_count: int = 0
+    check_value: Callable[[str, str], None] = check_id
 
     def __iter__(self) -> Iterator[str]:
         for content in self.slices:
@@ -54,7 +55,7 @@ class IdList:
         for value in ids:
             if self.id_count == self.max_count:
                 raise InvalidRequestError(f"{self.name} exceeds the limit of {self.max_count} values")
-            check_id(value, f"{self.name}[{self.id_count}]")
+            self.check_value(value, f"{self.name}[{self.id_count}]")
             self.id_count += 1
 
 
@@ -69,29 +70,32 @@ class Deletion:
 
 
 async def parse_deletion(body: bytes) -> Deletion:
-    remainder, lists = await _split_body(body, {"ids": None, "case_ids": MAX_CASE_IDS, "except_ids": None})
+    ids = IdList("ids", None, check_value=check_record_id)
+    case_ids, except_ids = IdList("case_ids", MAX_CASE_IDS), IdList("except_ids", None)
+    remainder = await _split_body(body, ids, case_ids, except_ids)
     request = decode_json(remainder, DeletionRequest)
     if request.case_ids is None and (request.ids is None or request.except_ids):
         raise InvalidRequestError("expected ids or case_ids; except_ids needs case_ids")
     if request.dry_run and request.ids:
         raise InvalidRequestError("dry_run=true counts the documents of case_ids, and accepts no ids")
     return Deletion(
-        lists["ids"].add_last_ids(request.ids),
-        lists["case_ids"].add_last_ids(request.case_ids),
-        lists["except_ids"].add_last_ids(request.except_ids),
+        ids.add_last_ids(request.ids),
+        case_ids.add_last_ids(request.case_ids),
+        except_ids.add_last_ids(request.except_ids),
         request.dry_run,
     )
 
 
 async def parse_id_list(body: bytes) -> list[str]:
-    remainder, lists = await _split_body(body, {"ids": MAX_LOOKUP_IDS})
-    return list(lists["ids"].add_last_ids(decode_json(remainder, IdListRequest).ids))
+    ids = IdList("ids", MAX_LOOKUP_IDS)
+    remainder = await _split_body(body, ids)
+    return list(ids.add_last_ids(decode_json(remainder, IdListRequest).ids))
 
 
-async def _split_body(body: bytes, max_counts: dict[str, int | None]) -> tuple[bytes, dict[str, IdList]]:
-    """Cut all strings but the last out of each array. Return the remaining JSON, and the lists by field."""
+async def _split_body(body: bytes, *id_lists: IdList) -> bytes:
+    """Move all strings but the last from each array to the list of that name. Return the remaining JSON."""
     remainder, position = b"", 0
-    lists = {name: IdList(name, max_count) for name, max_count in max_counts.items()}
+    lists = {each.name: each for each in id_lists}
     unread_names = set(lists)
     while match := _ARRAY_START.match(body, position, position + SLICE_BYTES - len(remainder)):
         if (name := decode_json(match["name"], str)) not in unread_names:
@@ -110,4 +114,4 @@ async def _split_body(body: bytes, max_counts: dict[str, int | None]) -> tuple[b
             f"the body has {size} bytes besides its ids, above the limit of {SLICE_BYTES} bytes; "
             f"expected strings of up to {MAX_ID_BYTES} bytes at offset={position}"
         )
-    return remainder + body[position:], lists
+    return remainder + body[position:]

@@ -22,6 +22,7 @@ class Chunk(Generic[ItemT]):
     ids: list[str] = field(default_factory=list)
     positions: list[int] = field(default_factory=list)
     size: int = 0
+    weight: int = 0
 
 
 class WritePipeline(Generic[ItemT]):
@@ -37,11 +38,13 @@ class WritePipeline(Generic[ItemT]):
         send_chunk: Callable[[Chunk[ItemT]], Awaitable[None]],
         max_in_flight: int,
         max_items: int = MAX_ENTRY_ITEMS,
+        get_weight: Callable[[ItemT], int] = lambda item: 1,
     ) -> None:
-        """`max_in_flight` counts the chunks of one shard."""
+        """`max_in_flight` counts the chunks of one shard. `max_items` limits the sum of `get_weight`."""
         self._send_chunk = send_chunk
         self._max_in_flight = max_in_flight
         self._max_items = max_items
+        self._get_weight = get_weight
         self._open_chunks = [Chunk[ItemT](shard, 0) for shard in range(shard_count)]
         self._in_flight: list[dict[asyncio.Future[None], set[str]]] = [{} for _ in range(shard_count)]
         self._full_chunks: list[Chunk[ItemT]] = []
@@ -69,14 +72,15 @@ class WritePipeline(Generic[ItemT]):
         """The chunks depend on the items alone, never on timing. `shard` defaults to that of the id."""
         if shard is None:
             shard = compute_shard(document_id, len(self._open_chunks))
-        chunk = self._open_chunks[shard]
-        if len(chunk.items) >= self._max_items or (chunk.size + size > MAX_ENTRY_BYTES and chunk.items):
+        chunk, weight = self._open_chunks[shard], self._get_weight(item)
+        if chunk.items and (chunk.weight + weight > self._max_items or chunk.size + size > MAX_ENTRY_BYTES):
             self._full_chunks.append(chunk)
             chunk = self._open_chunks[shard] = Chunk(shard, chunk.number + 1)
         chunk.items.append(item)
         chunk.ids.append(document_id)
         chunk.positions.append(position)
         chunk.size += size
+        chunk.weight += weight
 
     async def send_full_chunks(self) -> None:
         """Wait until the shards have room for the full chunks, and let the event loop run other work."""

@@ -4,12 +4,14 @@ import asyncio
 import codecs
 import io
 from collections.abc import Awaitable, Callable, Iterable
+from functools import partial
 
 import msgspec
 from msgspec.structs import replace
 
 from tenbridge.clock import read_clock
 from tenbridge.errors import (
+    ConflictError,
     InvalidRequestError,
     LimitExceededError,
     NotFoundError,
@@ -19,12 +21,13 @@ from tenbridge.errors import (
 from tenbridge.gateway.parsing import (
     SLICE_BYTES,
     SLICE_LINES,
+    RecordPut,
     find_line_id,
     parse_document_line,
     parse_pair_line,
 )
 from tenbridge.gateway.writes.bodies import WriteRequest, hash_request
-from tenbridge.gateway.writes.own_cases import check_own_cases
+from tenbridge.gateway.writes.legacy_chunks import LegacyChunkCleanup
 from tenbridge.gateway.writes.pipeline import Chunk, ItemT, WritePipeline
 from tenbridge.limits import MAX_ENTRY_BYTES, MAX_ENTRY_DOCUMENTS, MAX_ENTRY_ITEMS, MAX_ID_BYTES
 from tenbridge.protocol.api import BulkResponse, CancellationRequest, LineError
@@ -37,7 +40,6 @@ from tenbridge.protocol.documents import (
     DeleteCasesRequest,
     DeleteRequest,
     Document,
-    PutReply,
     PutRequest,
     TrainingPair,
     compute_shard,
@@ -53,7 +55,17 @@ MAX_CHUNKS_IN_FLIGHT = 4
 MAX_DELETE_CHUNKS_IN_FLIGHT = 64
 MAX_LINE_ERRORS = 100_000
 # No chunk of ids in the same request has these numbers, so their idempotency keys differ.
-CASE_CHUNK_NUMBER, MOVED_CHUNK_NUMBER = -1, -2
+CASE_CHUNK_NUMBER, CANCELLATION_NUMBER = -1, -2
+
+
+def _merge_records(puts: Iterable[RecordPut]) -> list[Document]:
+    """Return the chunks of each id's last record. Without a flag, it keeps that of the previous one."""
+    records: dict[str, list[Document]] = {}
+    for chunks, _ in puts:
+        if (previous := records.pop(chunks[0].id, None)) and chunks[0].private is None:
+            chunks = [replace(each, private=previous[0].private) for each in chunks]
+        records[chunks[0].id] = chunks
+    return [document for chunks in records.values() for document in chunks]
 
 
 class DocumentWriter:
@@ -66,23 +78,33 @@ class DocumentWriter:
         self._barrier_timeout_s = 2 * lease_duration_s
         self._delete_timeout_s = WRITE_TIMEOUT_S + self._barrier_timeout_s
 
-    async def put_document(self, write: WriteRequest, document: Document) -> int:
-        """Return the revision."""
-        shard = compute_shard(document.id, self._shard_count)
-        request = PutRequest(shard, write.derive_key(shard, 0), [document])
-        return (await self._send_put(request, WRITE_TIMEOUT_S)).first_revision
+    async def put_record(self, write: WriteRequest, put: RecordPut) -> int:
+        """Return the revision of the first chunk."""
+        cleanup = self._create_cleanup(write)
+        chunk = Chunk(compute_shard(put.chunks[0].id, self._shard_count), 0, [put])
+        # The node paces a record of several chunks like a bulk put.
+        timeout_s = BULK_WRITE_TIMEOUT_S if len(put.chunks) > 1 else WRITE_TIMEOUT_S
+        revision = await self._send_put(write, chunk, cleanup, timeout_s)
+        await cleanup.delete_chunks()
+        return revision
 
     async def put_documents(self, write: WriteRequest) -> BulkResponse:
-        async def send_chunk(chunk: Chunk[tuple[Document, bool | int | None]]) -> list[LineError]:
-            documents = [document for document, _ in chunk.items]
-            if_exists = {document.id: exists for document, exists in chunk.items if exists is not None}
-            request = PutRequest(
-                chunk.shard, write.derive_key(chunk.shard, chunk.number), documents, if_exists
-            )
-            await self._send_put(request, BULK_WRITE_TIMEOUT_S)
+        cleanup = self._create_cleanup(write)
+
+        async def send_chunk(chunk: Chunk[RecordPut]) -> list[LineError]:
+            await self._send_put(write, chunk, cleanup, BULK_WRITE_TIMEOUT_S)
             return []
 
-        return await self._load_lines(write.body, parse_document_line, send_chunk, MAX_ENTRY_DOCUMENTS)
+        try:
+            response = await self._load_lines(
+                write.body, parse_document_line, send_chunk, MAX_ENTRY_DOCUMENTS, lambda put: len(put.chunks)
+            )
+        except ConflictError:
+            # Other lines may be saved, and no retry follows a 409.
+            await cleanup.delete_chunks()
+            raise
+        await cleanup.delete_chunks()
+        return response
 
     async def add_training_pairs(self, write: WriteRequest) -> BulkResponse:
         async def send_chunk(chunk: Chunk[TrainingPair]) -> list[LineError]:
@@ -97,24 +119,15 @@ class DocumentWriter:
         return await self._load_lines(write.body, parse_pair_line, send_chunk, MAX_ENTRY_ITEMS)
 
     async def delete_documents(self, write: WriteRequest, ids: Iterable[str]) -> None:
+        cleanup = self._create_cleanup(write)
+
         async def send_chunk(chunk: Chunk[str]) -> None:
             request = DeleteRequest(chunk.shard, write.derive_key(chunk.shard, chunk.number), chunk.items)
-            await self._call_leader(chunk.shard, DELETE_DOCUMENTS, request, self._delete_timeout_s)
+            reply = await self._call_leader(chunk.shard, DELETE_DOCUMENTS, request, self._delete_timeout_s)
+            cleanup.add_records({chunk.items[index]: 1 for index in reply.linked_indexes})
 
         await self._send_ids(ids, send_chunk)
-
-    async def check_case_deletion(self, case_ids: list[str], listed_ids: Iterable[str]) -> None:
-        """Raise ConflictError if a row without a case shares one of `case_ids`, and is not in `listed_ids`.
-
-        This precedes the deletion of any id, which could leave that row alone in the case.
-        """
-        possible_row_ids = set(case_ids)
-
-        async def exclude_ids(chunk: Chunk[str]) -> None:
-            possible_row_ids.difference_update(chunk.items)
-
-        await self._send_ids(listed_ids, exclude_ids)
-        await check_own_cases(self._call_leader, self._shard_count, possible_row_ids)
+        await cleanup.delete_chunks()
 
     async def delete_cases(
         self, write: WriteRequest, case_ids: list[str], except_ids: Iterable[str], *, dry_run: bool
@@ -129,16 +142,6 @@ class DocumentWriter:
             requests[chunk.shard].except_id_slices.append(msgspec.msgpack.encode(chunk.items))
 
         await self._send_ids(except_ids, add_slice)
-        if dry_run:
-            return await self._send_case_deletions(requests)
-        document_count = await self._send_case_deletions(requests)
-        second_requests = [
-            replace(each, key=write.derive_key(each.shard, MOVED_CHUNK_NUMBER), moved_chunks_only=True)
-            for each in requests
-        ]
-        return document_count + await self._send_case_deletions(second_requests)
-
-    async def _send_case_deletions(self, requests: list[DeleteCasesRequest]) -> int:
         timeout_s = BULK_WRITE_TIMEOUT_S + self._delete_timeout_s
         calls = (self._call_leader(request.shard, DELETE_CASES, request, timeout_s) for request in requests)
         document_count = 0
@@ -155,10 +158,10 @@ class DocumentWriter:
             bytes.fromhex(cancellation.body_sha256),
         )
         write = WriteRequest(b"", hash_request(client_key, "POST", cancellation.path, body_sha256))
-        # A chunk that is full by size exceeds MAX_ENTRY_BYTES together with the next one, and an item's
-        # size is under 6 times its line's: it includes the metadata, in which 1e15 is written out.
+        # A chunk that is full by size exceeds MAX_ENTRY_BYTES together with the next one, and an item's size
+        # is at most its line's. Records have no such bound, so their entries check the cancellation's key.
         chunk_count = (
-            1 + cancellation.item_count // MAX_ENTRY_ITEMS + 12 * cancellation.body_bytes // MAX_ENTRY_BYTES
+            1 + cancellation.item_count // MAX_ENTRY_ITEMS + 2 * cancellation.body_bytes // MAX_ENTRY_BYTES
         )
         slots = asyncio.Semaphore(MAX_DELETE_CHUNKS_IN_FLIGHT * self._shard_count)
 
@@ -167,7 +170,7 @@ class DocumentWriter:
             async with slots:
                 await self._call_leader(shard, DELETE_DOCUMENTS, request, self._delete_timeout_s)
 
-        numbers = [CASE_CHUNK_NUMBER, MOVED_CHUNK_NUMBER, *range(chunk_count)]
+        numbers = [CASE_CHUNK_NUMBER, CANCELLATION_NUMBER, *range(chunk_count)]
         await asyncio.gather(
             *(cancel_chunk(shard, number) for number in numbers for shard in range(self._shard_count))
         )
@@ -187,6 +190,7 @@ class DocumentWriter:
         parse_line: Callable[[bytes], tuple[str, ItemT, int]],
         send_chunk: Callable[[Chunk[ItemT]], Awaitable[list[LineError]]],
         max_chunk_items: int,
+        get_weight: Callable[[ItemT], int] = lambda item: 1,
     ) -> BulkResponse:
         errors: list[LineError] = []
         acknowledged_count = 0
@@ -201,7 +205,7 @@ class DocumentWriter:
         lines.seek(len(codecs.BOM_UTF8) if body.startswith(codecs.BOM_UTF8) else 0)
         slice_bytes = 0
         async with WritePipeline(
-            self._shard_count, save_chunk, MAX_CHUNKS_IN_FLIGHT, max_chunk_items
+            self._shard_count, save_chunk, MAX_CHUNKS_IN_FLIGHT, max_chunk_items, get_weight
         ) as pipeline:
             for line_number, line in enumerate(lines, 1):
                 try:
@@ -220,17 +224,35 @@ class DocumentWriter:
                     await pipeline.send_full_chunks()
         return BulkResponse(acknowledged_count, sorted(errors, key=lambda error: error.line))
 
-    async def _send_put(self, request: PutRequest, timeout_s: float) -> PutReply:
-        if any(document.private for document in request.documents):
+    def _create_cleanup(self, write: WriteRequest) -> LegacyChunkCleanup:
+        call_leader = partial(self._call_leader, timeout_s=self._delete_timeout_s)
+        return LegacyChunkCleanup(call_leader, self._shard_count, write)
+
+    async def _send_put(
+        self, write: WriteRequest, chunk: Chunk[RecordPut], cleanup: LegacyChunkCleanup, timeout_s: float
+    ) -> int:
+        """Return the revision of the first document."""
+        shard, documents = chunk.shard, _merge_records(chunk.items)
+        request = PutRequest(
+            shard,
+            write.derive_key(shard, chunk.number),
+            documents,
+            {chunks[0].id: condition for chunks, condition in chunk.items if condition is not None},
+            write.derive_key(shard, CANCELLATION_NUMBER),
+        )
+        if any(document.private for document in documents):
             timeout_s += self._barrier_timeout_s
-        return await self._call_leader(request.shard, PUT_DOCUMENTS, request, timeout_s)
+        await cleanup.link_chunks(documents)
+        reply = await self._call_leader(shard, PUT_DOCUMENTS, request, timeout_s)
+        if reply.linked_indexes:
+            # Only a line with `text` can announce legacy chunks.
+            counts = {chunks[0].id: len(chunks) == 1 and chunks[0].chunk_count for chunks, _ in chunk.items}
+            linked_ids = (documents[index].id for index in reply.linked_indexes)
+            cleanup.add_records({each: counts[each] or 1 for each in linked_ids})
+        return reply.first_revision
 
     async def _call_leader(
-        self,
-        shard: int,
-        method: Method[RequestT, ReplyT],
-        request: RequestT,
-        timeout_s: float = BULK_WRITE_TIMEOUT_S,
+        self, shard: int, method: Method[RequestT, ReplyT], request: RequestT, timeout_s: float
     ) -> ReplyT:
         """Wait out a shard's overload. It never becomes a 429, which would claim that nothing was written."""
         deadline = read_clock() + timeout_s

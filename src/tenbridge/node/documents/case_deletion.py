@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+from collections.abc import Iterator
 
 import msgspec
 import numpy as np
@@ -12,7 +13,7 @@ from tenbridge.errors import OverloadedError, VersionNotReadyError
 from tenbridge.limits import MAX_ENTRY_ITEMS
 from tenbridge.node.state.rollout import SiteControl
 from tenbridge.node.state.shards import LocalShards, ShardReplica
-from tenbridge.protocol.chunk_ids import remove_leading_zeros
+from tenbridge.protocol.chunk_ids import get_record_id, is_chunk_id
 from tenbridge.protocol.documents import (
     DELETE_CASES,
     LIST_CASE_DOCUMENTS,
@@ -22,8 +23,8 @@ from tenbridge.protocol.documents import (
     DeleteCasesRequest,
 )
 from tenbridge.protocol.method import Identity
-from tenbridge.storage.cases import get_case_id
-from tenbridge.storage.commands import DeleteRowsCommand, MarkDeletedCasesCommand
+from tenbridge.storage.cases import get_document_case_id
+from tenbridge.storage.commands import DeleteRecordRowsCommand, MarkDeletedCasesCommand
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.origins import is_current_write, read_origin
 from tenbridge.storage.rows import RowSnapshot
@@ -79,12 +80,9 @@ class CaseDeletionService:
                 raise VersionNotReadyError("the site has not yet received its first model")
             # A rebuilt site knows of no loss, but its logs have a later generation than its backups.
             may_lack_documents = replica.state.store.loss_generation or replica.log.generation
-            if may_lack_documents and not (request.dry_run or request.moved_chunks_only):
+            if may_lack_documents and not request.dry_run:
                 await _mark_deleted_cases(replica, request)
             document_count = await _delete_candidates(replica, request)
-            if document_count and request.moved_chunks_only:
-                # A moved chunk is saved empty and then overwritten, possibly after its row was selected.
-                await _delete_candidates(replica, request)
         elif replica.state.is_key_restored(request.key):
             if await _delete_candidates(replica, replace(request, dry_run=True)):
                 raise create_restored_key_error()
@@ -93,9 +91,7 @@ class CaseDeletionService:
         ):
             raise create_expired_key_error()
         if not request.dry_run:
-            await replica.commit_command(
-                DeleteRowsCommand(request.key, []), barrier=request.moved_chunks_only
-            )
+            await replica.commit_command(DeleteRecordRowsCommand(request.key, []), barrier=True)
         return document_count
 
 
@@ -117,24 +113,32 @@ async def _mark_deleted_cases(replica: ShardReplica, request: DeleteCasesRequest
 
 async def _delete_candidates(replica: ShardReplica, request: DeleteCasesRequest) -> int:
     """Slices are committed as they are verified, so a retry continues where a timeout ended."""
-    reader = replica.open_reader()
+    reader, snapshot = replica.open_reader(), replica.rows
     candidates = await _find_candidates(replica, request)
     case_ids, document_count = set(request.case_ids), 0
     slices: list[dict[int, CaseDocument]] = []
-    for start in range(0, len(candidates), MAX_ENTRY_ITEMS):
-        rows = candidates[start : start + MAX_ENTRY_ITEMS].tolist()
+    for rows in _split_between_records(snapshot, candidates):
         documents = await asyncio.to_thread(_verify_rows, reader, rows, case_ids)
-        if request.moved_chunks_only:
-            documents = {row: each for row, each in documents.items() if each.is_chunk}
         if request.dry_run:
             document_count += len(documents)
         elif documents:
             slices.append(documents)
-        if len(slices) == MAX_ENTRIES_IN_FLIGHT or start + MAX_ENTRY_ITEMS >= len(candidates):
+        if len(slices) == MAX_ENTRIES_IN_FLIGHT or rows[-1] == candidates[-1]:
             deletions = (_delete_slice(replica, request, case_ids, each) for each in slices)
             document_count += sum(await asyncio.gather(*deletions))
             slices = []
     return document_count
+
+
+def _split_between_records(snapshot: RowSnapshot, rows: NDArray[np.int64]) -> Iterator[list[int]]:
+    """A slice deletes whole records, so a second slice with one's chunks could delete its next version."""
+    start = 0
+    while start < len(rows):
+        stop = start + MAX_ENTRY_ITEMS
+        while stop < len(rows) and is_chunk_id(snapshot.get_id(int(rows[stop])).decode()):
+            stop += 1
+        yield rows[start:stop].tolist()
+        start = stop
 
 
 async def _delete_slice(
@@ -144,18 +148,18 @@ async def _delete_slice(
     document_count = 0
     while documents:
         ids = [each.id for each in documents.values()]
-        command = DeleteRowsCommand(
+        command = DeleteRecordRowsCommand(
             secrets.token_bytes(16),
             list(documents),
             [each.encode() for each in ids],
             request.key,
-            [] if request.moved_chunks_only else list({each.case_id for each in documents.values()}),
+            list({each.case_id for each in documents.values()}),
         )
         if (kept_indexes := await replica.commit_command(command)) is None:
             break
         document_count = document_count or len(documents)
         rows = replica.state.store.find_rows([ids[index] for index in kept_indexes])
-        if request.moved_chunks_only or not rows:
+        if not rows:
             break
         # A concurrent put may have moved these documents to another case of the request.
         documents = await asyncio.to_thread(
@@ -180,15 +184,13 @@ def _select_rows(
     encode_ranges = encode_padded_case_ranges if ignore_padding else encode_case_ranges
     selection = select_rows(view, snapshot, encode_ranges(request.case_ids))
     rows = np.empty(0, np.int64) if selection is None else selection.find_live_rows()
-    if isinstance(request, CaseListRequest) or not (request.except_id_slices or request.moved_chunks_only):
+    if isinstance(request, CaseListRequest) or not request.except_id_slices:
         return rows
-    rows_by_id = {snapshot.get_id(row).decode(): row for row in rows.tolist()}
-    if request.moved_chunks_only:
-        rows_by_id = {each: row for each, row in rows_by_id.items() if each != remove_leading_zeros(each)}
+    record_ids = [get_record_id(snapshot.get_id(row).decode()) for row in rows.tolist()]
+    deleted_ids = set(record_ids)
     for encoded_ids in request.except_id_slices:
-        for document_id in _decode_ids(encoded_ids):
-            rows_by_id.pop(document_id, None)
-    return np.fromiter(rows_by_id.values(), np.int64)
+        deleted_ids.difference_update(map(get_record_id, _decode_ids(encoded_ids)))
+    return rows[np.fromiter((each in deleted_ids for each in record_ids), np.bool_)]
 
 
 def _verify_rows(
@@ -199,7 +201,7 @@ def _verify_rows(
     for start in range(0, len(rows), MAX_ENTRY_ITEMS):
         part = rows[start : start + MAX_ENTRY_ITEMS]
         for row, document in zip(part, reader.read_documents(part), strict=True):
-            case_id = get_case_id(document.metadata)
+            case_id = get_document_case_id(document)
             if case_id is not None and (case_id.strip() if ignore_padding else case_id) in case_ids:
                 documents[row] = CaseDocument(document.id, case_id, document.is_chunk, document.source)
     return documents

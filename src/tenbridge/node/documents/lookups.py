@@ -34,10 +34,14 @@ class DocumentLookupService:
         network.register(FIND_CHUNK_IDS, self._find_chunk_ids)
         network.register(READ_DOCUMENTS, self._read_documents)
 
-    async def _find_chunk_ids(self, caller: Identity, request: LookupRequest) -> list[str]:
-        store = await self._get_current_store(request.shard)
+    async def find_chunk_ids(self, shard: int, parent_ids: list[str]) -> list[str]:
+        """Return the shard's live ids that consist of one of `parent_ids`, `#` and digits."""
+        store = await self._get_current_store(shard)
         index = self._indexes.setdefault(store, ChunkIndex())
-        return await asyncio.wrap_future(self._executor.submit(index.find_ids, store.rows, request.ids))
+        return await asyncio.wrap_future(self._executor.submit(index.find_ids, store.rows, parent_ids))
+
+    async def _find_chunk_ids(self, caller: Identity, request: LookupRequest) -> list[str]:
+        return await self.find_chunk_ids(request.shard, request.ids)
 
     async def _find_padded_ids(self, caller: Identity, request: LookupRequest) -> list[str]:
         store = await self._get_current_store(request.shard)

@@ -10,7 +10,7 @@ from typing import TypeVar
 
 import msgspec
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from tenbridge.clock import read_clock
 from tenbridge.encoder.base import Encoder
@@ -29,6 +29,7 @@ from tenbridge.protocol.documents import (
     PUT_DOCUMENTS,
     AddPairsReply,
     AddPairsRequest,
+    DeleteReply,
     DeleteRequest,
     Document,
     GetReply,
@@ -36,14 +37,16 @@ from tenbridge.protocol.documents import (
     PutReply,
     PutRequest,
 )
-from tenbridge.protocol.method import Empty, Identity
+from tenbridge.protocol.method import Identity
 from tenbridge.service import TaskSet
 from tenbridge.storage.commands import (
     AddPairsCommand,
     AdvanceKeyEpochCommand,
-    DeleteCommand,
+    DeleteRecordsCommand,
     PutKeepingFlagsCommand,
+    PutRecordsCommand,
 )
+from tenbridge.storage.records import read_effects
 from tenbridge.transport.network import Network
 
 T = TypeVar("T")
@@ -126,12 +129,19 @@ class DocumentService:
                     await stack.enter_async_context(
                         self._backlog_limiter.reserve_bytes(character_count, replica.require_leadership)
                     )
-            command = await self.create_put_command(replica, request.key, request.documents)
+            put = await self.create_put_command(replica, request.key, request.documents)
+            command = PutRecordsCommand(**asdict(put), cancellation_key=request.cancellation_key)
             command.if_exists = request.if_exists
             # A private document may replace a shared one, which must disappear as if it were deleted.
             # An absent flag needs no barrier, because it never hides a shared document.
             first_row = await replica.commit_command(command, barrier=bool(command.private_indexes))
-        return PutReply(replica.state.store.get_revision(_require_result(first_row)))
+        store = replica.state.store
+        first_revision = store.get_revision(_require_result(first_row))
+        effects = read_effects(store, replica.state.control.key_epoch, request.key)
+        if effects.has_removed_chunks and not command.private_indexes:
+            # Those chunks are deleted, so no replica may return them after the acknowledgement.
+            await replica.log.propose(b"", barrier=True)
+        return PutReply(first_revision, effects.linked_indexes)
 
     async def wait_for_term_index(self, replica: ShardReplica, documents: list[Document]) -> None:
         """A refused request would be sent and decoded again and again, which slows the builds too."""
@@ -180,13 +190,14 @@ class DocumentService:
         finally:
             self._waiting_character_count -= character_count
 
-    async def _delete_documents(self, caller: Identity, request: DeleteRequest) -> Empty:
-        command = DeleteCommand(request.key, [document_id.encode() for document_id in request.ids])
+    async def _delete_documents(self, caller: Identity, request: DeleteRequest) -> DeleteReply:
+        command = DeleteRecordsCommand(request.key, [document_id.encode() for document_id in request.ids])
         replica = self._shards.get_replica(request.shard)
         replica.require_leadership()
         replica.require_witnessed_entries(caller.name)
         await replica.commit_command(command, barrier=True)
-        return Empty()
+        effects = read_effects(replica.state.store, replica.state.control.key_epoch, request.key)
+        return DeleteReply(effects.linked_indexes)
 
     async def _add_pairs(self, caller: Identity, request: AddPairsRequest) -> AddPairsReply:
         command = AddPairsCommand(request.key, request.pairs)

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from tenbridge.config import SiteEntry
 from tenbridge.errors import ConfigurationError
+from tenbridge.protocol.chunk_ids import is_chunk_id
 from tenbridge.protocol.data_loss import READ_NODE_HISTORY
 from tenbridge.protocol.documents import compute_shard
 from tenbridge.protocol.method import Empty
@@ -69,6 +70,11 @@ def _has_higher_shard_count(data_directory: Path, shard_count: int, id_count: in
 
 
 def _scan_ids(data_directory: Path, shard: int) -> Iterator[bytes]:
+    """An earlier release chose another shard for a deleted id that has the suffix of a chunk."""
+    return (each for each in _scan_all_ids(data_directory, shard) if not is_chunk_id(each.decode()))
+
+
+def _scan_all_ids(data_directory: Path, shard: int) -> Iterator[bytes]:
     """The documents since the database's last flush are only in the log."""
     yield from scan_row_ids(data_directory / "documents" / f"shard-{shard}")
     for payload in scan_log_payloads(get_group_directory(data_directory / "log", shard)):

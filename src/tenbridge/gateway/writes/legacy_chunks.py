@@ -1,0 +1,89 @@
+"""Deletes the legacy chunks `ID#N` of the records that one request has replaced or deleted.
+
+They are in other shards than their record, so this follows the record's own log entry. The links of
+`storage/chunk_links.py` say which records need it.
+"""
+
+import asyncio
+import hashlib
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+from typing import Protocol
+
+import msgspec
+
+from tenbridge.gateway.writes.bodies import WriteRequest
+from tenbridge.limits import MAX_LOOKUP_IDS
+from tenbridge.protocol.chunk_ids import get_parent_id
+from tenbridge.protocol.documents import (
+    DELETE_LEGACY_CHUNKS,
+    LINK_CHUNKS,
+    Document,
+    LegacyDeletionRequest,
+    LinkRequest,
+    compute_shard,
+    hash_document_id,
+)
+from tenbridge.protocol.method import Method, ReplyT, RequestT
+
+
+class LeaderCaller(Protocol):
+    async def __call__(self, shard: int, method: Method[RequestT, ReplyT], request: RequestT) -> ReplyT: ...
+
+
+class LegacyChunkCleanup:
+    def __init__(self, call_leader: LeaderCaller, shard_count: int, write: WriteRequest) -> None:
+        self._call_leader = call_leader
+        self._shard_count = shard_count
+        self._write = write
+        self._chunk_counts: dict[str, int] = {}
+        self._saved_ids_by_parent: defaultdict[str, set[str]] = defaultdict(set)
+
+    async def link_chunks(self, documents: Iterable[Document]) -> None:
+        """Call it before saving `documents`. The legacy chunks among them outlast this request's cleanup."""
+        parent_ids = set()
+        for document in documents:
+            if document.is_chunk and (parent_id := get_parent_id(document.id)):
+                parent_ids.add(parent_id)
+                self._saved_ids_by_parent[parent_id].add(document.id)
+        await self._change_links(parent_ids, is_linked=True)
+
+    def add_records(self, chunk_counts: Mapping[str, int]) -> None:
+        """Each record keeps its legacy chunks up to its count, which includes the first chunk."""
+        self._chunk_counts |= chunk_counts
+
+    async def delete_chunks(self) -> None:
+        """A retry gets the same ids from its shards, and so derives the same idempotency keys."""
+        ids = sorted(self._chunk_counts)
+        for start in range(0, len(ids), MAX_LOOKUP_IDS):
+            chunk_counts = {each: self._chunk_counts[each] for each in ids[start : start + MAX_LOOKUP_IDS]}
+            except_ids: defaultdict[int, list[str]] = defaultdict(list)
+            for parent_id in chunk_counts:
+                for chunk_id in self._saved_ids_by_parent.get(parent_id, ()):
+                    except_ids[compute_shard(chunk_id, self._shard_count)].append(chunk_id)
+            # No chunk of the pipeline has a number of this size.
+            number = int.from_bytes(hashlib.sha256(msgspec.msgpack.encode(chunk_counts)).digest())
+            requests = (
+                LegacyDeletionRequest(
+                    shard, self._write.derive_key(shard, number), chunk_counts, except_ids[shard]
+                )
+                for shard in range(self._shard_count)
+            )
+            await self._call_shards(DELETE_LEGACY_CHUNKS, {each.shard: each for each in requests})
+            await self._change_links(
+                [each for each, chunk_count in chunk_counts.items() if chunk_count == 1], is_linked=False
+            )
+
+    async def _change_links(self, ids: Iterable[str], *, is_linked: bool) -> None:
+        requests: dict[int, LinkRequest] = {}
+        for record_id in ids:
+            shard = compute_shard(record_id, self._shard_count)
+            request = requests.setdefault(shard, LinkRequest(shard, [], is_linked))
+            request.digests.append(hash_document_id(record_id.encode()))
+        await self._call_shards(LINK_CHUNKS, requests)
+
+    async def _call_shards(self, method: Method[RequestT, ReplyT], requests: Mapping[int, RequestT]) -> None:
+        calls = (self._call_leader(shard, method, request) for shard, request in requests.items())
+        for result in await asyncio.gather(*calls, return_exceptions=True):
+            if isinstance(result, BaseException):
+                raise result
