@@ -3,6 +3,9 @@ BIN := .venv/bin
 NATIVE_SOURCES := $(shell find src/tenbridge/_native -name '*.[ch]')
 # Process tests start about 15 servers each, so one pytest worker gets four cores.
 TEST_WORKERS ?= $(shell $(PYTHON) -c "import os; print(min(8, max(1, len(os.sched_getaffinity(0)) // 4)))")
+# These runs check that answers are timely, so they share no cores with other tests.
+FAULT_RUNS := tests/faults/test_short_run.py
+FAULT_WORKERS := $(if $(filter 1 2 3,$(TEST_WORKERS)),1,2)
 LOWEST_ENVIRONMENT := build/lowest-versions
 # Together, these tests call every dependency of the package and of its langchain and parquet extras.
 LOWEST_TESTS ?= tests/audit/test_audit_log.py \
@@ -24,7 +27,9 @@ demo: install
 	$(BIN)/tenbridge demo
 
 test: install
-	OMP_NUM_THREADS=1 OPENBLAS_NUM_THREADS=1 $(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile
+	OMP_NUM_THREADS=1 OPENBLAS_NUM_THREADS=1 $(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile \
+		--ignore $(FAULT_RUNS)
+	OMP_NUM_THREADS=1 OPENBLAS_NUM_THREADS=1 $(BIN)/pytest --numprocesses $(FAULT_WORKERS) $(FAULT_RUNS)
 
 test-lowest-versions: install
 	$(BIN)/uv venv --quiet --clear --python $(BIN)/python $(LOWEST_ENVIRONMENT)

@@ -38,6 +38,7 @@ def parse_arguments():
     )
     workload.add_argument("--large-k", action="store_true", help="add overlapping searches with k >= 64")
     workload.add_argument("--full-recall", action="store_true", help="the consortium has recall_target=1")
+    workload.add_argument("--abstaining-sites", type=int, default=0, help="so many opt out of training")
     workload.add_argument("--min-cutovers", type=int, default=1)
     workload.add_argument("--min-coverage", type=float, default=0.6, help="the consortium's setting")
     workload.add_argument("--round-timeout", type=float, default=30, help="the consortium's round_timeout_s")
@@ -100,6 +101,7 @@ async def record_history(arguments, cluster, injector):
             for site in cluster.sites
             for index, url in enumerate(site.gateway_urls)
         },
+        site_names[len(site_names) - arguments.abstaining_sites :],
     )
     may_fail_searches = not isinstance(injector, FailoverInjector)
     size = WorkloadSize(

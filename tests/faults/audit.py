@@ -19,7 +19,7 @@ async def is_site_healthy(client, site):
 
 
 async def complete_round(client, models):
-    """Run a round to its end. Return its version if that rolls out and all sites are in both sums."""
+    """Run a round to its end. Return its version if that rolls out and all training sites contribute."""
     started = await models.start_round()
     if started.status != 202:
         return None
@@ -33,7 +33,8 @@ async def complete_round(client, models):
     await poll_until(models.list_models)
     version = record.response["model_version"]
     has_all_sites = not record.response["training_skip_reason"] and all(
-        len(record.response[name]) == len(client.cluster.sites)
+        len(record.response[name])
+        == len(client.cluster.sites) - len(client.recorder.parameters.abstaining_sites)
         for name in ("contributors", "statistics_contributors")
     )
     return version if has_all_sites and version in models.digests else None

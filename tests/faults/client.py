@@ -89,8 +89,8 @@ class RecordingClient:
         token = site.tokens["loader"]
         return await self._send(record, "POST", "/v1/training-pairs", token, 60, data=format_lines(pairs))
 
-    async def release_fields(self, site, field_names):
-        record = self._create_gateway_record("policy", site, {"released_fields": field_names})
+    async def set_initial_policy(self, site, request):
+        record = self._create_gateway_record("policy", site, request)
         return await self._send(record, "PATCH", "/v1/policy", site.tokens["admin"], 10, json=record.request)
 
     async def change_policy(self, site, request, key=None, kind="policy_change"):

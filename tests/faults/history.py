@@ -56,6 +56,8 @@ class Parameters(msgspec.Struct):
     released_fields: dict[str, list[str]] = {}
     # By URL.
     gateway_names: dict[str, str] = {}
+    # These sites opt out of training before the first document is loaded.
+    abstaining_sites: list[str] = []
 
     @property
     def required_site_count(self):

@@ -70,8 +70,12 @@ async def record_run(cluster, injector: FaultInjector, recorder, seed, duration_
 
 async def apply_policy(client, site):
     """Return whether the site has the policy that the run's parameters state."""
-    field_names = client.recorder.parameters.released_fields.get(site.name)
-    return not field_names or (await client.release_fields(site, field_names)).status == 200
+    parameters, request = client.recorder.parameters, {}
+    if field_names := parameters.released_fields.get(site.name):
+        request["released_fields"] = field_names
+    if site.name in parameters.abstaining_sites:
+        request["train"] = False
+    return not request or (await client.set_initial_policy(site, request)).status == 200
 
 
 async def repeat_step(stopping, generator, mean_interval_s, function, arguments):

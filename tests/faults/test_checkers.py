@@ -154,6 +154,17 @@ def commit_round_with_simple_majority(history):
     history.parameters.site_names = [*history.parameters.site_names, "d", "e"]
 
 
+def commit_round_with_abstentions(history, abstaining_sites, further_sites="de"):
+    history.parameters.site_names = [*history.parameters.site_names, *further_sites]
+    history.parameters.abstaining_sites = list(abstaining_sites)
+
+
+def commit_round_of_two_sites(history):
+    """Two contributors are over two thirds of the remaining sites, but each learns the other's update."""
+    history.parameters.abstaining_sites = ["c"]
+    history.find("round", 12).response.update(contributors=["a", "b"], statistics_contributors=["a", "b"])
+
+
 def grow_long_row(history):
     history.shift_weights(1, 1, np.eye(4096, 16))
     history.shift_weights(2, 1, 0.3 * np.eye(4096, 16))
@@ -214,6 +225,9 @@ VIOLATIONS = [
     ("P7", "contributors=", lambda history: history.add_round(11.5, contributors=["a", "b"])),
     ("P7", "contributors=", lambda history: history.add_round(11.5, statistics_contributors=["a", "b"])),
     ("P7", "contributors=", commit_round_with_simple_majority),
+    ("P7", "contributors=", commit_round_of_two_sites),
+    ("P7", "contributors=", lambda history: commit_round_with_abstentions(history, "c", "d")),
+    ("P7", "contributors=", lambda history: commit_round_with_abstentions(history, "f", "def")),
     ("P7", "has changed", lambda history: history.add_round(50, statistics_contributors=[])),
     ("P7", "although no site", lambda history: history.add_round(11.5, statistics_contributors=[])),
     ("P7", "although it skipped", lambda history: history.add_round(11.5, training_skip_reason="no pairs")),
@@ -365,3 +379,8 @@ def test_slow_or_visible_failover_is_reported(history):
         "1 searches failed or were partial during kill_coordinator",
         "the coordinator failover took 11.1 s",
     ]
+
+
+def test_abstaining_sites_do_not_count_toward_the_threshold(history):
+    commit_round_with_abstentions(history, "de")
+    assert history.list_messages(CHECKERS["P7"]) == []

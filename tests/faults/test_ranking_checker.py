@@ -40,12 +40,18 @@ def search_densely_after_fault(history, start, end, *names):
     history.parameters.gateway_names = {record.url: "a-gateway-0"}
 
 
+def ignore_requested_ranking_after_fault(history):
+    search_densely_after_fault(history, 40, 55, *TWO_NODES)
+    history.find("search", 50).request["ranking"] = "hybrid"
+
+
 def search_densely_after_separate_faults(history):
     add_fault(history, 22, 22.5, ["a-node-0"])
     search_densely_after_fault(history, 36, 36.5, "a-node-1")
 
 
 VIOLATIONS = [
+    ("ranking", "expected hybrid", ignore_requested_ranking_after_fault),
     ("ranking", "expected hybrid", search_densely_after_separate_faults),
     ("ranking", "expected hybrid", lambda history: search_densely_after_fault(history, 40, 55, "b-node-0")),
     ("ranking", "expected hybrid", lambda history: search_densely_after_fault(history, 45, 55, *TWO_NODES)),

@@ -1,16 +1,40 @@
-"""The whole harness on real processes, with the faults that need no privileges."""
+"""The whole harness on real processes. Its checkers measure delays, so `make test` runs this file alone."""
 
+import json
+import os
+import shutil
 import subprocess
 import sys
 from pathlib import Path
 
+import pytest
 
-def test_guarantees_hold_under_seeded_faults(tmp_path):
-    options = "--unprivileged --seed=1 --duration=45 --sites=3 --shards=2 --nodes-per-site=3 --coordinators=1"
+COMMON_OPTIONS = "--duration=45 --shards=2 --nodes-per-site=3 --coordinators=1 --documents=500"
+
+
+def run_harness(output_directory, options):
+    """Return the figures of a run that has passed."""
+    arguments = f"{COMMON_OPTIONS} {options}".split()
     result = subprocess.run(
-        [sys.executable, "-m", "tests.faults", "run", tmp_path / "run", "--documents=500", *options.split()],
+        [sys.executable, "-m", "tests.faults", "run", output_directory, *arguments],
         cwd=Path(__file__).parents[2],
         capture_output=True,
         text=True,
     )
     assert result.returncode == 0, result.stdout + result.stderr
+    return json.loads((output_directory / "report.json").read_text())["figures"]
+
+
+def test_guarantees_hold_under_seeded_faults(tmp_path):
+    run_harness(tmp_path / "run", "--unprivileged --seed=1 --sites=3")
+
+
+@pytest.mark.skipif(
+    (os.geteuid() != 0 or shutil.which("nft") is None) and os.environ.get("CI") != "true",
+    reason="partitions need root and nft",
+)
+def test_guarantees_hold_with_partitions_slow_disks_and_abstaining_sites(tmp_path):
+    """Both faults are among the first five of this seed. Three contributors are under two thirds of all."""
+    figures = run_harness(tmp_path / "run", "--slow-disks --seed=7 --sites=5 --abstaining-sites=2")
+    assert {"partition_two_way", "delay_disk_syncs"} <= figures["faults"].keys()
+    assert figures["rounds_committed"] > 0

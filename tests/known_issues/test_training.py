@@ -1,21 +1,16 @@
-"""Declines that the release gate accepts, and rounds with few contributors."""
-
-from contextlib import suppress
+"""Declines that the release gate accepts."""
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from benchmarks.quality.simulation import open_model
 from tenbridge.encoder.hashed import create_hashed_encoder
-from tenbridge.training.errors import RoundFailedError
 from tenbridge.training.evaluation import evaluate_candidate
 from tenbridge.training.release_gate import decide_release
 from tenbridge.training.samples import SiteSample
 from tests.known_issues.support import KnownIssueError, detect_known_issue
-from tests.training.consortium import create_sample, start_consortium
+from tests.training.consortium import create_sample
 from tests.training.test_release_gate import TOLERANCE, WEIGHTS
-from tests.training.test_round_driver import run_in_event_loop
 
 
 @pytest.mark.xfail(reason="only training pairs say what is relevant", raises=KnownIssueError, strict=True)
@@ -38,28 +33,3 @@ def test_decline_on_a_topic_without_pairs_is_rejected():
     assert "dense_held_out_mrr fell" in get_rejection_reason(unpaired.pairs, unpaired.texts)
     with detect_known_issue():
         assert get_rejection_reason(paired.pairs, paired.texts + unpaired.texts)
-
-
-@pytest.mark.parametrize(
-    "settings",
-    [
-        pytest.param(
-            {},
-            marks=pytest.mark.xfail(
-                reason="abstaining sites are not counted", raises=KnownIssueError, strict=True
-            ),
-        ),
-        {"min_round_participants": 4},
-    ],
-)
-@run_in_event_loop
-async def test_sums_have_contributors_from_over_two_thirds_of_all_sites(tmp_path, settings):
-    async with start_consortium(tmp_path, 5, **settings) as consortium:
-        outcomes = []
-        for round_number, node in enumerate(consortium.list_nodes()[:2], 1):
-            node.config = replace(node.config, train=False)
-            with suppress(RoundFailedError):
-                outcomes.append(await consortium.run_round(round_number))
-    assert len(outcomes[0].contributors) == 4
-    with detect_known_issue():
-        assert all(len(outcome.contributors) >= 4 for outcome in outcomes)

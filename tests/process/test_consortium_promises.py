@@ -129,6 +129,14 @@ def test_p5_version_does_not_go_backward_at_a_site_that_missed_a_cutover(cluster
         cluster.kill(*late_names)
         version = publish_permutation(coordinator)
         wait_until(lambda: any(each.body.get("model_version") == version for each in observations))
+        # A directory at the path of the weights keeps the late nodes from storing them.
+        file_name = f"{list_digests(coordinator)[version]}.safetensors"
+        obstacles = [
+            get_data_directory(cluster, name) / "models" / file_name
+            for name in cluster.list_names("node", "site-02")
+        ]
+        for path in obstacles:
+            path.mkdir()
         # Only the other sites can now tell the late gateway and its nodes about the cutover.
         cluster.kill("coordinator-0")
         cluster.restart(*late_names)
@@ -141,16 +149,15 @@ def test_p5_version_does_not_go_backward_at_a_site_that_missed_a_cutover(cluster
         for gateway in gateways[:2]:
             body = gateway.search("wirea", k=1000)
             assert body["model_version"] == version
-            # The late site fetches the weights from the others, so it may already answer.
-            has_late_hits = any(hit["site"] == "site-02" for hit in body["hits"])
-            assert [entry["site"] for entry in body["missing_sites"]] == (
-                [] if has_late_hits else ["site-02"]
-            )
+            assert [entry["site"] for entry in body["missing_sites"]] == ["site-02"]
+            assert all(hit["site"] != "site-02" for hit in body["hits"])
         # Gets and deletes need no weights.
         path = "/v1/documents/site-02-299"
         wait_until(lambda: gateways[2].send("GET", path, "analyst").status_code == 200)
         assert gateways[2].send("DELETE", path, "loader").status_code == 200
         with run_searches(gateways[2:]) as late_observations:
+            for obstacle in obstacles:
+                obstacle.rmdir()
             wait_until(lambda: any(each.body.get("missing_sites") == [] for each in late_observations))
             cluster.restart("coordinator-0")
             coordinator.wait_for_version(version, 120)

@@ -4,7 +4,7 @@ from tests.faults.history import DEFAULT_TIMEOUT_MS, is_feature_search
 
 # A gateway shares the machine's cores with all other processes, so a single answer can be late.
 SCHEDULING_MARGIN_MS = 1000
-MAX_MISSED_FRACTION = 0.5
+MAX_MISSED_FRACTION = 0.15
 MIN_SAMPLE_SIZE = 20
 # Refusals that are documented whatever time the gateway has left.
 REFUSAL_CODES = {"insufficient_coverage", "version_not_ready", "version_unconfirmed", "overloaded"}

@@ -98,8 +98,10 @@ def check_rounds(analysis):
 
 def check_committed_round(analysis, record):
     number, contributors = record.request["round"], record.response["contributors"]
-    members = analysis.parameters.site_names
-    min_count = min(len(members), max(3, 2 * len(members) // 3 + 1))
+    parameters = analysis.parameters
+    # The abstentions come from the run's parameters, so a coordinator cannot lower the bound by claiming one.
+    members = [name for name in parameters.site_names if name not in parameters.abstaining_sites]
+    min_count = min(len(parameters.site_names), max(3, 2 * len(members) // 3 + 1))
     statistics_contributors = record.response["statistics_contributors"]
     for sites in (contributors, statistics_contributors or members):
         if len(set(sites) & set(members)) != len(sites) or len(sites) < min_count:

@@ -16,7 +16,8 @@ def check_ranking(analysis):
         # No workload turns `send_terms` off or sets `lexical_weight=0`.
         ranking, expected_ranking = get_ranking(record), record.request.get("ranking", "hybrid")
         if ranking != expected_ranking:
-            if ranking == "dense" and may_policy_be_expired(analysis.history, faults, record):
+            is_default = ranking == "dense" and "ranking" not in record.request
+            if is_default and may_policy_be_expired(analysis.history, faults, record):
                 expired_policy_count += 1
             else:
                 yield f"ranking={ranking}, expected {expected_ranking}", [record]
