@@ -1,0 +1,72 @@
+"""A put or delete of a row that commit c6df0b5 split across shards covers all of its chunks."""
+
+import pytest
+
+from tenbridge.protocol.documents import compute_shard
+from tests.formats import content
+from tests.formats.support import extract_archive, start_stored_cluster
+from tests.process.support import Gateway
+from tests.records.support import create_chunks, find_hit_ids, list_chunk_ids, read_chunks
+from tests.support.commands import run_command
+
+
+@pytest.fixture(scope="module")
+def stored_directory(tmp_path_factory):
+    return extract_archive("restored-3.tar.xz", tmp_path_factory.mktemp("stored"))
+
+
+def restore_backup(start_cluster, stored_directory, **topology):
+    cluster = start_cluster(settings=content.SETTINGS, **content.RESTORED_TOPOLOGY | topology)
+    admin = cluster.create_client(role="admin")
+    admin.restore_backup(stored_directory / content.BACKUP_FILE)
+    if admin.get_policy().closed_reason:
+        admin.change_policy(reopen=True)
+    return cluster
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_write_covers_the_marked_chunks(start_cluster, stored_directory, is_restored):
+    if is_restored:
+        cluster = restore_backup(start_cluster, stored_directory, shards=3)
+    else:
+        cluster = start_cluster(settings=content.SETTINGS, **content.RESTORED_TOPOLOGY)
+        start_stored_cluster(cluster, stored_directory)
+    loader, analyst = cluster.create_client(role="loader"), cluster.create_client()
+
+    assert loader.list_case_documents(["shared-row"]) == []
+    loader.delete_cases(["shared-row"])
+    assert len(find_hit_ids(analyst, "sharedword")) == 4
+    loader.put_document("shared-row", "replaced", private=True)
+    assert find_hit_ids(analyst, "sharedword") == []
+
+    loader.put_documents([{"id": "private-row", "chunks": create_chunks("privateword", 2)}])
+    assert find_hit_ids(analyst, "privateword") == list_chunk_ids("private-row", 2)
+    assert [each.private for each in read_chunks(loader, "private-row")] == [True, True]
+
+    loader.delete_document("case-row")
+    loader.delete_documents(["taken-row", "INV"])
+    run_command("delete", "notes", "--directory", cluster.directory)
+    assert [find_hit_ids(analyst, each) for each in ("caseword", "takenword", "fileword")] == [[], [], []]
+    assert sorted(loader.find_chunk_ids(["taken-row", "INV"])) == ["INV#2", "taken-row#2"]
+
+
+def test_retry_with_a_new_key_finds_the_chunks_that_a_failed_write_left(start_cluster, stored_directory):
+    cluster = restore_backup(start_cluster, stored_directory, nodes_per_site=2)
+    loader, analyst, gateway = cluster.create_client(role="loader"), cluster.create_client(), Gateway(cluster)
+    shard, old_ids = compute_shard("shared-row", 2), find_hit_ids(analyst, "sharedword")
+    assert {compute_shard(each, 2) for each in old_ids} == {0, 1}
+    new_id = next(each for each in map(str, range(100)) if compute_shard(each, 2) == shard)
+    body = {"text": "replaced", "private": True}
+
+    cluster.kill(f"site-00-node-{1 - shard}")
+    assert gateway.send("PUT", f"/v1/documents/{new_id}", "loader", body).status_code == 200
+    assert gateway.send("PUT", "/v1/documents/shared-row", "loader", body).status_code == 503
+    cluster.restart(*cluster.list_names("node"), *cluster.list_names("gateway"))
+    cluster.wait_until_healthy()
+    assert loader.get_document("shared-row").text == "replaced" and loader.find_chunk_ids(["shared-row"])
+    loader.put_document("shared-row", **body)
+    assert loader.find_chunk_ids(["shared-row"]) == []
+
+    # The record is now whole, so it needs no other shard.
+    cluster.kill(f"site-00-node-{1 - shard}")
+    assert gateway.send("DELETE", "/v1/documents/shared-row", "loader").status_code == 200
