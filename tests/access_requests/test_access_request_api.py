@@ -144,6 +144,15 @@ def test_excerpt_must_be_text_of_the_present_document(approver, loader, document
     assert approver.approve_access_request(request_id, revision, excerpt="text\nnext ").state == "approved"
 
 
+def test_excerpt_never_shows_a_part_of_a_number(analyst, approver, loader, document, request_id):
+    revision = loader.put_document(document.id, "paid 148,000 EUR").revision
+    with pytest.raises(InvalidRequestError, match="outside numbers"):
+        approver.approve_access_request(request_id, revision, excerpt="48,000 EUR")
+    approver.approve_access_request(request_id, revision, excerpt="148,000 EUR")
+    loader.put_document(document.id, "paid 1,148,000 EUR")
+    assert analyst.get_access_request(request_id).end_reason == "content_changed"
+
+
 @pytest.mark.parametrize(
     ("selection", "text", "metadata", "is_kept"),
     [

@@ -95,6 +95,16 @@ def test_entries_of_release_0_1_replay_with_their_evictions_and_excerpts(state):
     assert not any(b"excerpt 2" in value for value in state.store.scan_entries(b""))
 
 
+def test_earlier_approval_of_a_part_of_a_number_replays(state):
+    state.record = SimpleNamespace(active=SimpleNamespace(sha256="digest"))
+    old_record, new_record = (msgspec.msgpack.encode(Document("a", text)) for text in ("148", "1489"))
+    apply_command(state, PutKeepingFlagsCommand(b"old", [b"a"], [old_record], {"digest": b""}))
+    add_request(state, 1)
+    decide_request(state, 1, approval=Approval(2, excerpt="48"), approver="ana")
+    apply_command(state, PutKeepingFlagsCommand(b"new", [b"a"], [new_record], {"digest": b""}))
+    assert list_states(state) == {"1": "approved"}
+
+
 @pytest.mark.parametrize(
     ("put_type", "expected_state"), [(PutCommand, "ended"), (PutKeepingFlagsCommand, "approved")]
 )

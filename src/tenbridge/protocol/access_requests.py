@@ -71,13 +71,17 @@ class RequesterQuery(Struct, frozen=True):
 
 
 class Decision(Struct, frozen=True):
-    """Exactly one of `approval` and `denial` is set. Only log entries of release 0.1 lack `approver`."""
+    """Exactly one of `approval` and `denial` is set. Only log entries of release 0.1 lack `approver`.
+
+    Earlier releases lack `keeps_numbers`, so their excerpts may start or end inside a number.
+    """
 
     request_id: str
     decided_at: float
     approval: Approval | None = None
     denial: Denial | None = None
     approver: str | None = None
+    keeps_numbers: bool = False
 
 
 _FOREIGN, _OWN = Caller.FOREIGN_GATEWAY, Caller.OWN_GATEWAY | Caller.OWN_NODE

@@ -48,6 +48,7 @@ class _Header(msgspec.Struct, frozen=True, array_like=True):
     decision_digest: bytes = b""
     record_digest: bytes = b""
     approver: str | None = None
+    keeps_numbers: bool = False
 
 
 def parse_stored_requests(entries: Iterable[tuple[bytes, bytes]]) -> list[AccessRequest]:
@@ -136,10 +137,12 @@ class AccessRequestStore:
         if approval is not None:
             record = self._read_reviewed_record(request, approval)
             document = decode_document(record)
-            if decision.approver is not None and not contains_excerpt(document.text, approval.excerpt or ""):
+            if decision.approver is not None and not contains_excerpt(
+                document.text, approval.excerpt or "", keeps_numbers=decision.keeps_numbers
+            ):
                 raise InvalidRequestError(
                     f"excerpt is not text of the document's revision={approval.revision}; copy a passage "
-                    f"from it, and write {REDACTION_MARKER} for each omission"
+                    f"that starts and ends outside numbers, and write {REDACTION_MARKER} for each omission"
                 )
             content = msgspec.json.encode(select_content(document, approval))
             record_digest = hashlib.sha256(record).digest()
@@ -149,7 +152,16 @@ class AccessRequestStore:
             decided_at=decision.decided_at,
             withdrawn=request.state == "approved",
         )
-        self._write_header(_Header(request, header.cursor, decision_digest, record_digest, decision.approver))
+        self._write_header(
+            _Header(
+                request,
+                header.cursor,
+                decision_digest,
+                record_digest,
+                decision.approver,
+                decision.keeps_numbers,
+            )
+        )
         justification = self._add_remarks(request).justification
         self._store.write_entry(_REMARKS + key, _encode((justification, choice.note)))
         self._store.write_entry(_CONTENT + key, content)
@@ -237,7 +249,9 @@ class AccessRequestStore:
         found = self.find_document(header.request.document_id)
         if content is None or found is None:
             return False
-        return is_content_unchanged(content, found[0], decode_document(record))
+        return is_content_unchanged(
+            content, found[0], decode_document(record), keeps_numbers=header.keeps_numbers
+        )
 
     def _get_header(self, request_id: str) -> _Header:
         if request_id not in self._headers:

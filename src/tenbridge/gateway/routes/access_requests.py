@@ -238,7 +238,9 @@ class AccessRequestRoutes:
         )
         await self._audit.persist_records(is_deferrable=approval is None)
         await confirm_authorization(request)
-        decision = Decision(request_id, time.time(), approval, denial, get_token(request).name)
+        decision = Decision(
+            request_id, time.time(), approval, denial, get_token(request).name, keeps_numbers=True
+        )
 
         async def commit_decision() -> AccessRequest:
             reply = await self._site.call_leader(
