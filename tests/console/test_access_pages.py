@@ -35,7 +35,8 @@ def test_request_can_be_declined_while_its_review_is_refused(cluster, open_conso
         revision = approver.review_access_request(request_id).document.revision
         approver.approve_access_request(request_id, revision, full_text=True)
         page.get_by_label("State").select_option("approved")
-    problem = {"status": 403, "code": "permission_denied", "detail": "the site may hold deleted documents"}
+    problem = {"type": "about:blank", "title": "Forbidden", "status": 403, "code": "permission_denied"}
+    problem["detail"] = "the site may hold deleted documents"
     page.route(f"**/{request_id}", lambda route: route.fulfill(status=403, json=problem))
     click_button(page, "Review")
     expect(page.get_by_role("dialog")).to_contain_text(problem["detail"])
@@ -117,3 +118,48 @@ def test_requester_sees_why_a_request_ended(cluster, open_console, request_id):
     page = open_console(REQUESTER, "analyst")
     page.get_by_role("link", name="My requests").click()
     expect(page.get_by_role("listitem").first).to_contain_text("The document was made private.")
+
+
+def test_warning_about_a_changed_document_has_the_focus_and_keeps_the_note(cluster, open_console, request_id):
+    cluster.create_client(REQUESTER).request_access(OWNER, "case", "a long reason\n" * 60)
+    page = open_console(OWNER, "approver")
+    page.set_viewport_size({"width": 1366, "height": 650})
+    click_button(page, "Review")
+    page.get_by_label("The full text").check()
+    page.get_by_label("Note").fill("for case 81 only")
+    cluster.create_client(OWNER, "loader").put_document("case", "corrected account")
+    click_button(page, "Approve and release")
+    expect(page.get_by_text("corrected account")).to_be_attached()
+    expect(page.locator("dialog")).to_have_count(1)
+    expect(page.get_by_role("alert")).to_be_focused()
+    expect(page.get_by_role("alert")).to_be_in_viewport(ratio=0.9)
+    expect(page.get_by_label("Note")).to_have_value("for case 81 only")
+
+
+def test_response_of_a_proxy_is_not_a_decision(cluster, open_console, request_id):
+    page = open_console(OWNER, "approver")
+    for reply in (
+        {"body": "<html>Sign in</html>"},
+        {"status": 204},
+        {"json": {}},
+        {"body": "null"},
+        {"json": {"state": "ok"}},
+        {"status": 302, "headers": {"Location": "/v1/identity"}},
+        {"status": 404, "json": {"status": 404, "code": "not_found", "detail": "no upstream"}},
+    ):
+        page.route("**/denial", lambda route, _, reply=reply: route.fulfill(**reply), times=1)
+        click_button(page, "Review")
+        click_button(page, "Decline")
+        expect(page.get_by_role("alert")).to_contain_text("The response did not come from the gateway")
+        click_button(page, "Cancel")
+        expect(page.locator("dialog")).to_have_count(0)
+    assert cluster.create_client(REQUESTER).get_access_request(request_id).state == "pending"
+
+
+def test_review_shows_numbers_exactly(cluster, open_console, request_id):
+    numbers = {"amount": 9999999999999.99, "account": 123456789012345678901234567}
+    cluster.create_client(OWNER, "loader").put_document("case", "text", numbers)
+    page = open_console(OWNER, "approver")
+    click_button(page, "Review")
+    for name, number in numbers.items():
+        expect(page.get_by_role("dialog")).to_contain_text(f"{name} {number}")

@@ -35,12 +35,15 @@ const describeRequester = (request) => [
 /** A closed site refuses reviews, but its approvals must be checked and withdrawn before it reopens. */
 const openRefused = (request, reload, notice) => openReview({ request, isRefused: true }, reload, notice);
 
-function openReview({ request, document: reviewed, isRefused = false }, reload, notice = null) {
+function openReview({ request, document: reviewed, isRefused = false }, reload, notice = null, noteText = "") {
   // Another approver has declined the request, or the document was removed, since the list was loaded.
   if (!reviewed && !isRefused) return reload();
   const isPending = request.state === "pending";
   const selection = isPending && !isRefused && createSelection(reviewed);
   const note = createElement("input", { maxlength: 2000, placeholder: "Optional; the requester sees it" });
+  note.value = noteText;
+  // The dialog would otherwise scroll to its first control, and a long justification would hide the notice.
+  if (notice) Object.assign(notice, { tabIndex: -1, autofocus: true });
   const path = `${PATH}/${encodeURIComponent(request.request_id)}`;
   const dialog = openDialog("Review request", (close) => {
     async function sendDecision({ value: decision }) {
@@ -56,7 +59,7 @@ function openReview({ request, document: reviewed, isRefused = false }, reload, 
         dialog.addEventListener("close", reload);
         if (status !== 409 || state || !dialog.open) throw new Error(describeFailedDecision(error.problem));
         const title = "The document has changed, and nothing was released. Review its new content.";
-        openReview(await callApi(path), reload, createError(title, error));
+        openReview(await callApi(path), reload, createError(title, error), note.value);
       }
       close();
       reload();
