@@ -38,51 +38,27 @@ def schedule_pass(cluster, name, delay_s):
     return start_time
 
 
-def finish_wait_for_reloads(cluster, name, elapsed_s=86_400 / 8, key="pending_removal"):
-    """Kill the node, and restart it as if the removal under `key` had begun `elapsed_s` earlier."""
-    cluster.kill(name)
-    state = read_erasure_state(cluster, name)
-    state[key]["started_at"] -= elapsed_s
-    (get_data_directory(cluster, name) / STATE_FILE).write_text(json.dumps(state))
-    cluster.restart(name)
-
-
 def has_content(cluster, name, content):
     return any(name in path.parts for path in find_files(cluster, content))
 
 
-@pytest.mark.parametrize("delay_s", [0, 86_400 / 4])
-def test_scheduled_pass_during_a_reload_keeps_the_pairs(start_cluster, delay_s):
-    cluster = start_cluster(settings=SETTINGS, sites=1, shards=1)
-    loader, name = cluster.create_client(role="loader"), cluster.list_names("node")[2]
-    query = save_draft(loader)
-    start_time = schedule_pass(cluster, name, delay_s)
-    time.sleep(5)
-    loader.put_document("report", "final")
-    cluster.create_client(role="admin").erase_deleted_documents()
-    assert read_erasure_state(cluster, name)["covered_at"] > start_time
-    assert len(find_files(cluster, query)) == 3
-
-
-@pytest.mark.parametrize("elapsed_s", [86_400 / 8, 86_400])
-def test_late_pass_erases_texts_at_once_and_pairs_after_its_wait(start_cluster, elapsed_s):
+@pytest.mark.parametrize("delay_s", [0, 86_400 / 4, 86_400])
+def test_scheduled_pass_erases_texts_and_outdated_pairs_at_once(start_cluster, delay_s):
     cluster = start_cluster(settings=SETTINGS, sites=1, shards=1)
     loader, name = cluster.create_client(role="loader"), cluster.list_names("node")[2]
     loader.put_document("deleted", deleted_text := create_canary())
     loader.delete_document("deleted")
     query = save_draft(loader)
-    start_time = schedule_pass(cluster, name, 86_400 / 4)
-    wait_until(lambda: read_erasure_state(cluster, name)["scheduled_at"] > start_time)
+    start_time = schedule_pass(cluster, name, delay_s)
+    wait_until(lambda: read_erasure_state(cluster, name)["covered_at"] > start_time)
     assert not has_content(cluster, name, deleted_text)
-    assert has_content(cluster, name, query)
-    finish_wait_for_reloads(cluster, name, elapsed_s)
-    wait_until(lambda: not has_content(cluster, name, query))
+    assert not has_content(cluster, name, query)
     loader.put_document("report", "final")
     cluster.create_client(role="admin").erase_deleted_documents()
     assert find_files(cluster, query) == []
 
 
-def test_replaced_database_is_erased_without_ending_the_wait_for_a_reload(start_cluster):
+def test_replaced_database_is_erased_without_removing_pairs_early(start_cluster):
     cluster = start_cluster(settings=SETTINGS, sites=1, shards=1)
     loader, admin = cluster.create_client(role="loader"), cluster.create_client(role="admin")
     name, deleted_text = cluster.list_names("node")[2], create_canary()
@@ -92,37 +68,30 @@ def test_replaced_database_is_erased_without_ending_the_wait_for_a_reload(start_
     loader.delete_document("deleted")
     query = save_draft(loader)
     cluster.terminate(name)
-    start_time = time.time()
-    state = {"scheduled_at": start_time - 86_400 / 2, "marks": read_erasure_state(cluster, name)["marks"]}
-    (data_directory / STATE_FILE).write_text(json.dumps(state))
     for subdirectory in ("documents", "log"):
         shutil.rmtree(data_directory / subdirectory)
     cluster.restart(name)
     cluster.wait_until_healthy()
-    wait_until(lambda: read_erasure_state(cluster, name)["scheduled_at"] > start_time)
     wait_until(lambda: not has_content(cluster, name, deleted_text))
     loader.put_document("report", "final")
     admin.erase_deleted_documents()
     assert len(find_files(cluster, query)) == 3
 
 
-def test_restarted_pass_removes_only_the_pairs_that_it_has_waited_for(start_cluster):
+def test_removal_that_an_earlier_release_left_pending_is_completed(start_cluster):
     cluster = start_cluster(settings=SETTINGS, sites=1, shards=1)
-    loader, name = cluster.create_client(role="loader"), cluster.list_names("node")[2]
-    redacted_query = create_canary()
-    loader.put_document("redacted", "first")
-    loader.put_training_pairs([{"query": redacted_query, "document_id": "redacted"}])
-    loader.put_document("redacted", "second")
-    start_time = schedule_pass(cluster, name, 0)
-    wait_until(lambda: read_erasure_state(cluster, name)["pending_removal"])
-    query = save_draft(loader)
-    finish_wait_for_reloads(cluster, name)
-    cluster.wait_until_healthy()
-    wait_until(lambda: read_erasure_state(cluster, name)["covered_at"] > start_time - 86_400 / 8)
-    assert not has_content(cluster, name, redacted_query)
-    loader.put_document("report", "final")
-    cluster.create_client(role="admin").erase_deleted_documents()
-    assert len(find_files(cluster, query)) == 3
+    name, query = cluster.list_names("node")[2], save_draft(cluster.create_client(role="loader"))
+    cluster.terminate(name)
+    start_time = time.time()
+    state = {
+        "scheduled_at": start_time,
+        "covered_at": start_time - 86_400,
+        "pending_removal": {"started_at": start_time, "log_indexes": {"0": 1}},
+    }
+    (get_data_directory(cluster, name) / STATE_FILE).write_text(json.dumps(state))
+    cluster.restart(name)
+    wait_until(lambda: read_erasure_state(cluster, name)["covered_at"] > start_time)
+    assert not has_content(cluster, name, query)
 
 
 def test_shard_without_a_majority_does_not_delay_the_removal_of_another_shards_pairs(start_cluster):
@@ -142,11 +111,9 @@ def test_shard_without_a_majority_does_not_delay_the_removal_of_another_shards_p
     (get_data_directory(cluster, name) / STATE_FILE).write_text(json.dumps(state))
     cluster.restart(name)
     wait_until(lambda: read_erasure_state(cluster, name)["scheduled_at"] > start_time)
-    assert has_content(cluster, name, redacted_query)
-    query = save_draft(loader)
-    finish_wait_for_reloads(cluster, name, key="partial_removal")
     wait_until(lambda: str(shard) not in read_erasure_state(cluster, name)["partial_removal"]["log_indexes"])
     assert not has_content(cluster, name, redacted_query)
+    query = save_draft(loader)
     loader.put_document("report", "final")
     cluster.start()
     cluster.create_client(role="admin").erase_deleted_documents()

@@ -37,9 +37,6 @@ STATE_FILE = "erasure.json"
 CHECK_INTERVAL_S = 1.0
 CONFIRMATION_STEP = "catching up with the shard logs"
 MAX_REMEMBERED_ERASURES = 256
-# The part of `deadline_s` for which a scheduled pass waits for the texts of outdated pairs to be saved again.
-RELOAD_TIMEOUT_RATIO = 1 / 8
-RELOAD_CHECK_COUNT = 16
 
 
 @dataclass(frozen=True)
@@ -52,14 +49,12 @@ class _ErasureState(msgspec.Struct):
     """Times are in seconds since the epoch. `scheduled_at` is the start of the last scheduled pass.
 
     Every delete that was acknowledged before `covered_at` is erased. It defaults to `scheduled_at`.
-    `pending_removal` is that of a scheduled pass that has not finished.
     `partial_removal` applies to each available shard while another shard prevents a complete removal.
     """
 
     scheduled_at: float
     marks: dict[int, ErasureMark] = {}
     covered_at: float = 0.0
-    pending_removal: ErasureScope | None = None
     partial_removal: ErasureScope | None = None
 
     def __post_init__(self) -> None:
@@ -164,7 +159,7 @@ class ErasureService:
         started_at = time.time()
         waiting = [erasure for erasure in self._erasures.values() if not erasure.receipt.done()]
         is_scheduled = not 0 <= started_at - self._state.scheduled_at < self._interval_s
-        is_incomplete = self._state.covered_at < self._state.scheduled_at or bool(self._state.pending_removal)
+        is_incomplete = self._state.covered_at < self._state.scheduled_at
         is_replaced = self._eraser.has_replaced_database(self._state.marks)
         if is_replaced:
             self._erasures = {key: each for key, each in self._erasures.items() if each in waiting}
@@ -177,20 +172,18 @@ class ErasureService:
         is_confirmed, is_covered = confirmed_shards == self._shards.replicas.keys(), False
         # A pass for a replaced database alone is due earlier than its outdated pairs are.
         if is_confirmed and (waiting or is_scheduled or is_incomplete):
-            removal = _merge_scopes(waiting) if waiting else await self._resume_removal(started_at)
-            if waiting or await self._wait_for_reloads(removal):
-                is_confirmed = is_covered = await self._erase_references(removal.log_indexes)
-            elif self._eraser.is_urgent:
-                return  # The next pass starts at once, with the scope of the request.
+            removal = _merge_scopes(waiting) if waiting else self._create_removal(started_at)
+            is_confirmed = is_covered = await self._erase_references(removal.log_indexes)
             if is_covered:
                 started_at = removal.started_at
         if not is_confirmed:
             # A caller that still waits asks again.
             self._erasures = {key: each for key, each in self._erasures.items() if each not in waiting}
-            partial_removal = await self._continue_partial_removal(confirmed_shards)
             if is_scheduled:
                 partial_removal = self._create_removal(time.time())
-            elif partial_removal == self._state.partial_removal:
+            if partial_removal is not None:
+                partial_removal = await self._apply_partial_removal(partial_removal, confirmed_shards)
+            if not is_scheduled and partial_removal == self._state.partial_removal:
                 return
             # What this node has applied is erased in time, even while its peers are down.
             # Another pass follows once it has caught up.
@@ -217,26 +210,8 @@ class ErasureService:
         replicas = self._shards.replicas
         return ErasureScope(started_at, {shard: each.state.applied_index for shard, each in replicas.items()})
 
-    async def _resume_removal(self, started_at: float) -> ErasureScope:
-        """Return the pending removal, or save a new one. Newer log indexes would shorten a draft's wait."""
-        pending, removal = self._state.pending_removal, self._create_removal(started_at)
-        if (
-            pending is not None
-            and pending.started_at <= started_at
-            and pending.log_indexes.keys() == removal.log_indexes.keys()
-            and all(index <= removal.log_indexes[shard] for shard, index in pending.log_indexes.items())
-        ):
-            return pending
-        self._state.pending_removal = removal
-        with contextlib.suppress(OSError):
-            await asyncio.to_thread(write_atomically, self._path, msgspec.json.encode(self._state))
-        return removal
-
-    async def _continue_partial_removal(self, confirmed_shards: set[int]) -> ErasureScope | None:
-        """Apply `partial_removal` to `confirmed_shards` after the wait for reloads. Return what remains."""
-        removal = self._state.partial_removal
-        if removal is None or time.time() < removal.started_at + self._deadline_s * RELOAD_TIMEOUT_RATIO:
-            return removal
+    async def _apply_partial_removal(self, removal: ErasureScope, confirmed_shards: set[int]) -> ErasureScope:
+        """Apply `removal` to `confirmed_shards`, and return what remains."""
         remaining_indexes = dict(removal.log_indexes)
         for shard, index in removal.log_indexes.items():
             if shard in confirmed_shards and await self._erase_references({shard: index}):
@@ -251,35 +226,6 @@ class ErasureService:
         except (TenbridgeError, TimeoutError) as error:
             logger.warning("could not remove the references to dead rows: %r", error)
             return False
-        return True
-
-    async def _wait_for_reloads(self, removal: ErasureScope) -> bool:
-        """A running load may have saved an id's draft but not yet its final text.
-
-        Return False if a request, a replaced database or the dead rows of a late `removal` need a pass first.
-        """
-        self._eraser.step = "waiting for loads to save the texts of outdated training pairs again"
-        timeout_s = self._deadline_s * RELOAD_TIMEOUT_RATIO
-        check_interval_s, marks = timeout_s / RELOAD_CHECK_COUNT, self._state.marks
-        is_late = removal.started_at > self._state.covered_at + self._interval_s + check_interval_s
-        has_unerased_entries = any(
-            shard not in marks or marks[shard].log_index < index
-            for shard, index in removal.log_indexes.items()
-        )
-        elapsed_s = max(time.time() - removal.started_at, 0)
-        deadline, check_time = read_clock() + timeout_s - elapsed_s, read_clock()
-        while read_clock() < deadline:
-            if self._eraser.is_urgent or self._eraser.has_replaced_database(self._state.marks):
-                return False
-            if read_clock() >= check_time:
-                # The read fails if the database is damaged, or is replaced meanwhile.
-                with contextlib.suppress(TenbridgeError):
-                    if not await self._references.has_outdated_pairs(removal.log_indexes):
-                        break
-                if is_late and has_unerased_entries:
-                    return False
-                check_time = read_clock() + check_interval_s
-            await asyncio.sleep(min(CHECK_INTERVAL_S, deadline - read_clock()))
         return True
 
     async def _confirm_logs(self) -> set[int]:

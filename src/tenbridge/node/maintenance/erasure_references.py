@@ -23,19 +23,11 @@ class ReferenceEraser:
         self._shards = shards
         network.register(ERASE_REFERENCES, self._commit_removal)
 
-    async def has_outdated_pairs(self, log_indexes: Mapping[int, int]) -> bool:
-        for shard, log_index in log_indexes.items():
-            if await asyncio.to_thread(
-                self._shards.replicas[shard].state.store.has_outdated_pairs, log_index
-            ):
-                return True
-        return False
-
     async def erase_references(self, log_indexes: Mapping[int, int]) -> None:
         """Return once this node has applied the removal. Raises TenbridgeError or TimeoutError."""
         for shard, log_index in log_indexes.items():
             replica = self._shards.replicas[shard]
-            has_pairs = await self.has_outdated_pairs({shard: log_index})
+            has_pairs = await asyncio.to_thread(replica.state.store.has_outdated_pairs, log_index)
             if has_pairs or replica.state.access_requests.list_erasable_requests():
                 start_key: bytes | None = b""
                 while start_key is not None:
