@@ -13,7 +13,8 @@ from tenbridge.node.builds.segments import IndexMaintenance
 from tests.index.support import IndexedShards, create_vectors
 
 
-async def run_job(job, result_type):
+async def run_job(job, result_type, is_urgent):
+    assert is_urgent()
     return run_index_job(msgspec.msgpack.decode(job.index_job, type=IndexJob), np.zeros((0, 8), np.float32))
 
 
@@ -28,9 +29,11 @@ def test_purge_keeps_a_segment_for_the_complete_shards(tmp_path, shard_with_dele
     shards = Mock(replicas=replicas, get_index=lambda _: node.index)
     sampler = Mock(collect_calibration_queries=AsyncMock(return_value=[]))
     sharing = Mock(announce_build=nullcontext)
-    maintenance = IndexMaintenance(shards, AsyncMock(), sampler, Mock(run=run_job), sharing, Mock())
+    maintenance = IndexMaintenance(
+        shards, AsyncMock(), sampler, Mock(run_promotable=run_job), sharing, Mock()
+    )
 
-    asyncio.run(maintenance.purge_segments("sha256"))
+    asyncio.run(maintenance.purge_segments("sha256", lambda: True))
 
     assert not node.index.holds_dead_rows(node.get_snapshots())
     assert (tmp_path / "level-0.segment").exists()

@@ -48,7 +48,7 @@ def test_build_without_its_files_fails_only_if_its_index_is_still_open(tmp_path,
     async def run_build():
         async with start_worker() as worker:
             maintenance = IndexMaintenance(shards, Mock(fetch=fetch_model), sampler, worker, sharing, Mock())
-            await maintenance.purge_segments("sha256")
+            await maintenance.purge_segments("sha256", lambda: False)
 
     with contextlib.nullcontext() if is_retired else pytest.raises(UnavailableError, match="FileNotFound"):
         asyncio.run(run_build())
@@ -74,7 +74,7 @@ def test_waiting_build_neither_keeps_its_retired_index_nor_reaches_its_successor
     shards, tasks = Mock(replicas=replicas, indexes=indexes, get_index=indexes.get), Mock()
     sharing = Mock(announce_build=contextlib.nullcontext, copy_segment=AsyncMock(return_value=False))
     sampler = Mock(collect_calibration_queries=AsyncMock(return_value=[]))
-    IndexMaintenance(shards, AsyncMock(), sampler, Mock(run=run_job), sharing, tasks)
+    IndexMaintenance(shards, AsyncMock(), sampler, Mock(run_promotable=run_job), sharing, tasks)
     maintain_indexes = tasks.run_periodically.call_args_list[0].args[0]
     asyncio.run(maintain_indexes())
     assert is_released == [True]

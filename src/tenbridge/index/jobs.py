@@ -103,6 +103,7 @@ def run_index_job(job: IndexJob, sample_queries: NDArray[np.float32]) -> dict[in
     Return each shard's rows that failed their checksums. The segment is valid only if all of them are dead.
     """
     with job.output_path.open("r+b") as file:
+        file.truncate()  # An interrupted attempt of this job may have written rows that have died since.
         shards = {shard_range.shard: _ShardRows(job, shard_range) for shard_range in job.ranges}
         write_segment(file, *_build_segment(job, list(shards.values()), sample_queries))
     return {shard: list(rows.invalid_rows) for shard, rows in shards.items()}

@@ -3,6 +3,7 @@
 import asyncio
 import weakref
 from collections import defaultdict
+from collections.abc import Callable
 from functools import partial
 
 import msgspec
@@ -41,6 +42,8 @@ class IndexMaintenance:
         self._worker = worker
         self._sharing = sharing
         self._job_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        # By index, while an erasure waits for its builds.
+        self._urgency_checks: dict[str, Callable[[], bool]] = {}
         # A new version's first build takes minutes, and the active version's tail must not grow meanwhile.
         self._wake_events = [shards.create_change_event() for _ in range(BUILD_JOB_THREAD_COUNT)]
         for event in self._wake_events:
@@ -65,8 +68,21 @@ class IndexMaintenance:
                     if await self._run_next_job(sha256):
                         wake_event.set()
 
-    async def purge_segments(self, sha256: str) -> None:
-        """Return once the index is closed, or its segments hold no row that was dead at the call."""
+    async def purge_segments(self, sha256: str, is_urgent: Callable[[], bool]) -> None:
+        """Return once the index is closed, or its segments hold no row that was dead at the call.
+
+        While `is_urgent()`, the purge and a running build that it must wait for have normal CPU priority.
+        """
+        self._urgency_checks[sha256] = is_urgent
+        try:
+            await self._remove_dead_rows(sha256)
+        finally:
+            del self._urgency_checks[sha256]
+
+    def _is_urgent(self, sha256: str) -> bool:
+        return sha256 in self._urgency_checks and self._urgency_checks[sha256]()
+
+    async def _remove_dead_rows(self, sha256: str) -> None:
         while True:
             async with self._job_locks[sha256]:
                 index = self._shards.get_index(sha256)
@@ -124,7 +140,9 @@ class IndexMaintenance:
         model_path = await self._models.fetch(sha256)
         sample_queries = await self._sampler.collect_calibration_queries()
         build_job = BuildJob(str(model_path), msgspec.msgpack.encode(job), sample_queries)
-        invalid_rows = await self._worker.run(build_job, dict[int, list[int]])
+        invalid_rows = await self._worker.run_promotable(
+            build_job, dict[int, list[int]], partial(self._is_urgent, sha256)
+        )
         for shard, snapshot in self._get_snapshots().items():
             if any(map(snapshot.is_live, invalid_rows[shard])):
                 await verify_vectors(self._shards, sha256)

@@ -72,6 +72,7 @@ class Eraser:
     """`step` says what the running pass is doing. With `is_urgent`, it makes no pauses.
 
     A backup that still holds dead rows at `backup_deadline`, by `read_clock`, is ended.
+    From then on, or with `is_urgent`, the segment builds that the pass waits for run at normal CPU priority.
     """
 
     def __init__(
@@ -228,10 +229,13 @@ class Eraser:
             index = self._shards.indexes[sha256]
             for target in targets:
                 await self._zero_dead_vectors(sha256, target)
-            await self._indexes.purge_segments(sha256)
+            await self._indexes.purge_segments(sha256, self._needs_normal_priority)
             await self._slots.sync_index(sha256)
             if self._shards.get_index(sha256) is index:
                 erased_digests.add(sha256)
+
+    def _needs_normal_priority(self) -> bool:
+        return self.is_urgent or read_clock() >= self.backup_deadline
 
     async def _zero_dead_vectors(self, sha256: str, target: _Target) -> None:
         async for rows in self._scan_dead_rows(target, ROWS_PER_TURN):

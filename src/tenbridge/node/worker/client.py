@@ -6,13 +6,14 @@ import itertools
 import logging
 import os
 import sys
+from collections.abc import Callable
 from typing import TypeVar
 
 import msgspec
 
 from tenbridge.cpu_time import read_cpu_seconds
 from tenbridge.errors import UnavailableError
-from tenbridge.node.worker.jobs import JOB_HEADER, JobReply
+from tenbridge.node.worker.jobs import JOB_HEADER, BuildJob, EmbedJob, FeatureJob, JobReply, ProjectionJob
 from tenbridge.node.worker.priority import WorkerPriority
 from tenbridge.service import TaskSet
 from tenbridge.transport.frames import decode_error
@@ -25,14 +26,20 @@ CHECK_INTERVAL_S = 1.0
 # Consecutive checks in which a worker with jobs has used no CPU time. The second allows for a large fsync.
 STALL_CHECK_COUNT = 10
 KILL_CHECK_COUNT = 120
+URGENCY_CHECK_INTERVAL_S = 0.25
+
+# Their callers repeat them after the worker's death. A training job's failure can end its round.
+_REPEATED_JOB_TYPES = (BuildJob, EmbedJob, FeatureJob, ProjectionJob)
 
 
 class WorkerClient:
     """Starts the worker for the first job, and again for the first job after it has died or hung."""
 
-    def __init__(self, node_name: str, tasks: TaskSet) -> None:
+    def __init__(self, node_name: str, tasks: TaskSet, *, has_low_priority: bool = True) -> None:
         self._node_name = node_name
         self._tasks = tasks
+        self._has_low_priority = has_low_priority
+        self._training_job_count = 0
         self._job_input: asyncio.StreamWriter | None = None
         self._reader: asyncio.Task[None] | None = None
         self._start_lock = asyncio.Lock()
@@ -54,6 +61,8 @@ class WorkerClient:
         job_id = next(self._job_ids)
         body = msgspec.msgpack.encode(job)
         self._replies[job_id] = asyncio.get_running_loop().create_future()
+        is_training = not isinstance(job, _REPEATED_JOB_TYPES)
+        self._training_job_count += is_training
         try:
             reply = None
             if job_input is self._job_input and not job_input.is_closing():
@@ -61,24 +70,51 @@ class WorkerClient:
                 reply = await self._replies[job_id]
         finally:
             del self._replies[job_id]
+            self._training_job_count -= is_training
         if reply is None:
             raise UnavailableError(f"the worker ended during job={type(job).__name__}")
         if reply.error:
             raise decode_error(reply.error)
         return msgspec.msgpack.decode(reply.result, type=result_type)
 
-    async def run_isolated(self, job: msgspec.Struct, result_type: type[ResultT]) -> ResultT:
+    async def run_isolated(
+        self, job: msgspec.Struct, result_type: type[ResultT], *, has_low_priority: bool = True
+    ) -> ResultT:
         """Run `job` in a worker of its own, so that a cancellation ends it."""
-        worker = WorkerClient(self._node_name, self._tasks)
+        worker = WorkerClient(self._node_name, self._tasks, has_low_priority=has_low_priority)
         try:
             return await worker.run(job, result_type)
         finally:
             self._tasks.spawn(worker._stop_process(), "stop worker")
 
+    async def run_promotable(
+        self, job: BuildJob, result_type: type[ResultT], is_urgent: Callable[[], bool]
+    ) -> ResultT:
+        """Run `job`, and restart it in its own worker of normal priority once `is_urgent()`.
+
+        Raising this worker's priority would need a privilege, and would raise that of its other jobs too.
+        """
+        if not is_urgent():
+            attempt = asyncio.create_task(self.run(job, result_type))
+            try:
+                while not (await asyncio.wait([attempt], timeout=URGENCY_CHECK_INTERVAL_S))[0]:
+                    if is_urgent() and not self._training_job_count:
+                        # A job cannot be interrupted, and both attempts would write the same file.
+                        await self._stop_process()
+                        break
+                else:
+                    return attempt.result()
+            finally:
+                attempt.cancel()
+                await asyncio.gather(attempt, return_exceptions=True)
+        return await self.run_isolated(job, result_type, has_low_priority=False)
+
     async def _stop_process(self) -> None:
+        """Return once the process has exited."""
         async with self._start_lock:
             if self._reader is not None:
                 self._reader.cancel()
+                await asyncio.wait([self._reader])
 
     async def _start_process(self) -> asyncio.StreamWriter:
         async with self._start_lock:
@@ -92,13 +128,14 @@ class WorkerClient:
                 )
                 if process.stdin is None or process.stdout is None:
                     raise UnavailableError("the worker started without pipes")
-                priority = WorkerPriority(process.pid).manage_priority(lambda: bool(self._replies))
-                priority_task = self._tasks.spawn(priority, "manage worker priority")
                 self._job_input = process.stdin
                 self._reader = self._tasks.spawn(
                     self._read_replies(process, process.stdout), "read worker replies"
                 )
-                self._reader.add_done_callback(lambda _: priority_task.cancel())
+                if self._has_low_priority:
+                    priority = WorkerPriority(process.pid).manage_priority(lambda: bool(self._replies))
+                    priority_task = self._tasks.spawn(priority, "manage worker priority")
+                    self._reader.add_done_callback(lambda _: priority_task.cancel())
                 watchdog = self._tasks.spawn(self._kill_when_hung(process), "watch worker")
                 self._reader.add_done_callback(lambda _: watchdog.cancel())
             return self._job_input
