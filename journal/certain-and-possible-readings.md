@@ -58,8 +58,8 @@ The first became a possible key, because Denmark's eight digits may as well be a
   Instead, no identifier of a query may start or end inside the shortest international number that starts its run.
   After `00`, or in a run that is too long for one number, such a part is a possible key.
 - **An IBAN's account as an exact key of the query.** Another bank can have the same account number, so that direction is only possible.
-  The account's position in each country's IBAN was compared with the registry in the package `schwifty`. Where the two differ, as for `FI`, `IS` and `NO`, this code
-  keeps more of the domestic spelling.
+  The account's position in each country's IBAN was compared with the registry in the package `schwifty`. They differ for about ten countries, such as `NO`, `FI` and `RU`,
+  mostly in whether a check digit or a branch code belongs to the account. Nine countries are tested.
 - **Possible keys for all group ranges of a spaced amount.** Not built: ranges of six or more digits already have a run's key. The marker `GROUP_RANGE`
   relaxes their verification, and only prefixes of four or five digits are stored.
 - **Joining at every apostrophe.** `well` would find `we'll`, and `dune` would find `d'une`. English contractions are never joined, and documents do not join French elisions.
@@ -92,6 +92,7 @@ One segment per corpus, with scored terms and without metadata. CPU is the best 
 
 The last three are generated. A note has two sentences of Banking77, two dates, an amount, an account, an IBAN and a phone number. A statement has ten lines of a date, an IBAN, a padded account and an amount.
 The last corpus, one sentence and one compact IBAN, is the worst case: each of its new keys is unique.
+The slowest repetitive text that was tried, `00 1 ` repeated, builds in 266 ms per MB; before, the slowest took 152 ms. Builds do not hold the GIL.
 Finding a query's identifiers takes two passes now, and went from 4.2–7.6 µs to 7.6–12.9 µs.
 
 A comparison with c6df0b5 on 60,000 random pairs of adjacent values lost no term hit. It lost 18 query hits, each to a possible key: parts of a run after `+500`, `001`
