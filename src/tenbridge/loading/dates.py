@@ -26,8 +26,8 @@ _TIME = re.compile(
         \s* (?P<zone>(?:z|utc|gmt)? (?P<offset>[+-]\d\d (?::?\d\d)?)?)""",
     re.ASCII | re.VERBOSE,
 )
-# XML Schema writes a date with its zone. Those west of UTC are at whole and half hours.
-_NEGATIVE_OFFSET = re.compile(r" ?-(0\d|1[0-2]):[03]0")
+# XML Schema writes an ISO date with its zone. Those west of UTC are at whole and half hours.
+_DATE_WITH_OFFSET = re.compile(r"\d{4}-\d\d-\d\d ?-(0\d|1[0-2]):[03]0")
 _WEEKDAY_OR_ORDINAL = re.compile(r"^(mon|tue|wed|thu|fri|sat|sun)[a-z]*|(?<=\d)(st|nd|rd|th)\b")
 _DATE_FIELD = re.compile(r"[0-9]+|[^0-9\s,./-]+")
 
@@ -43,7 +43,7 @@ def parse_date(text: str, order: DateOrder | None) -> date:
         raise ValueError(_NOT_A_DATE)
     text = _WEEKDAY_OR_ORDINAL.sub("", " ".join(text.lower().split()))
     if match := _TIME.fullmatch(text):
-        if _NEGATIVE_OFFSET.fullmatch(text, match.end("date")):
+        if _DATE_WITH_OFFSET.fullmatch(text):
             raise ValueError(
                 "ends with either a time or a UTC offset; put a space before a time, or omit the offset"
             )

@@ -8,7 +8,6 @@ from pathlib import Path, PurePath
 from urllib.parse import unquote
 
 from tenbridge.errors import InvalidRequestError
-from tenbridge.loading.file_order import get_sort_key
 from tenbridge.loading.options import InputFormat, normalize_name
 
 STDIN_PATH = Path("-")
@@ -26,6 +25,11 @@ FORMATS_BY_SUFFIX = {
 _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 _UNCOMMITTED_DIRECTORY = re.compile(r"_(temporary|temp|tmp|\w*staging)")
 _TRANSACTION_LOGS = {"_delta_log/": "Delta Lake", ".hoodie/": "Hudi", "metadata/snap-*.avro": "Iceberg"}
+# The unnamed alternatives are identifiers of fixed width: a UUID, a ULID, and long hexadecimal numbers.
+_SORTED_PART = re.compile(
+    r"[0-9A-Fa-f]{8}(-[0-9A-Fa-f]{4}){4}[0-9A-Fa-f]{8}|0[0-9A-Za-z]{25}|[0-9A-Fa-f]{24,}"
+    r"|(?<=[0-9]T)(?P<time>[0-9]+)|(?P<number>[0-9]+)"
+)
 
 
 def list_files(path: Path) -> Iterator[Path]:
@@ -62,7 +66,7 @@ def _list_entries(path: Path, is_auxiliary: bool) -> Iterator[Path]:
         yield path
         return
     _check_table(path)
-    for child in sorted(path.iterdir(), key=get_sort_key):
+    for child in sorted(path.iterdir(), key=_get_sort_key):
         if child.name.startswith(".") or _UNCOMMITTED_DIRECTORY.fullmatch(child.name):
             continue
         is_child_auxiliary = is_auxiliary or (child.name.startswith("_") and "=" not in child.name)
@@ -70,6 +74,17 @@ def _list_entries(path: Path, is_auxiliary: bool) -> Iterator[Path]:
             yield from _list_entries(child, is_child_auxiliary)
         elif not is_child_auxiliary or find_format(child) not in (None, InputFormat.PARQUET):
             yield child
+
+
+def _get_sort_key(path: Path) -> tuple[str, str]:
+    """Numbers compare by value. Identifiers compare as text, as do timestamps, whose precision may vary."""
+    return _SORTED_PART.sub(_pad_number, path.name), path.name
+
+
+def _pad_number(match: re.Match[str]) -> str:
+    if match["time"]:
+        return "0" * (len(match[0]) in (1, 3, 5)) + match[0]
+    return match[0].zfill(len("YYYYMM")) if match["number"] else match[0]
 
 
 def find_format(path: PurePath) -> InputFormat | None:

@@ -1,14 +1,14 @@
 """Recognises a private flag in a column or nested field that is not the selected one."""
 
 import re
-from collections.abc import Container, Iterator
 from difflib import SequenceMatcher
 from enum import Enum, auto
 from functools import lru_cache
 from typing import Any
 
-from tenbridge.loading.options import LoadOptions
-from tenbridge.loading.rows import read_nested_fields
+import msgspec
+
+from tenbridge.loading.options import LoadOptions, normalize_name
 from tenbridge.loading.values import BOOLEANS
 
 _MAX_NAME_LENGTH = 100
@@ -20,6 +20,9 @@ _BUSINESS_TERM = re.compile(
 )
 # One wrong, missing or transposed letter of "private" scores at least 0.85, and "pirate" 0.77.
 _MIN_NAME_SIMILARITY = 0.8
+# A field of an object that is not valid JSON, as a data frame writes it: {'private': True}.
+_PRINTED_FIELD = re.compile(r"""(?<![\w.-])([\w.-]++)\\*+["']?\s*+[:=]\s*+\\*+["']?([\w.]++)""")
+_PRINTED_NULLS = ("none", "null", "nan")
 
 
 class _Resemblance(Enum):
@@ -27,32 +30,46 @@ class _Resemblance(Enum):
     PART_OF_NAME = auto()
 
 
-def list_named_columns(options: LoadOptions) -> set[str]:
-    """Return the columns whose meaning `options` set."""
-    columns = {options.id_name, *options.text_names, options.case_name, options.private_name}
-    if options.metadata_columns:
-        columns.update(options.metadata_columns, options.number_columns, options.date_columns)
-    return columns
+class MisplacedFlagFinder:
+    """An option says that the field which it names is no flag. It says nothing about the fields within."""
 
+    def __init__(self, options: LoadOptions) -> None:
+        self._scalar_columns = {options.id_name, *options.text_names, options.case_name, options.private_name}
+        converted_columns = (*options.number_columns, *options.date_columns)
+        self._named_fields = {
+            *options.metadata_columns,
+            *converted_columns,
+            *(f"metadata.{name}" for name in converted_columns),
+        }
 
-def find_misplaced_flag(values: dict[str, Any], flag_name: str, named_columns: Container[str]) -> str | None:
-    """Return the name of a field that may be the flag of a row whose `flag_name` is absent or empty."""
-    for column, column_value in values.items():
-        if column in named_columns:
-            continue
-        for name, value in _list_fields(column, column_value):
-            if (resemblance := _compare_name(name)) is None:
+    def find_flag(self, values: dict[str, Any]) -> str | None:
+        """Return the name of a field, at any depth, whose value may say that the row is private."""
+        fields = [field for field in values.items() if field[0] not in self._scalar_columns]
+        # Nested fields are appended during the iteration, so that no depth exhausts the stack.
+        for name, value in fields:
+            if not value:
                 continue
-            flag = False if value in (None, "") else BOOLEANS.get(str(value).strip().lower())
-            if flag or (resemblance is _Resemblance.WHOLE_NAME and (flag is None or flag_name not in values)):
-                return name
-    return None
+            if isinstance(value, list | tuple):
+                fields.extend((name, item) for item in value)
+                continue
+            resemblance = _compare_name(name)
+            if resemblance and normalize_name(name) not in self._named_fields:
+                flag = None if isinstance(value, dict) else BOOLEANS.get(str(value).strip().lower() or "0")
+                if flag or (flag is None and resemblance is _Resemblance.WHOLE_NAME):
+                    return name
+            if isinstance(value, dict):
+                fields.extend((f"{name[-_MAX_NAME_LENGTH:]}.{key}", item) for key, item in value.items())
+            elif isinstance(value, str) and value.lstrip().startswith(("{", "[")):
+                fields.append((name, _decode_nested_text(value)))
+        return None
 
 
-def _list_fields(name: str, value: object) -> Iterator[tuple[str, object]]:
-    yield name, value
-    for key, nested_value in read_nested_fields(value).items():
-        yield from _list_fields(f"{name[-_MAX_NAME_LENGTH:]}.{key}", nested_value)
+def _decode_nested_text(text: str) -> object:
+    try:
+        return msgspec.json.decode(text)
+    except (ValueError, RecursionError):
+        fields = _PRINTED_FIELD.findall(text)
+        return [{name: value} for name, value in fields if value.lower() not in _PRINTED_NULLS]
 
 
 @lru_cache(maxsize=4_096)

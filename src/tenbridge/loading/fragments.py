@@ -1,158 +1,85 @@
-"""Finds the lines of a private CSV row with unquoted line breaks that pass for shared rows."""
+"""Recognises private CSV rows that unquoted characters or a stray quote have disguised as valid shared rows.
 
-import re
-from collections import deque
-from collections.abc import Iterable, Iterator
+These are heuristics, so their only effect is a refusal of the input.
+"""
 
-from tenbridge.loading.records import Header, Record, get_flag_cell
+from tenbridge.loading.headers import Header
+from tenbridge.loading.rows import MalformedInputError
 from tenbridge.loading.values import BOOLEANS
 
-# The longest broken row that is recognised. That much input is held back.
-MAX_ROW_CHARACTERS = 64 * 1024
-_DIGITS = re.compile(r"\d+")
-_ROW_COUNT_TRAILER = re.compile(r"\(\d+ [\w ()]+\)|\d+ (rows?|records?|record\(s\))( \w+)?\.?", re.IGNORECASE)
 
-
-def reject_fragments(records: Iterable[Record], header: Header) -> Iterator[Record]:
-    """Once a line may belong to a broken private row, every line that may be part of that row is rejected."""
-    if header.private_index is None:
-        yield from records
-        return
-    finder_type = _TrailingFlagFinder if header.private_index > header.text_index else _LeadingFlagFinder
-    finder = finder_type(header)
-    pending: deque[Record] = deque()
-    character_count = 0
-    for record in records:
-        finder.add_record(record)
-        while character_count > MAX_ROW_CHARACTERS:
-            character_count -= sum(map(len, pending[0].cells))
-            if finder.candidates and finder.candidates[0] is pending[0]:
-                finder.candidates.popleft()
-            yield pending.popleft()
-        pending.append(record)
-        character_count += sum(map(len, record.cells))
-    yield from pending
-
-
-class _TrailingFlagFinder:
-    """The flag follows the text. `candidates` are the lines since the end of the previous private row."""
+class FragmentDetector:
+    """Refuses a line that starts like prose, if it may form one private row with an earlier line."""
 
     def __init__(self, header: Header) -> None:
-        self.candidates: deque[Record] = deque()
         self._header = header
-        self._flag_offset = len(header.columns) - (header.private_index or 0)
+        # The (number, text) of the last line that does not start like prose, and of the last private one.
+        self._last_row = self._last_private_row = (0, "")
 
-    def add_record(self, record: Record) -> None:
-        cells, flag = record.cells, BOOLEANS.get(get_flag_cell(record.cells, self._header))
-        is_shifted = len(cells) > len(self._header.columns) or (
-            flag is None and len(cells) > self._flag_offset
-        )
-        if flag:
-            fragments = [record]
-            for candidate in reversed(self.candidates) if record.has_spaced_delimiter else ():
-                fragments.append(candidate)
-                if _continues_prose(record, candidate):
-                    _reject_records(fragments, record)
-                if not candidate.has_spaced_delimiter and len(candidate.cells) > 1:
-                    break
-        elif is_shifted and BOOLEANS.get(cells[-self._flag_offset].lower()):
-            fragments = [record]
-            for candidate in reversed(self.candidates):
-                if self._is_previous_row(candidate, fragments[-1]):
-                    break
-                fragments.append(candidate)
-            _reject_records(fragments if self.candidates else [], record)
-        else:
-            self.candidates.append(record)
+    def check_line(self, line_number: int, line: str, is_private: bool) -> None:
+        delimiter = self._header.delimiter
+        if not _has_spaced_delimiter(line, delimiter):
+            self._last_row = (line_number, line)
+            if is_private:
+                self._last_private_row = self._last_row
             return
-        self.candidates.clear()
-
-    def _is_previous_row(self, record: Record, following: Record) -> bool:
-        """Return whether `record` is complete and shared, and `following` starts like the row after it."""
-        return (
-            len(record.cells) >= self._header.min_width
-            and BOOLEANS.get(get_flag_cell(record.cells, self._header)) is False
-            and not record.has_spaced_delimiter
-            and len(following.cells) > 1
-            and _is_next_id(record.cells[0], following.cells[0])
-            and not self._may_start_with_prose(following, record)
-        )
-
-    def _may_start_with_prose(self, record: Record, previous: Record) -> bool:
-        """Return whether the first delimiter may be that of `250, he said` or `250,000 moved`."""
-        first, second = record.cells[:2]
-        is_within_number = self._header.delimiter == "," and first[-1:].isdigit() and second[:1].isdigit()
-        is_numeric_column = self._header.text_index > 1 and _is_next_id(previous.cells[1], second)
-        return record.has_spaced_delimiter or (is_within_number and not is_numeric_column)
+        start_number, start = self._last_row if is_private else self._last_private_row
+        if start and continues_prose(line, start, delimiter):
+            raise MalformedInputError(
+                self._header.file_name,
+                line_number,
+                f"the line may continue a private row that starts at line={start_number}; quote values that "
+                "contain a line break, or pass --quoting standard if the lines are separate rows",
+            )
 
 
-class _LeadingFlagFinder:
-    """The flag precedes the text. `candidates` are the lines since the last known part of a private row."""
-
-    def __init__(self, header: Header) -> None:
-        self.candidates: deque[Record] = deque()
-        self._header = header
-        self._private_record: Record | None = None
-
-    def add_record(self, record: Record) -> None:
-        start, flag = self._private_record, get_flag_cell(record.cells, self._header)
-        is_prose = start is not None and _continues_prose(record, start)
-        if BOOLEANS.get(flag) and not is_prose:
-            self._private_record = record
-            self.candidates.clear()
-        elif start is not None:
-            self.candidates.append(record)
-            if is_prose or 0 < len(record.cells) <= self._header.text_index:
-                # Lines whose first cells are numbered like `start`'s are rows, but prose has integers too.
-                pattern = _DIGITS.sub("0", start.cells[0])
-                has_rows = pattern != "0" or _ROW_COUNT_TRAILER.fullmatch(record.cells[0])
-                _reject_records(
-                    (
-                        each
-                        for each in self.candidates
-                        if each is record or not (has_rows and _starts_with(each, pattern))
-                    ),
-                    start,
-                )
-                self.candidates.clear()
-
-
-def _continues_prose(record: Record, start: Record) -> bool:
-    """Return whether `record` starts like `He said, no`, whereas `start` starts like `n1,true`."""
+def continues_prose(line: str, start: str, delimiter: str) -> bool:
+    """Return whether `line` starts like `He said, no`, whereas `start` starts like `n1,true`."""
     return (
-        record.has_spaced_delimiter
-        and not start.has_spaced_delimiter
-        and len(start.cells) > 1
-        and _classify_cell(record.cells[0]) != _classify_cell(start.cells[0])
+        _has_spaced_delimiter(line, delimiter)
+        and not _has_spaced_delimiter(start, delimiter)
+        and _classify_cell(line.partition(delimiter)[0]) != _classify_cell(start.partition(delimiter)[0])
     )
 
 
-def _is_next_id(cell: str, next_cell: str) -> bool:
-    """Prose has integers too, so these must have the same length, except at a power of ten."""
-    if cell.isdecimal() != next_cell.isdecimal():
+def contains_private_line(quoted_cells: list[str], header: Header) -> bool:
+    """Return whether a line within a quoted value has a true flag, also if it is too short or too long."""
+    if (private_index := header.private_index) is None:
         return False
-    if cell.isdecimal():
-        return len(cell) == len(next_cell) or (not cell.strip("9") and next_cell == "1" + "0" * len(cell))
-    return _DIGITS.sub("0", cell) == _DIGITS.sub("0", next_cell) or (
-        len(cell) == len(next_cell) and _classify_cell(cell) == _classify_cell(next_cell) == (False, True)
-    )
+    is_private = BOOLEANS.get(header.get_flag_cell(quoted_cells))
+    for index, value in enumerate(quoted_cells[: len(header.columns)]):
+        if "\n" not in value:
+            continue
+        first_row, *rows = (line.split(header.delimiter) for line in value.split("\n"))
+        if not is_private:
+            rows.append(quoted_cells[:index] + first_row)
+        for cells in rows:
+            stop = private_index + 1 + max(len(cells) - len(header.columns), 0)
+            # The cells are not stripped, because prose has a space after its commas.
+            if any(BOOLEANS.get(cell.lower()) for cell in cells[private_index:stop]):
+                return True
+    return False
 
 
-def _starts_with(record: Record, pattern: str) -> bool:
-    return (
-        bool(record.cells)
-        and not record.has_spaced_delimiter
-        and _DIGITS.sub("0", record.cells[0]) == pattern
-    )
+def has_shifted_flag(cells: list[str], shift: int, header: Header) -> bool:
+    """Return whether a row that is not private has a true flag `shift` cells from its column, or nearer.
+
+    An unquoted delimiter shifts the flag to the right. In the last line of a row with an unquoted line break,
+    it is shifted to the left by exactly the count of missing cells.
+    """
+    index, flag = header.private_index, BOOLEANS.get(header.get_flag_cell(cells))
+    if index is None or flag:
+        return False
+    if shift < 0:
+        return flag is None and index + shift > 0 and bool(BOOLEANS.get(cells[index + shift].lower()))
+    return any(BOOLEANS.get(cell.lower()) for cell in cells[index + 1 : index + shift + 1])
 
 
-def _classify_cell(cell: str) -> tuple[bool, bool]:
-    return " " in cell, any(map(str.isdigit, cell))
+def _has_spaced_delimiter(line: str, delimiter: str) -> bool:
+    """In a line that starts with a quote, the first delimiter may be part of a value."""
+    return line.startswith(" ", line.find(delimiter) + 1) and line[0] != '"'
 
 
-def _reject_records(records: Iterable[Record], private_record: Record) -> None:
-    for record in records:
-        record.defect = record.defect or (
-            f"the line may be a fragment of the private row whose flag is at line={private_record.line}; "
-            "quote values that contain a line break"
-        )
+def _classify_cell(cell: str) -> tuple[bool, bool, bool]:
+    cell = cell.strip()
+    return " " in cell, any(map(str.isdigit, cell)), cell.isdecimal()

@@ -1,102 +1,81 @@
-"""Maps rows to the NDJSON lines of the gateway's API."""
+"""Maps the columns of a row to its id, case, flag, text and metadata."""
 
 import reprlib
 from collections.abc import Callable
 from functools import partial
 from typing import Any, TypeVar
 
-from tenbridge.errors import InvalidRequestError
+from msgspec import Struct
+
 from tenbridge.loading.dates import parse_date
-from tenbridge.loading.documents import DocumentFactory, Item, encode_line
-from tenbridge.loading.flag_columns import find_misplaced_flag, list_named_columns
+from tenbridge.loading.flag_columns import MisplacedFlagFinder
 from tenbridge.loading.identifiers import read_case_id, read_row_id
-from tenbridge.loading.inventory import Inventory
 from tenbridge.loading.options import LoadOptions, normalize_name
-from tenbridge.loading.rows import FlagOverride, Rejection, Row, UnreadableRow
-from tenbridge.loading.values import may_be_true, parse_boolean, parse_number
-from tenbridge.protocol.api import TrainingPairLine
-from tenbridge.protocol.chunk_ids import get_parent_id
+from tenbridge.loading.rows import MalformedInputError, Row
+from tenbridge.loading.values import parse_boolean, parse_number
 
 T = TypeVar("T")
 
 _MISSING_VALUES = frozenset(("", "-", "n/a", "na", "#n/a", "nan", "null"))
 
 
-class RowMapper:
-    """Records each rejection in `inventory`."""
+class MappedRow(Struct, gc=False):
+    """`private` is None for an empty flag. For a training pair, `text` is the query and `id` its document.
 
-    def __init__(self, options: LoadOptions, inventory: Inventory) -> None:
+    A row with `is_positional` has no `id`: it is identified by its position among the rows of its case.
+    `error` says why the row is rejected. Its `id`, `case_id` and `private` are then set if they are valid.
+    """
+
+    row: Row
+    id: str | None = None
+    case_id: str | None = None
+    private: bool | None = None
+    text: str = ""
+    metadata: dict[str, Any] = {}
+    is_positional: bool = False
+    error: str | None = None
+
+
+class RowMapper:
+    def __init__(self, options: LoadOptions) -> None:
         self._options = options
-        self._inventory = inventory
-        self._factory = DocumentFactory(options, inventory)
-        self._used_columns = {options.id_name, *options.text_names, options.case_name, options.private_name}
         self._parsers: dict[str, Callable[[str], object]] = {
             **dict.fromkeys(
                 options.number_columns, partial(parse_number, separator=options.decimal_separator)
             ),
             **dict.fromkeys(options.date_columns, partial(parse_date, order=options.date_order)),
         }
-        self._selected_columns = options.metadata_columns and (
-            *options.metadata_columns,
-            *options.number_columns,
-            *options.date_columns,
-        )
-        self._named_columns = list_named_columns(options)
+        used_columns = {options.id_name, *options.text_names, options.case_name, options.private_name}
+        # A range filter needs a converted column in the metadata, also if it is part of the text.
+        self._omitted_columns = used_columns - self._parsers.keys()
+        self._selected_columns = options.metadata_columns and (*options.metadata_columns, *self._parsers)
+        self._flag_finder = MisplacedFlagFinder(options)
 
-    def map_row(self, row: Row | UnreadableRow) -> list[Item] | Rejection:
-        if isinstance(row, UnreadableRow):
-            self._inventory.has_unattributed_rejection = True
-            return Rejection(row.file, row.line, None, InvalidRequestError.code, row.detail)
-        options = self._options
-        row_id = case_id = None
+    def map_row(self, row: Row) -> MappedRow:
+        """Raise MalformedInputError if the row's flag is unknown, or if it is true and the id is unknown."""
+        options, values = self._options, row.values
+        mapped_row = MappedRow(row, error=row.defect)
+        if not options.training_pairs:
+            mapped_row.private = self._read_private_flag(row)
+            try:
+                mapped_row.case_id = read_case_id(row, options.case_name, options.decimal_separator)
+            except ValueError as error:
+                mapped_row.error = mapped_row.error or str(error)
         try:
-            if not options.training_pairs:
-                case_id = read_case_id(row, options.case_name, options.decimal_separator)
-            row_id = read_row_id(row, options.id_name)
-            # A rejected row takes its number too, so that the later rows keep their ids.
-            if case_id is not None and not (options.id_column or "id" in row.values):
-                row_id = self._factory.derive_row_id(case_id)
-            row_id = _require_value(row_id, options.id_name)
-            if row.defect:
-                raise ValueError(row.defect)
-            if options.training_pairs:
-                pair = TrainingPairLine(self._read_text(row.values), row_id)
-                spelling = row.padded_id or str(row.values[options.id_name])
-                written_id = None if spelling == row_id else spelling
-                return [Item(row.file, row.line, row_id, None, encode_line(pair), written_id=written_id)]
-            text, metadata = self._read_text(row.values), self._read_metadata(row)
-            private = self._read_private_flag(row.values)
-            if row.flag_override is FlagOverride.REJECT:
-                raise ValueError(row.flag_conflict)
-            if private is None and self._inventory.has_private_rejection(row_id):
-                raise ValueError("the row would keep the flag of a rejected row with its id; fix that row")
-            if row.flag_override is not None:
-                private = private or row.flag_override is FlagOverride.PRIVATE or None
-            if row.values.get("is_chunk") is True and get_parent_id(row_id):
-                raise ValueError("is_chunk=true marks a part of a row; load the whole row, or use the API")
-            is_flag_assumed = private is None and (
-                row.may_be_truncated or row.flag_override is FlagOverride.ASSUME_PRIVATE
-            )
-            items = self._factory.create_items(
-                row, row_id, case_id, text, metadata, is_flag_assumed or private
-            )
-            items[0].is_flag_assumed, items[0].flag_conflict = is_flag_assumed, row.flag_conflict
-            return items
-        except (InvalidRequestError, ValueError, TypeError, RecursionError) as error:
-            self._record_rejection(row, row_id, case_id)
-            code = error.code if isinstance(error, InvalidRequestError) else InvalidRequestError.code
-            return Rejection(row.file, row.line, row_id, code, row.defect or str(error))
-
-    def _record_rejection(self, row: Row, row_id: str | None, case_id: str | None) -> None:
-        """Without its id, the stored copy of a row that has changed its case cannot be found."""
-        if row_id is not None:
-            has_flag = may_be_true(row.values.get(self._options.private_name))
-            is_flag_unknown = row.defect is not None and not row.is_text_file
-            self._inventory.add_rejected_row(row_id, may_be_private=has_flag or is_flag_unknown)
-        if case_id is not None:
-            self._inventory.exclude_case(case_id)
-        if row_id is None or (not row.is_text_file and (case_id is None or row.defect)):
-            self._inventory.has_unattributed_rejection = True
+            if mapped_row.case_id is not None and not (options.id_column or "id" in values):
+                mapped_row.is_positional = True
+            else:
+                mapped_row.id = _require_value(read_row_id(row, options.id_name), options.id_name)
+            if mapped_row.error is None:
+                mapped_row.text = self._read_text(values)
+                if not options.training_pairs:
+                    mapped_row.metadata = self._read_metadata(row)
+        except (ValueError, TypeError) as error:
+            mapped_row.error = mapped_row.error or str(error)
+            if mapped_row.private and mapped_row.id is None and not mapped_row.is_positional:
+                cause = f"{mapped_row.error}; without its id, this private row may be a version of any row"
+                raise MalformedInputError(row.file, row.line, cause) from error
+        return mapped_row
 
     def _read_text(self, values: dict[str, Any]) -> str:
         parts = []
@@ -110,14 +89,16 @@ class RowMapper:
 
     def _read_metadata(self, row: Row) -> dict[str, Any]:
         values = row.values
-        names = self._selected_columns or [name for name in values if name not in self._used_columns]
-        metadata = {
-            name: values[name]
-            for name in names
-            if name in values and (row.has_explicit_nulls or values[name] is not None)
-        }
-        if isinstance(metadata.get("metadata"), dict | None):
-            nested_fields = metadata.pop("metadata", None) or {}
+        if self._selected_columns:
+            metadata = {name: values[name] for name in self._selected_columns if name in values}
+        else:
+            metadata = values.copy()
+            for name in self._omitted_columns:
+                metadata.pop(name, None)
+        if not row.has_explicit_nulls and None in metadata.values():
+            metadata = {name: value for name, value in metadata.items() if value is not None}
+        if "metadata" in metadata and isinstance(metadata["metadata"], dict | None):
+            nested_fields = metadata.pop("metadata") or {}
             metadata |= nested_fields
         for name in list(metadata) if self._parsers else ():
             if (parse := self._parsers.get(normalize_name(str(name)))) is None:
@@ -138,17 +119,26 @@ class RowMapper:
             raise ValueError(f"{name}={value} is not a date such as 20240315")
         return _parse_value(name, str(value), parse) if isinstance(value, str) or is_numeric_date else value
 
-    def _read_private_flag(self, values: dict[str, Any]) -> bool | None:
+    def _read_private_flag(self, row: Row) -> bool | None:
         """None keeps the stored flag. A misspelled column is an error: a new document would be shared."""
         name = self._options.private_name
-        if (value := values.get(name)) not in (None, ""):
-            return _parse_value(name, str(value), parse_boolean)
-        if self._options.private_column and name not in values:
-            raise ValueError(f"{name} is missing")
-        if column := find_misplaced_flag(values, name, self._named_columns):
-            raise ValueError(
+        value = row.values.get(name)
+        if type(value) is bool:
+            return value
+        if value is not None and value != "":
+            try:
+                return _parse_value(name, str(value), parse_boolean)
+            except (ValueError, RecursionError) as error:
+                raise MalformedInputError(row.file, row.line, str(error)) from error
+        if self._options.private_column and name not in row.values:
+            cause = f"field={name!r} of --private is missing; write it as null to keep the stored flag"
+            raise MalformedInputError(row.file, row.line, cause)
+        if column := self._flag_finder.find_flag(row.values):
+            raise MalformedInputError(
+                row.file,
+                row.line,
                 f"column={reprlib.repr(column)} resembles 'private', and the row would be shared; add a "
-                "top-level 'private', or select it with --private, or with --metadata if it is no flag"
+                f"top-level {name!r}, or select it with --private, or with --metadata if it is no flag",
             )
         return None
 

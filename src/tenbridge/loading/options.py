@@ -49,6 +49,10 @@ class LoadOptions:
     input_format: InputFormat | None = None
     encoding: str = "utf-8-sig"
     quoting: Quoting | None = None
+    allow_ragged_rows: bool = False
+    skip_footer: int = 0
+    expected_row_count: int | None = None
+    default_flag: bool | None = None
     training_pairs: bool = False
     id_column: str | None = None
     text_columns: tuple[str, ...] = ()
@@ -82,11 +86,12 @@ class LoadOptions:
     def private_name(self) -> str:
         return self.private_column or "private"
 
-    def list_optional_columns(self) -> list[str]:
-        """Return the columns that options name, and without which a row is still valid."""
+    def list_named_columns(self) -> list[str]:
+        """Return the columns that options name. Each must exist in every file, or in its path."""
         return [
-            *(self.text_columns if len(self.text_columns) > 1 else ()),
-            *filter(None, [self.case_column]),
+            *filter(None, [self.id_column]),
+            *self.text_columns,
+            *filter(None, (self.case_column, self.private_column)),
             *self.metadata_columns,
             *self.number_columns,
             *self.date_columns,
@@ -97,12 +102,5 @@ class LoadOptions:
         if f"metadata.{self.case_name}" in columns:
             columns = [*columns, self.case_name]
         can_derive_id = not (self.id_column or self.training_pairs) and self.case_name in columns
-        expected = [
-            *([] if can_derive_id else [self.id_name]),
-            *self.text_names,
-            *filter(None, (self.case_column, self.private_column)),
-            *self.metadata_columns,
-            *self.number_columns,
-            *self.date_columns,
-        ]
+        expected = [*([] if can_derive_id else [self.id_name]), *self.text_names, *self.list_named_columns()]
         return [name for name in dict.fromkeys(expected) if name not in columns]

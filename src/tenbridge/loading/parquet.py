@@ -13,15 +13,14 @@ import pyarrow
 import pyarrow.parquet
 from pyarrow import types
 
-from tenbridge.errors import InvalidRequestError
 from tenbridge.loading.options import LoadOptions, normalize_name
-from tenbridge.loading.rows import InputFile, Row, UnreadableRow, check_columns
+from tenbridge.loading.rows import InputFile, MalformedInputError, Row, check_columns
 
 BATCH_ROWS = 256
 BUFFER_BYTES = 1024 * 1024
 
 
-def read_parquet(file: InputFile, stream: IO[bytes], options: LoadOptions) -> Iterator[Row | UnreadableRow]:
+def read_parquet(file: InputFile, stream: IO[bytes], options: LoadOptions) -> Iterator[Row]:
     try:
         table = pyarrow.parquet.ParquetFile(
             stream,
@@ -33,33 +32,33 @@ def read_parquet(file: InputFile, stream: IO[bytes], options: LoadOptions) -> It
             arrow_extensions_enabled=True,
         )
         columns = [normalize_name(name) for name in table.schema_arrow.names]
-        check_columns(file, columns, options)
+        check_columns(file, 0, columns, options)
         batches = table.iter_batches(BATCH_ROWS, use_threads=False)
         records = chain.from_iterable(_convert_batch(batch, columns, options) for batch in batches)
-        for line, record in enumerate(records, 1):
-            if isinstance(record, str):
-                yield UnreadableRow(file.name, line, record)
-            elif any(value is not None for value in record.values()):
-                yield Row(file.name, line, record)
+        for line, (values, defect) in enumerate(records, 1):
+            if defect or any(value is not None for value in values.values()):
+                yield Row(file.name, line, values, defect=defect)
     # A wrong page checksum is an OSError, and a repeated map key a KeyError.
     except (pyarrow.ArrowException, OSError, ValueError, KeyError) as error:
-        raise InvalidRequestError(f"invalid Parquet data: {error}") from error
+        raise MalformedInputError(file.name, 0, f"invalid Parquet data: {error}") from error
 
 
 def _convert_batch(
     batch: pyarrow.RecordBatch, columns: list[str], options: LoadOptions
-) -> list[dict[str, Any] | str]:
-    """Return the values of each row, or the reason why it has none."""
-    column_values = []
+) -> list[tuple[dict[str, Any], str | None]]:
+    """Return the values and the defect of each row."""
+    column_values: list[list[Any]] = []
+    defect = None
     for name, array in zip(columns, batch.columns, strict=True):
         try:
             column_values.append(_convert_column(array, is_id=name in (options.id_name, options.case_name)))
         except OverflowError:
-            if batch.num_rows == 1:
-                return [f"column={name!r} has a time outside the years 1 to 9999"]
-            rows = (batch.slice(index, 1) for index in range(batch.num_rows))
-            return [record for row in rows for record in _convert_batch(row, columns, options)]
-    return [dict(zip(columns, values, strict=True)) for values in zip(*column_values, strict=True)]
+            if batch.num_rows > 1:
+                rows = (batch.slice(index, 1) for index in range(batch.num_rows))
+                return [record for row in rows for record in _convert_batch(row, columns, options)]
+            column_values.append([None])
+            defect = f"column={name!r} has a time outside the years 1 to 9999"
+    return [(dict(zip(columns, values, strict=True)), defect) for values in zip(*column_values, strict=True)]
 
 
 def _convert_column(array: pyarrow.Array, is_id: bool) -> list[Any]:

@@ -5,17 +5,13 @@ import gzip
 import io
 import sys
 import zlib
-from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, contextmanager, nullcontext, suppress
-from difflib import get_close_matches
-from itertools import chain, pairwise, starmap
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager, nullcontext
+from functools import partial
 from pathlib import Path, PurePath
-from tempfile import SpooledTemporaryFile
 from typing import IO, Any
 
-import msgspec
-
-from tenbridge.errors import ConfigurationError, InvalidRequestError, LimitExceededError
+from tenbridge.errors import ConfigurationError
 from tenbridge.limits import MAX_BODY_BYTES
 from tenbridge.loading.delimited import read_csv
 from tenbridge.loading.directories import (
@@ -28,12 +24,11 @@ from tenbridge.loading.directories import (
     read_partitions,
     remove_gzip_suffix,
 )
-from tenbridge.loading.file_order import is_order_certain
 from tenbridge.loading.identifiers import get_case_value
-from tenbridge.loading.options import InputFormat, LoadOptions, normalize_name
-from tenbridge.loading.rows import InputFile, Row, UnreadableRow, read_nested_fields
+from tenbridge.loading.json_lines import read_json_lines
+from tenbridge.loading.options import InputFormat, LoadOptions
+from tenbridge.loading.rows import InputFile, MalformedInputError, Row
 from tenbridge.loading.values import BOOLEANS
-from tenbridge.validation import check_unique_field
 
 MAX_ROW_CHARACTERS = MAX_BODY_BYTES
 
@@ -47,30 +42,24 @@ _ENCODINGS_BY_MARK = {
 }
 _WORKBOOK_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")
 
-_MAX_COMPARED_NAMES = 10_000
-_MIN_NAME_SIMILARITY = 0.82
-_MAX_HELD_BYTES = 16 * 1024 * 1024
-
-_decode_object = msgspec.json.Decoder(dict[str, Any]).decode
-
 
 class InputReader:
     """Sizes count stored bytes, before decompression."""
 
-    def __init__(self, paths: Sequence[Path], options: LoadOptions) -> None:
+    def __init__(
+        self, paths: Sequence[Path], options: LoadOptions, on_warning: Callable[[str], None] = lambda _: None
+    ) -> None:
         self._paths = paths
         self._options = options
+        self._on_warning = on_warning
         self._finished_bytes = 0
         self._current_file: IO[bytes] | None = None
         # The `id=VALUE` directories that have given their id to a row.
         self._used_id_directories: set[Path] = set()
 
-    def __iter__(self) -> Iterator[Row | UnreadableRow]:
-        return self.read_rows()
-
     def measure_total_bytes(self) -> int | None:
         """Return None when an input is a pipe."""
-        if not is_repeatable(self._paths):
+        if not all(path != STDIN_PATH and (path.is_file() or path.is_dir()) for path in self._paths):
             return None
         return sum(file.stat().st_size for path in self._paths for file in list_files(path) if file.is_file())
 
@@ -78,50 +67,72 @@ class InputReader:
         file = self._current_file
         return self._finished_bytes + (file.tell() if file and not file.closed and file.seekable() else 0)
 
-    def read_rows(self) -> Iterator[Row | UnreadableRow]:
-        """Raise InvalidRequestError, naming the file, when the rest of a table cannot be read."""
-        self._finished_bytes = 0
-        self._used_id_directories.clear()
+    def read_rows(self) -> Iterator[Row]:
+        """Read the input once. MalformedInputError invalidates the rows that were yielded before it."""
         for root_index, root in enumerate(self._paths):
             if is_uncommitted(root, len(self._paths)):
-                detail = "the path is named like the uncommitted output of a batch job; omit or rename it"
-                yield UnreadableRow(_format_path(root), 1, detail)
-                continue
+                cause = "the path is named like the uncommitted output of a batch job; omit or rename it"
+                raise MalformedInputError(_format_path(root), 0, cause)
             is_directory = root != STDIN_PATH and root.is_dir()
-            is_ordered = all(starmap(is_order_certain, pairwise(map(_format_path, list_files(root)))))
             for path in list_files(root):
                 name = remove_gzip_suffix(path.relative_to(root) if is_directory else PurePath(path.name))
                 input_format = self._options.input_format or find_format(path)
-                file = _format_path(path)
+                file = InputFile(_format_path(path), read_partitions(path))
                 if is_directory and not (input_format and path.is_file()):
-                    detail = f"expected a regular file with a suffix of {', '.join(FORMATS_BY_SUFFIX)}"
-                    yield UnreadableRow(file, 1, detail)
-                    continue
-                try:
-                    for row in self._read_file(path, file, name, input_format or InputFormat.JSONL):
-                        if is_directory and isinstance(row, Row):
-                            row.directory_index = root_index
-                            row.unordered_directory = None if is_ordered else root_index
-                        yield row
-                except InvalidRequestError as error:
-                    if input_format != InputFormat.TEXT:
-                        raise type(error)(f"{file}: {error}") from error
-                    yield UnreadableRow(file, 1, error.detail)
+                    suffixes = ", ".join(FORMATS_BY_SUFFIX)
+                    cause = (
+                        f"expected a regular file with a suffix of {suffixes}; move it, or list the others"
+                    )
+                    raise MalformedInputError(file.name, 0, cause)
+                for row in self._read_file(path, file, name, input_format or InputFormat.JSONL):
+                    if is_directory:
+                        row.directory_index = root_index
+                    if file.partitions:
+                        if file.partitions.get(self._options.id_name):
+                            self._check_partition_id(row, path)
+                        _add_partitions(row, file, self._options)
+                    yield row
+                self._finished_bytes += path.stat().st_size if path.is_file() else 0
 
     def _read_file(
-        self, path: Path, file_name: str, name: PurePath, input_format: InputFormat
-    ) -> Iterator[Row | UnreadableRow]:
-        file = InputFile(file_name, read_partitions(path))
-        with ExitStack() as stack:
-            stream: Any = sys.stdin.buffer if path == STDIN_PATH else stack.enter_context(path.open("rb"))
-            self._current_file = stream
-            for row in self._read_content(file, name, stream, input_format, path.suffix.lower() == ".gz"):
-                if file.partitions and isinstance(row, Row):
-                    if file.partitions.get(self._options.id_name):
-                        self._check_partition_id(row, path)
-                    _add_partitions(row, file, self._options)
-                yield row
-        self._finished_bytes += path.stat().st_size if path.is_file() else 0
+        self, path: Path, file: InputFile, name: PurePath, input_format: InputFormat
+    ) -> Iterator[Row]:
+        if input_format == InputFormat.TEXT:
+            _check_text_file(file, name, self._options)
+        try:
+            with ExitStack() as stack:
+                stream: Any = sys.stdin.buffer if path == STDIN_PATH else stack.enter_context(path.open("rb"))
+                self._current_file = stream
+                is_gzip = path.suffix.lower() == ".gz"
+                with _decompress_stream(file, stream) if is_gzip else nullcontext(stream) as content:
+                    yield from self._read_stream(file, name, content, input_format)
+        except MalformedInputError as error:
+            if input_format != InputFormat.TEXT:
+                raise
+            # The path gives the id and the flag of a text file, so its content affects no other row.
+            yield Row(file.name, 1, {"id": _get_file_id(name)}, is_text_file=True, defect=error.cause)
+        except OSError as error:
+            raise MalformedInputError(file.name, 0, f"reading failed: {error.strerror or error}") from error
+
+    def _read_stream(
+        self, file: InputFile, name: PurePath, stream: io.BufferedReader, input_format: InputFormat
+    ) -> Iterator[Row]:
+        options = self._options
+        if input_format == InputFormat.PARQUET:
+            try:
+                from tenbridge.loading.parquet import read_parquet
+            except ImportError as error:
+                detail = 'Parquet needs the "parquet" extra: pip install ".[parquet]"'
+                raise ConfigurationError(detail) from error
+            yield from read_parquet(file, stream, options)
+            return
+        with io.TextIOWrapper(stream, _select_encoding(file, stream.peek(4), options)) as text:
+            if input_format == InputFormat.TEXT:
+                yield _read_text_file(file, name, text)
+            elif input_format == InputFormat.CSV:
+                yield from read_csv(file, _read_lines(file, text), options, self._on_warning)
+            else:
+                yield from read_json_lines(file, _read_lines(file, text), options)
 
     def _check_partition_id(self, row: Row, path: Path) -> None:
         """A directory such as `id=7` may name a batch or a customer, whose rows would replace each other."""
@@ -135,28 +146,16 @@ class InputReader:
             )
         self._used_id_directories.add(directory)
 
-    def _read_content(
-        self, file: InputFile, name: PurePath, stream: Any, input_format: InputFormat, is_gzip: bool
-    ) -> Iterator[Row | UnreadableRow]:
-        """An unreadable text file is a row with a defect, because its id and its case are known."""
-        try:
-            with _decompress_stream(stream) if is_gzip else nullcontext(stream) as content:
-                yield from _read_stream(file, name, content, input_format, self._options)
-        except InvalidRequestError as error:
-            if input_format != InputFormat.TEXT or _selects_columns(self._options) or not name.name:
-                raise
-            yield Row(file.name, 1, {"id": _get_file_id(name)}, is_text_file=True, defect=error.detail)
-
 
 @contextmanager
-def _decompress_stream(stream: io.BufferedReader) -> Iterator[Any]:
+def _decompress_stream(file: InputFile, stream: io.BufferedReader) -> Iterator[Any]:
     try:
         if not stream.peek(1):
             raise EOFError("the file has 0 bytes")
         with gzip.open(stream) as content:
             yield content
     except (EOFError, gzip.BadGzipFile, zlib.error) as error:
-        raise InvalidRequestError(f"invalid gzip data: {error}") from error
+        raise MalformedInputError(file.name, 0, f"invalid gzip data: {error}") from error
 
 
 def _format_path(path: Path) -> str:
@@ -164,47 +163,11 @@ def _format_path(path: Path) -> str:
     return str(path).encode(errors="backslashreplace").decode()
 
 
-def is_repeatable(paths: Sequence[Path]) -> bool:
-    """Whether the input can be read a second time, which a pipe cannot."""
-    return all(path != STDIN_PATH and (path.is_file() or path.is_dir()) for path in paths)
-
-
-def _read_stream(
-    file: InputFile,
-    name: PurePath,
-    stream: io.BufferedReader,
-    input_format: InputFormat,
-    options: LoadOptions,
-) -> Iterator[Row | UnreadableRow]:
-    if input_format == InputFormat.PARQUET:
-        try:
-            from tenbridge.loading.parquet import read_parquet
-        except ImportError as error:
-            raise ConfigurationError('Parquet needs the "parquet" extra: pip install ".[parquet]"') from error
-        yield from read_parquet(file, stream, options)
-        return
-    encoding = _select_encoding(stream.peek(4), options)
-    try:
-        with io.TextIOWrapper(stream, encoding) as text:
-            if input_format == InputFormat.TEXT:
-                yield _read_text_file(file.name, name, text, options)
-            elif input_format == InputFormat.CSV:
-                yield from read_csv(file, _read_lines(text), options)
-            else:
-                yield from _read_json_lines(
-                    file.name, _check_fields(file, _read_lines(text), options), options
-                )
-    except UnicodeError as error:
-        raise InvalidRequestError(
-            f"the file is not text in encoding={encoding}; save it as UTF-8, "
-            "or pass --encoding, such as cp1252 or UTF-16LE"
-        ) from error
-
-
-def _select_encoding(prefix: bytes, options: LoadOptions) -> str:
+def _select_encoding(file: InputFile, prefix: bytes, options: LoadOptions) -> str:
     """A byte order mark in the file's `prefix` overrides `options.encoding`."""
     if prefix.startswith(_WORKBOOK_SIGNATURES):
-        raise InvalidRequestError("the file is an Excel workbook or a ZIP archive; save each sheet as CSV")
+        cause = "the file is an Excel workbook or a ZIP archive; save each sheet as CSV"
+        raise MalformedInputError(file.name, 0, cause)
     return next(
         (name for mark, name in _ENCODINGS_BY_MARK.items() if prefix.startswith(mark)), options.encoding
     )
@@ -221,7 +184,7 @@ def _add_partitions(row: Row, file: InputFile, options: LoadOptions) -> None:
             and value is not None
             and BOOLEANS.get(str(own_value).lower()) != BOOLEANS.get(value.lower())
         ):
-            row.defect = f"{name} differs from {name}={value!r} in the path"
+            raise MalformedInputError(row.file, row.line, f"{name} differs from {name}={value!r} in the path")
 
 
 def _check_text(text: str) -> str:
@@ -231,85 +194,55 @@ def _check_text(text: str) -> str:
     return text
 
 
-def _read_lines(text: IO[str]) -> Iterator[str]:
-    for line_number, line in enumerate(iter(lambda: text.readline(MAX_ROW_CHARACTERS + 1), ""), 1):
-        if len(line) > MAX_ROW_CHARACTERS:
-            raise LimitExceededError(
-                f"line={line_number} exceeds the limit of {MAX_ROW_CHARACTERS} characters"
-            )
-        # Concatenated files repeat their byte order mark.
-        yield (_check_text(line) if line_number == 1 else line).removeprefix("\ufeff")
+def _create_encoding_error(file: InputFile, line: int, text: io.TextIOWrapper) -> MalformedInputError:
+    return MalformedInputError(
+        file.name,
+        line,
+        f"the file is not text in encoding={text.encoding}; save it as UTF-8, "
+        "or pass --encoding, such as cp1252 or UTF-16LE",
+    )
 
 
-def _selects_columns(options: LoadOptions) -> bool:
-    return bool(options.training_pairs or options.id_column or options.text_columns or options.case_column)
+def _read_lines(file: InputFile, text: io.TextIOWrapper) -> Iterator[str]:
+    line_count = 0
+    try:
+        for line in iter(partial(text.readline, MAX_ROW_CHARACTERS + 1), ""):
+            if len(line) > MAX_ROW_CHARACTERS:
+                cause = f"the line exceeds the limit of {MAX_ROW_CHARACTERS} characters"
+                raise MalformedInputError(file.name, line_count + 1, cause)
+            # Concatenated files repeat their byte order mark.
+            yield (line if line_count else _check_text(line)).removeprefix("\ufeff") or "\n"
+            line_count += 1
+    except UnicodeError as error:
+        # Bytes are decoded in blocks. That of the error starts within the line that was being read.
+        if isinstance(error, UnicodeDecodeError):
+            line_count += error.object.count(b"\n", 0, error.start)
+        raise _create_encoding_error(file, line_count + 1, text) from error
 
 
 def _get_file_id(name: PurePath) -> str:
     return name.with_suffix("").as_posix()
 
 
-def _read_text_file(file: str, name: PurePath, text: IO[str], options: LoadOptions) -> Row:
-    if _selects_columns(options):
-        raise InvalidRequestError("a text file has no columns; pass --format csv if it is a table")
+def _check_text_file(file: InputFile, name: PurePath, options: LoadOptions) -> None:
+    """Options that name a column suggest a table, whose private rows would be shared as one text."""
+    missing_columns = [each for each in options.list_named_columns() if each not in file.partitions]
+    if missing_columns or options.training_pairs or options.id_column or options.text_columns:
+        column = next(iter(missing_columns), options.id_column or options.text_names[0])
+        cause = f"a text file has no columns, such as column={column!r}; pass --format csv if it is a table"
+        raise MalformedInputError(file.name, 0, cause)
     if not name.name or name.name == STDIN_PATH.name:
-        raise InvalidRequestError("a text file is identified by its name, so it cannot be stdin")
-    content = _check_text(text.read(MAX_ROW_CHARACTERS + 1))
+        raise MalformedInputError(
+            file.name, 0, "a text file is identified by its name, so it cannot be stdin"
+        )
+
+
+def _read_text_file(file: InputFile, name: PurePath, text: io.TextIOWrapper) -> Row:
+    try:
+        content = _check_text(text.read(MAX_ROW_CHARACTERS + 1))
+    except UnicodeError as error:
+        raise _create_encoding_error(file, 0, text) from error
     if len(content) > MAX_ROW_CHARACTERS:
-        raise LimitExceededError(f"the file exceeds the limit of {MAX_ROW_CHARACTERS} characters")
-    return Row(file, 1, {"id": _get_file_id(name), "text": content.strip()}, is_text_file=True)
-
-
-def _check_fields(file: InputFile, lines: Iterator[str], options: LoadOptions) -> Iterator[str]:
-    """Hold `lines` back until each field that an option names has appeared, since a line may omit a null."""
-    missing_names = set(options.list_optional_columns()) - file.partitions.keys()
-    present_names: set[str] = set()
-    with SpooledTemporaryFile(_MAX_HELD_BYTES, "w+", encoding="utf-8", newline="\n") as held_lines:
-        while missing_names and (line := next(lines, None)) is not None:
-            held_lines.write(line)
-            with suppress(ValueError, RecursionError):
-                values = _decode_fields(line, options.private_name)
-                nested_names = set(map(normalize_name, read_nested_fields(values.get("metadata"))))
-                missing_names -= {*values, *(nested_names - {*options.text_names, *options.metadata_columns})}
-                if f"metadata.{options.case_name}" in values:
-                    missing_names.discard(options.case_name)
-                if len(present_names) < _MAX_COMPARED_NAMES:
-                    present_names |= {*values, *nested_names}
-        # Without its conversion a field is still stored, so only a misspelled name is an error.
-        other_names = present_names - {*options.list_optional_columns(), options.id_name, options.case_name}
-        missing_names -= {
-            name
-            for name in {*options.number_columns, *options.date_columns} - set(options.metadata_columns)
-            if not get_close_matches(name, other_names, cutoff=_MIN_NAME_SIMILARITY)
-        }
-        if missing_names and present_names:
-            raise InvalidRequestError(
-                f"no valid line has a field named {' or '.join(map(repr, sorted(missing_names)))}; "
-                "correct the option, or write the field as null"
-            )
-        held_lines.seek(0)
-        yield from chain(held_lines, lines)
-
-
-def _read_json_lines(file: str, lines: Iterator[str], options: LoadOptions) -> Iterator[Row | UnreadableRow]:
-    for line_number, line in enumerate(lines, 1):
-        if line.isspace():
-            continue
-        try:
-            values = _decode_fields(line, options.private_name)
-        except (ValueError, RecursionError) as error:
-            if line_number == 1 and line.lstrip().startswith("["):
-                raise InvalidRequestError("the file is a JSON array; expected one object per line") from error
-            yield UnreadableRow(file, line_number, f"expected one JSON object per line: {error}")
-        else:
-            yield Row(file, line_number, values, has_explicit_nulls=True)
-
-
-def _decode_fields(line: str, private_name: str) -> dict[str, Any]:
-    record = _decode_object(line)
-    values = {normalize_name(name): value for name, value in record.items()}
-    if len(values) < len(record):
-        raise ValueError("two field names differ only in case or punctuation")
-    if private_name in values:
-        check_unique_field(line.encode(), list(record)[list(values).index(private_name)])
-    return values
+        cause = f"the file exceeds the limit of {MAX_ROW_CHARACTERS} characters"
+        raise MalformedInputError(file.name, 0, cause)
+    return Row(file.name, 1, {"id": _get_file_id(name), "text": content.strip()}, is_text_file=True)

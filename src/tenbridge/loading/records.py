@@ -1,168 +1,167 @@
-"""Splits the lines of a CSV or TSV file into records, without letting a stray quote merge rows."""
+"""Splits the lines of a CSV or TSV file into records, without letting a stray quote merge rows.
+
+A line with a quote has two readings: the quoted one of RFC 4180, and the literal one of a database dump.
+"""
 
 import csv
 import re
 from collections.abc import Iterable, Iterator
-from typing import TYPE_CHECKING
+from itertools import chain
+from tempfile import SpooledTemporaryFile
 
-from msgspec import Struct
-
-from tenbridge.errors import InvalidRequestError
-from tenbridge.loading.options import LoadOptions, Quoting, normalize_name
+from tenbridge.limits import MAX_BODY_BYTES
+from tenbridge.loading.fragments import contains_private_line, continues_prose
+from tenbridge.loading.headers import Header, create_reader
+from tenbridge.loading.options import Quoting
+from tenbridge.loading.rows import MalformedInputError
 from tenbridge.loading.values import BOOLEANS
-
-if TYPE_CHECKING:
-    from _csv import Reader
 
 # With these delimiters, spreadsheets quote values, and database dumps write quotes as plain characters.
 DUMP_DELIMITERS = "\t|"
-# Exports write ="00123" to keep a spreadsheet from removing the leading zeros.
-_TEXT_FORMULA = re.compile(r'="([^"]*)"')
+_MAX_BUFFERED_BYTES = 16 * 1024 * 1024
 
-
-class Header:
-    """`min_width` excludes the unnamed last columns. `text_index` is that of the first text column."""
-
-    def __init__(self, cells: list[str], delimiter: str, last_line: int, options: LoadOptions) -> None:
-        self.cells = [cell.strip() for cell in cells]
-        self.columns = [normalize_name(cell) for cell in cells]
-        self.delimiter = delimiter
-        self.last_line = last_line
-        indexes = {name: index for index, name in enumerate(self.columns) if name}
-        self.min_width = max(indexes.values(), default=0) + 1
-        self.text_index = min(indexes.get(name, 0) for name in options.text_names)
-        self.private_index = indexes.get(options.private_name)
-        id_name = options.id_name if options.id_name in indexes else options.case_name
-        self.id_index = indexes.get(options.id_name)
-        self.known_columns = {options.id_name, options.case_name, options.private_name, *options.text_names}
-        self.key_columns = {id_name, *options.text_names}
-
-
-class Record(Struct, gc=False):
-    """`defect` says why the line has no usable cells. `raw_cells` keep their trailing whitespace.
-
-    `has_spaced_delimiter` says that a space follows the first delimiter, as in prose.
-    `may_be_truncated` says that the file ends where the flag's value would start.
-    """
-
-    line: int
-    cells: list[str]
-    defect: str | None = None
-    raw_cells: list[str] = []
-    has_spaced_delimiter: bool = False
-    may_be_truncated: bool = False
-
-
-def create_reader(lines: Iterable[str], delimiter: str, quoting: Quoting | None) -> "Reader":
-    return csv.reader(
-        lines,
-        delimiter=delimiter,
-        quoting=csv.QUOTE_NONE if quoting == Quoting.NONE else csv.QUOTE_MINIMAL,
-        skipinitialspace=True,
-        strict=True,
-    )
+# The number of the first line, the cells with their padding, and the lines.
+Record = tuple[int, list[str], list[str]]
 
 
 def read_records(lines: Iterator[str], header: Header, quoting: Quoting | None) -> Iterator[Record]:
-    """Yield the records that are not empty. `lines` start after the header."""
-    record_lines: list[str] = []
-
-    def collect_lines() -> Iterator[str]:
-        for line in lines:
-            record_lines.append(line)
-            yield line
-
-    reader = create_reader(collect_lines(), header.delimiter, quoting)
-    may_be_dump = quoting is None and header.delimiter in DUMP_DELIMITERS
+    """`lines` start after the header. Without `quoting`, MalformedInputError reports an ambiguity."""
     first_line = header.last_line + 1
-    while True:
-        first_line += len(record_lines)
-        record_lines.clear()
-        try:
-            rows = [next(reader)]
-        except StopIteration:
-            return
-        except csv.Error as error:
-            if not may_be_dump:
-                raise InvalidRequestError(
-                    f"line={first_line}: {error}; a quote within a quoted value must be doubled. "
-                    "Pass --quoting none if the file quotes no values"
-                ) from error
-            rows = _split_lines(record_lines, header)
+    if quoting == Quoting.NONE:
+        return _read_literal_records(lines, first_line, header)
+    if quoting == Quoting.STANDARD:
+        return _read_quoted_records(lines, first_line, header)
+    if header.delimiter in DUMP_DELIMITERS:
+        return _read_dump_records(lines, first_line, header)
+    return _refuse_ambiguous_records(_read_quoted_records(lines, first_line, header), header)
+
+
+def _read_literal_records(lines: Iterable[str], first_line: int, header: Header) -> Iterator[Record]:
+    delimiter = header.delimiter
+    return ((number, line.split(delimiter), [line]) for number, line in enumerate(lines, first_line))
+
+
+def _read_quoted_records(lines: Iterator[str], line_number: int, header: Header) -> Iterator[Record]:
+    record_lines: list[str] = []
+    is_record_start = False
+    character_count = 0
+
+    def read_next_line() -> str:
+        """Give `reader` the record's first line, and then as many as its quoted values span."""
+        nonlocal is_record_start, character_count
+        if is_record_start:
+            is_record_start, character_count = False, len(record_lines[0])
         else:
-            if len(record_lines) > 1 and quoting is None and _absorbs_rows(rows[0], record_lines, header):
-                yield from _reject_lines(range(first_line, first_line + len(record_lines)))
-                continue
-            if may_be_dump and len(rows[0]) < header.min_width:
-                literal_rows = _split_lines(record_lines, header)
-                rows = literal_rows if all(_is_complete(cells, header) for cells in literal_rows) else rows
-        is_spaced = quoting != Quoting.STANDARD and record_lines[0].partition(header.delimiter)[2][:1] == " "
-        for line_number, raw_cells in enumerate(rows, first_line):
-            if any(cells := [_clean_cell(cell) for cell in raw_cells]):
-                may_be_truncated = raw_cells is rows[-1] and _ends_before_flag(record_lines, cells, header)
-                yield Record(line_number, cells, None, raw_cells, is_spaced, may_be_truncated)
+            record_lines.append(next(lines))
+            character_count += len(record_lines[-1])
+            if character_count > MAX_BODY_BYTES:
+                raise csv.Error(f"the row exceeds the limit of {MAX_BODY_BYTES} characters")
+        return record_lines[-1]
+
+    delimiter = header.delimiter
+    reader = create_reader(iter(read_next_line, ""), delimiter, Quoting.STANDARD)
+    for line in lines:
+        record_lines = [line]
+        if '"' not in line:
+            cells = line.split(delimiter)
+        else:
+            is_record_start = True
+            try:
+                cells = next(reader)
+            except csv.Error as error:
+                raise MalformedInputError(
+                    header.file_name,
+                    line_number,
+                    f"{error}; a quoted value must be closed, and a quote within it doubled. "
+                    "Pass --quoting none if the file quotes no values",
+                ) from error
+        yield line_number, cells, record_lines
+        line_number += len(record_lines)
 
 
-def _ends_before_flag(lines: list[str], cells: list[str], header: Header) -> bool:
-    """Only the last line of a file can end with a delimiter instead of a line break."""
-    return len(cells) - 1 == header.private_index and lines[-1].rstrip(" ").endswith(header.delimiter)
+def _read_dump_records(lines: Iterator[str], line_number: int, header: Header) -> Iterator[Record]:
+    """Read the file literally if only that reading is valid. Both are equal until a cell starts with a quote.
+
+    From that line on, the file is buffered for as long as the literal reading is valid.
+    """
+    delimiter = header.delimiter
+    opening_quote = re.compile(rf'(^|{re.escape(delimiter)}) *"')
+    for line in lines:
+        if '"' in line and opening_quote.search(line):
+            lines = chain([line], lines)
+            break
+        yield line_number, line.split(delimiter), [line]
+        line_number += 1
+    with SpooledTemporaryFile(_MAX_BUFFERED_BYTES, "w+", encoding="utf-8", newline="\n") as buffer:
+        is_literal = True
+        for line in lines:
+            buffer.write(line)
+            if not (is_literal := _is_valid_row(line.split(delimiter), header)):
+                break
+        buffer.seek(0)
+        is_literal = is_literal and not _has_valid_quoted_reading(iter(buffer), header)
+        buffer.seek(0)
+        if is_literal:
+            yield from _read_literal_records(buffer, line_number, header)
+        else:
+            records = _read_quoted_records(chain(buffer, lines), line_number, header)
+            yield from _refuse_ambiguous_records(records, header)
+
+
+def _has_valid_quoted_reading(lines: Iterator[str], header: Header) -> bool:
+    try:
+        return all(_is_valid_row(cells, header) for _, cells, _ in _read_quoted_records(lines, 1, header))
+    except MalformedInputError:
+        return False
+
+
+def _is_valid_row(cells: list[str], header: Header) -> bool:
+    """An empty row and a repeated header are valid too."""
+    if not header.has_row_width(cells):
+        return not any(map(str.strip, cells))
+    flag = header.get_flag_cell(cells)
+    return not flag or flag in BOOLEANS or flag == header.get_flag_cell(header.cells)
+
+
+def _refuse_ambiguous_records(records: Iterator[Record], header: Header) -> Iterator[Record]:
+    """Refuse a file whose literal reading is valid with more rows, and a value that may have absorbed rows.
+
+    Continuation lines such as `late, again` are prose, although they may have the width of a row.
+    """
+    delimiter, has_valid_literal_reading = header.delimiter, True
+    ambiguous_record = None
+    for record in records:
+        _, cells, lines = record
+        if len(lines) > 1 and _absorbs_rows(cells, lines, header):
+            raise _create_ambiguity_error(record, header)
+        if has_valid_literal_reading and '"' in lines[0]:
+            has_valid_literal_reading = all(_is_valid_row(line.split(delimiter), header) for line in lines)
+            if not all(continues_prose(line, lines[0], delimiter) for line in lines[1:] if line.strip()):
+                ambiguous_record = ambiguous_record or record
+        yield record
+    if has_valid_literal_reading and ambiguous_record:
+        raise _create_ambiguity_error(ambiguous_record, header)
 
 
 def _absorbs_rows(quoted_cells: list[str], lines: list[str], header: Header) -> bool:
-    """Whether the `lines` of one quoted record are also valid as several rows with plain quotes."""
-    if _contains_private_line(quoted_cells, header):
+    """Return whether the `lines` of one quoted record include other rows, even if they are not all valid."""
+    if contains_private_line(quoted_cells, header):
         return True
-    literal_rows = _split_lines(lines, header)
-    complete_rows = (cells for cells in literal_rows if _is_complete(cells, header))
+    literal_rows = [line.split(header.delimiter) for line in lines]
+    flags = [header.get_flag_cell(cells) for cells in literal_rows if header.has_row_width(cells)]
     if header.delimiter in DUMP_DELIMITERS:
-        return len(list(complete_rows)) > 1
-    # Prose has commas and semicolons, so only an additional private flag is evidence of another row.
-    if not _is_complete(literal_rows[0], header):
+        return len(flags) > 1
+    # Prose has commas and semicolons, so only an additional flag is evidence of another row.
+    if not header.has_row_width(literal_rows[0]) or (flags[0] and flags[0] not in BOOLEANS):
         return False
-    flags = [get_flag_cell(cells, header) for cells in complete_rows]
-    if flags[0] and flags[0] not in BOOLEANS:
-        return False
-    return sum(flag in BOOLEANS for flag in flags) > bool(get_flag_cell(quoted_cells, header))
+    return sum(flag in BOOLEANS for flag in flags) > bool(header.get_flag_cell(quoted_cells))
 
 
-def _contains_private_line(quoted_cells: list[str], header: Header) -> bool:
-    """Whether a line within a quoted value has a true flag, also if that line is too short or too long."""
-    if (private_index := header.private_index) is None:
-        return False
-    is_private = BOOLEANS.get(get_flag_cell(quoted_cells, header))
-    for index, value in enumerate(quoted_cells[: len(header.columns)]):
-        first_row, *rows = _split_lines(value.split("\n"), header)
-        if rows and not is_private:
-            rows.append(quoted_cells[:index] + first_row)
-        for cells in rows:
-            stop = private_index + 1 + max(len(cells) - len(header.columns), 0)
-            # The cells are not stripped, because prose has a space after its commas.
-            if any(BOOLEANS.get(cell.lower()) for cell in cells[private_index:stop]):
-                return True
-    return False
-
-
-def _reject_lines(line_numbers: range) -> Iterator[Record]:
-    defect = (
-        f"lines {line_numbers[0]} to {line_numbers[-1]} are either separate rows with plain quotes or one "
-        "row with a quoted value; pass --quoting none or --quoting standard"
+def _create_ambiguity_error(record: Record, header: Header) -> MalformedInputError:
+    first_line, _, lines = record
+    return MalformedInputError(
+        header.file_name,
+        first_line,
+        f"lines {first_line} to {first_line + len(lines) - 1} are either separate rows with plain quotes or "
+        "one row with a quoted value; pass --quoting none or --quoting standard",
     )
-    return (Record(line_number, [], defect) for line_number in line_numbers)
-
-
-def _split_lines(lines: list[str], header: Header) -> list[list[str]]:
-    return [line.split(header.delimiter) for line in lines]
-
-
-def _is_complete(cells: list[str], header: Header) -> bool:
-    return len(cells) >= header.min_width and not any(map(str.strip, cells[len(header.columns) :]))
-
-
-def get_flag_cell(cells: list[str], header: Header) -> str:
-    index = header.private_index
-    return cells[index].strip().lower() if index is not None and index < len(cells) else ""
-
-
-def _clean_cell(cell: str) -> str:
-    cell = cell.strip()
-    return match[1] if cell[:1] == "=" and (match := _TEXT_FORMULA.fullmatch(cell)) else cell

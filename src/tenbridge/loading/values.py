@@ -35,11 +35,6 @@ def parse_boolean(text: str) -> bool:
     return value
 
 
-def may_be_true(flag: object) -> bool:
-    """An unknown word may mean true."""
-    return flag not in (None, "") and BOOLEANS.get(str(flag).strip().lower()) is not False
-
-
 def parse_number(text: str, separator: DecimalSeparator | None) -> int | float:
     text = normalize_unicode(text)
     if not all(map(_SPACED_GROUPS.fullmatch, _SPACED_DIGITS.findall(text))):
