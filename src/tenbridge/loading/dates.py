@@ -32,6 +32,7 @@ _WEEKDAY_OR_ORDINAL = re.compile(r"^(mon|tue|wed|thu|fri|sat|sun)[a-z]*|(?<=\d)(
 _DATE_FIELD = re.compile(r"[0-9]+|[^0-9\s,./-]+")
 
 
+@lru_cache(maxsize=4_096)
 def parse_date(text: str, order: DateOrder | None) -> date:
     """Return a `datetime` if `text` has a time, and a `date` otherwise."""
     text = text.strip()

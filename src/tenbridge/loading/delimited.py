@@ -51,26 +51,27 @@ def _read_rows(
     lines: Iterator[str], header: Header, options: LoadOptions, on_warning: Callable[[str], None]
 ) -> Iterator[Row]:
     columns, id_index, private_index = header.columns, header.id_index, header.private_index
+    has_unnamed_column = "" in columns
     headers = RepeatedHeaderDetector(header, options.private_name)
     widths = _WidthValidator(header, options.allow_ragged_rows)
     fragments = FragmentDetector(header) if options.quoting != Quoting.STANDARD else None
     may_have_escapes = options.quoting is None and header.delimiter in DUMP_DELIMITERS
     for number, raw_cells, record_lines in read_records(lines, header, options.quoting):
         line, cells = record_lines[0], list(map(str.strip, raw_cells))
-        if '"' in line and any('="' in each for each in record_lines):
+        if '"' in line and '="' in "".join(record_lines):
             cells = [match[1] if (match := _TEXT_FORMULA.fullmatch(cell)) else cell for cell in cells]
         if not any(cells) or headers.is_repeated_header(number, cells):
             continue
-        if private_index is not None and record_lines[-1][-1] != "\n":
+        if record_lines[-1][-1] != "\n":
             _check_last_row(number, cells, record_lines[-1], header)
-        widths.check_row(number, cells)
+        if len(cells) != widths.confirmed_width:
+            widths.check_row(number, cells)
+            cells += [""] * (len(columns) - len(cells))
         if fragments and private_index is not None:
             fragments.check_line(number, line, BOOLEANS.get(cells[private_index].lower(), False))
-        values: dict[str, str | None] = dict.fromkeys(columns)
-        for name, cell in zip(columns, cells, strict=False):
-            if cell:
-                values[name] = cell
-        values.pop("", None)
+        values = {name: cell or None for name, cell in zip(columns, cells)}  # noqa: B905
+        if has_unnamed_column:
+            del values[""]
         if may_have_escapes and "\\" in line and _has_line_break_escape(values, options):
             may_have_escapes = False
             on_warning(
@@ -88,6 +89,8 @@ class _WidthValidator:
     """Rows may omit unnamed last columns. Empty cells beyond the header are valid if every row has them."""
 
     def __init__(self, header: Header, allow_ragged_rows: bool) -> None:
+        # A row with this width needs no further check.
+        self.confirmed_width = 0
         self._header = header
         self._allow_ragged_rows = allow_ragged_rows
         self._first_line = self._first_surplus_count = 0
@@ -97,11 +100,6 @@ class _WidthValidator:
 
     def check_row(self, line: int, cells: list[str]) -> None:
         header, width = self._header, len(cells)
-        if (
-            width == header.min_width == self._min_row_width
-            and self._first_line > self._first_surplus_count == 0
-        ):
-            return
         if not header.has_row_width(cells):
             raise self._create_error(line, cells)
         surplus_count = max(width - len(header.columns), 0)
@@ -111,6 +109,7 @@ class _WidthValidator:
         self._pending_error = None
         if not self._first_line:
             self._first_line, self._first_surplus_count = line, surplus_count
+            self.confirmed_width = width if width == header.min_width == len(header.columns) else 0
             may_be_shifted = any(cells[header.text_index + 1 :]) and not header.get_flag_cell(cells)
             if surplus_count and may_be_shifted and not self._allow_ragged_rows:
                 self._pending_error = self._create_error(line, cells)

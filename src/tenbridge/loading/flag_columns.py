@@ -44,12 +44,17 @@ class MisplacedFlagFinder:
 
     def find_flag(self, values: dict[str, Any]) -> str | None:
         """Return the name of a field, at any depth, whose value may say that the row is private."""
-        fields = [field for field in values.items() if field[0] not in self._scalar_columns]
+        fields = []
+        for name, value in values.items():
+            if value and name not in self._scalar_columns:
+                may_be_nested = value[0] in "{[ \t\n" if type(value) is str else type(value) in (dict, list)
+                if may_be_nested or _compare_name(name):
+                    fields.append((name, value))
         # Nested fields are appended during the iteration, so that no depth exhausts the stack.
         for name, value in fields:
             if not value:
                 continue
-            if isinstance(value, list | tuple):
+            if isinstance(value, list):
                 fields.extend((name, item) for item in value)
                 continue
             resemblance = _compare_name(name)

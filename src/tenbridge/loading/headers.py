@@ -45,7 +45,10 @@ class Header:
 
     def has_row_width(self, cells: list[str]) -> bool:
         """Return whether `cells` reach the last required column, and have no value after the named ones."""
-        return len(cells) >= self.required_width and not any(map(str.strip, cells[self.min_width :]))
+        width = len(cells)
+        return width == self.min_width or (
+            width >= self.required_width and not any(map(str.strip, cells[self.min_width :]))
+        )
 
 
 def create_reader(lines: Iterable[str], delimiter: str, quoting: Quoting | None) -> "Reader":

@@ -17,12 +17,16 @@ _NULL_IDS = frozenset(("", "null", "(null)", "<null>", "[null]", "\\n", "n/a", "
 # These may be real ids, but as a case id they would join unrelated rows.
 _NULL_CASE_IDS = _NULL_IDS | {"-", "na", "none", "nil"}
 _MAX_EXACT_FLOAT = 2**53
+# Most ids match. A null spelling has no digit, and a number that needs conversion has a `.` or a `+`.
+_is_plain_id = re.compile(rf"(?=.{{1,{MAX_ID_BYTES}}}\Z)[A-Za-z_/-]*+[0-9][\w/-]*", re.ASCII).fullmatch
 
 
 def read_row_id(row: Row, name: str) -> str | None:
+    if type(value := row.values.get(name)) is str and _is_plain_id(value):
+        return value
     if row.is_text_file:
         return _check_size(name, row.values[name])
-    row_id = _format_identifier(name, row.values.get(name))
+    row_id = _format_identifier(name, value)
     return None if row_id.strip().lower() in _NULL_IDS else row_id
 
 
@@ -49,7 +53,11 @@ def respell_case_id(case_id: str) -> str:
 
 
 def read_case_id(row: Row, name: str, separator: DecimalSeparator | None) -> str | None:
-    case_id = normalize_case_id(_format_identifier(name, get_case_value(row, name)))
+    if type(value := row.values.get(name)) is str and _is_plain_id(value):
+        return value
+    if (value := get_case_value(row, name)) is None:
+        return None
+    case_id = normalize_case_id(_format_identifier(name, value))
     if match := WHOLE_THOUSANDS.fullmatch(case_id):
         if separator is None:
             raise ValueError(f"{name}={case_id!r} is ambiguous; pass --decimal-separator point or comma")
@@ -61,7 +69,9 @@ def get_case_value(row: Row, name: str) -> object:
     for column in (name, f"metadata.{name}"):
         if (value := row.values.get(column)) not in (None, ""):
             return value
-    fields = read_nested_fields(row.values.get("metadata"))
+    if "metadata" not in row.values:
+        return None
+    fields = read_nested_fields(row.values["metadata"])
     return fields.get(
         name, next((fields[each] for each in fields if normalize_name(str(each)) == name), None)
     )

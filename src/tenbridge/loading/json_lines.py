@@ -9,13 +9,14 @@ import msgspec
 
 from tenbridge.loading.options import LoadOptions, normalize_name
 from tenbridge.loading.rows import InputFile, MalformedInputError, Row, read_nested_fields
+from tenbridge.loading.values import decode_number
 from tenbridge.validation import check_unique_field
 
 _ERROR_OFFSET = re.compile(r"\(byte (\d+)\)")
 # Python and JavaScript write these for floating-point values that JSON lacks.
 _NON_FINITE_NUMBER = re.compile(rb"NaN|-?Infinity")
 
-_decode_object = msgspec.json.Decoder(dict[str, Any]).decode
+_decode_object = msgspec.json.Decoder(dict[str, Any], float_hook=decode_number).decode
 
 
 def read_json_lines(file: InputFile, lines: Iterator[str], options: LoadOptions) -> Iterator[Row]:

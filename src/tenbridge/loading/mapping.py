@@ -12,11 +12,18 @@ from tenbridge.loading.flag_columns import MisplacedFlagFinder
 from tenbridge.loading.identifiers import read_case_id, read_row_id
 from tenbridge.loading.options import LoadOptions, normalize_name
 from tenbridge.loading.rows import MalformedInputError, Row
-from tenbridge.loading.values import parse_boolean, parse_number
+from tenbridge.loading.values import (
+    BOOLEANS,
+    INEXACT_NUMBER_ERROR,
+    InexactNumber,
+    parse_boolean,
+    parse_number,
+)
 
 T = TypeVar("T")
 
 _MISSING_VALUES = frozenset(("", "-", "n/a", "na", "#n/a", "nan", "null"))
+_UNCHECKED_TYPES = frozenset((InexactNumber, list, dict))
 
 
 class MappedRow(Struct, gc=False):
@@ -78,8 +85,11 @@ class RowMapper:
         return mapped_row
 
     def _read_text(self, values: dict[str, Any]) -> str:
+        names = self._options.text_names
+        if len(names) == 1 and type(text := values.get(names[0])) is str and text.strip():
+            return text
         parts = []
-        for name in self._options.text_names:
+        for name in names:
             value = values.get(name)
             if isinstance(value, dict | list | bytes):
                 raise ValueError(f"{name} has type={type(value).__name__}; expected a string")
@@ -111,6 +121,8 @@ class RowMapper:
                 del metadata[name]
             else:
                 metadata[name] = self._convert_value(name, value, parse)
+        if not _UNCHECKED_TYPES.isdisjoint(map(type, metadata.values())):
+            _check_numbers(metadata)
         return metadata
 
     def _convert_value(self, name: str, value: object, parse: Callable[[str], object]) -> object:
@@ -125,6 +137,8 @@ class RowMapper:
         value = row.values.get(name)
         if type(value) is bool:
             return value
+        if type(value) is str and (flag := BOOLEANS.get(value.lower())) is not None:
+            return flag
         if value is not None and value != "":
             try:
                 return _parse_value(name, str(value), parse_boolean)
@@ -141,6 +155,16 @@ class RowMapper:
                 f"top-level {name!r}, or select it with --private, or with --metadata if it is no flag",
             )
         return None
+
+
+def _check_numbers(metadata: dict[str, Any]) -> None:
+    # Nested values are appended during the iteration, so that no depth exhausts the stack.
+    fields = list(metadata.items())
+    for name, value in fields:
+        if isinstance(value, InexactNumber):
+            raise ValueError(f"{name}={reprlib.repr(str(value))} {INEXACT_NUMBER_ERROR}")
+        if isinstance(value, dict | list):
+            fields.extend(value.items() if isinstance(value, dict) else ((name, item) for item in value))
 
 
 def _is_missing(value: object) -> bool:

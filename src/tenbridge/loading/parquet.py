@@ -15,6 +15,7 @@ from pyarrow import types
 
 from tenbridge.loading.options import LoadOptions, normalize_name
 from tenbridge.loading.rows import InputFile, MalformedInputError, Row, check_columns
+from tenbridge.loading.values import decode_number
 
 BATCH_ROWS = 256
 BUFFER_BYTES = 1024 * 1024
@@ -109,8 +110,8 @@ def _convert_value(value: Any) -> Any:
         case float() if not math.isfinite(value):
             # Data frames write a missing value as NaN.
             return None if math.isnan(value) else str(value)
-        case Decimal() if value == value.to_integral_value():
-            return int(value)
+        case Decimal():
+            return int(value) if value == value.to_integral_value() else decode_number(format(value, "f"))
         case bytes():
             with suppress(UnicodeDecodeError):
                 return value.decode()

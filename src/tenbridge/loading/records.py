@@ -147,12 +147,14 @@ def _absorbs_rows(quoted_cells: list[str], lines: list[str], header: Header) -> 
     """Return whether the `lines` of one quoted record include other rows, even if they are not all valid."""
     if contains_private_line(quoted_cells, header):
         return True
+    if header.delimiter not in DUMP_DELIMITERS and not header.has_row_width(lines[0].split(header.delimiter)):
+        return False
     literal_rows = [line.split(header.delimiter) for line in lines]
     flags = [header.get_flag_cell(cells) for cells in literal_rows if header.has_row_width(cells)]
     if header.delimiter in DUMP_DELIMITERS:
         return len(flags) > 1
     # Prose has commas and semicolons, so only an additional flag is evidence of another row.
-    if not header.has_row_width(literal_rows[0]) or (flags[0] and flags[0] not in BOOLEANS):
+    if flags[0] and flags[0] not in BOOLEANS:
         return False
     return sum(flag in BOOLEANS for flag in flags) > bool(header.get_flag_cell(quoted_cells))
 

@@ -4,6 +4,7 @@ import re
 
 from tenbridge.encoder.normalization import normalize_unicode
 from tenbridge.loading.options import DecimalSeparator
+from tenbridge.protocol.numbers import parse_exact_number
 
 # Other letters may change the value, as MIO and DR do.
 _CURRENCY_CODES = (
@@ -22,11 +23,25 @@ _NUMBER_PATTERNS = {
     ),
     DecimalSeparator.COMMA: re.compile(r"(\d+|[1-9]\d{0,2}(\.\d{3})+|(?=,\d))(,\d+)?", re.ASCII),
 }
+# The most common spelling has one reading, and at most the 15 digits that a double keeps.
+_PLAIN_AMOUNT = re.compile(r"(-?\d{1,13})(?:\.(\d\d?))?", re.ASCII)
 _NEGATIVE_NUMBER = re.compile(r"[-\u2212](.+)|(.+)-|\((.+)\)")
 _SCIENTIFIC_NUMBER = re.compile(r"\d([.,]\d+)?[eE][+-]?\d{1,2}", re.ASCII)
 _MAX_NUMBER_LENGTH = 40
+INEXACT_NUMBER_ERROR = "has more digits than a double keeps; round it, or store it as a string"
 OPPOSITE_FLAGS = {"true": "false", "t": "f", "yes": "no", "y": "n", "1": "0", "1.0": "0.0"}
 BOOLEANS = dict.fromkeys(OPPOSITE_FLAGS, True) | dict.fromkeys(OPPOSITE_FLAGS.values(), False)
+
+
+class InexactNumber(str):
+    """The literal of a number that a double would round. It rejects its row only if it is stored."""
+
+
+def decode_number(literal: str) -> int | float | InexactNumber:
+    try:
+        return parse_exact_number(literal)
+    except ValueError:
+        return InexactNumber(literal)
 
 
 def parse_boolean(text: str) -> bool:
@@ -36,6 +51,8 @@ def parse_boolean(text: str) -> bool:
 
 
 def parse_number(text: str, separator: DecimalSeparator | None) -> int | float:
+    if separator != DecimalSeparator.COMMA and (match := _PLAIN_AMOUNT.fullmatch(text)):
+        return float(text) if match[2] and match[2].strip("0") else int(match[1])
     text = normalize_unicode(text)
     if not all(map(_SPACED_GROUPS.fullmatch, _SPACED_DIGITS.findall(text))):
         raise ValueError("is not a number: a space must be followed by a group of three digits")
@@ -48,16 +65,22 @@ def parse_number(text: str, separator: DecimalSeparator | None) -> int | float:
     if match := _NEGATIVE_NUMBER.fullmatch(digits):
         sign, digits = -1, "".join(match.groups(""))
     if _SCIENTIFIC_NUMBER.fullmatch(digits):
-        return sign * float(digits.replace(",", "."))
+        return sign * _parse_literal(digits.replace(",", "."))
     readings: set[int | float] = set()
     for candidate in [separator] if separator else DecimalSeparator:
         if len(digits) <= _MAX_NUMBER_LENGTH and _NUMBER_PATTERNS[candidate].fullmatch(digits):
             group_mark = "," if candidate == DecimalSeparator.POINT else "."
             plain = digits.replace(group_mark, "").replace(",", ".")
             integer, _, fraction = plain.partition(".")
-            readings.add(float(plain) if fraction.strip("0") else int(integer or 0))
+            readings.add(_parse_literal(plain) if fraction.strip("0") else int(integer or 0))
     if len(readings) > 1:
         raise ValueError("is ambiguous; pass --decimal-separator point or comma")
     if not readings:
         raise ValueError("is not a number")
     return sign * readings.pop()
+
+
+def _parse_literal(literal: str) -> int | float:
+    if isinstance(number := decode_number(literal), InexactNumber):
+        raise ValueError(INEXACT_NUMBER_ERROR)
+    return number
