@@ -1,22 +1,32 @@
 """Runs the readers and the row mapper without a server."""
 
-import json
-from contextlib import closing
+import msgspec
+import pytest
 
-from tenbridge.loading.inventory import Inventory
 from tenbridge.loading.mapping import RowMapper
 from tenbridge.loading.options import LoadOptions
 from tenbridge.loading.readers import InputReader
-from tenbridge.loading.rows import Rejection
+from tenbridge.loading.rows import MalformedInputError, Rejection
 
 
-def map_input(path, **settings):
-    """Return the documents and the rejections of `path`."""
+def map_input(path, on_warning=pytest.fail, **settings):
+    """Return the documents and the rejections of `path`. Rows are neither numbered nor split."""
     options = LoadOptions(**settings)
-    with closing(Inventory()) as inventory:
-        results = list(map(RowMapper(options, inventory).map_row, InputReader([path], options).read_rows()))
-    documents = [json.loads(item.content) for items in results if isinstance(items, list) for item in items]
-    return documents, [result for result in results if isinstance(result, Rejection)]
+    documents, rejections = [], []
+    for each in map(RowMapper(options).map_row, InputReader([path], options, on_warning).read_rows()):
+        if each.error:
+            rejections.append(Rejection(each.row.file, each.row.line, each.id, "invalid_request", each.error))
+            continue
+        metadata = each.metadata | ({"case_id": each.case_id} if each.case_id else {})
+        fields = {"id": each.id, "text": each.text, "metadata": metadata or None, "private": each.private}
+        documents.append({name: value for name, value in fields.items() if value is not None})
+    return msgspec.json.decode(msgspec.json.encode(documents)), rejections
+
+
+def get_structural_error(path, **settings):
+    with pytest.raises(MalformedInputError) as error:
+        map_input(path, **settings)
+    return error.value
 
 
 def write_file(path, content):

@@ -1,9 +1,10 @@
-"""The names in a directory decide between rows only where they are unambiguous."""
+"""The names in a directory never decide between the versions of a row."""
 
 from itertools import permutations
 
 import pytest
 
+from tenbridge.errors import InvalidRequestError
 from tests.loading.memory_site import MemorySite
 from tests.loading.support import map_input, write_file
 
@@ -21,90 +22,50 @@ def write_versions(directory, names):
 @pytest.mark.parametrize(
     "names",
     [
-        ("export_2024_99", "export_2024_100"),
         ("part-9999", "part-10000"),
         ("2024/run=9/a", "2024/run=100/a"),
-        ("20240314_930", "20240314_1030"),
-        ("20240314183000", "20240315"),
-        ("2024-03-14T1830", "2024-03-14T19"),
-        ("183000.25", "183000.50"),
-        ("2024-03-14T9-30", "2024-03-14T10-30"),
-        ("20240314T930", "20240314T1030"),
-        ("2024-9-30", "2024-10-1"),
-        ("day9part10", "day10part1"),
-        ("2024M9D30", "2024M10D1"),
-        ("01HS39QZKMT8W4XBN7DJ2RCVFA", "01HS4AQZKMP3Y6GHE9TB5NKXDW"),
-        ("15_018e4139-7c00-7abc-9def-0a1b2c3d4e5f", "15_018e414a-1d00-7bcd-8abc-5f4e3d2c1b0a"),
-        ("018e4139-4139-7abc-9def-0a1b2c3d4e5f", "018e4139-414a-7bcd-8abc-5f4e3d2c1b0a"),
-        ("65f4139c7c007abc9def0a1b", "65f414ac1d007bcd8abc5f4e"),
-    ],
-)
-def test_newer_export_wins(tmp_path, names):
-    write_versions(tmp_path, names)
-    site = MemorySite()
-    assert site.load_paths(tmp_path) == []
-    assert site.list_contents() == [("new", True), ("same", False)]
-
-
-@pytest.mark.parametrize(
-    "names",
-    [
-        ("18-30-00.25", "18-30-00.5"),
-        ("18-30-00", "18-30-00.5"),
         ("v1.5", "v1.25"),
-        ("day_1830/a", "day_19/a"),
-        ("run_19", "run_1830"),
-        ("999999", "1000000"),
-        ("run-4139", "run-414a"),
-        ("65f41a39", "65f4a139"),
+        ("15-03-2024", "01-04-2024"),
+        ("jan", "feb"),
+        ("a", "a (1)"),
     ],
 )
-def test_uncertain_order_rejects_only_the_conflicting_rows(tmp_path, names):
+def test_differing_versions_in_a_directory_need_a_list_of_files(tmp_path, names):
     paths, site = write_versions(tmp_path, names), MemorySite()
-    assert [each.id for each in site.load_paths(tmp_path)] == ["a", "a"]
-    assert site.list_contents() == [("same", False)]
+    with pytest.raises(InvalidRequestError, match="list the files") as error:
+        site.load_paths(tmp_path)
+    assert all(f"{path}:2" in error.value.detail for path in paths) and not site.documents
     assert site.load_paths(*paths) == []
-    assert site.list_contents() == [("new", True), ("same", False)]
-
-
-@pytest.mark.parametrize("names", [("15-03-2024", "01-04-2024"), ("jan", "feb"), ("a", "a (1)"), ("2", "1")])
-@pytest.mark.parametrize("is_stored", [False, True])
-def test_file_name_does_not_share_a_private_row(tmp_path, names, is_stored):
-    paths, site = write_versions(tmp_path, names), MemorySite()
-    if is_stored:
-        site.store_document("a", "old")
-    (rejection,) = site.load_paths(tmp_path)
-    assert rejection.file == str(paths[0]) and str(paths[1]) in rejection.detail
-    assert site.list_contents() == [("old", True), ("same", False)] and site.shared_texts == {"same"}
+    assert site.list_contents() == [("new", True), ("same", False)] and site.shared_texts == {"same"}
     assert site.load_paths(*paths[::-1]) == []
     assert site.list_contents() == [("old", False), ("same", False)]
 
 
-@pytest.mark.parametrize("batch_size", [1, 10])
 @pytest.mark.parametrize("flag", ["true", "maybe"])
-def test_no_order_of_files_shares_a_row_that_one_may_make_private(tmp_path, flag, batch_size):
+def test_no_order_of_files_shares_a_row_that_one_may_make_private(tmp_path, flag):
     for flags in permutations([flag, "false", ""]):
         for index, each in enumerate(flags):
             write_file(tmp_path / f"{index}.csv", f"{HEADER}a,text,{each}\n")
         site = MemorySite()
-        site.load_paths(tmp_path, batch_size=batch_size)
-        assert not site.shared_texts, flags
+        with pytest.raises(InvalidRequestError):
+            site.load_paths(tmp_path, batch_size=1)
+        assert not site.documents, flags
 
 
-def test_last_flag_of_each_file_counts(tmp_path):
+def test_last_version_of_each_file_counts(tmp_path):
     write_file(tmp_path / "1.csv", f"{HEADER}a,first,true\na,second,false\n")
-    write_file(tmp_path / "2.csv", f"{HEADER}a,third,false\n")
+    write_file(tmp_path / "2.csv", f"{HEADER}a,second,false\n")
     site = MemorySite()
-    assert site.load_paths(tmp_path) == [] and site.list_contents() == [("third", False)]
+    assert site.load_paths(tmp_path) == [] and site.list_contents() == [("second", False)]
 
 
 @pytest.mark.parametrize("contents", [["A,first\nA,second\n"], ["A,first\n", "B,second\n"]])
-def test_id_directory_gives_its_id_to_one_row(tmp_path, contents):
+def test_id_directory_with_several_rows_is_rejected(tmp_path, contents):
     for index, content in enumerate(contents):
         write_file(tmp_path / f"id=7/part={index}/a.csv", "case_id,text\n" + content)
     site = MemorySite()
-    (rejection,) = site.load_paths(tmp_path)
-    assert "'id=7'" in rejection.detail and site.list_contents() == [("first", False)]
+    first, second = site.load_paths(tmp_path)
+    assert "'id=7'" in second.detail and first.id == "7" and not site.documents
 
 
 def test_dataset_that_is_partitioned_by_id_is_loaded(tmp_path):
@@ -112,19 +73,10 @@ def test_dataset_that_is_partitioned_by_id_is_loaded(tmp_path):
         write_file(tmp_path / name / "a.csv", f"text\n{name}\n")
     write_file(tmp_path / "day=2/id=7/b.csv", "id,text\n1,own\n2,own\n")
     site = MemorySite()
-    assert site.load_paths(tmp_path) == []
+    assert site.load_paths(tmp_path / "day=1", tmp_path / "day=2") == []
     assert sorted(site.documents) == ["1", "2", "7", "8"] and site.documents["7"].text == "day=2/id=7"
 
 
 def test_training_pairs_share_the_id_of_their_directory(tmp_path):
     write_file(tmp_path / "document_id=7/a.csv", "query\nfirst\nsecond\n")
     assert len(map_input(tmp_path, training_pairs=True)[0]) == 2
-
-
-def test_second_table_of_each_batch_rejects_no_updated_row(tmp_path):
-    for batch in range(95, 1_021):
-        update = {95: "a,old\n", 1_020: "a,new\n"}.get(batch, "")
-        write_file(tmp_path / f"batch-{batch}/notes.csv", f"id,text\nn{batch},note\n{update}")
-        write_file(tmp_path / f"batch-{batch}/alerts.csv", f"id,text\nalert{batch},alert\n")
-    site = MemorySite()
-    assert site.load_paths(tmp_path) == [] and site.documents["a"].text == "new"

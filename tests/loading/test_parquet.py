@@ -9,7 +9,7 @@ import pyarrow.parquet
 import pytest
 
 from tenbridge.errors import InvalidRequestError
-from tests.loading.support import map_input, write_file
+from tests.loading.support import get_structural_error, map_input, write_file
 
 NANOSECONDS = 1711881000123456789
 ROW_UUID = UUID("0b9c7a52-3c1e-4d6f-9a40-5e2f8d17c6b3")
@@ -62,7 +62,7 @@ def test_timestamp_after_the_year_9999_rejects_its_row(tmp_path):
     times = pyarrow.array([10**15, 0], pyarrow.timestamp("ms"))
     path = write_table(tmp_path, {"id": ["1", "2"], "text": ["a", "b"], "until": times})
     (document,), (rejection,) = map_input(path)
-    assert (document["id"], rejection.line) == ("2", 1)
+    assert (document["id"], rejection.id, rejection.line) == ("2", "1", 1)
     assert "column='until'" in rejection.detail
 
 
@@ -82,6 +82,11 @@ def test_id_has_its_usual_spelling(tmp_path, value, data_type, expected):
     ids = pyarrow.array([value], data_type)
     (document,), _ = map_input(write_table(tmp_path, {"id": ids, "case_id": ids}, store_schema=False))
     assert (document["id"], document["metadata"]) == (expected, {"case_id": expected})
+
+
+def test_decimal_that_a_double_would_round_rejects_its_row(tmp_path):
+    documents, (rejection,) = map_input(write_table(tmp_path, {"amount": [Decimal("99999999999999.99")]}))
+    assert documents == [] and rejection.detail.startswith("amount='99999999999999.99' has more digits")
 
 
 def test_damaged_page_is_refused(tmp_path):
@@ -126,10 +131,9 @@ def test_link_to_a_partition_keeps_its_columns(tmp_path):
         ("private=x", "id,text\n1,a\n"),
     ],
 )
-def test_uncertain_private_partition_rejects_its_rows(tmp_path, directory, content):
+def test_uncertain_private_partition_is_refused(tmp_path, directory, content):
     write_file(tmp_path / directory / "a.csv", content)
-    documents, (rejection,) = map_input(tmp_path)
-    assert documents == [] and "private" in rejection.detail
+    assert "private" in get_structural_error(tmp_path).cause
 
 
 def test_auxiliary_files_of_batch_jobs_are_skipped(tmp_path):

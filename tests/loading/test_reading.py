@@ -12,12 +12,13 @@ import pytest
 from tenbridge.errors import InvalidRequestError
 from tenbridge.loading import readers
 from tenbridge.loading.dates import parse_date
-from tenbridge.loading.options import normalize_name
+from tenbridge.loading.mapping import RowMapper
+from tenbridge.loading.options import LoadOptions, normalize_name
 from tenbridge.loading.report import RejectionReport
-from tenbridge.loading.rows import Rejection
+from tenbridge.loading.rows import Rejection, Row
 from tenbridge.loading.values import parse_number
 from tests.loading.memory_site import MemorySite
-from tests.loading.support import map_input, write_file
+from tests.loading.support import get_structural_error, map_input, write_file
 
 EXPECTED_DOCUMENTS = [
     {"id": "007", "text": "café, cash\nsecond line", "metadata": {"account_no": "00123"}},
@@ -29,9 +30,9 @@ EXPECTED_DOCUMENTS = [
     "content",
     [
         'id,text,account_no\n007,"café, cash\nsecond line",00123\n008,wire,\n',
-        '\ufeffsep=;\r\nID;Text;Account No\r\n007;"café, cash\r\nsecond line";00123\r\n;;\r\n008;wire',
-        'Cases, May\n\n\tid \t TEXT\taccount-no\t\n\t007\t"café, cash\nsecond line"\t00123\n\n\t008\twire\n',
-        'id|text|account_no\n007|"café, cash\nsecond line"|="00123"\nid|text|account_no\n008|wire||\n',
+        '\ufeffsep=;\r\nID;Text;Account No\r\n007;"café, cash\r\nsecond line";00123\r\n;;\r\n008;wire;',
+        'Q2, May\n\n\tid \t TEXT\taccount-no\t\n\t007\t"café, cash\nsecond line"\t00123\n\n\t008\twire\t\n',
+        'id|text|account_no\n007|"café, cash\nsecond line"|="00123"\nid|text|account_no\n008|wire|\n',
     ],
     ids=["clean", "spreadsheet", "title", "concatenated"],
 )
@@ -58,38 +59,78 @@ def test_columns_are_selected_joined_and_typed(tmp_path):
 
 
 @pytest.mark.parametrize("name", ["privat", "prviate", "is_private", "isPrivate", "Private?", "Private Flag"])
-def test_misspelled_private_column_is_rejected(tmp_path, name):
+def test_misspelled_private_column_is_refused(tmp_path, name):
     path = write_file(tmp_path / "a.jsonl", json.dumps({"id": "1", "text": "x", name: True}))
     column = normalize_name(name)
-    documents, (rejection,) = map_input(path)
-    assert documents == [] and column in rejection.detail
+    assert column in get_structural_error(path).cause
     assert map_input(path, private_column=column) == ([{"id": "1", "text": "x", "private": True}], [])
     assert map_input(path, metadata_columns=(column,))[0][0]["metadata"] == {column: True}
 
 
-def test_private_flag_within_metadata_is_rejected(tmp_path):
+def test_flag_within_metadata_is_loaded_beside_a_top_level_one(tmp_path):
     rows = [
-        {"id": "1", "text": "x", "metadata": {"private": True}},
         {"id": "2", "text": "x", "metadata": {"private": True}, "private": True},
         {"id": "3", "text": "x", "private_banking": True, "priority": 1, "rate": 2},
     ]
-    documents, (rejection,) = map_input(write_file(tmp_path / "a.jsonl", "\n".join(map(json.dumps, rows))))
-    assert (rejection.id, [document["id"] for document in documents]) == ("1", ["2", "3"])
+    documents, _ = map_input(write_file(tmp_path / "a.jsonl", "\n".join(map(json.dumps, rows))))
+    assert [(each["id"], each.get("private")) for each in documents] == [("2", True), ("3", None)]
+
+
+@pytest.mark.parametrize("settings", [{}, {"metadata_columns": ("branch",)}])
+def test_converted_column_is_stored_although_it_is_text(tmp_path, settings):
+    path = write_file(tmp_path / "a.csv", 'id,text,amount,opened,branch\n1,a,"1,234.50",15.03.2020,\n')
+    columns = {"number_columns": ("amount",), "date_columns": ("opened",)}
+    (document,), _ = map_input(path, text_columns=("text", "amount", "opened"), **columns, **settings)
+    assert document["text"] == "a\n\n1,234.50\n\n15.03.2020"
+    assert document["metadata"] == {"amount": 1234.5, "opened": "2020-03-15"}
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        *({f"{kind}_columns": ("value",)} for kind in ("metadata", "number", "date")),
+        *({f"{kind}_column": "value"} for kind in ("case", "private")),
+    ],
+    ids=str,
+)
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [("a.txt", "id,text,value\n1,a,1\n"), ("a.csv", "id,text\n1,a\n"), ("a.jsonl", '{"id":1,"text":"a"}')],
+)
+def test_named_column_must_be_in_the_file_or_its_path(tmp_path, name, content, settings):
+    assert "'value'" in get_structural_error(write_file(tmp_path / name, content), **settings).cause
+    value = "2024-03-15" if "date_columns" in settings else "1"
+    assert len(map_input(write_file(tmp_path / f"value={value}" / name, content), **settings)[0]) == 1
+
+
+@pytest.mark.parametrize("value", ["NaN", "Infinity", "-Infinity"])
+def test_number_that_json_lacks_is_named(tmp_path, value):
+    error = get_structural_error(
+        write_file(tmp_path / "a.jsonl", f'\n{{"text": "é NaN", "amount": {value}}}')
+    )
+    assert error.line == 2 and f"the value {value} at byte 29 " in error.cause
 
 
 def test_bad_rows_are_located(tmp_path):
-    content = 'id,text,private\n1,"two\nlines",\n2,a,no,b\n,no id,\n1.23457E+11,x,\n5,,\n6,x,maybe\n'
+    content = 'id,text,private\n1,"two\nlines",\n,no id,\n1.23457E+11,x,\n5,,\n'
     documents, rejections = map_input(write_file(tmp_path / "a.csv", content))
     assert [document["id"] for document in documents] == ["1"]
-    expected = {
-        4: "4 fields",
-        5: "id is missing",
-        6: "spreadsheet",
-        7: "text is missing",
-        8: "private='maybe'",
-    }
+    expected = {4: "id is missing", 5: "spreadsheet", 6: "text is missing"}
     assert [rejection.line for rejection in rejections] == list(expected)
     assert all(expected[rejection.line] in rejection.detail for rejection in rejections)
+
+
+@pytest.mark.parametrize(
+    ("values", "expected"),
+    [
+        ({"id": "7", "case_id": "K", "text": ""}, ("7", "K", False)),
+        ({"id": "7", "case_id": "12.000", "text": "a"}, ("7", None, False)),
+        ({"case_id": "K", "text": ""}, (None, "K", True)),
+    ],
+)
+def test_rejected_row_keeps_its_identity_and_flag(values, expected):
+    row = RowMapper(LoadOptions()).map_row(Row("a.csv", 2, {**values, "private": "yes"}))
+    assert row.error and row.private and (row.id, row.case_id, row.is_positional) == expected
 
 
 @pytest.mark.parametrize(
@@ -97,7 +138,9 @@ def test_bad_rows_are_located(tmp_path):
     [
         ("a.csv", "Title\nref;body\n1;x\n", "the columns are 'ref', 'body'"),
         ("a.csv", "id,text,Text\n", "appears twice"),
-        ("a.csv", 'id,text\n1,x\n2,"open\n3,y\n', "line=3"),
+        ("a.csv", 'id,text\n1,x\n2,"open\n3,y\n', "a.csv:3: "),
+        ("a.csv", "id,text,private\n1,x,maybe\n", "a.csv:2: private='maybe'"),
+        ("a.json", '[\n{"id": 1}]', "JSON array"),
         ("a.csv", "id,text\n1,café\n".encode("cp1252"), "--encoding"),
         ("a.jsonl", "x" * 1_001, "limit of 1000 characters"),
         ("a.parquet", "id,text\n", "invalid Parquet"),
@@ -124,17 +167,17 @@ def test_parquet_keeps_its_types(tmp_path):
     assert map_input(tmp_path / "a.parquet") == (expected, [])
 
 
-def test_directory_holds_one_case_per_text_file(tmp_path):
-    write_file(tmp_path / "2024/long.txt.gz", gzip.compress(("a" * 1_500 + "\n\n" + "b" * 1_500).encode()))
+def test_directory_holds_one_row_per_text_file(tmp_path):
+    write_file(tmp_path / "2024/note.txt.gz", gzip.compress(b"wire"))
     write_file(tmp_path / "bad.txt", b"\xff")
-    write_file(tmp_path / "scan.pdf", "%PDF")
     write_file(tmp_path / ".hidden", "x")
-    documents, rejections = map_input(tmp_path)
-    assert [(each["id"], each["text"][0], each["metadata"]) for each in documents] == [
-        ("2024/long", "a", {"case_id": "2024/long"}),
-        ("2024/long#2", "b", {"case_id": "2024/long"}),
-    ]
-    assert [rejection.file for rejection in rejections] == [f"{tmp_path}/bad.txt", f"{tmp_path}/scan.pdf"]
+    documents, (rejection,) = map_input(tmp_path)
+    assert documents == [{"id": "2024/note", "text": "wire"}] and rejection.id == "bad"
+
+
+def test_directory_with_a_file_of_another_type_is_refused(tmp_path):
+    write_file(tmp_path / "a.csv", "id,text\n1,a\n")
+    assert get_structural_error(write_file(tmp_path / "b.xlsx", "PK").parent).file == f"{tmp_path}/b.xlsx"
 
 
 @pytest.mark.parametrize(
@@ -178,7 +221,7 @@ def test_report_holds_no_formula_and_no_number(row_id, delimiter):
         ("part-999", "part-1000"),
     ],
 )
-def test_newer_export_is_read_last(tmp_path, names):
+def test_files_are_read_in_the_order_of_their_numbers(tmp_path, names):
     for name in names:
         write_file(tmp_path / name / "a.csv", f"id,text\n1,{name}\n")
     assert tuple(each["text"] for each in map_input(tmp_path)[0]) == names
@@ -192,9 +235,7 @@ def test_deeply_nested_row_of_a_pipe_is_rejected_alone():
     assert len(site.load_rows(*rows)) == 1 and list(site.documents) == ["ok"]
 
 
-@pytest.mark.parametrize(
-    "text", ["2024-03-15-05:00", "2024-03-15 -03:30", "15-Mar-24-10:00", "2024-03-15+05:00"]
-)
+@pytest.mark.parametrize("text", ["2024-03-15-05:00", "2024-03-15 -03:30", "2024-03-15+05:00"])
 def test_utc_offset_of_a_date_is_not_read_as_a_time(text):
     with pytest.raises(ValueError, match="UTC offset"):
         parse_date(text, None)
@@ -203,3 +244,8 @@ def test_utc_offset_of_a_date_is_not_read_as_a_time(text):
 @pytest.mark.parametrize("time", ["-05.00.00", "-05:00:00", " - 05:00", "-05:17"])
 def test_time_after_a_hyphen_is_read(time):
     assert parse_date(f"2024-03-15{time}", None).hour == 5
+
+
+@pytest.mark.parametrize("day", ["15.03.2020", "15-Mar-20", "3/15/2020", "2020/03/15"])
+def test_only_an_iso_date_can_end_in_an_offset(day):
+    assert parse_date(f"{day}-10:30", None).isoformat() == "2020-03-15T10:30:00"

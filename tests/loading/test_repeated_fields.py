@@ -4,7 +4,7 @@ import pytest
 
 from tenbridge.errors import InvalidRequestError
 from tenbridge.gateway.parsing import MAX_ESCAPED_METADATA_BYTES, parse_document_body, parse_document_line
-from tests.loading.support import map_input, write_file
+from tests.loading.support import get_structural_error, map_input, write_file
 
 REPEATED_FLAGS = [
     '"private": true, "private": false',
@@ -22,11 +22,9 @@ SINGLE_FLAG = r'"text": "\"private\": 1, \"private", "metadata": {"a": {"private
         (r'"y/n": true, "y\/n": false', "y/n"),
     ],
 )
-def test_loader_rejects_a_repeated_flag(tmp_path, fields, private_column):
+def test_loader_refuses_a_repeated_flag(tmp_path, fields, private_column):
     path = write_file(tmp_path / "a.jsonl", f'{{"id": "a", "text": "x", {fields}}}')
-    documents, rejections = map_input(path, private_column=private_column)
-    assert documents == []
-    assert "appears twice" in rejections[0].detail
+    assert "appears twice" in get_structural_error(path, private_column=private_column).cause
 
 
 def test_loader_accepts_the_name_in_other_values(tmp_path):

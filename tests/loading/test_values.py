@@ -63,6 +63,8 @@ def test_uncertain_date_is_rejected(tmp_path, text, expected_message):
         ("(R$ 12,50)", -12.5),
         ("₹1,23,456.50", 123456.5),
         ("$ -", 0),
+        ("-0.50", -0.5),
+        ("-007.00", -7),
         ("6222020000123456789.00", 6222020000123456789),
     ],
 )
@@ -114,10 +116,15 @@ def test_private_flag_is_true_false_or_absent(tmp_path, fields, expected):
     assert document.get("private") is expected
 
 
-def test_repeated_private_field_is_rejected(tmp_path):
-    path = write_file(tmp_path / "a.jsonl", '{"id":1,"text":"a","private":true,"private":false}')
-    documents, (rejection,) = map_input(path)
-    assert documents == [] and "appears twice" in rejection.detail
+@pytest.mark.parametrize(
+    ("value", "settings"),
+    [("99999999999999.99", {}), ('[{"a": 1e999}]', {}), ('"99999999999999.99"', {"number_columns": ("a",)})],
+)
+def test_number_that_a_double_would_round_rejects_its_row_if_it_is_stored(tmp_path, value, settings):
+    path = write_file(tmp_path / "a.jsonl", f'{{"id": 1, "text": "a", "a": {value}, "b": 0.1}}')
+    documents, (rejection,) = map_input(path, **settings)
+    assert documents == [] and "more digits than a double" in rejection.detail
+    assert map_input(path, metadata_columns=("b",))[0][0]["metadata"] == {"b": 0.1}
 
 
 def test_date_option_converts_integers_lists_and_nested_fields(tmp_path):
