@@ -61,7 +61,7 @@ def test_load_saves_valid_lines_and_locates_the_others(directory, tmp_path):
     lines = [
         '\ufeff{"id": "..", "text": "dots"}',
         "",
-        "{broken",
+        '{"id": "empty", "text": ""}',
         '{"id": 7.5, "text": "x"}',
         '{"id": "a/%2F", "text": "b"}',
     ]

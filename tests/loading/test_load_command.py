@@ -8,8 +8,9 @@ from tenbridge.errors import UnavailableError
 from tenbridge.loading.loader import Loader
 from tenbridge.loading.options import LoadOptions
 from tenbridge.loading.rows import Row
+from tenbridge.node.documents.load_lookups import MAX_PAGE_ROWS
 from tests.loading.support import write_file
-from tests.support.commands import run_json_command
+from tests.support.commands import run_command, run_json_command
 from tests.support.documents import read_texts
 
 PARAGRAPHS = [
@@ -20,8 +21,9 @@ CHUNK_OPTIONS = ("--chunk-size", 100)
 
 
 def test_shorter_case_loses_its_old_rows_wherever_they_are(client, load_csv):
-    load_csv("case_id,text\nA,a1\nB,b1\nA,a2\nC,c1\nA,a3\nB,b2\n", "--batch-size", 1)
-    summary = load_csv("case_id,text\nA,new1\nB,b1\nA,new2\n", "--batch-size", 1, "--replace-cases")
+    options = ("--batch-size", 1, "--default-flag", "false")
+    load_csv("case_id,text\nA,a1\nB,b1\nA,a2\nC,c1\nA,a3\nB,b2\n", *options)
+    summary = load_csv("case_id,text\nA,new1\nB,b1\nA,new2\n", *options, "--replace-cases")
     assert (summary["replaced_case_count"], summary["deleted_count"]) == (2, 2)
     assert read_texts(client, "A/1", "A/2", "A/3", "B/1", "B/2", "C/1") == [
         "new1",
@@ -35,9 +37,9 @@ def test_shorter_case_loses_its_old_rows_wherever_they_are(client, load_csv):
 
 def test_shorter_text_loses_its_old_chunks(client, load_csv):
     assert load_csv(f'id,text\nlong,"{LONG_TEXT}"\n', "--chunk-size", 100)["acknowledged"] == 3
-    assert client.get_document("long#3").metadata == {"case_id": "long"}
+    assert client.get_document("long#chunk=3").metadata == {}
     load_csv("id,text\nlong,short\n", "--chunk-size", 100)
-    assert read_texts(client, "long", "long#2", "long#3") == ["short", None, None]
+    assert read_texts(client, "long", "long#chunk=2", "long#chunk=3") == ["short", None, None]
 
 
 def test_append_keeps_the_other_documents_of_a_case(client, load_csv):
@@ -46,19 +48,15 @@ def test_append_keeps_the_other_documents_of_a_case(client, load_csv):
     assert read_texts(client, "d1", "d2") == ["first", "second"]
 
 
-@pytest.mark.parametrize(
-    ("bad_row", "expected_other_text"),
-    [("e2,E,", None), (f"e2,E,{'x' * 300_000}", None), ("e2,E,a,b", "old")],
-    ids=["rejected locally", "above a limit", "unknown case"],
-)
-def test_rejected_row_keeps_its_stored_copy(client, load_csv, tmp_path, bad_row, expected_other_text):
+@pytest.mark.parametrize("bad_row", ["e2,E,", f"e2,E,{'x' * 300_000}"], ids=["empty", "above a limit"])
+def test_rejected_row_keeps_its_stored_copy(client, load_csv, tmp_path, bad_row):
     load_csv("id,case_id,text\ne1,E,old\ne2,E,old\nf1,F,old\nf2,F,old\n")
     content = f"id,case_id,text\ne1,E,new\n{bad_row}\nf1,F,new\n"
     summary = load_csv(
         content, "--replace-cases", "--rejects", tmp_path / "rejects.csv", expected_exit_code=1
     )
-    assert summary["incomplete_case_count"] == (2 if expected_other_text else 1)
-    assert read_texts(client, "e1", "e2", "f2") == ["new", "old", expected_other_text]
+    assert summary["incomplete_case_count"] == 2
+    assert read_texts(client, "e1", "e2", "f2") == ["new", "old", "old"]
     with (tmp_path / "rejects.csv").open(encoding="utf-8-sig") as file:
         assert [row["line"] for row in csv.DictReader(file)] == ["3"]
 
@@ -93,7 +91,6 @@ def test_resumed_load_sends_only_what_is_missing_or_changed(client, change):
     client.put_document("g-old", "old", {"case_id": "G"})
     ids = [f"g{index}" for index in range(10)]
     rows = [Row("a.csv", 1, {"id": each, "case_id": "G", "text": "first", "private": True}) for each in ids]
-    rows[0].values |= {"case_id": "H", "text": "x" * 300_000}
     options = LoadOptions(batch_size=2, concurrency=1, replace_cases=True)
     with pytest.raises(UnavailableError):
         Loader(InterruptedClient(client, "g7"), options, lambda _: None).load_rows(rows)
@@ -108,9 +105,9 @@ def test_resumed_load_sends_only_what_is_missing_or_changed(client, change):
     recorder, rejections = InterruptedClient(client), []
     summary = Loader(recorder, replace(options, resume=True), rejections.append).load_rows(rows)
     assert recorder.sent_ids == ["g3"] * bool(change) + ids[6:]
-    assert (summary.acknowledged, [rejection.id for rejection in rejections]) == (9, ["g0"])
-    assert summary.resumed_count == 9 - len(recorder.sent_ids)
-    assert read_texts(client, "g-old", *ids[1:]) == [None, *(row.values["text"] for row in rows[1:])]
+    assert (summary.acknowledged, [rejection.id for rejection in rejections]) == (10, [])
+    assert summary.resumed_count == 10 - len(recorder.sent_ids)
+    assert read_texts(client, "g-old", *ids) == [None, *(row.values["text"] for row in rows)]
 
 
 def read_flags(client, *document_ids):
@@ -122,16 +119,20 @@ def test_delta_load_keeps_the_case_unless_it_is_replaced(client, load_csv):
     delta = f'id,case_id,text\nk3,K,"{LONG_TEXT}"\n'
     assert load_csv(delta, *CHUNK_OPTIONS)["deleted_count"] == 0
     assert load_csv(f"{delta}k4,K,new\n", "--replace-cases", "--dry-run")["deleted_count"] == 4
-    assert read_texts(client, "k1#3", "k2", "k3#3", "k4") == [PARAGRAPHS[2], "second", PARAGRAPHS[2], None]
+    assert read_texts(client, "k1#chunk=3", "k2", "k3#chunk=3", "k4") == [
+        PARAGRAPHS[2],
+        "second",
+        PARAGRAPHS[2],
+        None,
+    ]
     assert load_csv(delta, *CHUNK_OPTIONS, "--replace-cases")["deleted_count"] == 4
-    assert read_texts(client, "k1#3", "k2", "k3#3") == [None, None, PARAGRAPHS[2]]
+    assert read_texts(client, "k1#chunk=3", "k2", "k3#chunk=3") == [None, None, PARAGRAPHS[2]]
 
 
-def test_row_in_another_case_replaces_its_chunks_also_after_a_gap(client, load_csv):
+def test_row_in_another_case_replaces_its_chunks(client, load_csv):
     load_csv(f'id,case_id,text\nr1,R,"{LONG_TEXT}"\nr2,R,other\n', *CHUNK_OPTIONS)
-    client.delete_documents(["r1", "r1#2"])
     load_csv("id,case_id,text\nr1,S,Withdrawn.\n")
-    assert read_texts(client, "r1", "r1#3", "r2") == ["Withdrawn.", None, "other"]
+    assert read_texts(client, "r1", "r1#chunk=3", "r2") == ["Withdrawn.", None, "other"]
 
 
 def test_absent_flag_keeps_a_row_private_with_its_new_chunks(client, load_csv):
@@ -140,58 +141,99 @@ def test_absent_flag_keeps_a_row_private_with_its_new_chunks(client, load_csv):
     )
     client.put_document("p1", "c")
     load_csv(f'id,text,private\np1,"{LONG_TEXT}",\np2,new,\n', *CHUNK_OPTIONS)
-    assert read_flags(client, "p1", "p1#2", "p1#3", "p2") == [True, True, True, False]
+    assert read_flags(client, "p1", "p1#chunk=2", "p1#chunk=3", "p2") == [True, True, True, False]
     load_csv(f'id,text,private\np1,"{LONG_TEXT}",false\n', *CHUNK_OPTIONS)
-    assert read_flags(client, "p1", "p1#2", "p1#3") == [False] * 3
+    assert read_flags(client, "p1", "p1#chunk=2", "p1#chunk=3") == [False] * 3
 
 
 @pytest.mark.parametrize("step", [1, -1])
-def test_chunk_and_row_with_the_same_id_are_both_kept(client, load_csv, step):
+def test_split_row_and_row_that_is_named_like_its_chunk_are_both_kept(client, load_csv, step):
     row_id = f"INV{step}"
     for row in [f"{row_id}#2,real", f'{row_id},"{LONG_TEXT}"'][::step]:
         load_csv(f"id,text\n{row}\n", *CHUNK_OPTIONS)
-    ids = [row_id + suffix for suffix in ("", "#02", "#3", "#2")]
+    ids = [row_id + suffix for suffix in ("", "#chunk=2", "#chunk=3", "#2")]
     assert read_texts(client, *ids) == [*PARAGRAPHS, "real"]
     load_csv(f"id,text\n{row_id},short\n")
     assert read_texts(client, *ids) == ["short", None, None, "real"]
 
 
-@pytest.mark.parametrize("options", [(), ("--replace-cases",)])
-def test_text_files_with_one_name_are_both_kept(client, cluster, tmp_path, options):
-    def load_directories(*names):
-        environment = {"TENBRIDGE_DIRECTORY": str(cluster.directory)}
-        run_json_command("load", *(tmp_path / name for name in names), *options, environment=environment)
+def test_other_site_learns_no_path_and_a_reload_finds_the_file(start_cluster, tmp_path):
+    cluster = start_cluster(sites=2, shards=2, replicas=1, nodes_per_site=1)
+    owner, member = (
+        cluster.create_client("site-00", role="loader"),
+        cluster.create_client("site-01", role="analyst"),
+    )
+    cluster.create_client("site-00", role="admin").change_policy(released_fields=["case_id"])
+    relative_path = "Okafor 55817342/SAR filed.txt"
 
-    for month in ("jan", "feb"):
-        (tmp_path / month).mkdir()
-        (tmp_path / month / "notes.txt").write_text(month)
-    client.delete_documents(["feb/notes.txt"])
-    if options:
-        client.put_document("notes", "feb", {"case_id": "notes"}, private=True)
-    else:
-        client.put_document("notes", "jan", private=True)
-    load_directories("jan", "feb")
-    assert read_texts(client, "notes", "feb/notes.txt") == ["jan", "feb"]
-    (tmp_path / "feb" / "notes.txt").write_text("changed")
-    load_directories("feb", "jan")
-    assert read_texts(client, "notes", "feb/notes.txt", "jan/notes.txt") == ["jan", "changed", None]
-    document = client.get_document("feb/notes.txt")
-    assert (document.private, document.metadata) == (True, {"case_id": "feb/notes.txt"})
+    def load_file(directory, text, site="site-00"):
+        write_file(tmp_path / directory / relative_path, text)
+        run_json_command(
+            "load", tmp_path / directory, *CHUNK_OPTIONS, "--site", site, "--directory", cluster.directory
+        )
+
+    def find_hits():
+        return member.search("refund", terms=["refund"], filter={"site": "site-00"}, exact=True).hits
+
+    load_file("first", LONG_TEXT)
+    hits = find_hits()
+    assert len(hits) == 3 and "Okafor" not in str(hits) and "SAR" not in str(hits)
+    file_id = min(hit.id for hit in hits)
+    assert owner.get_document(file_id).metadata == {"source_path": relative_path}
+    # With the exact path, the member still derives another id.
+    load_file("first", "guess", "site-01")
+    assert (
+        cluster.create_client("site-01", role="loader").list_file_documents([relative_path])[0].id != file_id
+    )
+
+    load_file("moved", LONG_TEXT)
+    owner.put_document(file_id, "redacted", owner.get_document(file_id).metadata, private=True)
+    load_file("first", "edited refund")
+    assert not find_hits() and read_texts(owner, file_id) == ["edited refund"]
+    assert owner.get_status().document_count == owner.count_private_documents() == 1
 
 
-def test_text_file_of_another_command_replaces_only_itself(client, cluster, tmp_path):
-    def load_file(directory, text, *options, expected_exit_code=0):
-        path = write_file(tmp_path / directory / "memo.txt", text)
-        arguments = ("load", path.parent, *options, "--directory", cluster.directory)
-        run_json_command(*arguments, expected_exit_code=expected_exit_code)
-        return client.get_document("memo").text
+def test_files_are_listed_in_several_pages(client):
+    ids = [f"listed-{index:04}" for index in range(3 * MAX_PAGE_ROWS)]
+    client.put_documents(
+        {"id": each, "chunks": ["a", "b"], "metadata": {"source_path": "a.txt"}} for each in ids
+    )
+    client.put_document("other", "a", {"source_path": ["a.txt"]})
+    assert sorted(each.id for each in client.list_file_documents(["a.txt", "absent.txt"])) == ids
 
-    assert load_file("2023/jan", "first") == "first"
-    assert load_file("2023/jan", "edited") == "edited"
-    assert load_file("2024/jan", "unrelated", expected_exit_code=1) == "edited"
-    assert load_file("moved", "edited") == "edited"
-    assert load_file("moved", "edited again") == "edited again"
-    assert load_file("2024/jan", "new version", "--replace-cases") == "new version"
+
+def test_malformed_input_saves_nothing(cluster, client):
+    lines = '{"id": "m1", "text": "secret"}\n{"id": "m1", "text": "secret", "private": true\n'
+    arguments = ("load", "-", "--batch-size", 1, "--directory", cluster.directory)
+    error = run_command(*arguments, stdin=lines, expected_exit_code=1).stderr
+    assert "-:2" in error and "Nothing was saved" in error and read_texts(client, "m1") == [None]
+
+
+def test_options_that_a_refusal_names_complete_the_load(cluster, client, load_csv, tmp_path):
+    client.put_document("withdrawn", "secret", {"case_id": "N"}, private=True)
+    client.put_document("N/1#2", "edited chunk")
+    path = write_file(tmp_path / "a.csv", "case_id,text,private\nN,first,true\nN,second,\n")
+    arguments = ["load", path, "--replace-cases", "--directory", cluster.directory]
+    for option, value in (("--legacy-chunks", "delete"), ("--default-flag", "false"), ("--expect-rows", 2)):
+        assert option in run_command(*arguments, expected_exit_code=1).stderr
+        assert read_texts(client, "N/1", "N/1#2", "withdrawn") == [None, "edited chunk", "secret"]
+        arguments += [option, value]
+    run_command(*arguments)
+    assert read_texts(client, "N/1#2", "withdrawn") == [None, None]
+    assert read_flags(client, "N/1", "N/2") == [True, False]
+
+
+def test_legacy_row_is_kept_until_it_changes(client, load_csv):
+    ids = ["legacy", "legacy#2", "legacy#3"]
+    client.put_documents(
+        {"id": each, "text": text, "metadata": {"case_id": "legacy"}, "source": "row"}
+        | ({"chunk_count": 3} if each == "legacy" else {"is_chunk": True})
+        for each, text in zip(ids, PARAGRAPHS, strict=True)
+    )
+    assert load_csv(f'id,text\nlegacy,"{LONG_TEXT}"\n', *CHUNK_OPTIONS)["resumed_count"] == 3
+    assert read_texts(client, *ids) == PARAGRAPHS
+    load_csv(f'id,text,private\nlegacy,"{LONG_TEXT}",true\n', *CHUNK_OPTIONS)
+    assert read_texts(client, *ids[1:]) == [None, None] and read_flags(client, "legacy#chunk=3") == [True]
 
 
 def test_documents_are_read_in_several_responses(client):

@@ -1,6 +1,7 @@
 """Every format and command means the same row by an id, and the same case by a case id."""
 
 import json
+from contextlib import suppress
 from unittest.mock import Mock
 
 import pytest
@@ -24,8 +25,9 @@ def test_padding_is_part_of_a_typed_id_or_case():
 
 def test_padded_id_does_not_overwrite_the_stripped_one():
     site = MemorySite()
-    (rejection,) = site.load_rows({"id": "w", "text": "a"}, {"id": "w ", "text": "b"})
-    assert "may be one row" in rejection.detail and site.list_contents() == [("a", False)]
+    site.load_rows({"id": "w", "text": "a"})
+    (rejection,) = site.load_rows({"id": "w", "text": "new"}, {"id": "w ", "text": "b"})
+    assert "may be one row" in rejection.detail and site.list_contents() == [("new", False)]
 
 
 @pytest.mark.parametrize("stored_id", ["q  ", " q", "q\t", "q\u00a0"])
@@ -42,7 +44,7 @@ def test_trimmed_export_does_not_share_a_padded_private_row(stored_id, row_id):
 def test_one_input_does_not_store_an_id_with_two_paddings(batch_size):
     site, rows = MemorySite(), [{"id": each, "text": "secret"} for each in ("q  ", "q", "q ", "q  ")]
     rejections = site.load_rows(rows[0] | {"private": True}, *rows[1:], batch_size=batch_size)
-    assert [each.id for each in rejections] == ["q", "q "] and not site.shared_texts
+    assert [each.id for each in rejections] == ["q", "q ", "q  "] and not site.shared_texts
 
 
 @pytest.mark.parametrize("flags", [(True, None), (False, True)])
@@ -56,7 +58,9 @@ def test_numbered_row_gets_no_second_copy_in_its_trimmed_case(flags):
 def test_private_row_of_a_padded_case_is_not_shared_at_another_position():
     site = MemorySite()
     site.store_document("P  /2", "secret", {"case_id": "P  "}, private=True)
-    assert len(site.load_rows({"case_id": "P", "text": "secret, edited"})) == 1 and not site.shared_texts
+    with pytest.raises(InvalidRequestError, match="--default-flag"):
+        site.load_rows({"case_id": "P", "text": "secret, edited"})
+    assert not site.shared_texts
 
 
 @pytest.mark.parametrize(("stored_case", "case_id"), [("P", "P  "), ("P  ", "P"), ("P  ", "P ")])
@@ -76,7 +80,8 @@ def test_private_numbered_row_is_not_shared_in_a_respelled_case(tmp_path, stored
     site = MemorySite()
     site.store_document(f"{stored_case}/1", "secret", {"case_id": stored_case}, private=True)
     path = write_file(tmp_path / "a.csv", template.format(case_id))
-    site.load_paths(path, decimal_separator="comma", replace_cases=True)
+    with suppress(InvalidRequestError):
+        site.load_paths(path, decimal_separator="comma", replace_cases=True, expected_row_count=1)
     assert [private for _, private in site.list_contents()] == [True]
 
 
@@ -92,8 +97,9 @@ def test_stored_padded_id_is_replaced(tmp_path):
 def test_number_is_not_stored_in_two_spellings(ids, load_count):
     site, rows = MemorySite(), [{"id": each, "text": "a"} for each in ids]
     site.load_rows(*rows[: load_count - 1])
-    (rejection,) = site.load_rows(*rows[load_count - 1 :])
-    assert "may be one row" in rejection.detail and len(site.documents) == 1
+    rejections = site.load_rows(*rows[load_count - 1 :])
+    assert ["may be one row" in each.detail for each in rejections] == [True] * (3 - load_count)
+    assert len(site.documents) == load_count - 1
 
 
 @pytest.mark.parametrize(("separator", "expected"), [(None, []), ("point", ["12"]), ("comma", ["12.000"])])
@@ -121,15 +127,16 @@ def test_nested_case_overrides_that_of_the_path(tmp_path, fields):
 )
 def test_named_field_must_be_in_some_json_line(tmp_path, settings):
     first_line = '{"id": 1, "text": "a"}\n'
-    with pytest.raises(InvalidRequestError, match="no valid line has a field named 'b'"):
+    with pytest.raises(InvalidRequestError, match="no line has a field named 'b'"):
         map_input(write_file(tmp_path / "a.jsonl", first_line), **settings)
     path = write_file(tmp_path / "a.jsonl", first_line + '{"id": 2, "text": "a", "b": null}\n' + first_line)
     assert [each["id"] for each in map_input(path, **settings)[0]] == ["1", "2", "1"]
 
 
-def test_converted_field_may_be_absent_but_not_misspelled(tmp_path):
+def test_converted_field_must_be_in_some_json_line(tmp_path):
     path = write_file(tmp_path / "a.jsonl", '{"id": 1, "text": "a", "amount": "5"}')
-    assert map_input(path, date_columns=("closed",))[1] == []
+    with pytest.raises(InvalidRequestError, match="'closed'"):
+        map_input(path, date_columns=("closed",))
     with pytest.raises(InvalidRequestError, match="'amont'"):
         map_input(path, number_columns=("amont",))
 

@@ -30,6 +30,9 @@ GATEWAY_ROUTES = PUBLIC_ROUTES | {
     "POST /v1/chunk-ids": "loader",
     "POST /v1/padded-ids": "loader",
     "POST /v1/case-documents": "loader",
+    "POST /v1/file-ids": "loader",
+    "POST /v1/file-documents": "loader",
+    "GET /v1/private-count": "loader",
     "POST /v1/cancellations": "loader",
     "POST /v1/document-reads": "loader",
     "POST /v1/training-pairs": "loader",
@@ -89,6 +92,7 @@ NODE_METHODS = {
     """,
     "own_gateway": """
         put_documents delete_documents delete_cases add_pairs get_document search_site ping_search
+        list_file_documents count_private_documents link_chunks delete_legacy_chunks
         find_chunk_ids list_case_documents read_documents search_site_bulk read_rows await_retirement
         get_search_counters get_site_status gateway_heartbeat adopt_record read_model
         read_policy describe_policy commit_admin_action read_tokens read_wall_time verify_site_id read_audit

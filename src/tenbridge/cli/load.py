@@ -1,10 +1,11 @@
-"""`tenbridge load`: streams exported files to a gateway."""
+"""`tenbridge load`: validates exported files, and then sends them to a gateway."""
 
 import dataclasses
 import io
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, nullcontext
+from enum import StrEnum
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -19,13 +20,14 @@ from tenbridge.loading.options import (
     DateOrder,
     DecimalSeparator,
     InputFormat,
+    LegacyChunks,
     LoadOptions,
     Quoting,
     normalize_name,
 )
 
 if TYPE_CHECKING:
-    from tenbridge.loading.loader import LoadSummary
+    from tenbridge.loading.loader import Loader, LoadSummary
     from tenbridge.loading.readers import InputReader
     from tenbridge.loading.rows import Rejection
 
@@ -34,6 +36,11 @@ app = typer.Typer()
 _MAX_PRINTED_ERRORS = 20
 _MAX_JSON_ERRORS = 1_000
 _COLUMN = "COLUMN"
+
+
+class _Flag(StrEnum):
+    TRUE = "true"
+    FALSE = "false"
 
 
 @app.command("load")
@@ -53,6 +60,10 @@ def load_files(
     private: Annotated[
         list[str] | None,
         Option(metavar=_COLUMN, help="True hides a row from other sites. Default: private, if present."),
+    ] = None,
+    default_flag: Annotated[
+        _Flag | None,
+        Option(help="true hides every row without a flag. false shares those that also have no id."),
     ] = None,
     metadata: Annotated[
         list[str] | None, Option(metavar=_COLUMN, help="Repeatable. Default: all other columns.")
@@ -77,7 +88,14 @@ def load_files(
         bool, Option("--replace-cases", help="Delete the documents of the loaded cases that the input lacks.")
     ] = False,
     append: Annotated[bool, Option("--append", help="Keep those documents, which is the default.")] = False,
-    dry_run: Annotated[bool, Option("--dry-run", help="Report the counts, and change nothing.")] = False,
+    expect_rows: Annotated[
+        int | None, Option(min=0, metavar="N", help="Refuse an input that does not have N rows.")
+    ] = None,
+    legacy_chunks: Annotated[
+        LegacyChunks | None,
+        Option(help="What to do with a stored ID#N that may be a chunk of a loaded row. Default: refuse."),
+    ] = None,
+    dry_run: Annotated[bool, Option("--dry-run", help="Validate the input, and change nothing.")] = False,
     resume: Annotated[bool, Option("--resume", help="Skip the rows that the site already holds.")] = False,
     rejects: Annotated[
         Path | None, Option(dir_okay=False, help="Write all rejected rows to this CSV.")
@@ -89,8 +107,14 @@ def load_files(
         str, Option(help="Encoding of text without a byte order mark.")
     ] = LoadOptions.encoding,
     quoting: Annotated[
-        Quoting | None, Option(help="Whether quotes enclose CSV values. Default: reject ambiguous lines.")
+        Quoting | None, Option(help="Whether quotes enclose CSV values. Default: refuse an ambiguous file.")
     ] = None,
+    allow_ragged_rows: Annotated[
+        bool, Option("--allow-ragged-rows", help="Accept CSV rows that omit or add empty last fields.")
+    ] = False,
+    skip_footer: Annotated[
+        int, Option(min=0, metavar="N", help="Skip the last N non-empty lines of each CSV file.")
+    ] = 0,
     training_pairs: Annotated[
         bool, Option("--training-pairs", help="Rows are training pairs: query and document_id.")
     ] = False,
@@ -100,12 +124,13 @@ def load_files(
 ) -> None:
     """Load documents or training pairs from JSON Lines, CSV, Parquet or text files, also gzipped.
 
-    A row replaces the stored row with its id, with all of its chunks. Valid rows are saved even when others
-    are rejected; the exit code is then 1.
+    All input is validated first, and a malformed file saves nothing. A row with an invalid value is rejected,
+    and the others are saved. The exit code is then 1. A row replaces the stored row with its id, with all of
+    its chunks.
     """
-    from tenbridge.loading.loader import Loader
+    from tenbridge.loading.loader import Loader, detects_truncation
     from tenbridge.loading.pending_writes import PendingWrites
-    from tenbridge.loading.readers import InputReader, is_repeatable
+    from tenbridge.loading.readers import InputReader
 
     _check_arguments(paths, encoding, rejects)
     if append and replace_cases:
@@ -114,6 +139,10 @@ def load_files(
         input_format=input_format,
         encoding=encoding,
         quoting=quoting,
+        allow_ragged_rows=allow_ragged_rows,
+        skip_footer=skip_footer,
+        expected_row_count=expect_rows,
+        default_flag=None if default_flag is None else default_flag == _Flag.TRUE,
         training_pairs=training_pairs,
         id_column=_select_column(id_column, "--id"),
         text_columns=_normalize_names(text),
@@ -126,12 +155,13 @@ def load_files(
         decimal_separator=decimal_separator,
         chunk_size=chunk_size,
         replace_cases=replace_cases,
+        legacy_chunks=legacy_chunks,
         dry_run=dry_run,
         resume=resume,
         batch_size=batch_size,
         concurrency=concurrency,
     )
-    reader = InputReader(paths, options)
+    reader = InputReader(paths, options, _print_warning)
     errors: list[Rejection] = []
     with ExitStack() as stack:
         pending_writes = None if dry_run else PendingWrites(connection.identify_gateway())
@@ -141,9 +171,9 @@ def load_files(
             pending_writes.cancel_abandoned_writes(client)
         record_rejection = stack.enter_context(_collect_rejections(errors, rejects))
         on_progress = stack.enter_context(_show_progress(reader))
-        loader = Loader(client, options, record_rejection, on_progress, _print_warning)
+        loader = Loader(client, options, record_rejection, on_progress)
         try:
-            summary = loader.load_rows(reader if is_repeatable(paths) else reader.read_rows())
+            summary = loader.load_rows(reader.read_rows(), is_complete=detects_truncation(paths, options))
         except BaseException:
             if not dry_run and (saved_count := loader.summary.acknowledged):
                 print_diagnostic(
@@ -203,17 +233,25 @@ def _collect_rejections(
 
 
 @contextmanager
-def _show_progress(reader: "InputReader") -> "Iterator[Callable[[LoadSummary], None]]":
+def _show_progress(reader: "InputReader") -> "Iterator[Callable[[Loader], None]]":
     if not sys.stderr.isatty():
         yield lambda _: None
         return
     from rich.progress import Progress
 
     with Progress(console=create_console(stderr=True), transient=True) as progress:
-        task = progress.add_task("0 saved", total=reader.measure_total_bytes())
-        yield lambda summary: progress.update(
-            task, completed=reader.count_read_bytes(), description=f"{summary.acknowledged:,} saved"
-        )
+        task = progress.add_task("Validating", total=reader.measure_total_bytes())
+
+        def update_progress(loader: "Loader") -> None:
+            if loader.document_count is None:
+                progress.update(task, completed=reader.count_read_bytes())
+            else:
+                count = loader.summary.acknowledged
+                progress.update(
+                    task, total=loader.document_count, completed=count, description=f"{count:,} saved"
+                )
+
+        yield update_progress
 
 
 def _print_summary(
@@ -230,7 +268,7 @@ def _print_summary(
     if options.replace_cases:
         print_text(f"{deleted} documents: {summary.deleted_count:,}. Cases: {summary.replaced_case_count:,}.")
     for count, description in (
-        (summary.resumed_count, "Of these, saved before the interruption"),
+        (summary.resumed_count, "Of these, stored unchanged and not sent"),
         (summary.duplicate_count, "Rows that replaced an earlier row of the input with the same id"),
         (summary.incomplete_case_count, "Cases that are not replaced until the rejected rows are fixed"),
     ):

@@ -12,7 +12,7 @@ from urllib.parse import quote
 from msgspec import to_builtins
 from msgspec.structs import replace
 
-from tenbridge.client import access_requests, administration, backup, erasure
+from tenbridge.client import access_requests, administration, backup, erasure, load_lookups
 from tenbridge.client.batching import DEFAULT_BATCH_SIZE, check_bulk_arguments, encode_json, split_batches
 from tenbridge.client.drivers import AsyncDriver, SyncDriver, create_async_method, create_sync_method
 from tenbridge.client.pacing import BatchPacer
@@ -470,6 +470,9 @@ class Client(SyncDriver):
     find_chunk_ids = create_sync_method(find_chunk_ids)
     find_padded_ids = create_sync_method(find_padded_ids)
     list_case_documents = create_sync_method(list_case_documents)
+    derive_file_ids = create_sync_method(load_lookups.derive_file_ids)
+    list_file_documents = create_sync_method(load_lookups.list_file_documents)
+    count_private_documents = create_sync_method(load_lookups.count_private_documents)
     cancel_write = create_sync_method(cancel_write)
     delete_document = create_sync_method(delete_document)
     delete_documents = create_sync_method(delete_documents)
@@ -508,6 +511,9 @@ class AsyncClient(AsyncDriver):
     find_chunk_ids = create_async_method(find_chunk_ids)
     find_padded_ids = create_async_method(find_padded_ids)
     list_case_documents = create_async_method(list_case_documents)
+    derive_file_ids = create_async_method(load_lookups.derive_file_ids)
+    list_file_documents = create_async_method(load_lookups.list_file_documents)
+    count_private_documents = create_async_method(load_lookups.count_private_documents)
     cancel_write = create_async_method(cancel_write)
     delete_document = create_async_method(delete_document)
     delete_documents = create_async_method(delete_documents)

@@ -20,6 +20,7 @@ from tenbridge.gateway.routes.backup import BackupRoutes
 from tenbridge.gateway.routes.console import ConsoleRoutes
 from tenbridge.gateway.routes.documents import DocumentRoutes
 from tenbridge.gateway.routes.erasure import ErasureRoute
+from tenbridge.gateway.routes.load_lookups import LoadLookupRoutes
 from tenbridge.gateway.routes.search import SearchRoute
 from tenbridge.gateway.routes.status import StatusRoutes
 from tenbridge.gateway.search.engine import SearchEngine
@@ -82,6 +83,7 @@ class GatewayProcess(ABC):
             *ConsoleRoutes(network, consortium).list_routes(),
             *AuditRoutes(config.name, self.query_audit, site).list_routes(),
             *DocumentRoutes(site, consortium.settings.lease_duration_s, large_budget).list_routes(),
+            *LoadLookupRoutes(site, pseudonym_key).list_routes(),
             *AccessRequestRoutes(network, audit, versions).list_routes(),
             *ErasureRoute(site, audit).list_routes(),
             *BackupRoutes(site, large_budget).list_routes(),

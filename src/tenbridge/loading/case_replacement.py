@@ -1,14 +1,14 @@
 """Finds the documents of the input's cases that the input lacks."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from tenbridge.client import Client
 from tenbridge.errors import ConflictError
+from tenbridge.loading.documents import EXPLICIT_CASE_SOURCE, SEPARATE_ROW_SOURCE
 from tenbridge.loading.inventory import Inventory
-from tenbridge.loading.own_cases import has_explicit_case
 from tenbridge.loading.rows import Rejection
-from tenbridge.loading.stored_rows import list_row_ids
+from tenbridge.protocol.chunk_ids import get_parent_id, get_record_id
 from tenbridge.protocol.documents import CaseDocument
 
 CASE_BATCH_IDS = 5_000
@@ -16,57 +16,78 @@ CASE_BATCH_IDS = 5_000
 
 @dataclass
 class CaseReplacement:
-    """`case_ids` has every spelling of `case_count` cases."""
+    """`case_ids` has every spelling of `case_count` cases.
+
+    `absent_documents` are all that the input lacks, and `deleted_documents` those that may be deleted.
+    """
 
     case_count: int
     case_ids: list[str]
     kept_ids: set[str]
-    deleted_count: int
-    rejections: list[Rejection]
+    absent_documents: list[CaseDocument] = field(default_factory=list)
+    deleted_documents: list[CaseDocument] = field(default_factory=list)
+    rejections: list[Rejection] = field(default_factory=list)
 
 
-def plan_replacements(client: Client, inventory: Inventory) -> Iterator[CaseReplacement]:
-    """A row of the input keeps its documents in any case, also if the row was rejected."""
-    for case_ids, row_ids in _group_cases(inventory.list_complete_cases()):
+def plan_replacements(
+    client: Client,
+    inventory: Inventory,
+    cases: Iterator[tuple[str, list[str]]],
+    *,
+    private_only: bool = False,
+) -> Iterator[CaseReplacement]:
+    """`cases` come with the ids of their rows. A row of the input keeps its documents in any case."""
+    for case_ids, row_ids in _group_cases(cases):
         spellings = inventory.select_case_spellings(case_ids)
-        kept_ids = set(row_ids)
+        plan = CaseReplacement(len(case_ids), sorted(spellings), set(row_ids))
         documents = [
             each
-            for each in client.list_case_documents(list(spellings), ignore_padding=True)
-            if each.id not in kept_ids
+            for each in client.list_case_documents(
+                plan.case_ids, private_only=private_only, ignore_padding=True
+            )
+            if get_record_id(each.id) not in plan.kept_ids
         ]
-        ids = {row_id for document in documents for row_id in list_row_ids(document)}
-        input_ids = inventory.select_saved_ids(ids) | inventory.select_rejected_ids(ids)
-        deleted_count, uncertain_case_ids = 0, set()
-        other_case_ids = set()
+        input_ids = inventory.select_input_ids(
+            {each for document in documents for each in _list_row_ids(document)}
+        )
+        uncertain_case_ids, other_case_ids = set(), set()
         for document in documents:
-            if input_ids.isdisjoint(list_row_ids(document)):
+            if input_ids.isdisjoint(_list_row_ids(document)):
+                plan.absent_documents.append(document)
                 if document.case_id not in spellings:
                     if document.source is None or not _may_be_own_case(document):
                         other_case_ids.add(document.case_id)
                     continue
                 if not _may_be_own_case(document):
-                    deleted_count += 1
+                    plan.deleted_documents.append(document)
                     continue
                 if document.source is None:
                     uncertain_case_ids.add(document.case_id)
-            kept_ids.add(document.id)
-        rejections = list(map(_reject_deletion, sorted(uncertain_case_ids)))
-        rejections += map(
+            plan.kept_ids.add(get_record_id(document.id))
+        plan.rejections += map(_reject_deletion, sorted(uncertain_case_ids))
+        plan.rejections += map(
             _reject_padding, sorted(other_case_ids - inventory.select_input_cases(other_case_ids))
         )
-        yield CaseReplacement(len(case_ids), list(spellings), kept_ids, deleted_count, rejections)
+        yield plan
+
+
+def _list_row_ids(document: CaseDocument) -> list[str]:
+    """Return the ids of the rows that the document may belong to."""
+    parent_id = None if document.is_chunk is False else get_parent_id(document.id)
+    return [document.id, parent_id] if parent_id else [get_record_id(document.id)]
 
 
 def _may_be_own_case(document: CaseDocument) -> bool:
-    """A text file or a split row without a case has its id as its case."""
-    return document.case_id in list_row_ids(document) and not has_explicit_case(document)
+    """Earlier releases gave a text file or a split row without a case its id as a case."""
+    source = document.source or ""
+    is_explicit = source.startswith(EXPLICIT_CASE_SOURCE) or source == SEPARATE_ROW_SOURCE
+    return document.case_id in _list_row_ids(document) and not is_explicit
 
 
 def _reject_deletion(case_id: str) -> Rejection:
     detail = (
         f"id={case_id!r} is not deleted: it is either in case_id={case_id!r} or a row without a case that an "
-        "earlier release stored; delete it with its chunks, or load it again"
+        "earlier release stored; delete it, or load it again"
     )
     return Rejection("--replace-cases", 0, case_id, ConflictError.code, detail)
 

@@ -6,8 +6,6 @@ from enum import StrEnum
 from functools import cached_property, lru_cache
 
 CASE_FIELD = "case_id"
-# With its id, the case of a split row that has no case. Row ids and case ids are often both numbers.
-OWN_CASE_PREFIX = "row:"
 DEFAULT_CHUNK_SIZE = 2_000
 MIN_CHUNK_SIZE = 100
 # A character takes at most four bytes, so every chunk is within the limit on text.
@@ -24,6 +22,11 @@ class InputFormat(StrEnum):
 class Quoting(StrEnum):
     STANDARD = "standard"
     NONE = "none"
+
+
+class LegacyChunks(StrEnum):
+    DELETE = "delete"
+    KEEP = "keep"
 
 
 class DateOrder(StrEnum):
@@ -65,6 +68,7 @@ class LoadOptions:
     decimal_separator: DecimalSeparator | None = None
     chunk_size: int | None = None
     replace_cases: bool = False
+    legacy_chunks: LegacyChunks | None = None
     dry_run: bool = False
     resume: bool = False
     batch_size: int = 2_000

@@ -2,73 +2,105 @@
 
 from collections import defaultdict
 
-import msgspec
-
 from tenbridge.client import Client
-from tenbridge.errors import ConflictError
-from tenbridge.loading.documents import IdSource, Item, encode_line
-from tenbridge.loading.identifiers import is_within_id_limit, respell_number
+from tenbridge.loading.documents import IdSource, InputRow
+from tenbridge.loading.identifiers import is_within_id_limit, respell_case_id, respell_number
 from tenbridge.loading.inventory import Inventory
+from tenbridge.loading.stored_rows import StoredRows
 from tenbridge.protocol.padding import remove_id_padding
 
 
-def encode_pairs(client: Client, items: list[Item]) -> list[bytes]:
-    """A training pair refers to the document that has its id exactly as it is written, if there is one."""
-    documents = client.read_documents({item.written_id for item in items if item.written_id})
-    stored_ids = {document.id for document in documents}
-    return [
-        encode_line(msgspec.json.decode(item.content) | {"document_id": item.written_id})
-        if item.written_id in stored_ids
-        else item.content
-        for item in items
-    ]
+def adopt_written_ids(client: Client, inventory: Inventory, *, are_pairs: bool) -> None:
+    """A document that has a row's id exactly as it is written, such as a padded CSV cell, keeps that id."""
+    for rows in inventory.list_batches(f"written_id IS NOT NULL AND id_source = {IdSource.COLUMN}"):
+        ids = {each for row in rows for each in (row.get_id(), str(row.written_id))}
+        stored_ids = {each.id for each in client.read_documents(ids)}
+        rows = [row for row in rows if row.written_id in stored_ids]
+        for row in rows:
+            if are_pairs or row.id not in stored_ids:
+                row.base_id, row.id = row.base_id or row.id, row.written_id
+            elif row.error is None:
+                _reject_spelling(row, str(row.written_id))
+        inventory.update_rows(rows)
 
 
 class IdSpellings:
-    """The stored spellings of the ids of one batch, and the padded ones of earlier rows."""
+    """The other spellings of the ids of one batch that the site may hold."""
 
-    def __init__(self, client: Client, inventory: Inventory, items: list[Item]) -> None:
-        self._inventory = inventory
-        self._padded_ids: defaultdict[str, set[str]] = defaultdict(set)
-        items = [item for item in items if item.id_source is not IdSource.FILE_NAME]
-        stripped_ids = {remove_id_padding(item.id) for item in items}
-        for padded_id in (*client.find_padded_ids(stripped_ids), *inventory.select_padded_ids(stripped_ids)):
-            self._padded_ids[remove_id_padding(padded_id)].add(padded_id)
-        pairs = [
-            (item.id, spelling)
-            for item in items
-            if item.id_source is IdSource.COLUMN
-            for spelling in self.list_spellings(item)
-        ]
-        self.other_spellings = {spelling for _, spelling in pairs}
-        self._stored_ids = {document.id for document in client.read_documents(self.other_spellings)}
-        row_ids = {row_id for row_id, spelling in pairs if spelling in self._stored_ids}
-        self._stored_ids |= {document.id for document in client.read_documents(row_ids)}
+    def __init__(self, client: Client, rows: list[InputRow]) -> None:
+        rows = [row for row in rows if row.id_source != IdSource.FILE]
+        stripped_ids = [remove_id_padding(row.get_id()) for row in rows]
+        padded_ids = defaultdict(list)
+        for padded_id in client.find_padded_ids(set(stripped_ids)):
+            padded_ids[remove_id_padding(padded_id)].append(padded_id)
+        candidates = {
+            row.get_id(): spellings
+            for row, stripped_id in zip(rows, stripped_ids, strict=True)
+            if (
+                spellings := [
+                    each
+                    for each in (stripped_id, _respell_id(row, stripped_id), *padded_ids.get(stripped_id, ()))
+                    if each and each != row.id and each != row.former_id and is_within_id_limit(each)
+                ]
+            )
+        }
+        ids = {each for spellings in candidates.values() for each in spellings}
+        self._documents = {each.id: each for each in client.read_documents(ids)}
+        self._stored_spellings = {
+            row_id: stored_ids
+            for row_id, spellings in candidates.items()
+            if (stored_ids := [each for each in spellings if each in self._documents])
+        }
 
-    def list_spellings(self, item: Item) -> list[str]:
-        """Return the other ids that the row may be stored under."""
-        if item.id_source is IdSource.FILE_NAME:
-            return []
-        stripped_id = remove_id_padding(item.id)
-        is_numbered = item.id_source is IdSource.POSITION
-        spellings = {item.respelled_id} if is_numbered else {item.written_id, respell_number(stripped_id)}
-        spellings |= {stripped_id, *self._padded_ids.get(stripped_id, ())}
-        return sorted(each for each in spellings if each and each != item.id and is_within_id_limit(each))
+    def list_respelled_ids(self) -> list[str]:
+        """Return the ids of the rows for which another spelling is stored."""
+        return list(self._stored_spellings)
 
-    def select_id(self, item: Item, input_ids: dict[str, int]) -> str:
-        """A document with the id exactly as it is written keeps it. `input_ids` are of earlier rows."""
-        other_ids = [
-            each for each in self.list_spellings(item) if each in self._stored_ids or each in input_ids
-        ]
-        if item.written_id in other_ids:
-            if item.id not in self._stored_ids and item.id not in input_ids:
-                return item.written_id
-        elif item.id in self._stored_ids or not other_ids:
-            if (stripped_id := remove_id_padding(item.id)) != item.id:
-                self._padded_ids[stripped_id].add(item.id)
-                self._inventory.add_padded_id(stripped_id, item.id)
-            return item.id
-        raise ConflictError(
-            f"id={item.id!r} and id={other_ids[0]!r} may be one row, which would then have two copies; "
-            "spell the id in one way, and delete the document with the other spelling"
-        )
+    def check_row(self, row: InputRow, inventory: Inventory, stored: StoredRows) -> None:
+        """Reject `row` if its id is new, and the site has it in another spelling.
+
+        Two spellings of a case may be two cases, so a numbered row is rejected only for its text.
+        """
+        if row.id in stored.documents:
+            return
+        other_ids = self._stored_spellings.get(row.get_id(), [])
+        if row.id_source == IdSource.POSITION:
+            other_ids = [
+                each
+                for each in other_ids
+                if self._documents[each].text.strip() in inventory.read_content(row).text
+            ]
+        if other_ids:
+            _reject_spelling(row, other_ids[0])
+
+
+def reject_respelled_rows(client: Client, inventory: Inventory) -> None:
+    """Reject the rows with new ids that the input also has in another spelling."""
+    other_rows = "SELECT 1 FROM rows AS other WHERE other.id != rows.id AND"
+    condition = f"""error IS NULL AND id_source = {IdSource.COLUMN} AND (
+        EXISTS ({other_rows} other.base_id = coalesce(rows.base_id, rows.id))
+        OR base_id IS NOT NULL AND EXISTS ({other_rows} other.id = rows.base_id))"""
+    if inventory.select_value("SELECT 1 FROM rows WHERE base_id IS NOT NULL") is None:
+        return
+    for rows in inventory.list_batches(condition):
+        stored_ids = {each.id for each in client.read_documents(row.get_id() for row in rows)}
+        for row in rows:
+            if row.id not in stored_ids:
+                statement = "SELECT id FROM rows WHERE (id = ? OR base_id = ?) AND id != ?"
+                base_id = row.base_id or row.id
+                _reject_spelling(row, inventory.select_value(statement, base_id, base_id, row.id))
+        inventory.update_rows(rows)
+
+
+def _respell_id(row: InputRow, stripped_id: str) -> str | None:
+    if row.id_source == IdSource.COLUMN:
+        return respell_number(stripped_id)
+    case_id, _, number = stripped_id.rpartition("/")
+    return f"{respell_case_id(case_id)}/{number}"
+
+
+def _reject_spelling(row: InputRow, other_id: str) -> None:
+    row.reject(
+        f"id={row.id!r} and id={other_id!r} may be one row, which would then have two copies; "
+        "spell the id in one way, and delete the document with the other spelling"
+    )

@@ -1,131 +1,61 @@
-"""What a site holds under the ids of some rows, and which of those documents are their chunks."""
+"""What a site holds under the ids of some rows, as records or as legacy chunks `ID#N`."""
 
 from collections import defaultdict
-from collections.abc import Container, Iterable
+from collections.abc import Iterable
 
 from tenbridge.client import Client
-from tenbridge.errors import ConflictError
-from tenbridge.loading.documents import Item
+from tenbridge.loading.documents import Content, InputRow, encode_json
 from tenbridge.loading.identifiers import normalize_case_id
-from tenbridge.loading.options import CASE_FIELD, MIN_CHUNK_SIZE
+from tenbridge.loading.options import CASE_FIELD
 from tenbridge.protocol.api import StoredDocument
-from tenbridge.protocol.chunk_ids import CHUNK_SEPARATOR, get_parent_id
-from tenbridge.protocol.documents import CaseDocument
-
-# A first chunk fills half of the chunk size, less the whitespace at its ends.
-MIN_FIRST_CHUNK_LENGTH = MIN_CHUNK_SIZE // 2 - len(" \r\n\r\n")
-
-
-class UnmarkedChunkError(ConflictError):
-    """A later row of the input may show that the document is no chunk."""
+from tenbridge.protocol.chunk_ids import get_parent_id, get_record_chunk_id
 
 
 class StoredRows:
-    """`documents` holds the stored `ID#N` of each fetched row, `ID` if there is one, and the ids to read.
+    """`documents` holds all chunks of `ids_to_read`, and of those `row_ids` for which an `ID#N` is stored."""
 
-    The first release marked no chunks. `unmarked_chunk_ids` are those that `identify_chunks` has recognised,
-    and `own_copy_ids` are unmarked documents that the caller knows to be rows.
-    """
+    def __init__(self, client: Client, row_ids: Iterable[str], ids_to_read: Iterable[str]) -> None:
+        ids = {*client.find_chunk_ids(row_ids), *ids_to_read}
+        documents = client.read_documents(ids | set(filter(None, map(get_parent_id, ids))))
+        documents += client.read_documents([each for first in documents for each in _list_chunk_ids(first)])
+        self.documents = {each.id: each for each in documents}
+        self._suffixed_documents: defaultdict[str | None, list[StoredDocument]] = defaultdict(list)
+        for document in documents:
+            self._suffixed_documents[get_parent_id(document.id)].append(document)
 
-    def __init__(self, client: Client) -> None:
-        self.documents: dict[str, StoredDocument] = {}
-        self.unmarked_chunk_ids: set[str] = set()
-        self.own_copy_ids: set[str] = set()
-        self._client = client
-        self._ids_by_parent: defaultdict[str | None, set[str]] = defaultdict(set)
+    def list_suffixed_documents(self, row_id: str) -> list[StoredDocument]:
+        """Return the documents `ID#N`, ordered by N. Each is a legacy chunk or a row of its own."""
+        documents = self._suffixed_documents.get(row_id)
+        return sorted(documents, key=lambda each: int(each.id[len(row_id) + 1 :])) if documents else []
 
-    def fetch_rows(self, row_ids: Iterable[str], ids_to_read: Iterable[str] = ()) -> None:
-        ids = {*self._client.find_chunk_ids(row_ids), *ids_to_read}
-        for document in self._client.read_documents(ids | set(filter(None, map(get_parent_id, ids)))):
-            self.documents.setdefault(document.id, document)
-            self._ids_by_parent[get_parent_id(document.id)].add(document.id)
-
-    def list_documents(self, row_id: str) -> list[StoredDocument]:
-        """Return the fetched documents of the row, in the order of its text."""
-        chunks = list(filter(self.is_chunk, self._list_candidates(row_id)))
+    def list_chunks(self, row_id: str, *, include_unmarked: bool = False) -> list[StoredDocument]:
+        """Return the documents of the row in the order of its text."""
         first = self.documents.get(row_id)
-        return chunks if first is None or self.is_chunk(first) else [first, *chunks]
-
-    def list_detached_chunks(self, item: Item) -> list[StoredDocument]:
-        """Return the other documents `ID#N` with a part of the row's text, as after a put to a chunk."""
-        return [
-            document
-            for document in self._list_candidates(item.id)
-            if document.is_chunk is False
-            and (text := document.text.strip()) not in ("", item.row_text.strip())
-            and text in item.row_text
+        ids = [] if first is None or is_marked_chunk(first) else [row_id, *_list_chunk_ids(first)]
+        return [self.documents[each] for each in ids if each in self.documents] + [
+            each
+            for each in self.list_suffixed_documents(row_id)
+            if is_marked_chunk(each) or (include_unmarked and may_be_unmarked_chunk(each))
         ]
 
-    def is_chunk(self, document: StoredDocument) -> bool:
-        return (
-            bool(document.is_chunk and get_parent_id(document.id)) or document.id in self.unmarked_chunk_ids
+    def has_text(self, row_id: str, text: str) -> bool:
+        """Return whether the stored row is `text` from its start to its end, split at any size."""
+        return any(
+            _covers_text(self.list_chunks(row_id, include_unmarked=each), text) for each in (False, True)
         )
 
-    def identify_chunks(self, row_id: str, item: Item, other_row_ids: Container[str] = ()) -> None:
-        """Raise UnmarkedChunkError if an unmarked document may be either a chunk of the row or another row.
 
-        It is a chunk if the row's text continues with it, or if its case is one that the row replaces.
-        """
-        if not (candidates := list(filter(self._may_be_unmarked_chunk, self._list_candidates(row_id)))):
-            return
-        contained_ids, first = self._find_contained_ids(row_id, item.row_text), self.documents.get(row_id)
-        chunk_ids = []
-        for document in candidates:
-            has_same_case = get_stored_case_id(document) == normalize_case_id(item.case_id or row_id)
-            has_same_metadata = first is not None and first.metadata == document.metadata
-            is_continuation = document.id in contained_ids or (has_same_case and item.case_id is None)
-            if (has_same_case and item.replaces_case) or (has_same_metadata and is_continuation):
-                chunk_ids.append(document.id)
-            elif document.id not in other_row_ids or self._resembles_chunk(document):
-                raise UnmarkedChunkError(_describe_ambiguity(document))
-        self.unmarked_chunk_ids.update(chunk_ids)
-
-    def check_overwrite(self, row_id: str) -> None:
-        """Raise ConflictError if the row's id may be that of another row's unmarked chunk."""
-        document = self.documents.get(row_id)
-        if document is not None and not self.is_chunk(document) and self._resembles_chunk(document):
-            raise ConflictError(_describe_ambiguity(document))
-
-    def _may_be_unmarked_chunk(self, document: StoredDocument) -> bool:
-        """The first release numbered chunks from 2, and gave each its row's case or else the row's id."""
-        digits = document.id.rpartition(CHUNK_SEPARATOR)[2]
-        return (
-            document.is_chunk is None
-            and document.id not in self.own_copy_ids
-            and digits != "1"
-            and not digits.startswith("0")
-            and document.metadata.get(CASE_FIELD) not in (None, document.id)
-        )
-
-    def _resembles_chunk(self, document: StoredDocument) -> bool:
-        first = self.documents.get(get_parent_id(document.id) or "")
-        return (
-            first is not None
-            and self._may_be_unmarked_chunk(document)
-            and len(first.text) >= MIN_FIRST_CHUNK_LENGTH
-            and first.metadata == document.metadata
-        )
-
-    def _list_candidates(self, row_id: str) -> list[StoredDocument]:
-        ids = sorted(self._ids_by_parent.get(row_id, ()), key=lambda each: int(each[len(row_id) + 1 :]))
-        return [self.documents[each] for each in ids]
-
-    def _find_contained_ids(self, row_id: str, text: str) -> set[str]:
-        """Return the ids of the consecutive documents that `text` starts with. They do not overlap."""
-        ids = set()
-        for document in filter(None, [self.documents.get(row_id), *self._list_candidates(row_id)]):
-            text, chunk = text.lstrip(), document.text.strip()
-            if not text.startswith(chunk):
-                break
-            ids.add(document.id)
-            text = text[len(chunk) :]
-        return ids
+def is_marked_chunk(document: StoredDocument) -> bool:
+    return bool(document.is_chunk and get_parent_id(document.id))
 
 
-def list_row_ids(document: CaseDocument) -> list[str]:
-    """Return the ids of the rows that the document may belong to."""
-    parent_id = None if document.is_chunk is False else get_parent_id(document.id)
-    return [document.id, parent_id] if parent_id else [document.id]
+def may_be_unmarked_chunk(document: StoredDocument) -> bool:
+    """Release 0.1.0 numbered chunks from 2, and gave each its row's case or else the row's id as a case."""
+    if document.is_chunk is not None or (parent_id := get_parent_id(document.id)) is None:
+        return False
+    digits = document.id[len(parent_id) + 1 :]
+    has_case = document.metadata.get(CASE_FIELD) not in (None, document.id)
+    return has_case and digits != "1" and not digits.startswith("0")
 
 
 def get_stored_case_id(document: StoredDocument) -> str | None:
@@ -133,9 +63,23 @@ def get_stored_case_id(document: StoredDocument) -> str | None:
     return None if value is None else normalize_case_id(str(value))
 
 
-def _describe_ambiguity(document: StoredDocument) -> str:
-    return (
-        f"release 0.1.0 stored the {'private' if document.private else 'shared'} id={document.id!r}, "
-        f"which is either a chunk of id={get_parent_id(document.id)!r} or a row of its own; "
-        "delete it, or load it unchanged as a row, and then load this row again"
-    )
+def has_content(documents: list[StoredDocument], row: InputRow, content: Content) -> bool:
+    """Return whether `documents` have the chunks, metadata and flag that a write of the row would leave."""
+    if [each.text for each in documents] != content.list_chunks():
+        return False
+    private = documents[0].private if row.private is None else row.private
+    metadata = encode_json(content.decode_metadata())
+    return all(each.private == private and encode_json(each.metadata) == metadata for each in documents)
+
+
+def _list_chunk_ids(first: StoredDocument) -> list[str]:
+    return [get_record_chunk_id(first.id, index) for index in range(1, first.chunk_count or 1)]
+
+
+def _covers_text(documents: list[StoredDocument], text: str) -> bool:
+    text, chunks = text.strip(), [document.text.strip() for document in documents]
+    position = 0
+    for chunk in chunks:
+        if (position := text.find(chunk, position)) < 0:
+            return False
+    return bool(chunks) and text.startswith(chunks[0]) and text.endswith(chunks[-1])

@@ -22,6 +22,7 @@ from tenbridge.node.documents.access_requests import ForeignAccessService, Shard
 from tenbridge.node.documents.backup import BackupService
 from tenbridge.node.documents.case_deletion import CaseDeletionService
 from tenbridge.node.documents.legacy_chunks import LegacyChunkService
+from tenbridge.node.documents.load_lookups import LoadLookupService
 from tenbridge.node.documents.lookups import DocumentLookupService
 from tenbridge.node.documents.service import DocumentService
 from tenbridge.node.maintenance.erasure import ErasureService
@@ -121,6 +122,7 @@ async def _run_services(
     erasure = ErasureService(network, shards, eraser, audit, directory, settings.erasure_deadline_s, tasks)
     documents = DocumentService(network, shards, slots, control, loss_guard, tasks)
     BackupService(network, shards, documents, loss_guard, tasks)
+    LoadLookupService(network, shards)
     CaseDeletionService(network, shards, control)
     LegacyChunkService(network, shards, DocumentLookupService(network, shards))
     policy = PolicyService(network, shards, directory, tasks)
