@@ -24,6 +24,11 @@ are delayed. A saved removal no longer expires; otherwise a node with short upti
 The cost is a second compaction, and a node that returns overdue stays overdue for up to 3 more hours if it holds outdated pairs.
 A time in each outdated pair would avoid that, but needs a clock reading in every put command. It was not tried.
 
+**Third fix: no wait.** The second fix weakened the promise that a running node erases within `erasure_deadline_s`: a late pass waited up to 3 hours past it.
+Its cause was the loader, which sent drafts. The loader now validates its whole input first, and sends one version per id. The wait, its saved
+`pending_removal` and the second compaction are deleted. The cost falls on API clients that put a draft and then the earlier text: a scheduled pass in between
+now removes the pairs, as a forced one always did.
+
 **Still open.** `tenbridge erase` between the two puts removes the pairs, at all replicas. No erasure can avoid that: up to the receipt, the requests
 equal those of a redaction, whose queries the receipt must cover. The same holds at the deadline. Only a client that sends no superseded text avoids it.
 A wait in `erase` only moves the limit, and a receipt is due within `round_timeout_s` plus 30 s.
