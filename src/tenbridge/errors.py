@@ -91,6 +91,12 @@ class UnavailableError(TenbridgeError):
     retryable = True
 
 
+class OutcomeUnknownError(UnavailableError):
+    """A coordinator could neither finish nor revoke the request. Repeat it with the same key."""
+
+    code = "outcome_unknown"
+
+
 class OverloadedError(UnavailableError):
     code = "overloaded"
     http_status = 429

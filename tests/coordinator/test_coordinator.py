@@ -8,7 +8,7 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from tenbridge.errors import ConflictError, NotLeaderError, UnavailableError
+from tenbridge.errors import ConflictError, NotLeaderError, OutcomeUnknownError, UnavailableError
 from tests.simulation.rollout_consortium import read_time, run_in_virtual_time, start_consortium
 
 
@@ -266,11 +266,13 @@ async def test_new_site_joins_once_it_is_ready_and_a_removed_site_leaves(world):
 
 
 @contextlib.contextmanager
-def lose_store_replies(world):
+def lose_store_replies(world, *, drops_abandonments=False):
     """Every site stores the manifests that it is sent, but the leader gets errors."""
     handle_call = world.handle_call
 
     def handle_and_fail(site, method_name, request):
+        if method_name == "abandon_versions" and drops_abandonments:
+            raise UnavailableError("the request was lost")
         reply = handle_call(site, method_name, request)
         if method_name == "store_model":
             raise UnavailableError("the reply was lost")
@@ -317,9 +319,6 @@ async def test_round_that_a_takeover_failed_stays_failed_when_its_only_holder_re
         next(site for site in world.sites.values() if site not in holders).is_reachable = False
 
 
-@pytest.mark.xfail(
-    reason="the sites' state equals that after a successful rollback", raises=AssertionError, strict=True
-)
 @in_consortium()
 async def test_failed_rollback_stays_failed_if_the_leader_outlives_the_registry(world):
     await world.wait_for_active_version(1)
@@ -333,9 +332,6 @@ async def test_failed_rollback_stays_failed_if_the_leader_outlives_the_registry(
     assert await world.list_model_states() == ["active"]
 
 
-@pytest.mark.xfail(
-    reason="the sites' state equals that after a successful rollback", raises=AssertionError, strict=True
-)
 @in_consortium()
 async def test_failed_rollback_stays_failed_if_the_registry_is_lost_at_once(world):
     await world.wait_for_active_version(1)
@@ -347,9 +343,50 @@ async def test_failed_rollback_stays_failed_if_the_registry_is_lost_at_once(worl
 
 
 @in_consortium()
+async def test_round_is_unknown_until_a_majority_stores_its_abandonment(world):
+    await world.wait_for_active_version(1)
+    with lose_store_replies(world, drops_abandonments=True):
+        assert (await world.run_round()).state == "unknown"
+        await asyncio.sleep(10)
+        assert (await world.get_leader()).get_round(1).state == "unknown"
+    await asyncio.sleep(2)
+    assert (await world.get_leader()).get_round(1).state == "failed"
+    world.registry.clear()
+    await world.restart_coordinator()
+    assert await world.list_model_states() == ["active"]
+
+
+@pytest.mark.parametrize(("loses_registry", "expected_state"), [(False, "failed"), (True, "committed")])
+def test_next_leader_decides_an_unknown_round(loses_registry, expected_state):
+    async def run_scenario():
+        async with start_consortium() as world:
+            await world.wait_for_active_version(1)
+            with lose_store_replies(world, drops_abandonments=True):
+                assert (await world.run_round()).state == "unknown"
+                await world.stop_coordinator("coordinator-0")
+            for is_lost in (loses_registry, True):
+                world.registry = {} if is_lost else world.registry
+                await world.restart_coordinator()
+                assert (await world.get_leader()).get_round(1).state == expected_state
+
+    run_in_virtual_time(run_scenario())
+
+
+@in_consortium()
+async def test_repeated_rollback_with_an_unknown_outcome_takes_effect_once(world):
+    await world.wait_for_active_version(1)
+    with lose_store_replies(world, drops_abandonments=True), pytest.raises(OutcomeUnknownError):
+        await (await world.get_leader()).roll_back(1, "key")
+    assert await (await world.get_leader()).roll_back(1, "key") == 3
+    world.registry.clear()
+    await world.restart_coordinator()
+    assert sorted((await world.get_leader()).history.manifests) == [1, 3]
+
+
+@in_consortium()
 async def test_old_registry_cannot_abandon_a_version_that_a_later_leader_committed(world):
     await world.wait_for_active_version(1)
-    with lose_store_replies(world), pytest.raises(UnavailableError):
+    with lose_store_replies(world, drops_abandonments=True), pytest.raises(OutcomeUnknownError):
         await (await world.get_leader()).roll_back(1)
     for content in ({}, dict(world.registry)):
         world.registry = content
@@ -366,6 +403,25 @@ async def test_idempotency_keys_survive_a_registry_loss(world):
     await world.restart_coordinator()
     leader = await world.get_leader()
     assert (await leader.roll_back(1, "rollback key"), await leader.start_round("round key")) == (2, 1)
+
+
+@pytest.mark.parametrize("loses_registry", [False, True])
+def test_restart_with_a_file_that_removes_half_of_the_members_is_refused(loses_registry):
+    async def run_scenario():
+        async with start_consortium(4) as world:
+            await asyncio.sleep(10)
+            all_sites, world.configured_sites = world.configured_sites, world.configured_sites[:2]
+            world.registry = {} if loses_registry else world.registry
+            await world.restart_coordinator()
+            await asyncio.sleep(10)
+            with pytest.raises(UnavailableError, match=r"removes 2 of 4 members \(site-2, site-3\)"):
+                await world.processes["coordinator-0"].service.get_leader()
+            assert {len(site.record.members) for site in world.sites.values()} == {4}
+            world.configured_sites = all_sites[:3]
+            await world.restart_coordinator()
+            assert (await world.run_round()).contributors == ("site-0", "site-1", "site-2")
+
+    run_in_virtual_time(run_scenario())
 
 
 @in_consortium(min_coverage=0.6)

@@ -2,7 +2,6 @@
 
 import asyncio
 import errno
-from copy import deepcopy
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, patch
 
@@ -25,17 +24,28 @@ async def activate_round(world):
 
 
 def back_up_site(site):
-    names = ("witness", "record", "signed_record", "build_end_times")
-    return {name: deepcopy(getattr(site, name)) for name in names}
+    return site.create_backup()
 
 
 async def restore_sites(world, backups):
     """Leave the coordinator stopped, without a registry. Versions after `backups` are lost."""
     await world.stop_coordinator("coordinator-0")
     world.registry = {}
-    world.checker.check_version_monotonicity = world.checker.check_index_slots = lambda *_: None
     for site, backup in zip(world.sites.values(), backups, strict=True):
-        vars(site).update(deepcopy(backup))
+        site.restore_backup(backup)
+
+
+async def wait_for_recovery(world):
+    """Return the manifest of the full recovery's rollback, once it is active and every site votes again."""
+    async with asyncio.timeout(60):
+        while any(site.has_lost_state for site in world.sites.values()):
+            await asyncio.sleep(1)
+    await asyncio.sleep(20)
+    leader = await world.get_leader()
+    manifest = leader.history.manifests[leader.history.abandoned.recovery_version]
+    await world.wait_for_active_version(manifest.model.version)
+    assert {site.active_version for site in world.sites.values()} == {manifest.model.version}
+    return manifest
 
 
 async def lose_active_version(world):
@@ -71,19 +81,21 @@ async def restore_from_unequal_backups(world):
 async def test_takeover_recovers_a_version_whose_weights_are_lost(world):
     await restore_from_unequal_backups(world)
     await world.restart_coordinator()
-    await world.wait_for_active_version(4)
-    assert await world.list_model_states() == ["retired", "retired", "retired", "active"]
+    assert (await wait_for_recovery(world)).rollback_of == 4
+    assert await world.list_model_states() == ["retired", "retired", "retired", "retired", "active"]
 
 
 @in_consortium()
-async def test_versions_of_a_site_that_is_restored_after_the_takeover_are_recovered(world):
+async def test_takeover_waits_for_the_last_site_to_be_restored(world):
     await restore_from_unequal_backups(world)
     world.sites["site-2"].is_reachable = False
     await world.restart_coordinator()
-    await world.wait_for_active_version(2)
+    await asyncio.sleep(60)
+    with pytest.raises(UnavailableError, match=r"site-0, site-1 lost state .* waits for site-2$"):
+        await world.processes["coordinator-0"].service.get_leader()
     world.sites["site-2"].is_reachable = True
-    await asyncio.sleep(30)
-    assert await world.list_model_states() == ["retired", "retired", "retired", "active"]
+    assert (await wait_for_recovery(world)).rollback_of == 4
+    assert await world.list_model_states() == ["retired", "retired", "retired", "retired", "active"]
 
 
 @in_consortium()
@@ -100,10 +112,10 @@ async def test_site_joins_although_retired_weights_are_lost(world):
 async def test_record_of_a_lost_version_is_replaced_by_a_rollback(world):
     site, surviving_record = await lose_active_version(world)
     await world.restart_coordinator()
-    await world.wait_for_active_version(2)
+    manifest = await wait_for_recovery(world)
     site.adopt_record(surviving_record, read_time())
-    await world.wait_for_active_version(4)
-    assert (await world.get_leader()).history.manifests[4].rollback_of == 2
+    assert await wait_for_recovery(world) == manifest
+    assert manifest.rollback_of == 2
 
 
 @in_consortium()
@@ -119,8 +131,7 @@ async def test_registry_of_another_consortium_is_rebuilt_from_the_sites(world):
     world.registry = registry
     for _ in range(2):
         await world.restart_coordinator()
-        await asyncio.sleep(10)
-        assert {site.active_version for site in world.sites.values()} == {2}
+        assert (await wait_for_recovery(world)).rollback_of == 2
         assert list((await world.get_leader()).history.rounds) == [1]
 
 
@@ -274,7 +285,7 @@ async def test_rollback_to_a_model_above_the_index_dimension_is_refused(world):
 
 
 @in_consortium()
-async def test_record_of_a_lost_version_whose_number_was_reused_is_replaced_by_a_rollback(world):
+async def test_number_of_a_lost_version_is_not_reused(world):
     await world.wait_for_active_version(1)
     await asyncio.sleep(5)
     site = world.sites["site-0"]
@@ -286,12 +297,13 @@ async def test_record_of_a_lost_version_whose_number_was_reused_is_replaced_by_a
     surviving_record = site.signed_record
     await restore_sites(world, 3 * [backup])
     await world.restart_coordinator()
-    await world.wait_for_active_version(1)
-    assert await (await world.get_leader()).roll_back(1) == 2
+    version = await (await world.get_leader()).roll_back(1)
     await asyncio.sleep(10)
     site.adopt_record(surviving_record, read_time())
     await asyncio.sleep(30)
-    assert {each.active_version for each in world.sites.values()} == {3}
+    assert {each.active_version for each in world.sites.values()} == {version}
+    assert surviving_record != site.signed_record
+    assert 2 not in (await world.get_leader()).history.manifests
 
 
 @in_consortium(min_coverage=0.6, rollout_timeout_s=200)
@@ -378,7 +390,12 @@ def test_takeover_commits_no_version_without_the_weights_of_its_only_holder(
             holder, handle_call = world.sites["site-2"], world.handle_call
             signed = backups[2]["witness"].manifests[2] = holder.witness.manifests[2]
             held_sha256 = (await world.get_leader()).history.manifests[2].model.sha256
-            await restore_sites(world, backups)
+            # This is the state after an interrupted publication, so no site has lost anything.
+            await world.stop_coordinator("coordinator-0")
+            world.registry = {}
+            world.checker.check_version_monotonicity = world.checker.check_index_slots = lambda *_: None
+            for site, backup in zip(world.sites.values(), backups, strict=True):
+                vars(site).update(backup)
             timers, weight_flags = [], []
             node, consortium = (
                 NodeEntry(name="node", address="host:1", shards=(0,)),
@@ -486,14 +503,15 @@ async def test_takeover_abandons_no_version_that_a_majority_may_hold(world):
 
 
 @in_consortium()
-async def test_takeover_keeps_the_versions_of_a_restored_site_that_delivers_no_weights(world):
+async def test_full_recovery_waits_for_weights_that_a_silent_node_may_hold(world):
     await restore_from_unequal_backups(world)
-    block_downloads(world, [3, 4])
+    blocked_digests = block_downloads(world, [3, 4])
     await world.restart_coordinator()
-    leader = await world.get_leader()
-    await asyncio.sleep(30)
-    assert await world.get_leader() is leader
-    assert sorted(leader.history.manifests) == [1, 2, 3, 4]
+    await asyncio.sleep(60)
+    assert world.find_leading_process() is None
+    blocked_digests.clear()
+    assert (await wait_for_recovery(world)).rollback_of == 4
+    assert sorted((await world.get_leader()).history.manifests)[:-1] == [1, 2, 3, 4]
 
 
 @in_consortium()
@@ -503,12 +521,14 @@ async def test_abandoned_number_is_not_reused_after_the_sites_are_restored(world
     await interrupt_publication(world, ["site-2"])
     world.sites["site-2"].is_reachable = False
     await world.restart_coordinator()
-    assert (await world.get_leader()).history.abandoned.versions == (2,)
+    assert 2 in (await world.get_leader()).history.abandoned
     registry = world.registry
     await restore_sites(world, backups)
     world.registry = registry
+    world.sites["site-2"].is_reachable = True
     await world.restart_coordinator()
-    assert (await world.run_round()).model_version == 3
+    assert (await world.run_round()).model_version > 3
+    assert 2 not in (await world.get_leader()).history.manifests
 
 
 @in_consortium()

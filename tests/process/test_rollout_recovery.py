@@ -72,7 +72,7 @@ def test_restored_consortium_serves_although_a_gateway_knows_a_lost_version(tmp_
         run_command("cluster", "restore", tmp_path / "backup", *options)
         cluster.restart(COORDINATOR)
         client = cluster.create_client(role="admin")
-        wait_until(lambda: client.get_status().active_version == lost_version + 1)
+        wait_until(lambda: (client.get_status().active_version or 0) > lost_version)
 
 
 def test_gateway_that_cannot_store_a_model_does_not_block_the_cutover(tmp_path):
@@ -102,7 +102,7 @@ def test_cutover_waits_while_the_only_gateway_cannot_store_the_model(tmp_path):
         wait_until(lambda: Gateway(cluster).search("loan").get("model_version") == version)
 
 
-def test_late_gateway_replaces_a_lost_model_whose_number_was_reused(tmp_path):
+def test_late_gateway_replaces_a_lost_model_after_a_full_recovery(tmp_path):
     late_name = "site-00-gateway-1"
     with create_cluster(tmp_path / "cluster", sites=1, gateways_per_site=2, **SINGLE_NODE) as cluster:
         put_texts(cluster, create_texts("case", 10))

@@ -93,3 +93,12 @@ def test_invalid_entry_is_replaced_from_the_sites(key, offset):
             assert world.registry["models/1"] == expected_manifest
 
     run_in_virtual_time(damage_entry())
+
+
+def test_write_to_a_registry_with_a_checksum_but_no_trigger_is_no_corruption(tmp_path):
+    path = tmp_path / "registry.sqlite"
+    assert run_in_virtual_time(SqliteRegistry(path).compare_and_swap("models/0", None, ENTRIES))
+    with closing(sqlite3.connect(path, isolation_level=None)) as connection:
+        connection.execute("DROP TRIGGER delete_checksum")
+        connection.execute("REPLACE INTO entries VALUES (?, ?)", ("models/3", b"downgraded"))
+    assert run_in_virtual_time(read_as_leader(path)) == ENTRIES | {"models/3": b"downgraded"}

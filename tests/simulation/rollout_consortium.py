@@ -9,6 +9,7 @@ from unittest.mock import patch
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
+from msgspec.structs import replace
 
 from tenbridge.config import Consortium, CoordinatorEntry, Settings, SiteEntry
 from tenbridge.coordinator.context import CoordinatorContext
@@ -59,15 +60,21 @@ def read_time():
 
 
 class MemoryModelStore:
-    """Stands for weights that are always available."""
+    """Stands for weights that are available unless they are among `lost_digests`."""
+
+    def __init__(self):
+        self.lost_digests = set()
 
     def add(self, content):
+        self.lost_digests.discard(compute_digest(content))
         return compute_digest(content)
 
     def get_path(self, sha256):
         return sha256
 
     async def fetch(self, sha256, sources, max_age_s=0.0):
+        if sha256 in self.lost_digests:
+            raise UnavailableError("no source delivered the weights")
         return sha256
 
     async def repair_files(self, fetch_file, served_digests, archived_digests):
@@ -181,15 +188,21 @@ class SimulatedConsortium:
     def handle_call(self, site, method_name, request):
         match method_name:
             case "reserve_number":
-                return site.witness.reserve_number(request)
+                return replace(site.witness.reserve_number(request), status=site.get_status())
             case "read_witness":
-                return site.witness.create_report(site.signed_record, site.fenced_below)
+                return site.witness.create_report(site.signed_record, site.fenced_below, site.generation)
             case "fence_versions":
                 site.fenced_below = max(site.fenced_below, request)
             case "get_site_progress":
                 return site.get_progress(read_time())
             case "store_model":
                 site.witness.store_manifest(request)
+                return site.get_status()
+            case "abandon_versions":
+                site.witness.store_abandoned(request)
+                return site.get_status()
+            case "finish_witness_repair":
+                site.finish_repair(request)
             case "adopt_record":
                 site.adopt_record(request, read_time())
         return Empty()
@@ -261,8 +274,8 @@ async def start_consortium(site_count=3, coordinator_count=1, seed=0, models=Non
     patches = [patch("tenbridge.coordinator.rounds.execute_round", world.execute_round)]
     if models is None:
         encoder = SimpleNamespace(dimension=8, configuration={})
-        patches.append(patch("tenbridge.coordinator.takeover.create_initial_model", lambda _: b"initial"))
-        patches.append(patch("tenbridge.coordinator.takeover.load_encoder", lambda _: encoder))
+        patches.append(patch("tenbridge.coordinator.drafts.create_initial_model", lambda _: b"initial"))
+        patches.append(patch("tenbridge.coordinator.drafts.load_encoder", lambda _: encoder))
     for each in patches:
         each.start()
     try:

@@ -30,6 +30,25 @@ class UnexpectedErrorHandler(logging.Handler):
         self._checker.violations.append(self.format(record))
 
 
+@contextlib.contextmanager
+def report_logged_errors(checker):
+    handler = UnexpectedErrorHandler(checker)
+    logging.getLogger().addHandler(handler)
+    try:
+        yield
+    finally:
+        logging.getLogger().removeHandler(handler)
+
+
+async def check_model_list(world, leader, released_version, committed_versions):
+    """The last two arguments are the checker's state from before the request."""
+    listing = await leader.list_models()
+    digests = {model.version: model.sha256 for model in listing.models}
+    world.checker.check_committed_versions(digests, committed_versions)
+    if listing.active_version is not None:
+        world.checker.check_reported_version(listing.active_version, released_version)
+
+
 async def send_requests(world, process_name):
     rng, checker = world.random, world.checker
     while True:
@@ -47,11 +66,7 @@ async def send_requests(world, process_name):
                 elif choice < 0.45:
                     await leader.roll_back(rng.choice(sorted(leader.history.manifests)))
                 else:
-                    listing = await leader.list_models()
-                    digests = {model.version: model.sha256 for model in listing.models}
-                    checker.check_committed_versions(digests, committed_versions)
-                    if listing.active_version is not None:
-                        checker.check_reported_version(listing.active_version, released_version)
+                    await check_model_list(world, leader, released_version, committed_versions)
 
 
 async def inject_faults(world, counts):
@@ -98,7 +113,7 @@ def has_converged(world, leader):
     return (
         record.retirement_complete
         and record.active == select_newest_model(manifests).model
-        and manifests.keys() >= world.checker.committed_digests.keys()
+        and manifests.keys() >= world.checker.committed_digests.keys() - world.checker.destroyed_versions
         and all(info.state != "running" for info in leader.history.rounds.values())
         and all(site.record == record for site in world.sites.values())
         and all(site.witness.manifests.keys() >= manifests.keys() for site in world.sites.values())
@@ -116,13 +131,11 @@ async def run_scenario(seed):
         rollout_timeout_s=rng.choice([2, 1000]),
         round_timeout_s=20,
     ) as world:
-        handler = UnexpectedErrorHandler(world.checker)
-        logging.getLogger().addHandler(handler)
         world.loss_rate = rng.choice([0, 0.02, 0.1])
         for site in world.sites.values():
             site.build_duration_s = rng.choice([0, 0, 1, 8])
         clients = [asyncio.create_task(send_requests(world, name)) for name in world.coordinator_names]
-        try:
+        with report_logged_errors(world.checker):
             await inject_faults(world, counts)
             for client in clients:
                 if client.done():
@@ -134,8 +147,6 @@ async def run_scenario(seed):
                 assert read_time() < FAULT_DURATION_S + HEALING_TIMEOUT_S, "no progress after healing"
                 await asyncio.sleep(1)
             return counts + Counter(await world.list_model_states())
-        finally:
-            logging.getLogger().removeHandler(handler)
 
 
 def simulate_coordinators(seed):

@@ -7,6 +7,7 @@ import typer
 
 from tenbridge.cli.connection import Connection, JsonFlag, add_connection_options
 from tenbridge.cli.output import print_diagnostic, print_json, print_table, print_text
+from tenbridge.cli.rounds import print_rounds
 from tenbridge.errors import InvalidRequestError, TenbridgeError
 
 if TYPE_CHECKING:
@@ -41,14 +42,8 @@ def run_round(
         if as_json:
             print_json(info)
         else:
-            row = (
-                info.round,
-                info.state,
-                info.phase,
-                info.model_version,
-                " ".join(info.contributors) or None,
-            )
-            print_table(("round", "state", "phase", "version", "contributors"), [row])
+            models = [] if info.model_version is None else coordinator.list_models().models
+            print_rounds([info], models, names_contributors=True)
         if info.state == "failed":
             raise TenbridgeError(f"round={number} failed: {info.failure_reason}")
         if info.training_skip_reason is not None:

@@ -10,6 +10,7 @@ import typer
 
 from tenbridge.cli.connection import GATEWAY_PREFIX, Connection, JsonFlag, add_connection_options
 from tenbridge.cli.output import print_diagnostic, print_json, print_table, print_text
+from tenbridge.cli.rounds import print_rounds
 from tenbridge.errors import UnavailableError
 
 if TYPE_CHECKING:
@@ -90,8 +91,7 @@ def show_consortium(connection: Connection, as_json: JsonFlag = False) -> None:
         return
     print_reports(overview)
     print_text(f"\nActive version: {overview.active_version or 'not confirmed'}.\n")
-    rows = ((each.round, each.state, len(each.contributors), each.model_version) for each in overview.rounds)
-    print_table(("round", "state", "contributors", "version"), rows)
+    print_rounds(overview.rounds, overview.models, names_contributors=False)
 
 
 def print_sites(sites: Sequence["StatusResponse"]) -> None:

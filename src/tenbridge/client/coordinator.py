@@ -79,10 +79,10 @@ def roll_back_model(session: Session, /, version: int) -> Operation[int]:
 def wait_for_round(
     session: Session, /, round_number: int, timeout_s: float = DEFAULT_WAIT_TIMEOUT_S
 ) -> Operation[RoundInfo]:
-    """Return the round once its state is "committed" or "failed"."""
+    """Return the round once its state is "committed" or "failed". An "unknown" round becomes one of them."""
     return _poll_until(
         lambda: get_round(session, round_number),
-        lambda info: info.state != "running",
+        lambda info: info.state in ("committed", "failed"),
         timeout_s,
         f"round={round_number} has not ended",
     )

@@ -278,5 +278,5 @@ def _update_control(encoded: bytes, shard: int, plan: RestorePlan) -> bytes:
                 # A leader whose registry was lost may have counted this site's fence.
                 control.fenced_below = max(control.fenced_below, manifest.model.version)
         loss = DataLoss(RESTORE_REASON, str(plan.generation), suspends_tokens=True)
-        control.access.close_site(loss, plan.generation)
+        control.close_site(loss, plan.generation)
     return msgspec.msgpack.encode(control)

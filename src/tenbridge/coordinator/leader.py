@@ -1,19 +1,24 @@
 """One term of leadership: the operations behind the HTTP API."""
 
 import asyncio
-import logging
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from tenbridge.coordinator.context import CoordinatorContext
+from tenbridge.coordinator.drafts import create_rollback_draft, find_rollback_conflict, sign_draft
 from tenbridge.coordinator.history import History
 from tenbridge.coordinator.rollout_driver import RolloutDriver
 from tenbridge.coordinator.rounds import RoundScheduler
-from tenbridge.coordinator.uploads import MAX_INDEX_DIMENSION
-from tenbridge.coordinator.witnesses import CALL_TIMEOUT_S, Witnesses
-from tenbridge.errors import ConflictError, NotFoundError, OverloadedError, TenbridgeError
+from tenbridge.coordinator.witnesses import Witnesses
+from tenbridge.errors import (
+    ConflictError,
+    NotFoundError,
+    OutcomeUnknownError,
+    OverloadedError,
+    TenbridgeError,
+)
 from tenbridge.protocol.backup import VersionHistory
 from tenbridge.protocol.coordinator_api import (
     CoordinatorStatus,
@@ -23,27 +28,24 @@ from tenbridge.protocol.coordinator_api import (
     SiteRolloutStatus,
 )
 from tenbridge.protocol.versions import Manifest
+from tenbridge.registry.leadership import LeadershipLostError
 from tenbridge.rollout.progress import estimate_remaining_time, list_blockers
 from tenbridge.rollout.signing import sign_message
-from tenbridge.rollout.state import RolloutState, select_newest_model
+from tenbridge.rollout.state import RolloutState
 from tenbridge.service import TaskSet
 from tenbridge.storage.models import REPAIR_INTERVAL_S, SERVED_VERIFICATION_INTERVAL_S
 
-logger = logging.getLogger(__name__)
-
 SCHEDULE_CHECK_INTERVAL_S = 0.25
 CLOCK_SAVE_INTERVAL_S = 5.0
-RECOVERY_CHECK_INTERVAL_S = 2.0
+UNKNOWN_ROUND_INTERVAL_S = 1.0
 CLEANUP_INTERVAL_S = 600.0
 MAX_PENDING_COMMANDS = 16
 
 
-def _find_rollback_conflict(target: Manifest) -> str | None:
-    if target.rejection_reason is not None:
-        return f"was rejected: {target.rejection_reason}"
-    if target.model.dimension > MAX_INDEX_DIMENSION:
-        return f"has dimension={target.model.dimension}; the index supports at most {MAX_INDEX_DIMENSION}"
-    return None
+def _create_unknown_outcome(cause: str) -> OutcomeUnknownError:
+    return OutcomeUnknownError(
+        f"the request may still take effect, so repeat it with the same Idempotency-Key; {cause}"
+    )
 
 
 class Leader:
@@ -75,7 +77,7 @@ class Leader:
         self._tasks.run_periodically(self._repair_archive, REPAIR_INTERVAL_S, "repair the model archive")
         self._tasks.run_periodically(self._save_clock, CLOCK_SAVE_INTERVAL_S, "save the clock")
         self._tasks.run_periodically(
-            self._recover_active_version, RECOVERY_CHECK_INTERVAL_S, "recover the active version"
+            self.rounds.fail_unknown_rounds, UNKNOWN_ROUND_INTERVAL_S, "fail unknown rounds"
         )
 
     async def confirm_leadership(self) -> None:
@@ -87,18 +89,19 @@ class Leader:
 
     def reaches_witness_quorum(self) -> bool:
         reports = self.rollout.state.reports
-        return self._witnesses.is_quorum([site for site, report in reports.items() if report.is_reachable])
+        return self._witnesses.voters.is_quorum(
+            [site for site, report in reports.items() if report.is_reachable]
+        )
 
     async def start_round(self, request_key: str | None = None) -> int:
         return await self._run_command(lambda: self.rounds.start_round(request_key), request_key)
 
     async def roll_back(self, version: int, request_key: str | None = None) -> int:
         target = self._get_manifest(version)
-        if (conflict := _find_rollback_conflict(target)) is not None:
+        if (conflict := find_rollback_conflict(target)) is not None:
             raise ConflictError(f"version={version} {conflict}")
         await self.fetch_weights(version)
-        draft = Manifest(model=target.model, encoder=target.encoder, rollback_of=version)
-        return await self.publish_model(draft, request_key)
+        return await self.publish_model(create_rollback_draft(target), request_key)
 
     async def publish_model(self, draft: Manifest, request_key: str | None = None) -> int:
         """Commit `draft` under the next version number, cancelling the running round and rollout."""
@@ -106,18 +109,15 @@ class Leader:
         async def publish() -> int:
             await self.rounds.cancel_round("cancelled by a rollback or an uploaded model")
             version = await self._witnesses.reserve_next_number("version")
-            manifest = replace(
-                draft,
-                model=replace(draft.model, version=version),
-                request_key=request_key,
-                previous_version=max(self.history.manifests),
-            )
-            signed = sign_message(self._context.signing_key, manifest)
+            signed = sign_draft(self._context, self.history, replace(draft, request_key=request_key), version)
             try:
                 await self._witnesses.store_at_quorum(signed)
-            except Exception:
-                await self.history.commit(abandoned=self._witnesses.abandon_versions([version]))
-                raise
+            except Exception as error:
+                has_failed = await self._witnesses.abandon_sent_version(version)
+                await self.history.commit(abandoned=self._witnesses.abandoned)
+                if has_failed:
+                    raise
+                raise _create_unknown_outcome(f"version={version} was sent to the sites: {error}") from error
             await self.history.commit(manifests=[signed])
             await self.rollout.advance_rollout()
             return version
@@ -214,26 +214,6 @@ class Leader:
     async def _save_clock(self) -> None:
         await self.history.commit(clock=self._context.read_clocks())
 
-    async def _recover_active_version(self) -> None:
-        """After a restore from backups, a late site or a surviving disk may activate an unknown version."""
-        state = self.rollout.state
-        version, stored_versions = state.record.active.version, self._witnesses.stored_versions
-        if (
-            state.is_committed(state.record.active)
-            or version < select_newest_model(state.manifests).model.version
-        ):
-            return
-        if version not in state.manifests and any(version in each for each in stored_versions.values()):
-            raise self.history.lease.revoke(f"a takeover must recover version={version} from a site")
-        if not stored_versions.keys() >= set(self._witnesses.members).intersection(self._context.sites):
-            return
-        for target, manifest in sorted(self.history.manifests.items(), reverse=True):
-            is_accepted = _find_rollback_conflict(manifest) is None
-            if is_accepted and await self._witnesses.fetch_unless_lost(manifest.model.sha256, CALL_TIMEOUT_S):
-                logger.warning("no site holds the active version=%d; rolling back to %d", version, target)
-                await self.roll_back(target)
-                return
-
     def _list_committed_digests(self) -> set[str]:
         return {manifest.model.sha256 for manifest in self.history.manifests.values()}
 
@@ -267,8 +247,10 @@ class Leader:
         task = self._tasks.spawn(run_in_order(), "command")
         await asyncio.wait([task])
         if task.cancelled():
-            raise self.history.lease.revoke("the term ended")
+            raise _create_unknown_outcome(self.history.lease.revoke("the term ended").detail)
         result: int | TenbridgeError = task.result()
+        if isinstance(result, LeadershipLostError):
+            raise _create_unknown_outcome(result.detail) from result
         if isinstance(result, TenbridgeError):
             raise result
         return result

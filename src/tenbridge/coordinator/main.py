@@ -28,6 +28,7 @@ from tenbridge.protocol.versions import READ_COORDINATOR_MODEL
 from tenbridge.registry.base import Registry
 from tenbridge.registry.etcd import EtcdRegistry
 from tenbridge.registry.sqlite import SqliteRegistry
+from tenbridge.rollout.quorums import check_remaining_members
 from tenbridge.security.tokens import TokenVerifier
 from tenbridge.service import TaskSet, run_service
 from tenbridge.storage.models import ModelStore
@@ -111,6 +112,7 @@ async def serve(
                     f"consortium_file={new_config.consortium_file} has revision={new_consortium.revision}, "
                     f"below the running revision={consortium.revision}; install the current file"
                 )
+            check_remaining_members(service.list_members(), [site.name for site in new_consortium.sites])
 
         def apply_reload(new_config: CoordinatorConfig, new_consortium: Consortium) -> None:
             nonlocal files

@@ -7,7 +7,7 @@ import aiohttp
 from aiohttp import web
 
 from tenbridge.config import Consortium
-from tenbridge.errors import UnavailableError
+from tenbridge.errors import OutcomeUnknownError, UnavailableError
 from tenbridge.limits import TRANSFER_CHUNK_BYTES
 from tenbridge.registry.leadership import POLL_INTERVAL_S, Election
 from tenbridge.web.bodies import send_continue
@@ -50,6 +50,7 @@ class LeaderProxy:
     async def _send_request(self, request: web.Request, leader: str) -> aiohttp.ClientResponse:
         """Wait for the response's headers, but not beyond the end of the leader's term."""
         headers = {name: request.headers[name] for name in REQUEST_HEADERS if name in request.headers}
+        error_type = UnavailableError if request.method == "GET" else OutcomeUnknownError
         attempt = asyncio.ensure_future(
             self._session.request(
                 request.method,
@@ -65,7 +66,7 @@ class LeaderProxy:
                 if attempt.done():
                     return attempt.result()
         except (aiohttp.ClientError, OSError) as error:
-            raise UnavailableError(f"leader={leader} did not answer: {type(error).__name__}") from error
+            raise error_type(f"leader={leader} did not answer: {type(error).__name__}") from error
         finally:
             attempt.cancel()
-        raise UnavailableError(f"leader={leader} was replaced before it answered")
+        raise error_type(f"leader={leader} was replaced before it answered")

@@ -5,16 +5,24 @@ import contextlib
 import logging
 from functools import lru_cache, partial
 
+from msgspec.structs import replace
+
 from tenbridge.coordinator.context import CoordinatorContext
 from tenbridge.coordinator.history import History
 from tenbridge.coordinator.witnesses import Witnesses
 from tenbridge.errors import TenbridgeError
 from tenbridge.protocol.method import Empty
 from tenbridge.protocol.status import GET_SITE_PROGRESS, ProgressRequest
-from tenbridge.protocol.versions import ADOPT_RECORD, FENCE_VERSIONS, READ_WITNESS, RolloutRecord
+from tenbridge.protocol.versions import (
+    ADOPT_RECORD,
+    FENCE_VERSIONS,
+    READ_WITNESS,
+    RolloutRecord,
+    WitnessReport,
+)
 from tenbridge.rollout.progress import FAST_POLL_INTERVAL_S, SLOW_POLL_INTERVAL_S, select_poll_interval
 from tenbridge.rollout.signing import sign_message
-from tenbridge.rollout.state import RolloutState, SiteReport
+from tenbridge.rollout.state import RolloutState, SiteReport, is_active_version_lost
 from tenbridge.service import TaskSet
 from tenbridge.storage.models import SERVED_VERIFICATION_INTERVAL_S
 
@@ -40,6 +48,7 @@ class RolloutDriver:
         self._step_event = asyncio.Event()
         self._poll_events = {site: asyncio.Event() for site in context.sites}
         self._offer_events = {site: asyncio.Event() for site in context.sites}
+        self._repair_events = {site: asyncio.Event() for site in context.sites}
 
     def start(self, tasks: TaskSet) -> None:
         tasks.run_periodically(
@@ -52,8 +61,9 @@ class RolloutDriver:
             tasks.run_periodically(
                 offer_record, SLOW_POLL_INTERVAL_S, f"update {site}", self._offer_events[site]
             )
+            repair_witness = partial(self._repair_witness, site)
             tasks.run_periodically(
-                partial(self._repair_witness, site), SLOW_POLL_INTERVAL_S, f"repair {site}"
+                repair_witness, SLOW_POLL_INTERVAL_S, f"repair {site}", self._repair_events[site]
             )
 
     async def advance_rollout(self) -> None:
@@ -64,9 +74,12 @@ class RolloutDriver:
                 checkpoint = self.state.plan_checkpoint(self._context.read_time())
                 if checkpoint is None:
                     return
+                if is_active_version_lost(checkpoint.record, self._history.manifests):
+                    version = checkpoint.record.active.version
+                    raise self._history.lease.revoke(f"a takeover must recover version={version}")
                 await self._history.commit(checkpoint=checkpoint)
                 self.state.apply_checkpoint(checkpoint)
-                self._witnesses.members = checkpoint.record.members
+                self._witnesses.voters.observe_record(checkpoint.record)
                 self._witnesses.observe_number("version", checkpoint.record.models[-1].version)
                 _log_record(checkpoint.record)
                 self._request_offers()
@@ -100,8 +113,10 @@ class RolloutDriver:
         async def read_version(site: str) -> None:
             with contextlib.suppress(TenbridgeError):
                 client = self._context.network.get_site(site)
-                signed = (await client.call_leader(0, READ_WITNESS, Empty(), CONFIRMATION_TIMEOUT_S)).record
-                versions[site] = self._context.verifier.open_record(signed).active.version if signed else 0
+                report = await client.call_leader(0, READ_WITNESS, Empty(), CONFIRMATION_TIMEOUT_S)
+                if self._witnesses.voters.can_vote(site, report.status):
+                    site_record = self._open_record(report)
+                    versions[site] = site_record.active.version if site_record else 0
 
         polls = [asyncio.create_task(read_version(site)) for site in self._context.sites]
         try:
@@ -150,13 +165,19 @@ class RolloutDriver:
             closure_revision=progress.closure_revision,
             blocks_members=progress.blocks_members,
             blocked_members=progress.blocked_members,
+            is_recovering=progress.is_witness_recovering,
             holds_all_versions=stored_versions >= self._history.manifests.keys(),
         )
         if record is not None:
             self._witnesses.observe_number("version", record.models[-1].version)
         self.state.observe_report(site, report)
         self._step_event.set()
+        if report.is_recovering:
+            self._repair_events[site].set()
         return report
+
+    def _open_record(self, report: WitnessReport) -> RolloutRecord | None:
+        return self._context.verifier.open_record(report.record) if report.record else None
 
     def _request_offers(self) -> None:
         for event in self._offer_events.values():
@@ -180,17 +201,42 @@ class RolloutDriver:
 
     async def _repair_witness(self, site: str) -> None:
         """Send `site` the numbers and committed versions that it lacks, newest first."""
-        witnesses = self._witnesses
-        if site not in witnesses.stored_versions:
+        witnesses, progress, report = self._witnesses, self.state.reports.get(site), None
+        if site not in witnesses.stored_versions or (progress is not None and progress.is_recovering):
             report = await witnesses.read_site(site)
-            if report.abandoned.versions != witnesses.abandoned_versions:
-                # The list accompanies every manifest, so one manifest is sent again.
-                witnesses.stored_versions[site].discard(max(self._history.manifests))
-            await witnesses.restore_numbers(site, report)
-        missing_versions = self._history.manifests.keys() - witnesses.stored_versions.get(site, set())
-        for version in sorted(missing_versions, reverse=True):
+            try:
+                if replace(report.abandoned, epoch=witnesses.epoch) != witnesses.abandoned:
+                    await witnesses.store_abandoned_at_site(site)
+                await witnesses.restore_numbers(site, report)
+            except TenbridgeError:
+                witnesses.stored_versions.pop(site, None)
+                raise
+        for version in sorted(self._find_missing_versions(site), reverse=True):
             has_weights = await witnesses.can_fetch_weights(self._history.manifests[version].model.sha256)
             await witnesses.store_at_site(site, self._history.signed_manifests[version], has_weights)
+        if report is not None and report.status.is_recovering:
+            await self._finish_repair(site, report)
+
+    def _find_missing_versions(self, site: str) -> set[int]:
+        return self._history.manifests.keys() - self._witnesses.stored_versions.get(site, set())
+
+    async def _finish_repair(self, site: str, report: WitnessReport) -> None:
+        """Let `site` vote again, if this leader knows all that the site can have promised before its loss.
+
+        That takes the newest leader and the newest activation, both confirmed after `report` was read.
+        """
+        witnesses, record, lease = self._witnesses, self.state.record, self._history.lease
+        needs_voters = self._context.has_standby or self.state.may_miss_activation
+        if needs_voters and witnesses.voters.is_quorum_lost():
+            raise lease.revoke(f"sites={witnesses.voters.list_lost_sites()} need a full recovery")
+        if record.supersedes(self._open_record(report)):
+            return
+        await witnesses.confirm_epoch()
+        await lease.confirm_leadership()
+        if await self._is_newest(record) and not self._find_missing_versions(site):
+            await witnesses.finish_repair(site, report.status.generation, self.state.highest_fenced_version)
+            logger.info("site=%s is repaired, and votes again", site)
+            self._poll_events[site].set()
 
     async def _fetch_served_weights(self) -> None:
         """Late sites download the record's models from the coordinators."""

@@ -134,7 +134,7 @@ class Round:
         outcome = await execute_round(
             round_number=self._info.round,
             plan=self._plan,
-            members=[site for site in self._witnesses.members if site in context.sites],
+            members=[site for site in self._witnesses.voters.members if site in context.sites],
             network=context.network,
             models=context.models,
             settings=replace(settings, round_timeout_s=settings.round_timeout_s * TRAINING_TIME_SHARE),
@@ -173,9 +173,10 @@ class Round:
 
     async def _fail_round(self, reason: str) -> None:
         info = describe_failed_round(self._info, reason, self._context.read_wall_time())
-        abandoned = None if self._version is None else self._witnesses.abandon_versions([self._version])
-        await self._history.commit(rounds=[info], abandoned=abandoned)
-        logger.warning("round=%d failed: %s", info.round, reason)
+        if self._version is not None and not await self._witnesses.abandon_sent_version(self._version):
+            info = replace(info, state="unknown")
+        await self._history.commit(rounds=[info], abandoned=self._witnesses.abandoned)
+        logger.warning("round=%d ended with state=%s: %s", info.round, info.state, reason)
 
 
 class RoundScheduler:
@@ -254,6 +255,12 @@ class RoundScheduler:
         self._latest = attempt, task
         self._is_latest_preemptible = is_preemptible
         return number
+
+    async def fail_unknown_rounds(self) -> None:
+        """Their versions are already in the leader's list, but the next leader may lack the registry."""
+        for info in [info for info in self._history.rounds.values() if info.state == "unknown"]:
+            await self._witnesses.store_abandoned_at_quorum()
+            await self._history.commit(rounds=[replace(info, state="failed")])
 
     async def cancel_round(self, reason: str) -> None:
         """Return once no round is running."""

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from collections.abc import Sequence
 
 from tenbridge.coordinator.context import CoordinatorContext
 from tenbridge.coordinator.history import History
@@ -37,6 +38,10 @@ class CoordinatorService:
         self.election = Election(registry, context.name)
         self.leader: Leader | None = None
         self._takeover_failure = ""
+
+    def list_members(self) -> Sequence[str]:
+        """A coordinator that does not lead knows no record, and takes every configured site for a member."""
+        return self.context.sites if self.leader is None else self.leader.rollout.state.record.members
 
     async def run(self) -> None:
         """Run until cancelled."""

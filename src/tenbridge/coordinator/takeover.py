@@ -1,62 +1,74 @@
 """What a new leader does before it acts or answers: fence its predecessors and repair the registry."""
 
-import asyncio
 import logging
 
 from msgspec.structs import replace
 
 from tenbridge.coordinator.context import CoordinatorContext
+from tenbridge.coordinator.drafts import create_initial_draft, sign_draft
+from tenbridge.coordinator.full_recovery import publish_recovery_version
 from tenbridge.coordinator.history import ClockReading, History
 from tenbridge.coordinator.rounds import describe_committed_round, describe_failed_round
-from tenbridge.coordinator.witnesses import Witnesses, retry_while_unavailable
-from tenbridge.encoder.loading import create_initial_model, load_encoder
+from tenbridge.coordinator.witnesses import Witnesses
 from tenbridge.errors import ConfigurationError, UnavailableError
 from tenbridge.protocol.coordinator_api import RoundInfo
 from tenbridge.protocol.versions import (
     AbandonedVersions,
     Manifest,
-    ModelReference,
     Reservation,
     RolloutRecord,
+    Signed,
     WitnessReport,
 )
 from tenbridge.registry.base import MAX_WRITES_PER_TRANSACTION
+from tenbridge.rollout.quorums import check_remaining_members
 from tenbridge.rollout.recovery import (
+    activate_recovery_version,
+    exclude_versions,
     is_record_rolled_back,
     recover_checkpoint,
     select_newest_record,
     select_recovered_manifests,
     select_referenced_manifests,
 )
-from tenbridge.rollout.signing import decode_signed, sign_message
-from tenbridge.rollout.state import RolloutState, get_epoch
+from tenbridge.rollout.signing import decode_signed
+from tenbridge.rollout.state import RolloutState, get_epoch, is_active_version_lost
 
 logger = logging.getLogger(__name__)
 
-# How long a takeover repeats the download of weights that only a minority of sites holds.
-HOLDER_RETRY_TIMEOUT_S = 3.0
-# How long it waits for that download in total. The download then continues in the background.
-HOLDER_DOWNLOAD_TIMEOUT_S = 10.0
-
 
 async def take_over(context: CoordinatorContext, history: History, witnesses: Witnesses) -> RolloutState:
-    """Raises UnavailableError without a majority of sites; it can then be called again."""
+    """Raises UnavailableError while too few sites answer; it can then be called again.
+
+    A majority of sites that have kept their state knows every commit. Without one, only all sites together
+    know what remains, and the takeover is a *full recovery*.
+    """
+    voters, revision = witnesses.voters, context.consortium.revision
+    voters.start_election()
     reports, record = await _read_witnesses(context, history, witnesses)
-    revision = context.consortium.revision
-    if record is not None and revision < record.consortium_revision:
-        raise ConfigurationError(
-            f"the consortium file of {context.name} has revision={revision}, but an earlier leader used "
-            f"revision={record.consortium_revision}; install the current file"
-        )
     await history.clear_foreign_entries()
-    await _recover_manifests(context, history, witnesses, reports, record)
-    if not history.manifests:
+    statuses = {site: report.status for site, report in reports.items()}
+    needs_full_recovery = not voters.has_quorum(statuses)
+    if not needs_full_recovery:
+        voters.finish_election(statuses)
+        voter_reports = {site: reports[site] for site in voters.list_voters(statuses)}
+        await _recover_manifests(history, witnesses, voter_reports, record)
+        # The sites had lost a version without detecting it, and a gateway has kept its record.
+        needs_full_recovery = record is not None and is_active_version_lost(record, history.manifests)
+    recovery_model = None
+    if needs_full_recovery:
+        if absent_sites := [site for site in context.sites if site not in reports]:
+            raise UnavailableError(
+                f"no site that answers holds the active version, so the recovery waits for "
+                f"{', '.join(absent_sites)}"
+            )
+        voters.admit_sites(statuses)
+        await _recover_manifests(history, witnesses, reports, record, is_full_recovery=True)
+        active_version = record.active.version if record else 0
+        recovery_model = await publish_recovery_version(context, history, witnesses, active_version)
+    elif not history.manifests:
         await _publish_initial_model(context, history, witnesses)
-    # A site that did not answer may hold the manifest of an interrupted operation, which now has failed.
-    # Unknown versions up to the record's stay undecided: a site that awaits its restore may hold them.
-    committed_version = max(*history.manifests, _get_newest_version(record))
-    unused_versions = range(committed_version + 1, witnesses.highest_numbers["version"] + 1)
-    await history.commit(abandoned=witnesses.abandon_versions(unused_versions))
+    await _abandon_unused_versions(history, witnesses, record)
     await _recover_rounds(history, witnesses.highest_numbers["round"], context.read_wall_time())
     for number, request_key in sorted(witnesses.round_keys.items(), reverse=True):
         if number in history.rounds:
@@ -66,11 +78,25 @@ async def take_over(context: CoordinatorContext, history: History, witnesses: Wi
     checkpoint = recover_checkpoint(
         history.checkpoint, record, history.manifests, context.sites, settings.min_coverage, now
     )
+    if recovery_model is not None:
+        checkpoint = activate_recovery_version(checkpoint, history.manifests, recovery_model)
     return RolloutState(witnesses.epoch, context.sites, settings, history.manifests, checkpoint, revision)
 
 
 def _get_newest_version(record: RolloutRecord | None) -> int:
     return 0 if record is None else record.models[-1].version
+
+
+async def _abandon_unused_versions(
+    history: History, witnesses: Witnesses, record: RolloutRecord | None
+) -> None:
+    """A site that did not answer may hold the manifest of an interrupted operation, which now has failed."""
+    first = max(*history.manifests, _get_newest_version(record)) + 1
+    last = witnesses.highest_numbers["version"]
+    abandoned = witnesses.abandon_versions(ranges=[(first, last)] if first <= last else [])
+    await history.commit(abandoned=abandoned)
+    if abandoned.get_highest_version():
+        await witnesses.store_abandoned_at_quorum()
 
 
 async def _convert_start_times(history: History, clock: ClockReading) -> None:
@@ -92,13 +118,14 @@ async def _convert_start_times(history: History, clock: ClockReading) -> None:
 async def _read_witnesses(
     context: CoordinatorContext, history: History, witnesses: Witnesses
 ) -> tuple[dict[str, WitnessReport], RolloutRecord | None]:
-    """Reserve an epoch and read a majority, again if the newest record names other members."""
+    """Reserve an epoch and read the sites, again if the newest record changes which of them count."""
     record = registered_record = history.checkpoint.record if history.checkpoint else None
     witnesses.observe_number("version", max(history.manifests, default=0))
     witnesses.observe_number("round", max(history.rounds, default=0))
+    if record is not None:
+        witnesses.voters.observe_record(record)
     while True:
         if record is not None:
-            witnesses.members = record.members
             witnesses.observe_number("epoch", get_epoch(record))
         witnesses.epoch = await witnesses.reserve_next_number("epoch")
         reports = await witnesses.read_quorum()
@@ -109,16 +136,31 @@ async def _read_witnesses(
         if record is registered_record and is_record_rolled_back(record, site_records):
             record = None
         record = select_newest_record([record, *site_records])
-        if record is None or (record.members == witnesses.members and get_epoch(record) < witnesses.epoch):
+        if record is None:
+            return reports, record
+        _check_consortium_file(context, record)
+        witnesses.observe_number("version", _get_newest_version(record))
+        if not witnesses.voters.observe_record(record) and get_epoch(record) < witnesses.epoch:
             return reports, record
 
 
+def _check_consortium_file(context: CoordinatorContext, record: RolloutRecord) -> None:
+    revision = context.consortium.revision
+    if revision < record.consortium_revision:
+        raise ConfigurationError(
+            f"the consortium file of {context.name} has revision={revision}, but an earlier leader used "
+            f"revision={record.consortium_revision}; install the current file"
+        )
+    check_remaining_members(record.members, context.sites)
+
+
 async def _recover_manifests(
-    context: CoordinatorContext,
     history: History,
     witnesses: Witnesses,
     reports: dict[str, WitnessReport],
     record: RolloutRecord | None,
+    *,
+    is_full_recovery: bool = False,
 ) -> None:
     # Each distinct manifest is decoded once, however many sites hold it.
     opened = {signed: history.manifests[version] for version, signed in history.signed_manifests.items()}
@@ -129,45 +171,35 @@ async def _recover_manifests(
         site: {opened[signed].model.version: opened[signed] for signed in report.manifests}
         for site, report in reports.items()
     }
-    # Without `start_time`, the failure was inferred from a number, which a backup may hold without its model.
-    failed_rounds = {
-        number
-        for number, info in history.rounds.items()
-        if info.state == "failed" and info.start_time is not None
-    }
     abandoned = max(
         history.abandoned, *(each.abandoned for each in reports.values()), key=AbandonedVersions.get_sort_key
     )
-    # These were committed, whatever was decided while their sites awaited a restore.
-    referenced = select_referenced_manifests(opened.values(), record)
-    failed_rounds.difference_update(each.round for each in referenced)
-    committed_versions = {*history.manifests, *(each.model.version for each in referenced)}
-    witnesses.abandoned_versions = tuple(sorted(set(abandoned.versions) - committed_versions))
-    # Restored sites may no longer refuse these numbers.
-    witnesses.observe_number("version", max(abandoned.versions, default=0))
+    witnesses.observe_number("version", abandoned.get_highest_version())
+    # The list that replaced a minority's may be lost, so a proof of the commit overrides it.
+    committed_versions = {each.model.version for each in select_referenced_manifests(opened.values(), record)}
+    committed_versions.update(history.manifests)
+    witnesses.abandoned = replace(exclude_versions(abandoned, committed_versions), epoch=witnesses.epoch)
+    abandoned_versions = {each for each in signed_by_version if each in witnesses.abandoned}
+    # The registry of release 0.1.0 has failed rounds whose versions no list abandons.
+    failed_rounds = {number for number, info in history.rounds.items() if info.state == "failed"}
     recovered = select_recovered_manifests(
-        {*history.manifests, *witnesses.abandoned_versions}, failed_rounds, site_manifests, len(context.sites)
+        {*history.manifests, *abandoned_versions},
+        () if is_full_recovery else failed_rounds,
+        site_manifests,
+        len(witnesses.voters.sites),
     )
-    weight_flags: dict[int, bool] = {}
-    for model in (manifest.model for manifest in recovered):
-        holders = [site for site in reports if model.version in site_manifests[site]]
-        if witnesses.is_quorum(holders):
-            continue
-        try:
-            weight_flags[model.version] = await _recover_weights(witnesses, model.sha256, holders)
-        except UnavailableError as error:
-            if model.version in committed_versions or model.version <= _get_newest_version(record):
-                # It was committed before a restore. The archive's repair fetches its weights later.
-                weight_flags[model.version] = False
-            else:
-                await witnesses.confirm_uncommitted(model.version)
-                logger.warning("abandoning the uncommitted version=%d: %s", model.version, error)
-                witnesses.abandon_versions([model.version])
-    versions = sorted({each.model.version for each in recovered}.difference(witnesses.abandoned_versions))
-    for version in versions:
-        # Storing one replaces any list of abandoned versions that only a minority or a lost registry has.
-        if version == versions[-1] or version in weight_flags:
-            await witnesses.store_at_quorum(signed_by_version[version], weight_flags.get(version, False))
+    versions = [each.model.version for each in recovered]
+    # After a full recovery, no site votes again before it has been sent every version.
+    if not is_full_recovery:
+        minority_holders = {}
+        for version in versions:
+            holders = [site for site in reports if version in site_manifests[site]]
+            if not witnesses.voters.is_quorum(holders):
+                minority_holders[version] = holders
+        proven_version = max([_get_newest_version(record), *committed_versions])
+        versions = await _store_recovered_versions(
+            witnesses, {each: signed_by_version[each] for each in versions}, minority_holders, proven_version
+        )
     for start in range(0, len(versions), MAX_WRITES_PER_TRANSACTION):
         batch = versions[start : start + MAX_WRITES_PER_TRANSACTION]
         await history.commit(manifests=[signed_by_version[version] for version in batch])
@@ -175,38 +207,40 @@ async def _recover_manifests(
         logger.info("recovered %d versions from the sites, up to version=%d", len(versions), versions[-1])
 
 
-async def _recover_weights(witnesses: Witnesses, sha256: str, holders: list[str]) -> bool:
-    """Return False if the weights are lost. Raises UnavailableError if one of `holders` may have them."""
-
-    async def download_weights() -> bool:
+async def _store_recovered_versions(
+    witnesses: Witnesses,
+    manifests: dict[int, Signed],
+    minority_holders: dict[int, list[str]],
+    proven_version: int,
+) -> list[int]:
+    """Return those of `manifests` that a majority now holds. The others are uncommitted, and abandoned."""
+    versions, weight_flags = list(manifests), {}
+    for version, holders in minority_holders.items():
+        sha256 = decode_signed(manifests[version], Manifest).model.sha256
         try:
-            await witnesses.fetch_weights(sha256)
+            weight_flags[version] = await witnesses.fetch_from_holders(sha256, holders)
         except UnavailableError as error:
-            if not witnesses.find_answering_sites(error).issuperset(holders):
-                raise
-            return False
-        return True
-
-    try:
-        async with asyncio.timeout(HOLDER_DOWNLOAD_TIMEOUT_S):
-            return await retry_while_unavailable(download_weights, HOLDER_RETRY_TIMEOUT_S)
-    except TimeoutError:
-        raise UnavailableError(
-            f"the download of sha256={sha256} exceeded {HOLDER_DOWNLOAD_TIMEOUT_S:g} s"
-        ) from None
+            if version <= proven_version:
+                # The archive's repair fetches its weights later.
+                weight_flags[version] = False
+            else:
+                await witnesses.confirm_uncommitted(version)
+                logger.warning("abandoning the uncommitted version=%d: %s", version, error)
+                witnesses.abandon_versions([version])
+                versions.remove(version)
+    for version in versions:
+        # Storing one replaces any list of abandoned versions that only a minority or a lost registry has.
+        if version == versions[-1] or version in weight_flags:
+            await witnesses.store_at_quorum(manifests[version], weight_flags.get(version, False))
+    return versions
 
 
 async def _publish_initial_model(context: CoordinatorContext, history: History, witnesses: Witnesses) -> None:
-    content = await asyncio.to_thread(create_initial_model, context.consortium.settings)
-    sha256 = await asyncio.to_thread(context.models.add, content)
-    encoder = await asyncio.to_thread(load_encoder, context.models.get_path(sha256))
+    draft = await create_initial_draft(context)
     # The digest is the nonce, so a leader that repeats an interrupted start with the same model gets 1 again.
-    is_first = await witnesses.reserve_number(Reservation("version", 1, bytes.fromhex(sha256)))
+    is_first = await witnesses.reserve_number(Reservation("version", 1, bytes.fromhex(draft.model.sha256)))
     version = 1 if is_first else await witnesses.reserve_next_number("version")
-    manifest = Manifest(
-        model=ModelReference(version, sha256, encoder.dimension), encoder=encoder.configuration
-    )
-    signed = sign_message(context.signing_key, manifest)
+    signed = sign_draft(context, history, draft, version)
     await witnesses.store_at_quorum(signed)
     await history.commit(manifests=[signed])
 
@@ -220,6 +254,8 @@ async def _recover_rounds(history: History, highest_round: int, now: float) -> N
         end_time = None if info.start_time is None else now
         if number in manifests and info.state != "committed":
             changed_rounds.append(describe_committed_round(info, manifests[number], end_time))
+        elif info.state == "unknown":
+            changed_rounds.append(replace(info, state="failed"))
         elif info.state == "running":
             reason = "the coordinator or its registry failed before the round's model was stored"
             changed_rounds.append(describe_failed_round(info, reason, end_time))

@@ -122,12 +122,12 @@ class ModelSlots(EncoderSlots):
         heartbeat = GatewayHeartbeat(loaded_digests, disk_failure)
         reply = await peer.call(SEND_GATEWAY_HEARTBEAT, heartbeat, HEARTBEAT_TIMEOUT_S)
         if reply.record is not None:
-            record = self._versions.adopt_record(reply.record, is_from_own_site=True)
+            record = self._versions.adopt_record(reply.record)
             self._versions.report_site_version(self._site.entry.name, record.active.version)
             # Searches offer a record only once, but a restore returns a site to an older one.
-            is_behind = record.active.version < self._versions.site_versions[self._site.entry.name]
-            if is_behind and self._versions.signed_record is not None:
-                await peer.call(ADOPT_RECORD, self._versions.signed_record, HEARTBEAT_TIMEOUT_S)
+            known_record, signed = self._versions.record, self._versions.signed_record
+            if known_record is not None and signed is not None and known_record.active != record.active:
+                await peer.call(ADOPT_RECORD, signed, HEARTBEAT_TIMEOUT_S)
 
     async def fetch_model(self, sha256: str) -> str:
         peers = random.sample(self._site.peers, len(self._site.peers))

@@ -108,6 +108,9 @@ class StatusService:
             name=self._name,
             record=shards.signed_record,
             stored_version_count=len(witness.state.control.witness.manifests) if witness else 0,
+            is_witness_recovering=bool(
+                witness and witness.log.is_caught_up and witness.is_witness_recovering
+            ),
             replicas=replicas,
             loaded_versions=[model.version for model in models if model.sha256 in self._slots.encoders],
             indexed_versions=[

@@ -7,7 +7,7 @@ from msgspec import Meta, Struct
 from tenbridge.protocol.status import BuildProgress
 from tenbridge.protocol.versions import RolloutRecord
 
-RoundState = Literal["running", "committed", "failed"]
+RoundState = Literal["running", "committed", "failed", "unknown"]
 ModelState = Literal["committed", "building", "active", "retired", "skipped", "rejected"]
 
 
@@ -16,7 +16,11 @@ class RoundAccepted(Struct, frozen=True):
 
 
 class RoundInfo(Struct, frozen=True, kw_only=True):
-    """Times are Unix seconds, and null for a round that was recovered from the sites."""
+    """Times are Unix seconds, and null for a round that was recovered from the sites.
+
+    An `unknown` round has ended after sites were sent its model. It becomes `failed` once a majority of sites
+    has stored that decision, or `committed` if the registry is lost first.
+    """
 
     round: int
     state: RoundState

@@ -6,11 +6,14 @@ from msgspec import Meta, Struct
 
 from tenbridge.protocol.method import Caller, Empty, Method
 from tenbridge.protocol.versions import (
+    AbandonedVersions,
     Reservation,
     ReservationReply,
     Signed,
     StoreModelRequest,
+    WitnessRepair,
     WitnessReport,
+    WitnessStatus,
 )
 
 
@@ -98,6 +101,8 @@ SAMPLE_TEXTS = Method("sample_texts", TextsRequest, list[str], _NODE, bulk=True)
 
 # Served by the replicas of shard 0.
 COMMIT_RESERVATION = Method("commit_reservation", Reservation, ReservationReply, _NODE)
-COMMIT_MANIFEST = Method("commit_manifest", StoreModelRequest, Empty, _NODE)
+COMMIT_MANIFEST = Method("commit_manifest", StoreModelRequest, WitnessStatus, _NODE)
+COMMIT_ABANDONED_VERSIONS = Method("commit_abandoned_versions", AbandonedVersions, WitnessStatus, _NODE)
+COMMIT_WITNESS_REPAIR = Method("commit_witness_repair", WitnessRepair, Empty, _NODE)
 COMMIT_RECORD = Method("commit_record", Signed, Empty, _NODE)
 READ_LOCAL_WITNESS = Method("read_local_witness", Empty, WitnessReport, _NODE)

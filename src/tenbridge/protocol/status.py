@@ -34,6 +34,7 @@ class SiteProgress(Struct, frozen=True, kw_only=True):
     blocks_members: bool = False
     blocked_members: frozenset[str] = frozenset()
     lacks_majority: bool = False
+    is_witness_recovering: bool = False
 
 
 class ProgressRequest(Struct, frozen=True):
@@ -102,6 +103,7 @@ class NodeStatus(Struct, frozen=True, kw_only=True):
     gateway_failures: dict[str, str] = {}
     closed_reason: str | None = None
     policy_revision: int = 0
+    is_witness_recovering: bool = False
 
 
 class SiteStatus(Struct, frozen=True, kw_only=True):

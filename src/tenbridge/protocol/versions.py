@@ -126,20 +126,45 @@ class Reservation(Struct, frozen=True):
     request_key: str | None = None
 
 
+class WitnessStatus(Struct, frozen=True):
+    """Accompanies each vote, and tells whether the site may have forgotten earlier ones.
+
+    `generation` is that of shard 0, so it changes with every loss. A site that has lost every disk sets
+    `is_recovering` only when it gets a record; until then, only `has_record` distinguishes it.
+    """
+
+    generation: int = 0
+    is_recovering: bool = False
+    has_record: bool = True
+
+
 class ReservationReply(Struct, frozen=True):
     accepted: bool
     highest_number: int
+    status: WitnessStatus = WitnessStatus()
 
 
 class AbandonedVersions(Struct, frozen=True):
-    """Reserved numbers that the leader of `epoch` will never commit. Sites may hold their manifests."""
+    """Reserved numbers that the leader of `epoch` will never commit. Sites may hold their manifests.
+
+    `ranges` has the first and last of the numbers that a takeover found unused. They can span a jump.
+    `recovery_version` was published by the last full recovery, after which lost epochs may be used again.
+    """
 
     epoch: int = 0
     versions: tuple[int, ...] = ()
+    ranges: tuple[tuple[int, int], ...] = ()
+    recovery_version: int = 0
 
-    def get_sort_key(self) -> tuple[int, int]:
+    def __contains__(self, version: int) -> bool:
+        return version in self.versions or any(first <= version <= last for first, last in self.ranges)
+
+    def get_highest_version(self) -> int:
+        return max([0, *self.versions, *(last for _, last in self.ranges)])
+
+    def get_sort_key(self) -> tuple[int, int, int]:
         """The latest leader's list is the valid one, and one leader only appends to its list."""
-        return self.epoch, len(self.versions)
+        return self.recovery_version, self.epoch, len(self.versions) + len(self.ranges)
 
 
 class StoreModelRequest(Struct, frozen=True):
@@ -147,12 +172,25 @@ class StoreModelRequest(Struct, frozen=True):
     is already stored with another manifest.
 
     Without `has_weights`, the site does not wait for the weights. That is only for an existing version.
+    Log entries of earlier releases have `abandoned_versions` instead of `abandoned`.
     """
 
     epoch: int
     manifest: Signed
     abandoned_versions: tuple[int, ...] = ()
     has_weights: bool = True
+    abandoned: AbandonedVersions | None = None
+
+
+class WitnessRepair(Struct, frozen=True):
+    """States that the site has received, in `generation`, all that it may have promised before its loss.
+
+    It is refused with ConflictError in another generation, or if `abandoned.epoch` is outdated.
+    """
+
+    generation: int
+    abandoned: AbandonedVersions
+    fenced_below: int
 
 
 class WitnessReport(Struct, frozen=True):
@@ -163,6 +201,7 @@ class WitnessReport(Struct, frozen=True):
     # The highest version whose activation has begun at this site.
     fenced_below: int | None = None
     round_keys: dict[int, str] = {}
+    status: WitnessStatus = WitnessStatus()
 
 
 class ReadModelRequest(Struct, frozen=True):
@@ -178,10 +217,12 @@ class ModelChunk(Struct, frozen=True):
     content: bytes
 
 
-# Any node of a site accepts these four, and forwards them to the leader of shard 0 where needed.
+# Any node of a site accepts these six, and forwards them to the leader of shard 0 where needed.
 _CONTROL = Caller.COORDINATOR | Caller.OWN_NODE
 RESERVE_NUMBER = Method("reserve_number", Reservation, ReservationReply, _CONTROL)
-STORE_MODEL = Method("store_model", StoreModelRequest, Empty, _CONTROL)
+STORE_MODEL = Method("store_model", StoreModelRequest, WitnessStatus, _CONTROL)
+ABANDON_VERSIONS = Method("abandon_versions", AbandonedVersions, WitnessStatus, _CONTROL)
+FINISH_WITNESS_REPAIR = Method("finish_witness_repair", WitnessRepair, Empty, _CONTROL)
 READ_WITNESS = Method("read_witness", Empty, WitnessReport, _CONTROL)
 STORE_MODEL_TIMEOUT_S = 120.0
 ADOPT_RECORD = Method("adopt_record", Signed, Empty, _CONTROL | Caller.OWN_GATEWAY)

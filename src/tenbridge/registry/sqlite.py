@@ -100,11 +100,16 @@ def _select_entries(connection: sqlite3.Connection, condition: str, *parameters:
 
 
 def _load_checksum(connection: sqlite3.Connection) -> int:
-    """Return the stored checksum. A file without one gets that of its current entries."""
+    """Return the stored checksum. A file without one gets that of its current entries.
+
+    So does a file without the trigger, whose checksum any write by release 0.1.0 has made outdated.
+    """
     connection.execute("CREATE TABLE IF NOT EXISTS checksum (value INTEGER)")
-    connection.execute(
-        "CREATE TRIGGER IF NOT EXISTS delete_checksum AFTER INSERT ON entries BEGIN DELETE FROM checksum; END"
-    )
+    if not connection.execute("SELECT 1 FROM sqlite_master WHERE name = 'delete_checksum'").fetchone():
+        connection.execute("DELETE FROM checksum")
+        connection.execute(
+            "CREATE TRIGGER delete_checksum AFTER INSERT ON entries BEGIN DELETE FROM checksum; END"
+        )
     if row := connection.execute("SELECT value FROM checksum").fetchone():
         return msgspec.convert(row[0], int)
     checksum = _compute_checksum(_select_entries(connection, "TRUE").items())

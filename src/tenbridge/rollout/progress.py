@@ -38,7 +38,18 @@ def list_blockers(state: RolloutState, now: float) -> list[str]:
     for site in state.sites:
         if site not in record.members:
             blockers.append(f"{_describe_late_site(state, site, record.active, now)} (not yet a member)")
-    return blockers
+    return blockers + _describe_recovering_sites(state, now)
+
+
+def _describe_recovering_sites(state: RolloutState, now: float) -> list[str]:
+    reports = {site: report for site, report in state.reports.items() if report.is_fresh(now)}
+    absent_sites = ", ".join(site for site in state.sites if site not in reports)
+    return [
+        f"{site} has lost state, and does not vote until it is repaired"
+        + (f"; that may need {absent_sites}" if absent_sites else "")
+        for site, report in sorted(reports.items())
+        if report.is_recovering
+    ]
 
 
 def estimate_remaining_time(state: RolloutState, now: float) -> float | None:

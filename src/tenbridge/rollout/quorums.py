@@ -5,6 +5,7 @@ from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
+from tenbridge.errors import ConfigurationError
 from tenbridge.protocol.versions import RolloutRecord
 
 
@@ -26,6 +27,17 @@ def is_witness_quorum(voters: Collection[str], sites: Sequence[str], members: Se
     """
     groups = (sites, [site for site in members if site in sites])
     return all(2 * sum(site in voters for site in group) > len(group) for group in groups if group)
+
+
+def check_remaining_members(members: Sequence[str], sites: Collection[str]) -> None:
+    """Half of the `members` can confirm a search, and no retirement reaches those that `sites` omits."""
+    removed_sites = [site for site in members if site not in sites]
+    if removed_sites and 2 * len(removed_sites) >= len(members):
+        raise ConfigurationError(
+            f"the consortium file removes {len(removed_sites)} of {len(members)} members "
+            f"({', '.join(removed_sites)}), which could go on serving an old version; "
+            "remove fewer than half at a time, and shut them down"
+        )
 
 
 def change_membership(record: RolloutRecord, members: Sequence[str], min_coverage: float) -> RolloutRecord:

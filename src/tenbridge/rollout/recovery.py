@@ -2,8 +2,11 @@
 
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence
+from itertools import pairwise
 
-from tenbridge.protocol.versions import Manifest, RolloutRecord
+from msgspec.structs import replace
+
+from tenbridge.protocol.versions import AbandonedVersions, Manifest, ModelReference, RolloutRecord
 from tenbridge.rollout.quorums import compute_required
 from tenbridge.rollout.state import Checkpoint, get_epoch
 
@@ -33,6 +36,16 @@ def select_referenced_manifests(
     ]
 
 
+def exclude_versions(abandoned: AbandonedVersions, committed_versions: Collection[int]) -> AbandonedVersions:
+    """Return `abandoned` without `committed_versions`, which split its ranges."""
+    ranges = []
+    for first, last in abandoned.ranges:
+        bounds = [first - 1, *sorted(each for each in committed_versions if first <= each <= last), last + 1]
+        ranges += [(lower + 1, upper - 1) for lower, upper in pairwise(bounds) if upper - lower > 1]
+    versions = tuple(each for each in abandoned.versions if each not in committed_versions)
+    return replace(abandoned, versions=versions, ranges=tuple(ranges))
+
+
 def select_recovered_manifests(
     decided_versions: Collection[int],
     failed_rounds: Collection[int],
@@ -53,6 +66,33 @@ def select_recovered_manifests(
         if version not in decided_versions
         and (manifest.round not in failed_rounds or 2 * (holder_counts[version] + silent_count) > site_count)
     ]
+
+
+def list_rollback_targets(manifests: Mapping[int, Manifest], active_version: int) -> list[Manifest]:
+    """Return the versions in the order in which a full recovery tries their weights.
+
+    `active_version` is the highest that a record names. Versions above it were never built, and come last.
+    """
+    versions = sorted(manifests, key=lambda version: (version <= active_version, version), reverse=True)
+    return [manifests[version] for version in versions]
+
+
+def compute_recovery_version(highest_number: int, wall_time: float) -> int:
+    """A gateway may remember a number that no site has kept. Numbers grow more slowly than milliseconds."""
+    return max(highest_number + 1, int(wall_time * 1_000))
+
+
+def activate_recovery_version(
+    checkpoint: Checkpoint, manifests: Mapping[int, Manifest], model: ModelReference
+) -> Checkpoint:
+    """Skip the build, because a lost version may have been released, so no older one may serve meanwhile."""
+    record = checkpoint.record
+    unbuilt_versions = [version for version in manifests if record.active.version < version < model.version]
+    return replace(
+        checkpoint,
+        record=replace(record, active=model, building=None, retirement_complete=False),
+        skipped_versions=(*checkpoint.skipped_versions, *unbuilt_versions),
+    )
 
 
 def recover_checkpoint(

@@ -34,6 +34,15 @@ def select_newest_model(manifests: Mapping[int, Manifest]) -> Manifest:
     return next(manifests[version] for version in versions if manifests[version].rejection_reason is None)
 
 
+def is_active_version_lost(record: RolloutRecord, manifests: Mapping[int, Manifest]) -> bool:
+    """Whether `manifests` has neither the record's active model nor a newer one that will replace it."""
+    active = record.active
+    return not any(
+        each.model == active or (each.model.version > active.version and each.rejection_reason is None)
+        for each in manifests.values()
+    )
+
+
 class Checkpoint(Struct, frozen=True):
     """The durable part of the state."""
 
@@ -55,6 +64,7 @@ class SiteReport(Struct, frozen=True, kw_only=True):
     closure_revision: int = 0
     blocks_members: bool = False
     blocked_members: frozenset[str] = frozenset()
+    is_recovering: bool = False
 
     @property
     def has_unnamed_blocks(self) -> bool:
@@ -104,6 +114,11 @@ class RolloutState:
     def may_miss_activation(self) -> bool:
         """Whether an earlier leader may have activated a newer version in a registry that was then lost."""
         return self.record.active.version < self._newest_inherited_version
+
+    @property
+    def highest_fenced_version(self) -> int:
+        """The highest version for which this leader or an earlier one may have counted a site's fence."""
+        return max(self.record.active.version, self._newest_inherited_version)
 
     @property
     def is_deposed(self) -> bool:

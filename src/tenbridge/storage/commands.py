@@ -9,7 +9,13 @@ from tenbridge.protocol.backup import BackupPosition
 from tenbridge.protocol.data_loss import DataLoss, PolicyCopy
 from tenbridge.protocol.documents import StoredPair, TrainingPair
 from tenbridge.protocol.policy import SitePolicy, StoredToken, TrainingSettings
-from tenbridge.protocol.versions import Reservation, Signed, StoreModelRequest
+from tenbridge.protocol.versions import (
+    AbandonedVersions,
+    Reservation,
+    Signed,
+    StoreModelRequest,
+    WitnessRepair,
+)
 
 
 class BaseCommand(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
@@ -105,6 +111,14 @@ class AdoptRecordCommand(BaseCommand, tag=6):
 
 class ReserveCommand(BaseCommand, tag=7):
     reservation: Reservation
+
+
+class AbandonVersionsCommand(BaseCommand, tag=80):
+    abandoned: AbandonedVersions
+
+
+class FinishWitnessRepairCommand(BaseCommand, tag=81):
+    repair: WitnessRepair
 
 
 class StoreManifestCommand(BaseCommand, tag=8):
@@ -294,6 +308,8 @@ Command = (
     | AdoptRecordCommand
     | ReserveCommand
     | StoreManifestCommand
+    | AbandonVersionsCommand
+    | FinishWitnessRepairCommand
     | SetPolicyCommand
     | AddTokenCommand
     | RevokeTokenCommand

@@ -22,6 +22,7 @@ from tenbridge.storage.access_state import AccessState
 from tenbridge.storage.cases import get_case_id, get_document_case_id
 from tenbridge.storage.chunk_links import apply_link_command
 from tenbridge.storage.commands import (
+    AbandonVersionsCommand,
     AddAccessRequestCommand,
     AddPairsCommand,
     AddTokenCommand,
@@ -37,6 +38,7 @@ from tenbridge.storage.commands import (
     DeleteRowsCommand,
     EraseReferencesCommand,
     FenceCommand,
+    FinishWitnessRepairCommand,
     ImportTrainingCommand,
     LinkChunksCommand,
     MarkDeletedCasesCommand,
@@ -114,6 +116,12 @@ class ControlState(msgspec.Struct):
     fenced_below: int = 0
     witness: WitnessState = msgspec.field(default_factory=WitnessState)
     access: AccessState = msgspec.field(default_factory=AccessState)
+
+    def close_site(self, loss: DataLoss, time_ms: int) -> None:
+        """Only a loss of shard 0 affects tokens or the policy, and that shard holds the witness too."""
+        if loss.loss_id not in self.access.policy.loss_ids and (loss.suspends_tokens or loss.resets_policy):
+            self.witness.is_recovering = True
+        self.access.close_site(loss, time_ms)
 
 
 class ShardState:
@@ -194,7 +202,7 @@ class ShardState:
             elif isinstance(command, StoreFeaturesCommand):
                 self.store.write_features(command.rows, {command.backbone_id: command.features})
             elif command is not None:
-                result = self._apply_control(command)
+                result = self._apply_control(command, get_generation(term))
                 self._write_control()
                 is_control_change = True
             self.store.commit(index, term)
@@ -248,7 +256,7 @@ class ShardState:
             reason = "shard 0 may have lost acknowledged writes"
             time_ms = get_generation(term) * GENERATION_DURATION_MS
             loss = DataLoss(reason, str(time_ms), suspends_tokens=True, resets_policy=True)
-            self.control.access.close_site(loss, time_ms)
+            self.control.close_site(loss, time_ms)
         else:
             self.control.record = self.record = None
         self._write_control()
@@ -405,7 +413,7 @@ class ShardState:
         self.store.delete_documents(ids)
         self.access_requests.end_requests(ids, "document_deleted")
 
-    def _apply_control(self, command: Command) -> object | TenbridgeError:
+    def _apply_control(self, command: Command, generation: int) -> object | TenbridgeError:
         control = self.control
         match command:
             case AdvanceKeyEpochCommand(epoch, keeps_keys) if epoch == control.key_epoch + 1:
@@ -423,7 +431,7 @@ class ShardState:
             case AdminCommand():
                 return self._apply_once(command)
             case CloseSiteCommand(loss, time_ms):
-                control.access.close_site(loss, time_ms)
+                control.close_site(loss, time_ms)
             case ReinstatePolicyCommand(copy):
                 control.access.reinstate_policy(copy)
             case SetSiteIdCommand(site_id):
@@ -438,6 +446,17 @@ class ShardState:
                 control.access.revoke_token(sha256)
             case ReserveCommand(reservation):
                 return control.witness.reserve_number(reservation)
+            case AbandonVersionsCommand(abandoned):
+                try:
+                    control.witness.store_abandoned(abandoned)
+                except ConflictError as error:
+                    return error
+            case FinishWitnessRepairCommand(repair):
+                try:
+                    control.witness.finish_repair(repair, generation)
+                except ConflictError as error:
+                    return error
+                control.fenced_below = max(control.fenced_below, repair.fenced_below)
             case StoreManifestCommand(request):
                 try:
                     control.witness.store_manifest(request)

@@ -6,7 +6,7 @@ import { formatCount, formatDuration, formatFinish, formatTime } from "./format.
 
 const REFRESH_INTERVAL_MS = 5_000;
 const MODEL_TONES = { active: "good", building: "info", committed: "info", rejected: "bad" };
-const ROUND_TONES = { committed: "good", running: "info", failed: "bad" };
+const ROUND_TONES = { committed: "good", running: "info", failed: "bad", unknown: "warning" };
 
 export function createConsortiumPage(identity) {
   const notice = createElement("div", { role: "status" }, createText("p.muted", "Loading…"));

@@ -171,7 +171,7 @@ class ChildGateway(GatewayProcess):
             self._parent_reload_count = parent.reload_count
             self.reloader.reload_files()
         if parent.record is not None:
-            self.versions.adopt_record(parent.record, is_from_own_site=True)
+            self.versions.adopt_record(parent.record)
         for site, version in parent.site_versions.items():
             self.versions.report_site_version(site, version)
         return messages.ChildState(

@@ -27,16 +27,10 @@ class VersionTracker:
         self._verifier = verifier
         self._state_changed = asyncio.Event()
 
-    def adopt_record(self, signed: Signed, *, is_from_own_site: bool = False) -> RolloutRecord:
-        """Keep the record if it is newer, and return it. Raises CorruptionError for a bad signature.
-
-        A restored consortium may reuse a lost version's number. Sequences do not order such records, so the
-        own site, which supplies the weights, decides.
-        """
+    def adopt_record(self, signed: Signed) -> RolloutRecord:
+        """Keep the record if it is newer, and return it. Raises CorruptionError for a bad signature."""
         record = self._verifier.open_record(signed)
-        active = (self.record or record).active
-        is_version_reused = record.active.version == active.version and record.active != active
-        if is_from_own_site if is_version_reused else record.supersedes(self.record):
+        if record.supersedes(self.record):
             self.record, self.signed_record = record, signed
             self.record_changed.set()
             self._publish_change()

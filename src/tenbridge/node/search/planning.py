@@ -89,7 +89,10 @@ def _check_replica(node: NodeSnapshot, shard: int, batch: QueryBatch) -> Failure
     replica = node.replicas[shard]
     record, index = replica.record, node.indexes.get(batch.sha256)
     if batch.is_version_probe:
-        return None if record is None or record.active.version <= batch.version else "version_not_ready"
+        # A shard that has lost state may have forgotten that it retired the version.
+        if record is None or record.active.version > batch.version or replica.is_witness_recovering:
+            return "version_not_ready"
+        return None if replica.verify_history() else "incomplete"
     if (
         record is None
         or not any(each.version == batch.version and each.sha256 == batch.sha256 for each in record.models)

@@ -112,7 +112,10 @@ class PolicyService:
         return revision
 
     async def _require_announced_restore(self) -> None:
-        """Other members learn from the rollout record that the site's former hosts are outdated."""
+        """Other members learn from the rollout record that the site's former hosts are outdated.
+
+        An open site also confirms versions, which a shard 0 that has lost state must not do.
+        """
         policy, record = (await self._read_state()).policy, self._shards.record
         if RESTORE_REASON in policy.list_closed_reasons() and (
             record is None or record.get_closure_revision(self._site_name) < policy.closure_revision
@@ -121,6 +124,12 @@ class PolicyService:
                 "no coordinator has announced the restore to the other members yet; "
                 "one must run, reach a majority of the sites, and have this site's present addresses in its "
                 "consortium file. If half of the sites or more are down, restore or start them first"
+            )
+        if self._shards.get_replica(0).is_witness_recovering:
+            raise UnavailableError(
+                "no coordinator has repaired the site's model versions yet; one must run, and reach "
+                "a majority of intact sites or else every site. `tenbridge status --coordinator` names the "
+                "absent ones"
             )
 
     async def _read_state(self) -> AccessState:

@@ -2,36 +2,53 @@
 
 import asyncio
 
+from msgspec.structs import replace
+
 from tenbridge.errors import TenbridgeError, UnavailableError, VersionNotReadyError
 from tenbridge.node.state.data_loss import DataLossGuard
 from tenbridge.node.state.models import NodeModels
 from tenbridge.node.state.shards import LocalShards, ShardReplica
+from tenbridge.protocol.generations import get_generation
 from tenbridge.protocol.method import Empty, Identity
 from tenbridge.protocol.site import (
     ANNOUNCE_RECORD,
+    COMMIT_ABANDONED_VERSIONS,
     COMMIT_MANIFEST,
     COMMIT_RECORD,
     COMMIT_RESERVATION,
+    COMMIT_WITNESS_REPAIR,
     FETCH_MODEL,
     READ_LOCAL_WITNESS,
 )
 from tenbridge.protocol.versions import (
+    ABANDON_VERSIONS,
     ADOPT_RECORD,
     AWAIT_RETIREMENT,
     FENCE_VERSIONS,
+    FINISH_WITNESS_REPAIR,
     READ_WITNESS,
     RESERVE_NUMBER,
     STORE_MODEL,
+    AbandonedVersions,
     Manifest,
     Reservation,
     ReservationReply,
     Signed,
     StoreModelRequest,
+    WitnessRepair,
     WitnessReport,
+    WitnessStatus,
 )
 from tenbridge.rollout.signing import Verifier, decode_signed
 from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
-from tenbridge.storage.commands import AdoptRecordCommand, FenceCommand, ReserveCommand, StoreManifestCommand
+from tenbridge.storage.commands import (
+    AbandonVersionsCommand,
+    AdoptRecordCommand,
+    FenceCommand,
+    FinishWitnessRepairCommand,
+    ReserveCommand,
+    StoreManifestCommand,
+)
 from tenbridge.storage.models import REPAIR_INTERVAL_S
 from tenbridge.transport.network import IncomingCall, Network
 
@@ -68,6 +85,14 @@ class SiteControl:
             lambda _, request: site.call_leader(0, COMMIT_RESERVATION, request, FORWARD_TIMEOUT_S),
         )
         network.register(
+            ABANDON_VERSIONS,
+            lambda _, request: site.call_leader(0, COMMIT_ABANDONED_VERSIONS, request, FORWARD_TIMEOUT_S),
+        )
+        network.register(
+            FINISH_WITNESS_REPAIR,
+            lambda _, request: site.call_leader(0, COMMIT_WITNESS_REPAIR, request, FORWARD_TIMEOUT_S),
+        )
+        network.register(
             READ_WITNESS, lambda _, request: site.call_any(READ_LOCAL_WITNESS, request, FORWARD_TIMEOUT_S, 0)
         )
         network.register(ADOPT_RECORD, lambda _, signed: self._adopt_record(signed))
@@ -76,6 +101,8 @@ class SiteControl:
         network.register(STORE_MODEL, self._store_model)
         network.register(COMMIT_RESERVATION, self._commit_reservation)
         network.register(COMMIT_MANIFEST, self._commit_manifest)
+        network.register(COMMIT_ABANDONED_VERSIONS, self._commit_abandoned_versions)
+        network.register(COMMIT_WITNESS_REPAIR, self._commit_witness_repair)
         network.register(COMMIT_RECORD, self._commit_record)
         network.register(READ_LOCAL_WITNESS, self._read_witness)
         network.register_callback(ANNOUNCE_RECORD, self._handle_announcement)
@@ -178,16 +205,40 @@ class SiteControl:
     def _handle_announcement(self, call: IncomingCall, signed: Signed) -> None:
         self._shards.learn_record(signed, self._verifier.open_record(signed))
 
+    async def _read_status(self, replica: ShardReplica) -> WitnessStatus:
+        """Call it before a vote is committed, because a repair that follows the vote does not validate it.
+
+        A rolled-back disk looks intact until it has been compared with what the gateways have seen.
+        """
+        await replica.log.confirm_read()
+        control = replica.state.control
+        if control.record is not None:
+            replica.require_verified_history()
+        return control.witness.create_status(get_generation(replica.state.applied_term), control.record)
+
     async def _commit_reservation(self, caller: Identity, reservation: Reservation) -> ReservationReply:
         """A leader repeats its epoch before every answer. That changes nothing, so a read suffices."""
         replica = self._shards.get_replica(0)
+        status = await self._read_status(replica)
         if replica.state.control.witness.reservations.get(reservation.kind) == reservation:
-            await replica.log.confirm_read()
-            return replica.state.control.witness.check_reservation(reservation)
-        reply: ReservationReply = await replica.commit_command(ReserveCommand(reservation))
-        return reply
+            reply = replica.state.control.witness.check_reservation(reservation)
+        else:
+            reply = await replica.commit_command(ReserveCommand(reservation))
+        return replace(reply, status=status)
 
-    async def _store_model(self, caller: Identity, request: StoreModelRequest) -> Empty:
+    async def _commit_abandoned_versions(
+        self, caller: Identity, abandoned: AbandonedVersions
+    ) -> WitnessStatus:
+        replica = self._shards.get_replica(0)
+        status = await self._read_status(replica)
+        await replica.commit_command(AbandonVersionsCommand(abandoned))
+        return status
+
+    async def _commit_witness_repair(self, caller: Identity, repair: WitnessRepair) -> Empty:
+        await self._shards.get_replica(0).commit_command(FinishWitnessRepairCommand(repair))
+        return Empty()
+
+    async def _store_model(self, caller: Identity, request: StoreModelRequest) -> WitnessStatus:
         """The manifest is logged only after a majority of shard 0's nodes have fsynced the weights."""
         sha256 = self._verifier.open_manifest(request.manifest).model.sha256
         if request.has_weights:
@@ -216,16 +267,18 @@ class SiteControl:
             await asyncio.gather(*fetches, return_exceptions=True)
         raise UnavailableError(f"only {copy_count} of {len(fetches)} nodes stored sha256={sha256}")
 
-    async def _commit_manifest(self, caller: Identity, request: StoreModelRequest) -> Empty:
+    async def _commit_manifest(self, caller: Identity, request: StoreModelRequest) -> WitnessStatus:
         self._verifier.open_manifest(request.manifest)
-        await self._shards.get_replica(0).commit_command(StoreManifestCommand(request))
-        return Empty()
+        replica = self._shards.get_replica(0)
+        status = await self._read_status(replica)
+        await replica.commit_command(StoreManifestCommand(request))
+        return status
 
     async def _read_witness(self, caller: Identity, request: Empty) -> WitnessReport:
         replica = self._shards.get_replica(0)
-        await replica.log.confirm_read()
+        status = await self._read_status(replica)
         control = replica.state.control
-        return control.witness.create_report(control.record, control.fenced_below)
+        return control.witness.create_report(control.record, control.fenced_below, status.generation)
 
     async def _maintain_archive(self) -> None:
         """Only shard 0's nodes know the manifests, so the others keep just the models of the two slots."""

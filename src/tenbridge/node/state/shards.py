@@ -139,6 +139,10 @@ class ShardReplica:
     def fenced_below(self) -> int:
         return self.state.control.fenced_below
 
+    @property
+    def is_witness_recovering(self) -> bool:
+        return self.state.control.witness.is_recovering
+
     def open_reader(self) -> DocumentReader:
         return self.state.store.open_reader()
 
@@ -150,6 +154,7 @@ class ShardReplica:
             self.shared_rows,
             self.record,
             self.fenced_below,
+            self.is_witness_recovering,
             term_view,
             self.open_reader,
             self.verify_history,

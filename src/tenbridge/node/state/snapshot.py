@@ -20,6 +20,7 @@ class ReplicaSnapshot(NamedTuple):
     shared_rows: RowSnapshot
     record: RolloutRecord | None
     fenced_below: int
+    is_witness_recovering: bool
     term_view: TermView
     open_reader: Callable[[], DocumentReader]
     verify_history: Callable[[], bool]
