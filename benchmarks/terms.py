@@ -26,7 +26,8 @@ from tenbridge.protocol.search import BatchHits, QueryBatch, SearchOptions
 from tenbridge.storage.document_store import DocumentReader, DocumentStore
 from tenbridge.storage.rows import RowSnapshot
 from tenbridge.terms.filters import create_selection
-from tenbridge.terms.scan import ShardScan, Steps
+from tenbridge.terms.matching import Steps
+from tenbridge.terms.scan import ShardScan
 from tenbridge.terms.shard_terms import ShardTerms
 from tenbridge.terms.text import find_identifiers
 
@@ -77,15 +78,23 @@ class Shard:
 
     def search(self, request: SearchRequest) -> tuple[float, list[list[str]]]:
         """Return the node's CPU seconds, and the ids of `hits` and of any `identifier_hits`."""
-        selection, identifiers = create_selection(request), find_identifiers(request.query).hashes
+        selection, identifiers = create_selection(request), find_identifiers(request.query)
         vector = self.encoder.encode_queries([request.query]).tobytes()
         options = SearchOptions(request.exact, selection)
         batch = QueryBatch(
-            1, "", vector, (request.k,), options, identifiers=(identifiers,) if identifiers else ()
+            1,
+            "",
+            vector,
+            (request.k,),
+            options,
+            identifiers=(identifiers.hashes,) if identifiers.hashes else (),
+            possible_identifiers=(identifiers.possible_hashes,) if identifiers.possible_hashes else (),
         )
         snapshots, views, readers = {0: self.rows}, {0: self.terms.get_view()}, {0: self.open_reader()}
         unfiltered_scan = self.index.prepare_scan(snapshots, request.exact)
-        scan = ShardScan(self.index, unfiltered_scan, request.exact, selection, snapshots, views, readers)
+        scan = ShardScan(
+            self.index, unfiltered_scan, request.exact, selection, snapshots, views, readers, None
+        )
         start_time = time.thread_time()
         result = run_steps(scan.find_hits(batch))
         seconds = time.thread_time() - start_time

@@ -308,3 +308,75 @@ def test_retriever_returns_no_empty_list_for_alternatives_in_one_value(cluster):
     retriever = TenbridgeRetriever(client=cluster.create_client("site-00"))
     with pytest.raises(InvalidRequestError, match="was read as one value"):
         retriever.invoke("card", filter={"kind": "aml,fraud"}, timeout_ms=TIMEOUT_MS)
+
+
+def test_identifier_in_metadata_follows_the_released_fields(cluster, open_console):
+    loader, admin = (cluster.create_client("site-01", role) for role in ("loader", "admin"))
+    loader.put_document("field-holder", "a note", {"account": 271828182845})
+    loader.put_document("private-holder", "a note", {"account": 271828182845}, private=True)
+    analyst, released_fields = cluster.create_client("site-00"), admin.get_policy().released_fields
+
+    def list_evidence():
+        responses = [
+            analyst.search(each, timeout_ms=TIMEOUT_MS) for each in ("271828182845", "X271828182845")
+        ]
+        holders = [(each.site, each.document_count) for each in responses[0].identifier_sites]
+        return holders, [notice.code for response in responses for notice in response.notices]
+
+    assert list_evidence() == ([], [])
+    page = open_console("site-00", "analyst")
+    submit_query(page, "2718 2818 2845")
+    section = page.get_by_role("region", name="Documents with this identifier")
+    expect(section).to_contain_text("No match at any bank.")
+    expect(section).to_contain_text("in the fields that other banks release")
+    assert "in the fields that other sites release" in run_search(cluster, "271828182845").stdout
+    own_response = cluster.create_client("site-01").search("271828182845", timeout_ms=TIMEOUT_MS)
+    assert {hit.id for hit in own_response.identifier_hits} == {"field-holder", "private-holder"}
+    admin.change_policy(released_fields=[*released_fields, "account"])
+    assert list_evidence() == ([("site-01", 1)], ["possible_match"])
+    submit_query(page, '"2718 2818 2845"')
+    expect(section.locator("li bdi")).to_have_text(["field-holder"])
+    expect(section).to_contain_text("Holds the identifier in its text or in a field.")
+    loader.delete_document("field-holder")
+    assert list_evidence() == ([], [])
+    loader.put_document("field-holder", "a note", {"account": 271828182845})
+    admin.change_policy(released_fields=released_fields)
+    assert list_evidence() == ([], [])
+
+
+def test_possible_holder_is_named_with_and_without_other_holders(cluster, open_console):
+    cluster.create_client("site-02", "loader").put_document("bare", "paid into 161803398874")
+    page, notice = open_console("site-00", "analyst"), "At site-02, a document that is not listed may hold"
+    for query in ("ACC161803398874", "payments to CRD161803398874"):
+        submit_query(page, query)
+        expect(page.get_by_role("status")).to_contain_text(f"{notice} '{query.split()[-1]}'")
+        assert page.get_by_text("No match").count() == page.get_by_text("None of the searched").count() == 0
+        output = run_search(cluster, query).stdout
+        assert f"NOTICE: {notice}" in output and "None of the searched" not in output
+    cluster.create_client("site-01", "loader").put_document("prefixed", "paid into ACC161803398874")
+    queries = ["card", "ACC161803398874", "161803398874", "ACC161803398875"]
+    results = cluster.create_client("site-00").search_batch(queries, timeout_ms=TIMEOUT_MS)
+    assert [len(result.response.identifier_sites) for result in results] == [0, 1, 2, 0]
+    assert [len(result.response.notices) for result in results] == [0, 1, 0, 0]
+    assert results[1].response.notices[0].detail.startswith(notice)
+
+
+def test_two_quoted_identifiers_are_not_called_absent(cluster, open_console):
+    page, query = open_console("site-00", "analyst"), f'"{CARD_NUMBER}" "55779911"'
+    submit_query(page, query)
+    expect(page.get_by_role("button", name="Ignore the quotes")).to_be_visible()
+    assert page.get_by_text("No match").count() == page.get_by_text("None of the searched").count() == 0
+    output = run_search(cluster, query).stdout
+    assert "NOTICE: Quoted text is a required phrase" in output and "None of the searched" not in output
+
+
+def test_name_of_stop_words_gets_a_notice_that_leads_to_its_document(cluster, open_console):
+    cluster.create_client("site-01", "loader").put_document("name", "The account holder is An Do.")
+    page = open_console("site-00", "analyst")
+    submit_query(page, "An Do")
+    expect(page.get_by_role("status")).to_contain_text("No word of the query was scored")
+    submit_query(page, '"An Do"')
+    expect(page.locator("li bdi")).to_have_text(["name"])
+    expect(page.locator(".notice.good")).to_be_visible()
+    assert "NOTICE: No word of the query was scored" in run_search(cluster, "Do The An").stdout
+    assert "NOTICE" not in run_search(cluster, "An Do", "--ranking", "dense").stdout

@@ -12,7 +12,9 @@ from tests.support import LocalCluster
 def cluster(tmp_path_factory):
     topology = {"sites": 2, "shards": 2, "replicas": 1, "nodes_per_site": 1}
     with LocalCluster(tmp_path_factory.mktemp("langchain"), {"min_coverage": 0.5}, **topology) as cluster:
-        cluster.create_client("site-00", "loader").put_document("own", "money mule", {"coverage": "full"})
+        cluster.create_client("site-00", "loader").put_document(
+            "own", "money mule", {"coverage": "full", "branch": "8"}
+        )
         cluster.create_client("site-01", "loader").put_document("foreign", "loan paid into 0044123456")
         yield cluster
 
@@ -20,7 +22,7 @@ def cluster(tmp_path_factory):
 def test_documents_carry_version_and_coverage(cluster):
     retriever = TenbridgeRetriever(client=cluster.create_client(), search_kwargs={"timeout_ms": 10_000})
     own, foreign = retriever.invoke("money mule")
-    assert (own.page_content, own.metadata["fields"]) == ("money mule", {"coverage": "full"})
+    assert (own.page_content, own.metadata["fields"]) == ("money mule", {"coverage": "full", "branch": "8"})
     assert (own.metadata["model_version"], own.metadata["coverage"]["fraction"]) == (1, 1)
     assert not foreign.metadata["has_text"] and "access request" in foreign.page_content
     assert [document.id for document in retriever.invoke("money mule", k=1)] == ["site-00/own"]
@@ -29,24 +31,35 @@ def test_documents_carry_version_and_coverage(cluster):
 
 
 @pytest.mark.parametrize(
-    "value", ["full,none", "full | none", "!=none", "full OR none", {"in": ("a", "b;full")}]
+    "value", ["full,none", "full, none", "full | none", "full OR none", {"in": ("a", "b;full")}]
 )
 def test_list_or_operator_in_a_filter_value_raises(cluster, value):
     retriever = TenbridgeRetriever(client=cluster.create_client(), search_kwargs={"timeout_ms": 10_000})
-    with pytest.raises(InvalidRequestError, match="was read as one value"):
+    with pytest.raises(InvalidRequestError, match="At site-00, a document that is not listed would match"):
         retriever.invoke("mule", filter={"site": "site-00", "coverage": value})
 
 
-@pytest.mark.parametrize("value", ["New York", "Smith, John", "Portland, OR", "O'Neil", "ann@example.com"])
+@pytest.mark.parametrize(
+    "value", ["New York", "Smith, John", "Portland, OR", "O'Neil", "ann@example.com", "NOT REVIEWED", "a,b"]
+)
 def test_absent_name_gives_an_empty_list_and_logs_the_notice(cluster, caplog, value):
     retriever = TenbridgeRetriever(client=cluster.create_client(), search_kwargs={"timeout_ms": 10_000})
     assert retriever.invoke("mule", filter={"site": "site-00", "coverage": value}) == []
     assert "literal_value" in caplog.text and value not in caplog.text
 
 
-@pytest.mark.xfail(reason="the value may be a name, as `Smith, John` is", strict=True)
-def test_list_with_spaces_in_a_filter_value_raises(cluster):
-    test_list_or_operator_in_a_filter_value_raises(cluster, "full, none")
+def test_number_among_alternatives_raises_only_if_its_text_is_stored(cluster):
+    retriever = TenbridgeRetriever(client=cluster.create_client(), search_kwargs={"timeout_ms": 10_000})
+    assert retriever.invoke("mule", filter={"site": "site-00", "branch": ["A2", 9]}) == []
+    with pytest.raises(InvalidRequestError, match="the field 'branch' had another type"):
+        retriever.invoke("mule", filter={"site": "site-00", "branch": ["A2", 8]})
+
+
+def test_possible_match_of_a_term_is_never_an_empty_result(cluster):
+    retriever = TenbridgeRetriever(client=cluster.create_client(), search_kwargs={"timeout_ms": 10_000})
+    assert retriever.invoke("loan", terms=["ACC0044123457"]) == []
+    with pytest.raises(InvalidRequestError, match="At site-01, a document that is not listed may contain"):
+        retriever.invoke("loan", terms=["ACC0044123456"])
 
 
 def test_async_retrieval_works_with_either_client(cluster):

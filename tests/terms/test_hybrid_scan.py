@@ -67,7 +67,7 @@ class Site:
         selection = create_selection(SearchRequest("query", **options))
         readers = {number: shard.open_reader() for number, shard in self.shards.items()}
         prepared = self.index.prepare_scan(self.snapshots, exact)
-        scan = ShardScan(self.index, prepared, exact, selection, self.snapshots, self.views, readers)
+        scan = ShardScan(self.index, prepared, exact, selection, self.snapshots, self.views, readers, None)
         terms = scored_terms or tuple(LEXICAL.parse_query(query).content for query in queries)
         vectors, limits = ENCODER.encode_queries(queries).tobytes(), (k,) * len(queries)
         batch = QueryBatch(1, "", vectors, limits, SearchOptions(exact, selection), scored_terms=terms)

@@ -1,6 +1,5 @@
 """A request that cannot match as typed, or has an option without effect, gets a notice or a refusal."""
 
-import re
 import statistics
 import time
 import timeit
@@ -15,7 +14,6 @@ from tenbridge.terms.notices import explain_identifiers, explain_search
 from tenbridge.terms.release import NO_ROWS
 from tenbridge.terms.syntax import find_quoted_phrases
 from tenbridge.terms.text import find_identifiers
-from tests.terms.support import matches_query, matches_term
 
 
 def list_notices(request, field_kinds=None, ungrouped_sites=(), has_hits=True):
@@ -46,14 +44,21 @@ def list_filter_notices(shard, conditions, sites=("north",), has_hits=True):
         (["9500"], {"gte": 9000}, ["type_mismatch"]),
         (["9500", 100], {"gte": 9000}, ["type_mismatch"]),
         ([str(10**20 + 1)], 10**20 + 1, ["type_mismatch"]),
-        ([10000], [5000, "10000"], ["type_mismatch"]),
-        (["2024-03-31"], ["2024-01-31", "31.03.2024"], ["type_mismatch"]),
+        ([10000], [5000, "10,000"], ["literal_value"]),
+        (["2024-03-31"], ["2024-01-31", "31.03.2024"], ["literal_value"]),
+        (["2024-03-31", "31.03.2024"], "2024-03-31", ["type_mismatch"]),
         ([10000], [5000, "5000.00", 10**20 + 1, f"{10**20 + 1}.0", 1.5, "1.50"], []),
-        (["81", 7], ["5", 81], ["type_mismatch"]),
-        (["true"], ["yes", True], ["type_mismatch"]),
+        (["A1"], ["A2", 8], []),
+        (["A1", 7], 8, []),
+        (["A1"], [8, True], ["type_mismatch"]),
         (["81", 7], ["5", 81, "81", True, "true", 1.5, "1.50", None], []),
         ([True], "True", ["type_mismatch"]),
         (["fraud"], "Fraud", ["other_spelling"]),
+        (["MÜLLER"], "Müller", ["other_spelling"]),
+        (["Muller"], "Müller", ["other_spelling"]),
+        (["0123"], "123", ["other_spelling"]),
+        (["0.5"], "5", []),
+        (["£"], "€", []),
         (["fraud\r\n"], "fraud", ["other_spelling"]),
         (["money\u00a0mule"], "money\tmule", ["other_spelling"]),
         (["9,000.00"], [9000, "9000"], ["other_spelling"]),
@@ -106,35 +111,26 @@ def test_combining_mark_is_no_symbol(shard, word):
     assert list_filter_notices(shard, {"kind": f"{word},{word}"}, has_hits=False)
 
 
-@pytest.mark.parametrize("value", ["aml\u200d", "aml\ufe0f", "\u200caml"])
-def test_invisible_character_at_the_edge_of_a_value_has_a_notice(shard, value):
-    shard.put_text(metadata={"kind": "aml"}, document_id="a")
-    assert list_filter_notices(shard, {"kind": value}, has_hits=False)
-
-
-@pytest.mark.parametrize(
-    "value", ["a\u200dml", "a\u200cml", "aml\u034f", "aml\u3164", "a\ufe0fml", "aml\U000e0100", "a\u00adml"]
-)
-def test_any_invisible_character_in_a_value_has_a_notice(shard, value):
-    shard.put_text(metadata={"kind": "aml"}, document_id="a")
-    assert list_filter_notices(shard, {"kind": value}, has_hits=False)
-    (notice,) = list_filter_notices(shard, {"kind": [value, "fraud"]}, has_hits=True)
-    assert "invisible character U+" in notice.detail
-    assert not list_filter_notices(shard, {"kind": value}, has_hits=True)
+@pytest.mark.parametrize("template", ["{}aml", "a{}ml", "aml{}"])
+def test_invisible_character_in_a_filter_or_stored_value_has_a_notice(shard, template):
+    # The first and last of each range of Unicode's default ignorable code points.
+    characters = (
+        "\u00ad\u034f\u061c\u115f\u1160\u17b4\u17b5\u180b\u180f\u200b\u200c\u200d\u200f\u202a\u202e\u2060"
+        "\u206f\u3164\ufe00\ufe0f\ufeff\uffa0\U0001bca0\U0001bca3\U0001d173\U0001d17a\U000e0001\U000e0100"
+    )
+    for character in characters:
+        value = template.format(character)
+        for stored_value, condition in ((value, "aml"), ("aml", value), ("aml", [value, "fraud"])):
+            shard.put_text(metadata={"kind": stored_value})
+            notices = list_filter_notices(shard, {"kind": condition})
+            assert [notice.code for notice in notices] == ["other_spelling"], ascii(value)
+    assert not list_filter_notices(shard, {"kind": template.format("\u200b") + "x"})
 
 
 @pytest.mark.parametrize("space", " \t\v\x1f\u00a0\u2009\u202f\u3000")
 def test_any_space_after_a_value_has_a_notice(shard, space):
     shard.put_text(metadata={"kind": "aml"}, document_id="a")
     assert list_filter_notices(shard, {"kind": f"aml{space}"}, has_hits=False)
-
-
-@pytest.mark.xfail(
-    reason="the key of a stored value includes the character", raises=AssertionError, strict=True
-)
-def test_invisible_character_in_a_stored_value_has_a_notice(shard):
-    shard.put_text(metadata={"kind": "aml\u200b"}, document_id="a")
-    assert list_filter_notices(shard, {"kind": "aml"}, has_hits=False)
 
 
 def test_long_value_is_not_classified_character_by_character(shard, monkeypatch):
@@ -150,7 +146,7 @@ def test_long_value_is_not_classified_character_by_character(shard, monkeypatch)
 def test_text_that_starts_like_a_date_has_a_notice_beside_a_date(shard, value):
     shard.put_text(metadata={"opened": "2024-03-31"}, document_id="a")
     (notice,) = list_filter_notices(shard, {"opened": ["2024-01-15", value]}, has_hits=False)
-    assert notice.code == "type_mismatch"
+    assert notice.code == "literal_value"
 
 
 @pytest.mark.parametrize("last_value", ["2024-03-31", "text", 81])
@@ -173,11 +169,6 @@ def test_operator_for_a_field_of_nulls_has_a_notice(shard):
     shard.put_text(metadata={"kind": None}, document_id="a")
     (notice,) = list_filter_notices(shard, {"kind": "!=x"}, has_hits=False)
     assert notice.code == "literal_value"
-
-
-def test_number_beside_a_text_alternative_has_a_notice(shard):
-    shard.put_text(metadata={"code": "81"}, document_id="a")
-    assert list_filter_notices(shard, {"code": ["5", 81]}, has_hits=False)
 
 
 def test_number_beside_a_text_case_id_has_no_notice(shard):
@@ -210,6 +201,7 @@ def test_deleted_rows_cause_no_notice(shard):
         ('"DO NOT HONOR"', {"terms": ["DO NOT HONOR"]}, []),
         ('he said it was "a gift"', {"terms": ["a gift"]}, ["phrase_required"]),
         ('"cash" or "cheque"', {"terms": ["cash", "cheque"]}, ["phrase_required"]),
+        ('"55779911" "55779922"', {"terms": ["55779911", "55779922"]}, ["phrase_required"]),
         ("query", {"terms": ["cash OR cheque"]}, ["operator_ignored"]),
         ("query", {"terms": ["cash", "-cheque"]}, ["operator_ignored"]),
         ("-mortgage deposits", {}, ["operator_ignored"]),
@@ -234,7 +226,6 @@ def test_syntax_and_options_without_effect_get_a_notice(query, options, expected
         ("654321 765432", False, "such as '654321'"),
         ("+44 7700 900123 3 times", False, "such as '+44 7700 900123'"),
         ("passport AB123456 2024", False, "such as 'ab123456'"),
-        ("07700900123", False, "with '+' and its country code"),
         ("A123456(7)", True, "without its last character"),
     ],
 )
@@ -242,39 +233,6 @@ def test_ambiguous_identifier_gets_a_notice(query, has_hits, expected_text):
     (notice,) = explain_identifiers(find_identifiers(query), has_hits)
     assert notice.code == "ambiguous_identifier" and expected_text in notice.detail
     assert not list(explain_identifiers(find_identifiers(query), not has_hits))
-
-
-@pytest.mark.parametrize(
-    "spellings",
-    [
-        ["0044 7700 900123", "447700900123", "Tel07700900123", "07700 900999\n07700 900123"],
-        ["+44 7700 900124", "0044 7700 900124", "00447700900124", "00 44 7700 900124"],
-        ["0044 7700 900125", "07700 900125", "00447700900125", "0044 (0)7700 900125"],
-        ["0049 30 55501781", "030 55501781"],
-        ["0039 06 5550 1782", "+39 06 5550 1782"],
-        ["00353 87 555 0178", "087 555 0178"],
-        ["001 202 555 0179", "(202) 555-0179"],
-    ],
-)
-def test_notice_for_a_number_with_00_names_a_query_that_finds_each_spelling(spellings):
-    for query in (each for each in spellings if each.startswith("00")):
-        assert matches_query(query, query)
-        for has_hits in (False, True):
-            notices = list_notices(SearchRequest(query), has_hits=has_hits)
-            notices += explain_identifiers(find_identifiers(query), has_hits)
-            (suggested_query,) = re.findall(r"'(\+\d+)'", notices[0].detail)
-            for text in spellings:
-                assert matches_query(suggested_query, f"file {text} closed"), (query, text)
-                assert matches_term(suggested_query, f"file {text} closed"), (query, text)
-
-
-@pytest.mark.xfail(reason="the text may be a zero-padded account", raises=AssertionError, strict=True)
-@pytest.mark.parametrize(
-    ("query", "text", "has_hits"),
-    [("07700900123", "0044 7700 900123", True), ("2025550179", "0012025550179", False)],
-)
-def test_domestic_number_finds_its_spelling_with_00_or_has_a_notice(query, text, has_hits):
-    assert matches_query(query, text) or list(explain_identifiers(find_identifiers(query), has_hits))
 
 
 def test_hit_of_one_identifier_suppresses_no_notice_of_another():

@@ -52,7 +52,7 @@ def search(tmp_path_factory):
         selection = create_selection(SearchRequest("query", **options))
         views, readers = {0: shard.terms.get_view()}, {0: shard.open_reader()}
         term_scan = scan.ShardScan(
-            index, index.prepare_scan(snapshots, exact), exact, selection, snapshots, views, readers
+            index, index.prepare_scan(snapshots, exact), exact, selection, snapshots, views, readers, None
         )
         batch = QueryBatch(1, "", QUERIES.tobytes(), (10,) * len(QUERIES), SearchOptions(exact, selection))
         return [

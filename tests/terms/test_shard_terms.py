@@ -134,7 +134,8 @@ def test_damaged_input_never_selects_a_row_outside_the_mask(shard):
         damaged = bytearray(content[: generator.choice([len(content), generator.randrange(len(content))])])
         for _ in range(20 if damaged else 0):
             damaged[generator.randrange(len(damaged))] = generator.randrange(256)
-        native.encode_value_ranges(bytes(generator.choices(b'{}[]":,\\-1e2024T', k=generator.randrange(30))))
+        metadata = bytes(generator.choices(b'{}[]":,\\-1e2024T', k=generator.randrange(30)))
+        native.encode_value_ranges(metadata, get_folding_table())
         try:
             bitmap, count = native.select_rows((memoryview(bytes(damaged)),), every_word, mask, 150)
         except ValueError:

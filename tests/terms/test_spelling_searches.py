@@ -45,7 +45,7 @@ def test_zero_padded_account_finds_only_its_digits_and_has_a_notice(cluster):
     by_term = run_search(cluster, "account", terms=["004498765432"])
     assert [hit.id for hit in by_query.identifier_hits] == [hit.id for hit in by_term.hits] == ["padded"]
     for (notice,) in (by_query.notices, by_term.notices):
-        assert notice.code == "ambiguous_identifier" and "'+4498765432'" in notice.detail
+        assert notice.code == "possible_match" and "'004498765432' in another form" in notice.detail
 
 
 def test_query_of_many_account_numbers_is_answered(cluster):

@@ -1,6 +1,7 @@
 """Posting segments, in the format of `terms_source/postings.h`. Inconsistent sizes raise ValueError.
 
 `ranges` holds inclusive key ranges as native uint64: (field, low value, high value).
+`visible_fields` holds the uint64 hashes of the metadata fields whose identifiers count, or is None for all.
 `table` is the `FoldingTable` of `encoder/folding.py`. `terms_source/queries.h` describes terms.
 """
 
@@ -27,11 +28,18 @@ def merge_segments(
 ) -> bytes:
     """Join consecutive segments and drop their dead rows, at a low CPU priority."""
 
-def count_posting_bytes(segments: tuple[memoryview, ...], ranges: bytes, /) -> int:
+def count_posting_bytes(
+    segments: tuple[memoryview, ...], ranges: bytes, visible_fields: bytes | None = None, /
+) -> int:
     """Return the size of the postings in `ranges`, at least one byte per row. Counting stops at 100,000."""
 
 def select_rows(
-    segments: tuple[memoryview, ...], ranges: bytes, mask: NDArray[np.uint8], row_count: int, /
+    segments: tuple[memoryview, ...],
+    ranges: bytes,
+    mask: NDArray[np.uint8],
+    row_count: int,
+    visible_fields: bytes | None = None,
+    /,
 ) -> tuple[bytes, int]:
     """Return the bitmap and the number of the rows that are set in `mask` and have a key in `ranges`."""
 
@@ -51,10 +59,10 @@ def find_identifiers(query: str, table: tuple[bytes, bytes, bytes], is_possible:
 
 def hash_term(term: str, table: tuple[bytes, bytes, bytes], is_possible: bool, /) -> bytes: ...
 def match_terms(text: str, table: tuple[bytes, bytes, bytes], terms: bytes, /) -> bytes: ...
-def encode_key_ranges(metadata: bytes, /) -> bytes:
-    """Return (field, low, high) for each key under which `build_segment` indexes `metadata`, in order."""
+def encode_key_ranges(metadata: bytes, table: tuple[bytes, bytes, bytes], /) -> bytes:
+    """Return (field, low, high) for each key by which a filter finds `metadata`, in order."""
 
-def encode_value_ranges(metadata: bytes, /) -> bytes:
+def encode_value_ranges(metadata: bytes, table: tuple[bytes, bytes, bytes], /) -> bytes:
     """Return sorted, distinct key ranges that match the scalars of `metadata`."""
 
 def choose_query_terms(

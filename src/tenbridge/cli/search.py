@@ -22,6 +22,10 @@ app = typer.Typer()
 
 _EXCERPT_LENGTH = 60
 _MATCHES_LENGTH = 32
+_IDENTIFIER_SCOPE = (
+    "Identifiers are searched in the text, in all fields of your site, "
+    "and in the fields that other sites release."
+)
 
 
 class RankingChoice(StrEnum):
@@ -164,7 +168,13 @@ def print_search_response(response: "SearchResponse", is_restricted: bool = Fals
         print_text("No hits at the sites that answered.")
     if response.identifiers and not response.identifier_hits:
         identifiers = " or ".join(response.identifiers)
-        print_text(f"None of the searched documents contains the identifier {identifiers}.")
+        print_text(
+            f"The identifier {identifiers} was not found as typed. See the notice below."
+            if response.notices
+            else f"None of the searched documents contains the identifier {identifiers}."
+        )
+    if response.identifiers:
+        print_text(_IDENTIFIER_SCOPE)
         if is_restricted:
             print_text("Only documents that match the filters and terms were searched.")
     coverage = response.coverage

@@ -38,6 +38,7 @@ _CLASS_OVERRIDES = {
         (0x06D6, 0x06ED),
         (0x0640, 0x0640),  # Arabic tatweel
         (0x115F, 0x1160),  # Hangul fillers
+        (0x17B4, 0x17B5),  # Khmer inherent vowels, which are invisible
         (0x180B, 0x180F),  # Mongolian variation selectors
         (0x200B, 0x200B),  # Zero-width space
     ),

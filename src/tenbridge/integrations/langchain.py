@@ -1,8 +1,6 @@
 """A LangChain retriever. It needs the `langchain` extra."""
 
 import logging
-import re
-from collections.abc import Collection, Mapping
 from typing import Any
 
 import msgspec
@@ -17,11 +15,12 @@ from tenbridge.errors import ConfigurationError, InsufficientCoverageError, Inva
 from tenbridge.protocol.api import Hit, SearchResponse
 
 # With any other notice, matching documents may have been excluded.
-_INFORMATIONAL_CODES = frozenset(("quotes_ignored", "min_coverage_ignored", "phrase_required"))
-# A correct search for an absent "New York" or "0123456789" has these notices too.
+_INFORMATIONAL_CODES = frozenset(
+    ("quotes_ignored", "min_coverage_ignored", "phrase_required", "no_scored_words")
+)
+# A correct search for an absent "New York" or "ACC-00481516" has these notices too. If another reading
+# matches a stored document, the response also has `possible_match`.
 _ADVISORY_CODES = frozenset(("literal_value", "ambiguous_identifier"))
-# Names have spaces, apostrophes and ", ", but not these.
-_FILTER_SYNTAX = re.compile(r"[,;]\S|\||^\s*[!<=>\[{]|\w\.\.\w|\b(?:AND|OR|NOT) ")
 
 logger = logging.getLogger(__name__)
 
@@ -42,18 +41,15 @@ class TenbridgeRetriever(BaseRetriever, extra="forbid"):
     def _get_relevant_documents(
         self, query: str, *, run_manager: CallbackManagerForRetrieverRun, **options: Any
     ) -> list[Document]:
-        options = self._merge_options(options)
-        return _convert_response(self._get_client().search(query, **options), options)
+        return _convert_response(self._get_client().search(query, **self._merge_options(options)))
 
     async def _aget_relevant_documents(
         self, query: str, *, run_manager: AsyncCallbackManagerForRetrieverRun, **options: Any
     ) -> list[Document]:
         options = self._merge_options(options)
         if self.async_client is not None:
-            return _convert_response(await self.async_client.search(query, **options), options)
-        return _convert_response(
-            await run_in_executor(None, self._get_client().search, query, **options), options
-        )
+            return _convert_response(await self.async_client.search(query, **options))
+        return _convert_response(await run_in_executor(None, self._get_client().search, query, **options))
 
     def _get_client(self) -> Client:
         if self.client is None:
@@ -66,7 +62,7 @@ class TenbridgeRetriever(BaseRetriever, extra="forbid"):
         return merge_search_options({"k": self.k, **self.search_kwargs}, options)
 
 
-def _convert_response(response: SearchResponse, options: dict[str, Any]) -> list[Document]:
+def _convert_response(response: SearchResponse) -> list[Document]:
     """List the documents that contain an identifier of the query first."""
     summary = {
         "model_version": response.model_version,
@@ -83,11 +79,11 @@ def _convert_response(response: SearchResponse, options: dict[str, Any]) -> list
         for hit in hits:
             documents.setdefault((hit.site, hit.id), _convert_hit(hit, {"match": match, **summary}))
     if not documents:
-        _check_empty_result(response, summary, options.get("filter"))
+        _check_empty_result(response, summary)
     return list(documents.values())
 
 
-def _check_empty_result(response: SearchResponse, summary: dict[str, Any], conditions: object) -> None:
+def _check_empty_result(response: SearchResponse, summary: dict[str, Any]) -> None:
     """An empty list has no metadata, so a chain takes it for "no match". Raise unless it means that."""
     if sites := [missing.site for missing in response.missing_sites] + response.withheld_sites:
         raise InsufficientCoverageError(
@@ -95,23 +91,13 @@ def _check_empty_result(response: SearchResponse, summary: dict[str, Any], condi
         )
     notices = [notice for notice in response.notices if notice.code not in _INFORMATIONAL_CODES]
     codes, details = {notice.code for notice in notices}, " ".join(notice.detail for notice in notices)
-    if codes - _ADVISORY_CODES or ("literal_value" in codes and _has_filter_syntax(conditions)):
+    if codes - _ADVISORY_CODES:
         raise InvalidRequestError(f"no hits as typed: {details}", **summary)
     if notices:
         # The details quote the user's values, which must stay out of logs.
         logger.warning(
             "no hits as typed, with notices=%s: see Client.search for their details", sorted(codes)
         )
-
-
-def _has_filter_syntax(value: Any) -> bool:
-    """Return whether a string in `value`, a filter or a part of one, is written as a list or an operator."""
-    if isinstance(value, str):
-        return bool(_FILTER_SYNTAX.search(value))
-    items = value.values() if isinstance(value, Mapping) else value
-    # A NumPy array without dimensions is a Collection, but cannot be iterated.
-    is_iterable = isinstance(items, Collection) and getattr(items, "ndim", 1) > 0
-    return is_iterable and any(map(_has_filter_syntax, items))
 
 
 def _convert_hit(hit: Hit, summary: dict[str, Any]) -> Document:

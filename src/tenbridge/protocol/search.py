@@ -1,6 +1,7 @@
 """Search messages. The unit of fan-out is a batch of queries under one model version."""
 
 import enum
+from itertools import repeat
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
@@ -17,6 +18,8 @@ MAX_ORIGINS_BYTES = MAX_BATCH_QUERIES * (4 * 1024 + 64)
 # Beyond either of these, a query costs as much as about ten at the default k.
 MAX_SHORT_K = 250
 MAX_SHORT_IDENTIFIERS = 64
+# An identifier has about this many possible hashes at most.
+_POSSIBLE_HASHES_PER_IDENTIFIER = 8
 
 Failure = Literal[MissingReason, "limit_exceeded"]
 
@@ -41,19 +44,29 @@ def is_single_key(phrase: tuple[int, ...]) -> bool:
     return all(value == _ALTERNATIVE for value in phrase[1::2])
 
 
+def count_identifiers(hashes: tuple[int, ...], possible_hashes: tuple[int, ...]) -> int:
+    """Return the number of identifiers by which a query's cost is classified."""
+    return max(len(hashes), len(possible_hashes) // _POSSIBLE_HASHES_PER_IDENTIFIER)
+
+
 class Selection(Struct, frozen=True, array_like=True, gc=False):
     """The documents that may be hits: those that contain all `phrases` and match all `clauses`.
 
     A phrase is the hashes of its words. A clause is alternative key ranges (`terms/conditions.py`).
+
+    `possible_phrases` and `possible_clauses` are empty, or hold the other readings of each phrase and clause,
+    which never give a hit. A possible phrase includes the exact readings, and a possible clause does not.
     """
 
     phrases: Annotated[tuple[_Hashes, ...], Meta(max_length=MAX_TERM_WORDS)] = ()
     clauses: Annotated[tuple[bytes, ...], Meta(max_length=3 * MAX_FILTER_FIELDS)] = ()
     group_by_case: bool = False
+    possible_phrases: Annotated[tuple[_Hashes, ...], Meta(max_length=MAX_TERM_WORDS)] = ()
+    possible_clauses: Annotated[tuple[bytes, ...], Meta(max_length=3 * MAX_FILTER_FIELDS)] = ()
 
     @property
     def needs_documents(self) -> bool:
-        return self.group_by_case or not all(map(is_single_key, self.phrases))
+        return self.group_by_case or not all(map(is_single_key, (*self.phrases, *self.possible_phrases)))
 
 
 class SearchOptions(Struct, frozen=True, array_like=True, gc=False):
@@ -82,7 +95,8 @@ class QueryBatch(Struct, frozen=True, array_like=True, gc=False):
 
     `identifiers` is empty, or holds the identifier hashes of each query. `scored_terms` is empty for dense
     ranking, or holds those of each query (`_native/scored_terms.h`). `user` is the first query's pseudonym,
-    by which nodes schedule long and exact scans. It is empty for a short batch.
+    by which nodes schedule long and exact scans. It is empty for a short batch. `possible_identifiers` is
+    empty, or holds the hashes of each query's other readings, which never give a hit.
 
     A batch without queries is a probe. A version probe succeeds at a site that has not retired `version`.
     """
@@ -95,13 +109,18 @@ class QueryBatch(Struct, frozen=True, array_like=True, gc=False):
     identifiers: Annotated[tuple[_Hashes, ...], _MAX_BATCH_LENGTH] = ()
     scored_terms: Annotated[tuple[bytes, ...], _MAX_BATCH_LENGTH] = ()
     user: Annotated[bytes, Meta(max_length=64)] = b""
+    possible_identifiers: Annotated[tuple[_Hashes, ...], _MAX_BATCH_LENGTH] = ()
 
     @property
     def is_version_probe(self) -> bool:
         return not self.limits and not self.options.checks_readiness
 
     def classify_cost(self) -> CostClass:
-        identifier_count = max(map(len, self.identifiers)) if self.identifiers else 0
+        identifier_count = (
+            max(map(count_identifiers, self.identifiers, self.possible_identifiers or repeat(())))
+            if self.identifiers
+            else 0
+        )
         return self.options.classify_cost(max(self.limits) if self.limits else 0, identifier_count)
 
     def slice_queries(self, start: int, stop: int) -> "QueryBatch":
@@ -112,6 +131,7 @@ class QueryBatch(Struct, frozen=True, array_like=True, gc=False):
             limits=self.limits[start:stop],
             identifiers=self.identifiers[start:stop],
             scored_terms=self.scored_terms[start:stop],
+            possible_identifiers=self.possible_identifiers[start:stop],
         )
 
     def compute_merge_limits(self, shard_count: int) -> tuple[int, ...]:
@@ -135,6 +155,10 @@ class BatchHits(Struct, frozen=True, array_like=True, gc=False):
     The site's policy may forbid the filter, so that it `is_withheld`, or the grouping, so that it
     `is_ungrouped`, and may say that it `withholds_matched_terms`. A site `has_lost_data` from such a loss
     until it is reopened.
+
+    `has_possible_holders` says for each query whether a further document has one of its
+    `possible_identifiers`. `possible_conditions` has the indexes, among the selection's phrases and then its
+    clauses, of those that a document satisfies only in another reading.
     """
 
     block: bytes = b""
@@ -146,6 +170,8 @@ class BatchHits(Struct, frozen=True, array_like=True, gc=False):
     is_ungrouped: bool = False
     has_lost_data: bool = False
     withholds_matched_terms: bool = False
+    has_possible_holders: tuple[bool, ...] = ()
+    possible_conditions: tuple[int, ...] = ()
 
 
 class Tie(Struct, frozen=True, array_like=True, gc=False):

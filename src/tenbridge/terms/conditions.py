@@ -3,6 +3,7 @@
 import re
 import reprlib
 import struct
+from array import array
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace
 from enum import IntFlag
@@ -13,6 +14,7 @@ import msgspec
 import numpy as np
 
 from tenbridge._native import terms as native
+from tenbridge.encoder.folding import get_folding_table
 from tenbridge.errors import InvalidRequestError
 from tenbridge.storage.cases import CASE_FIELD
 from tenbridge.storage.rows import RowSnapshot
@@ -20,7 +22,7 @@ from tenbridge.terms.shard_terms import TermView
 
 Scalar = str | int | float | bool | None
 
-# The key layout of keys.h and metadata_keys.c.
+# The key layout of keys.h, metadata_keys.h and metadata_keys.c.
 _WORD_FIELD = 0
 _STRING_KIND, _NUMBER_KIND, _DATE_KIND, _BOOLEAN_KIND, _NULL_KIND, _DIGITS_KIND, _ARRAY_KIND = range(1, 8)
 _KIND_MASK, _DIGITS_MASK, _SPELLING_MASK = 0x7, 0x7FF, 0xFFFFFF
@@ -42,7 +44,7 @@ class FieldKinds(IntFlag):
     DATE = 1 << _DATE_KIND
     BOOLEAN = 1 << _BOOLEAN_KIND
     NULL = 1 << _NULL_KIND
-    # A string that differs from one of the clause only in letter case, spaces or punctuation.
+    # A string that differs from one of the clause only in its spelling: see `hash_string`.
     OTHER_SPELLING = 1 << 7
 
 
@@ -53,13 +55,27 @@ def encode_word_ranges(hashes: Iterable[int]) -> bytes:
     return b"".join([_pack_range(_WORD_FIELD, value, value) for value in hashes])
 
 
+def encode_identifier_ranges(hashes: Iterable[int]) -> bytes:
+    """Match rows with one of the identifier `hashes` in a metadata field that `select_rows` may read."""
+    return b"".join([_pack_range((value >> 3 | 1) << 3, 0, _MAX_VALUE) for value in hashes])
+
+
 def encode_value_ranges(field_name: str, values: Sequence[Scalar]) -> bytes:
     """Match rows whose field equals any of `values`."""
-    return native.encode_value_ranges(msgspec.json.encode({field_name: values}))
+    return native.encode_value_ranges(msgspec.json.encode({field_name: values}), get_folding_table())
+
+
+def encode_spelling_ranges(field_name: str, values: Sequence[Scalar]) -> bytes:
+    """Like `encode_value_ranges`, but a text also matches its other spellings."""
+    ranges = np.frombuffer(encode_value_ranges(field_name, values), np.uint64).reshape(-1, 3).copy()
+    is_text = ranges[:, 0] & np.uint64(_KIND_MASK) == _STRING_KIND
+    ranges[is_text, 1] &= ~np.uint64(_SPELLING_MASK)
+    ranges[is_text, 2] |= np.uint64(_SPELLING_MASK)
+    return ranges.tobytes()
 
 
 def has_only_dates(texts: Sequence[str]) -> bool:
-    ranges = native.encode_key_ranges(msgspec.json.encode({"": texts}))
+    ranges = native.encode_key_ranges(msgspec.json.encode({"": texts}), get_folding_table())
     return all(field & _KIND_MASK != _STRING_KIND for field in set(memoryview(ranges).cast("Q")[::3]))
 
 
@@ -88,11 +104,11 @@ def encode_bound_range(field_name: str, bounds: Sequence[tuple[str, Scalar]]) ->
     return _pack_ranges(_split_range(fields.pop(), lowest, highest))
 
 
-def is_clause_within(clause: bytes, field_names: Iterable[str]) -> bool:
+def is_clause_within(clause: bytes, field_names: frozenset[str]) -> bool:
     """Return whether `clause` tests the metadata fields `field_names` only."""
-    fields = {_list_keys(name, None)[0][0] | _KIND_MASK for name in field_names}
+    fields = set(memoryview(_hash_field_names(field_names)).cast("Q"))
     return len(clause) % _RANGE.size == 0 and all(
-        field | _KIND_MASK in fields for field in set(memoryview(clause).cast("Q")[::3])
+        field & ~_KIND_MASK in fields for field in set(memoryview(clause).cast("Q")[::3])
     )
 
 
@@ -111,12 +127,18 @@ def split_field_kinds(mask: int) -> tuple[FieldKinds, FieldKinds]:
     return FieldKinds(clause_kinds), FieldKinds(stored_kinds)
 
 
-def select_rows(view: TermView, rows: RowSnapshot, ranges: bytes) -> RowSnapshot | None:
-    """Return a snapshot in which only the live rows with a key in `ranges` are live, or None if none is."""
+def select_rows(
+    view: TermView, rows: RowSnapshot, ranges: bytes, released_fields: frozenset[str] | None = None
+) -> RowSnapshot | None:
+    """Return a snapshot in which only the live rows with a key in `ranges` are live, or None if none is.
+
+    Identifiers count only in `released_fields`, or in every field if that is None.
+    """
     segments = view.get_segments()
-    if not native.count_posting_bytes(segments, ranges):
+    visible_fields = None if released_fields is None else _hash_field_names(released_fields)
+    if not native.count_posting_bytes(segments, ranges, visible_fields):
         return None
-    bitmap, count = native.select_rows(segments, ranges, rows.liveness, rows.row_count)
+    bitmap, count = native.select_rows(segments, ranges, rows.liveness, rows.row_count, visible_fields)
     if not count:
         return None
     return RowSnapshot(rows.row_count, count, np.frombuffer(bitmap, np.uint8), rows.id_offsets, rows.id_bytes)
@@ -169,7 +191,14 @@ def _pack_ranges(ranges: Iterable[_KeyRange]) -> bytes:
 
 def _list_keys(field_name: str, value: Scalar) -> list[_KeyRange]:
     """Return one range, or several in order for a number with many digits."""
-    return list(_RANGE.iter_unpack(native.encode_key_ranges(msgspec.json.encode({field_name: value}))))
+    ranges = native.encode_key_ranges(msgspec.json.encode({field_name: value}), get_folding_table())
+    return list(_RANGE.iter_unpack(ranges))
+
+
+@lru_cache(maxsize=8)
+def _hash_field_names(field_names: frozenset[str]) -> bytes:
+    """Return each name's hash as a uint64."""
+    return array("Q", [_list_keys(name, None)[0][0] & ~_KIND_MASK for name in field_names]).tobytes()
 
 
 def _split_range(field: int, lowest: list[int], highest: list[int]) -> Iterator[_KeyRange]:

@@ -3,17 +3,26 @@
 import re
 import reprlib
 import unicodedata
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
+from itertools import chain, islice
 from typing import Any, get_args
 
+import msgspec
+
 from tenbridge.errors import InvalidRequestError, LimitExceededError
-from tenbridge.limits import MAX_FILTER_FIELDS, MAX_FILTER_VALUES, MAX_QUERY_BYTES, MAX_TERM_WORDS
+from tenbridge.limits import (
+    MAX_FILTER_FIELDS,
+    MAX_FILTER_VALUES,
+    MAX_QUERY_BYTES,
+    MAX_TERM_WORDS,
+)
 from tenbridge.protocol.api import SearchRequest
 from tenbridge.protocol.search import Selection
 from tenbridge.storage.cases import CASE_FIELD
-from tenbridge.terms.conditions import Scalar, encode_bound_range, encode_value_ranges
+from tenbridge.terms.conditions import Scalar, encode_bound_range, encode_spelling_ranges, encode_value_ranges
 from tenbridge.terms.syntax import check_phrase_operators
-from tenbridge.terms.text import count_term_words, hash_term
+from tenbridge.terms.text import count_term_words, hash_possible_term, hash_term
 
 SITE_KEY = "site"
 METADATA_PREFIX = "metadata."
@@ -25,7 +34,15 @@ _INTEGER_LIMIT = 10**_MAX_INTEGER_DIGITS
 _INTEGER = re.compile(rf"0|-?[1-9][0-9]{{0,{_MAX_INTEGER_DIGITS - 1}}}")
 # Normalization takes quadratic time in a run of combining marks.
 _MAX_NORMALIZED_LENGTH = 256
+# Finding the other readings of more values of one request would hold the event loop.
+_MAX_POSSIBLE_PARTS = 2 * MAX_FILTER_VALUES
 _SCALAR_TYPES = frozenset(get_args(Scalar))
+_SCALAR = re.compile(r"(-?)0*([0-9]++(?:\.[0-9]++)?(?:[eE][-+]?[0-9]++)?)|true|false|null")
+_ZERO_FRACTION = re.compile(r"\.0+$")
+_decode_scalar: Callable[[str], Scalar] = msgspec.json.Decoder(int | float | bool | None).decode
+# Besides a comma: what may separate alternatives that are typed as one value, and what may surround them.
+_VALUE_SEPARATORS = (";", "|", "\n", " OR ")
+_VALUE_PADDING = " \t\r\"'()[]{}"
 
 # Alternative values, or bounds by operator.
 _Operands = list[Any] | dict[str, Any]
@@ -33,12 +50,20 @@ _Operands = list[Any] | dict[str, Any]
 
 def create_selection(request: SearchRequest) -> Selection | None:
     """Return None if every document is eligible. Raises InvalidRequestError."""
-    clauses = tuple(_encode_condition(*condition) for condition in list_conditions(request))
+    conditions = list_conditions(request)
+    clauses = tuple(_encode_condition(*condition) for condition in conditions)
     phrases = _hash_terms(request.terms or [])
     check_phrase_operators(request.query, request.terms or [])
     if not clauses and not phrases and request.group_by is None:
         return None
-    return Selection(phrases, clauses, group_by_case=request.group_by is not None)
+    possible_phrases = tuple(map(hash_possible_term, request.terms or []))
+    return Selection(
+        phrases,
+        clauses,
+        request.group_by is not None,
+        possible_phrases if any(possible_phrases) else (),
+        _encode_possible_clauses(conditions),
+    )
 
 
 def list_conditions(request: SearchRequest) -> list[tuple[str, _Operands]]:
@@ -69,6 +94,15 @@ def read_site_filter(request: SearchRequest) -> frozenset[str] | None:
             f"the metadata field is {METADATA_PREFIX}{SITE_KEY}"
         )
     return frozenset(names)
+
+
+def parse_scalar(text: str) -> Scalar:
+    """Return the number, Boolean or null that `text` spells, or else `text`."""
+    # A DecodeError for each string of a long list would hold the event loop.
+    if len(text) <= _MAX_NORMALIZED_LENGTH and (match := _SCALAR.fullmatch(text.strip())):
+        with suppress(msgspec.DecodeError):
+            return _decode_scalar(_ZERO_FRACTION.sub("", match[1] + match[2] if match[2] else match[0]))
+    return text
 
 
 def _hash_terms(terms: list[str]) -> tuple[tuple[int, ...], ...]:
@@ -126,6 +160,40 @@ def _list_equal_values(field_name: str, value: Scalar) -> list[Scalar]:
     if field_name == CASE_FIELD and _INTEGER.fullmatch(str(value)):
         return [int(value) if isinstance(value, str) else str(value)]
     return []
+
+
+def _encode_possible_clauses(conditions: list[tuple[str, _Operands]]) -> tuple[bytes, ...]:
+    """Return the ranges of what each list of valid values may also mean, or nothing.
+
+    The shortest lists are read first, so that a long one cannot use up their share of _MAX_POSSIBLE_PARTS.
+    """
+    clauses, remaining_count = [b""] * len(conditions), _MAX_POSSIBLE_PARTS
+    for index, (field_name, operands) in sorted(enumerate(conditions), key=lambda each: len(each[1][1])):
+        if isinstance(operands, dict):
+            continue
+        parts = list(islice(chain.from_iterable(map(_split_value, operands)), remaining_count))
+        remaining_count -= len(parts)
+        texts = {value for value in operands if isinstance(value, str)}
+        if values := {each for part in parts for each in _list_readings(part)} - texts:
+            clauses[index] = encode_spelling_ranges(field_name, list(values))
+    return tuple(clauses) if any(clauses) else ()
+
+
+def _split_value(value: Scalar) -> Sequence[Scalar]:
+    if not isinstance(value, str):
+        return [value]
+    text = value
+    for separator in _VALUE_SEPARATORS:
+        text = text.replace(separator, ",")
+    parts = text.split(",", _MAX_POSSIBLE_PARTS)
+    return [part.strip(_VALUE_PADDING) for part in parts] if len(parts) > 1 else [value]
+
+
+def _list_readings(part: Scalar) -> list[Scalar]:
+    """Return a number or Boolean as text, or a text and the number or Boolean that it spells."""
+    if isinstance(part, str):
+        return [each for each in {part, parse_scalar(part)} if each not in ("", None)]
+    return [] if part is None else [msgspec.json.encode(part).decode()]
 
 
 def _check_scalars(field_name: str, values: Iterable[Any]) -> None:

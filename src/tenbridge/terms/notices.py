@@ -5,15 +5,11 @@ import reprlib
 import unicodedata
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
-from contextlib import suppress
-
-import msgspec
 
 from tenbridge.encoder.folding import fold_text
 from tenbridge.protocol.api import Notice, SearchRequest
-from tenbridge.storage.cases import CASE_FIELD
 from tenbridge.terms.conditions import VALUE_KINDS, FieldKinds, has_only_dates, split_field_kinds
-from tenbridge.terms.filters import list_conditions
+from tenbridge.terms.filters import list_conditions, parse_scalar
 from tenbridge.terms.syntax import find_operators, find_quoted_phrases, has_unquoted_words, has_wildcard
 from tenbridge.terms.text import Identifiers, find_identifiers
 
@@ -32,20 +28,17 @@ _KIND_HINTS = {
     FieldKinds.DATE: "Write a date as 2024-03-31.",
     FieldKinds.BOOLEAN: "Write true or false, in lower case and without quotes.",
 }
+_SPELLING_HINT = (
+    "Search its other forms: without attached letters, a phone number with '+' and its country code, "
+    "an account as its whole IBAN or alone, an amount without its currency, or a date in words or digits."
+)
+_MAX_QUOTED_IDENTIFIERS = 5
 # Any space or symbol, except one "-", "_" or "." inside a word.
 _VALUE_SYMBOL = re.compile(r"[^\w.-]|(?<![^\W_])[-_.]|[-_.]$")
-# Unicode's default ignorable code points.
-_INVISIBLE_CHARACTER = re.compile(
-    r"[\u00ad\u034f\u061c\u115f\u1160\u17b4\u17b5\u180b-\u180f\u200b-\u200f\u202a-\u202e\u2060-\u206f\u3164"
-    r"\ufe00-\ufe0f\ufeff\uffa0\ufff0-\ufff8\U0001bca0-\U0001bca3\U0001d173-\U0001d17a\U000e0000-\U000e0fff]"
-)
 # The spaces that `other_spelling` accounts for: see `hash_string` in metadata_keys.c.
 _PADDING = " \t\n\r\f\u00a0"
 # Classifying more non-ASCII characters of one field's values would hold the event loop.
 _MAX_CLASSIFIED_LENGTH = 4096
-_ZERO_FRACTION = re.compile(r"\.0+$")
-_JSON_SCALAR = re.compile(r"-?(?:0|[1-9][0-9]*+)(?:\.[0-9]++)?(?:[eE][-+]?[0-9]++)?|true|false|null")
-_decode_scalar = msgspec.json.Decoder(int | float | bool | None).decode
 
 # These apply to the folded spelling of an identifier.
 _CHECK_CHARACTER = re.compile(r"\w\(\w\)$")
@@ -56,12 +49,6 @@ _UNAMBIGUOUS_IDENTIFIER = re.compile(
 )
 _FIRST_GROUP = re.compile(r"^(?:[a-z]+-|[(\[]?[^\W_]+[)\]\s/_])[\W_]*")
 _LAST_GROUP = re.compile(r"(?:-[a-z]+|[\s/_]+[^\W_]+)$")
-# The identifier in "0044 (20) 7946 0123" starts only at the bracket.
-_BRACKETED_PHONE_NUMBER = re.compile(r"\b00[1-9]\d\d? ?\(\d{1,5}\)(?:[ ./-]?\d){6,13}")
-_SEPARATORS = re.compile(r"[\W_]+")
-# These apply to its joined groups. The lengths are those that `read_phone_number` in patterns.c accepts.
-_PREFIXED_PHONE_NUMBER = re.compile(r"00[1-9]\d{9,15}")
-_DOMESTIC_PHONE_NUMBER = re.compile(r"0[1-9]\d{7,13}")
 
 
 def explain_search(
@@ -75,10 +62,6 @@ def explain_search(
 ) -> list[Notice]:
     """`field_kinds` maps sites to one FieldKinds per clause. `min_coverage` is the consortium's."""
     notices = list(_explain_syntax(request.query, request.terms or ()))
-    spellings = _BRACKETED_PHONE_NUMBER.findall("\n".join((request.query, *(request.terms or ()))))
-    spellings += [each for term in request.terms or () for each in find_identifiers(term).spellings]
-    if detail := _describe_phone_reading(spellings, is_found=has_hits):
-        notices.append(Notice("ambiguous_identifier", detail))
     if request.filter and field_kinds:
         notices += _explain_filter(request, field_kinds, searched_sites, has_hits)
     if request.group_by is not None and ungrouped_sites:
@@ -102,28 +85,51 @@ def explain_identifiers(identifiers: Identifiers, has_hits: bool) -> Iterator[No
     details = (
         _describe_other_reading(each, identifiers, has_hits) for each in spellings if not each.isalnum()
     )
-    longest_spelling = max(spellings, key=len, default="")
-    is_found = has_hits and all(each in longest_spelling for each in spellings)
-    causes = (next(filter(None, details), None), _describe_phone_reading(spellings, is_found))
-    if detail := " ".join(filter(None, causes)):
+    if detail := next(filter(None, details), None):
         yield Notice("ambiguous_identifier", detail)
 
 
-def _describe_phone_reading(spellings: Iterable[str], is_found: bool) -> str | None:
-    """A leading "00" may be an account's padding or stand for "+", in a query and in a document."""
-    for spelling in spellings:
-        digits = _SEPARATORS.sub("", spelling if spelling.isascii() else fold_text(spelling).text)
-        if _PREFIXED_PHONE_NUMBER.fullmatch(digits):
-            return (
-                f"{spelling!r} was searched with its leading zeros, as an account number. "
-                f"If it is a phone number, also search '+{digits[2:]}', which finds its other spellings."
-            )
-        if not is_found and _DOMESTIC_PHONE_NUMBER.fullmatch(digits):
-            return (
-                f"If {spelling!r} is a phone number, also search it with '+' and its country code, "
-                "which finds its spelling with '00'."
-            )
-    return None
+def explain_possible_matches(
+    request: SearchRequest,
+    identifiers: Identifiers,
+    holder_sites: Sequence[str],
+    possible_conditions: Mapping[str, Collection[int]],
+) -> Iterator[Notice]:
+    """`holder_sites` may hold an identifier. `possible_conditions` has that field of each site's hits."""
+    if holder_sites:
+        spellings = " or ".join(map(repr, identifiers.spellings[:_MAX_QUOTED_IDENTIFIERS]))
+        if not 0 < len(identifiers.spellings) <= _MAX_QUOTED_IDENTIFIERS:
+            spellings = "an identifier of the query"
+        yield _create_possible_match(holder_sites, f"may hold {spellings} in another form. {_SPELLING_HINT}")
+    if not any(possible_conditions.values()):
+        return
+    causes = [
+        f"may contain the term {reprlib.repr(term)} in another form. {_SPELLING_HINT}"
+        for term in request.terms or ()
+    ]
+    causes += [
+        f"would match if a value for the field {reprlib.repr(field_name)} had another type, or were a list. "
+        'The number 8 does not match the text "8", and each alternative must be given separately.'
+        for field_name, _ in list_conditions(request)
+    ]
+    for index, cause in enumerate(causes):
+        if sites := [site for site, indexes in possible_conditions.items() if index in indexes]:
+            yield _create_possible_match(sites, cause)
+
+
+def explain_unscored_query(request: SearchRequest) -> Iterator[Notice]:
+    """For a hybrid search without a scored word. A name such as "An Do" has only stop words."""
+    if not request.terms and any(map(str.isalnum, request.query)):
+        yield Notice(
+            "no_scored_words",
+            "No word of the query was scored, because all are stop words, so the hits need not contain them. "
+            "For a name, require the words as a phrase: in quotes in the console and on the command line, "
+            "or else in terms.",
+        )
+
+
+def _create_possible_match(sites: Iterable[str], cause: str) -> Notice:
+    return Notice("possible_match", f"At {', '.join(sorted(sites))}, a document that is not listed {cause}")
 
 
 def _describe_other_reading(spelling: str, identifiers: Identifiers, has_hits: bool) -> str | None:
@@ -170,12 +176,12 @@ def _explain_syntax(query: str, terms: Sequence[str]) -> Iterator[Notice]:
     if not phrases:
         return
     required_phrases = [phrase for phrase in phrases if phrase in terms]
-    if required_phrases and has_unquoted_words(query):
+    if len(required_phrases) > 1 or (required_phrases and has_unquoted_words(query)):
         yield Notice(
             "phrase_required",
             f"Quoted text is a required phrase, so only documents that contain "
             f"{' and '.join(map(repr, required_phrases))} were searched. "
-            "If it is quoted speech in a pasted text, search without the quotes.",
+            "For alternatives, or for quoted speech in a pasted text, search without the quotes.",
         )
     if not terms:
         yield Notice("quotes_ignored", "Quotes in query have no effect. Put a required phrase in terms.")
@@ -196,15 +202,14 @@ def _explain_filter(
         notices += _explain_wildcard(field, operands)
         texts = [] if isinstance(operands, dict) else _list_texts(operands)
         kinds = {masks[index]: split_field_kinds(masks[index]) for masks in field_kinds.values()}
-        # The hits of a list may be those of another alternative.
-        may_miss = not has_hits or len(operands) > 1
-        if may_miss and any(_is_text_comparison(*each) for each in kinds.values()):
-            notices += _explain_literal_value(field, texts, has_hits)
+        if not has_hits and any(_is_text_comparison(*each) for each in kinds.values()):
+            notices += _explain_literal_value(field, texts)
         text_set = set(texts)
         has_text = not has_only_dates([text.strip() if text.strip() in text_set else text for text in texts])
-        scalar_kinds = _find_unspelled_kinds(field_name, operands)
         for mask in sorted(kinds):
-            for cause in _explain_clause(field, *kinds[mask], scalar_kinds, has_text=has_text):
+            for cause in _explain_clause(
+                field, *kinds[mask], is_range=isinstance(operands, dict), has_text=has_text
+            ):
                 sites_by_cause[cause] |= {site for site, masks in field_kinds.items() if masks[index] == mask}
     return notices + [
         Notice(cause.code, f"At {_format_sites(sites, searched_sites)}, {cause.detail}")
@@ -233,27 +238,7 @@ def _list_texts(values: Sequence[object]) -> list[str]:
     """Return the strings of `values`, except those that spell another of them, such as "81" beside 81."""
     value_set = set(values)
     texts = (value for value in values if isinstance(value, str))
-    return [text for text in texts if (scalar := _parse_scalar(text)) is text or scalar not in value_set]
-
-
-def _parse_scalar(text: str) -> object:
-    """Return the number, Boolean or null that `text` spells, or else `text`."""
-    # A DecodeError for each string of a long list would hold the event loop.
-    if match := _JSON_SCALAR.fullmatch(text.strip()):
-        with suppress(msgspec.DecodeError):
-            return _decode_scalar(_ZERO_FRACTION.sub("", match[0]))
-    return text
-
-
-def _find_unspelled_kinds(field_name: str, values: Collection[object]) -> FieldKinds:
-    """Return the kinds of the numbers and Booleans among `values` that are not also searched as text."""
-    spelled = {_parse_scalar(value) for value in values if isinstance(value, str)}
-    if field_name == CASE_FIELD:
-        spelled.update(value for value in values if type(value) is int)
-    scalars = (value for value in values if isinstance(value, int | float) and value not in spelled)
-    return FieldKinds(
-        sum({FieldKinds.BOOLEAN if type(each) is bool else FieldKinds.NUMBER for each in scalars})
-    )
+    return [text for text in texts if (scalar := parse_scalar(text)) is text or scalar not in value_set]
 
 
 def _is_text_comparison(clause_kinds: FieldKinds, stored_kinds: FieldKinds) -> bool:
@@ -270,18 +255,11 @@ def _has_symbol(text: str) -> bool:
     return bool(_VALUE_SYMBOL.search(text.translate(dict.fromkeys(map(ord, marks)))))
 
 
-def _explain_literal_value(field: str, texts: Sequence[str], has_hits: bool) -> Iterator[Notice]:
+def _explain_literal_value(field: str, texts: Sequence[str]) -> Iterator[Notice]:
     """Any space or symbol may be meant as a separator or an operator."""
     is_too_long = sum(len(text) for text in texts if not text.isascii()) > _MAX_CLASSIFIED_LENGTH
     texts = [text.strip(_PADDING) for text in texts]
-    matches = (_INVISIBLE_CHARACTER.search(text) for text in texts if not (is_too_long or text.isascii()))
-    if match := next(filter(None, matches), None):
-        yield Notice(
-            "literal_value",
-            f"{reprlib.repr(match.string)} has the invisible character U+{ord(match[0]):04X}, which the "
-            f"field {field} must have too. Type the value instead of pasting it.",
-        )
-    elif not has_hits and (compound_texts := [text for text in texts if is_too_long or _has_symbol(text)]):
+    if compound_texts := [text for text in texts if is_too_long or _has_symbol(text)]:
         yield Notice(
             "literal_value",
             f"{reprlib.repr(compound_texts[0])} was read as one value, which the field {field} must equal. "
@@ -291,12 +269,7 @@ def _explain_literal_value(field: str, texts: Sequence[str], has_hits: bool) -> 
 
 
 def _explain_clause(
-    field: str,
-    clause_kinds: FieldKinds,
-    stored_kinds: FieldKinds,
-    scalar_kinds: FieldKinds,
-    *,
-    has_text: bool,
+    field: str, clause_kinds: FieldKinds, stored_kinds: FieldKinds, *, is_range: bool, has_text: bool
 ) -> Iterator[Notice]:
     if clause_kinds and not stored_kinds:
         yield Notice(
@@ -308,23 +281,25 @@ def _explain_clause(
         yield Notice(
             "other_spelling",
             f"the field {field} holds text that differs from the filter's value only in letter case, "
-            f"spaces, punctuation or decimal zeros, and did not match. {_KIND_HINTS[FieldKinds.STRING]}",
+            "accents, spaces, invisible characters, punctuation or padding zeros, and did not match. "
+            + _KIND_HINTS[FieldKinds.STRING],
         )
-    clause_kinds &= VALUE_KINDS
-    if has_text and FieldKinds.STRING in clause_kinds & ~stored_kinds:
-        # That alternative cannot match, even if the others can.
-        clause_kinds = FieldKinds.STRING
-    elif scalar_kinds and FieldKinds.STRING in clause_kinds & stored_kinds:
-        # The number in ["5", 81] misses the text "81", as it does alone.
-        clause_kinds, stored_kinds = scalar_kinds, FieldKinds.STRING
-    skipped_kinds = stored_kinds & VALUE_KINDS & ~clause_kinds
-    # A field of codes may mix strings and integers, and a filter on one of its strings is complete.
-    if clause_kinds and skipped_kinds and FieldKinds.STRING not in clause_kinds & stored_kinds:
+    clause_kinds, stored_kinds = clause_kinds & VALUE_KINDS, stored_kinds & VALUE_KINDS
+    skipped_kinds = stored_kinds & ~clause_kinds
+    hints = " ".join(_KIND_HINTS[kind] for kind in skipped_kinds or stored_kinds)
+    # The other types of a number, Boolean or text are probed, but those of a bound or a date cannot be.
+    is_unprobed = is_range or clause_kinds == FieldKinds.DATE
+    if clause_kinds and skipped_kinds and (is_unprobed or not clause_kinds & stored_kinds):
         yield Notice(
             "type_mismatch",
             f"the field {field} holds {_format_kinds(skipped_kinds)}, which a filter on "
-            f"{_format_kinds(clause_kinds)} cannot match. "
-            + " ".join(_KIND_HINTS[kind] for kind in skipped_kinds),
+            f"{_format_kinds(clause_kinds)} cannot match. {hints}",
+        )
+    elif has_text and stored_kinds and FieldKinds.STRING not in stored_kinds:
+        yield Notice(
+            "literal_value",
+            f"the field {field} holds {_format_kinds(stored_kinds)}, so an alternative that was read as text "
+            f"had no effect. {hints}",
         )
 
 

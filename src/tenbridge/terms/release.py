@@ -15,7 +15,8 @@ NO_ROWS = Selection(clauses=(b"",))
 
 def restrict_selection(selection: Selection, released_fields: frozenset[str]) -> Selection:
     """Return NO_ROWS for a filter on any other field, whatever the documents hold."""
-    if not all(is_clause_within(clause, released_fields) for clause in selection.clauses):
+    clauses = (*selection.clauses, *selection.possible_clauses)
+    if not all(is_clause_within(clause, released_fields) for clause in clauses):
         return NO_ROWS
     if CASE_FIELD in released_fields:
         return selection

@@ -5,10 +5,9 @@ A scan is a generator, which yields wherever it may be suspended or stopped.
 
 import operator
 from collections import Counter
-from collections.abc import Generator, Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, replace
 from functools import reduce
-from typing import TypeVar
 
 import numpy as np
 
@@ -20,16 +19,11 @@ from tenbridge.protocol.search import BatchHits, QueryBatch, Selection, is_singl
 from tenbridge.storage.cases import get_case_id
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.rows import RowSnapshot
-from tenbridge.terms.conditions import encode_word_ranges, exclude_case, find_field_kinds, select_rows
+from tenbridge.terms.conditions import exclude_case, find_field_kinds
 from tenbridge.terms.hybrid import plan_lexical_search
+from tenbridge.terms.matching import RowMatcher, ShardRow, Snapshots, Steps, list_live_rows
 from tenbridge.terms.release import NO_ROWS
 from tenbridge.terms.shard_terms import TermView
-from tenbridge.terms.text import contains_phrases, list_required_keys
-
-T = TypeVar("T")
-Steps = Generator[None, None, T]
-Snapshots = Mapping[int, RowSnapshot]
-ShardRow = tuple[int, int]
 
 # Up to this many selected rows are scanned exactly. Beyond it, the vector index chooses.
 MAX_EXACT_ROWS = 50_000
@@ -39,6 +33,7 @@ MAX_EXACT_READ_COUNT = 2_000_000
 # After this many reads of one case, the term index excludes its other rows. So MAX_K cases fit in the limit.
 MAX_READS_PER_CASE = 16
 _MIN_DEPTH, _MAX_DEPTH = 32, 8_192
+_ALL_ROWS = Selection()
 
 
 @dataclass(frozen=True, slots=True)
@@ -46,6 +41,7 @@ class ShardScan:
     """Some shards at one moment: `unfiltered_scan`, `views` and `readers` belong to `snapshots`.
 
     `selection` replaces that of the batch, because the site's policy may restrict it. Any thread may scan.
+    `released_fields` is None for the own site, which finds identifiers in every metadata field.
     """
 
     index: VersionIndex
@@ -55,21 +51,29 @@ class ShardScan:
     snapshots: Snapshots
     views: Mapping[int, TermView]
     readers: Mapping[int, DocumentReader]
+    released_fields: frozenset[str] | None
 
     def find_hits(self, batch: QueryBatch) -> Steps[BatchHits]:
         """Raises LimitExceededError beyond the read limit."""
         selection, requested = self.selection, batch.options.selection
-        snapshots = self.snapshots if selection is None else (yield from self._apply_selection(selection))
-        block = yield from self._rank_rows(snapshots, batch)
         if selection is None and not batch.identifiers:
-            return BatchHits(block)
-        identifier_blocks, identifier_counts = [], []
+            return BatchHits((yield from self._search_index(self.snapshots, batch, batch.limits)))
+        matcher = RowMatcher(
+            selection or _ALL_ROWS, self.snapshots, self.views, self.readers, self.released_fields
+        )
+        candidates = yield from matcher.select_candidates()
+        block = yield from self._rank_rows(matcher, candidates, batch)
+        identifier_blocks, identifier_counts, has_possible_holders = [], [], []
         for index, hashes in enumerate(batch.identifiers):
-            matches = (yield from self._narrow_rows(snapshots, encode_word_ranges(hashes))) if hashes else {}
-            identifier_blocks.append(
-                (yield from self._rank_rows(matches, batch.slice_queries(index, index + 1)))
-            )
-            identifier_counts.append((yield from self._count_rows(matches)))
+            holders = yield from matcher.select_holders(candidates, hashes)
+            query = batch.slice_queries(index, index + 1)
+            identifier_blocks.append((yield from self._rank_rows(matcher, holders, query)))
+            identifier_counts.append((yield from self._count_rows(matcher, holders)))
+            for possible_hashes in query.possible_identifiers:
+                has_possible_holders.append(
+                    (yield from matcher.has_possible_holder(candidates, holders, possible_hashes))
+                )
+        yield from matcher.probe_conditions()
         is_withheld = selection is NO_ROWS
         return BatchHits(
             block,
@@ -78,21 +82,9 @@ class ShardScan:
             field_kinds=self._find_field_kinds(selection) if selection and not is_withheld else (),
             is_withheld=is_withheld,
             is_ungrouped=bool(selection and requested and selection.group_by_case != requested.group_by_case),
+            has_possible_holders=tuple(has_possible_holders),
+            possible_conditions=tuple(sorted(matcher.possible_conditions)),
         )
-
-    def _apply_selection(self, selection: Selection) -> Steps[Snapshots]:
-        snapshots = self.snapshots
-        for ranges in (*map(encode_word_ranges, list_required_keys(selection.phrases)), *selection.clauses):
-            snapshots = yield from self._narrow_rows(snapshots, ranges)
-        return snapshots
-
-    def _narrow_rows(self, snapshots: Snapshots, ranges: bytes) -> Steps[Snapshots]:
-        narrowed = {}
-        for shard, rows in snapshots.items():
-            if (selected_rows := select_rows(self.views[shard], rows, ranges)) is not None:
-                narrowed[shard] = selected_rows
-            yield
-        return narrowed
 
     def _find_field_kinds(self, selection: Selection) -> tuple[int, ...]:
         shards = self.snapshots.items()
@@ -103,25 +95,24 @@ class ShardScan:
             for clause in selection.clauses
         )
 
-    def _count_rows(self, snapshots: Snapshots) -> Steps[int]:
-        if not (phrases := self._list_phrases()):
+    def _count_rows(self, matcher: RowMatcher, snapshots: Snapshots) -> Steps[int]:
+        if all(map(is_single_key, matcher.selection.phrases)):
             return sum([rows.live_count for rows in snapshots.values()])
-        candidates = ((shard, int(row)) for shard, rows in snapshots.items() for row in rows.find_live_rows())
         match_count = 0
-        for _, document in self._read_documents(candidates):
-            match_count += contains_phrases(document.text, phrases)
+        for shard_row, document in self._read_documents(list_live_rows(snapshots)):
+            match_count += matcher.verify_terms(shard_row, document)
             yield
         return match_count
 
-    def _rank_rows(self, snapshots: Snapshots, batch: QueryBatch) -> Steps[bytes]:
+    def _rank_rows(self, matcher: RowMatcher, snapshots: Snapshots, batch: QueryBatch) -> Steps[bytes]:
         if not snapshots:
             return join_hit_blocks([NO_HITS] * len(batch.limits))
-        if self.selection is None or not self.selection.needs_documents:
+        if not matcher.selection.group_by_case and all(map(is_single_key, matcher.selection.phrases)):
             return (yield from self._search_index(snapshots, batch, batch.limits))
         blocks = []
         for index in range(len(batch.limits)):
             query = batch.slice_queries(index, index + 1)
-            blocks.append((yield from self._rank_verified_rows(self.selection, snapshots, query)))
+            blocks.append((yield from self._rank_verified_rows(matcher, snapshots, query)))
         return join_hit_blocks(blocks)
 
     def _search_index(self, snapshots: Snapshots, batch: QueryBatch, limits: tuple[int, ...]) -> Steps[bytes]:
@@ -146,10 +137,10 @@ class ShardScan:
         return merge_hit_blocks(blocks, limits)
 
     def _rank_verified_rows(
-        self, selection: Selection, snapshots: Snapshots, query: QueryBatch
+        self, matcher: RowMatcher, snapshots: Snapshots, query: QueryBatch
     ) -> Steps[bytes]:
         """Keep the best rows that contain the phrases and, when grouping, are the first of their case."""
-        phrases, (limit,) = self._list_phrases(), query.limits
+        selection, (limit,) = matcher.selection, query.limits
         accepted: dict[object, ShardRow] = {}
         case_read_counts: Counter[str] = Counter()
         unread, depth, read_count = dict(snapshots), max(2 * limit, _MIN_DEPTH), 0
@@ -158,7 +149,7 @@ class ShardScan:
         ):
             for shard_row, document in self._read_documents(_filter_live_rows(unread, ranking), read_count):
                 read_count += 1
-                if not phrases or contains_phrases(document.text, phrases):
+                if matcher.verify_terms(shard_row, document):
                     case_id = get_case_id(document.metadata) if selection.group_by_case else None
                     accepted.setdefault(shard_row if case_id is None else case_id, shard_row)
                     if len(accepted) == limit:
@@ -178,14 +169,6 @@ class ShardScan:
             for shard, rows in snapshots.items()
         }
         return (yield from self._search_index(_toggle_rows(empty, accepted.values(), +1), query, (limit,)))
-
-    def _list_phrases(self) -> list[tuple[int, ...]]:
-        """Return the phrases that the term index cannot decide."""
-        return (
-            [phrase for phrase in self.selection.phrases if not is_single_key(phrase)]
-            if self.selection
-            else []
-        )
 
     def _read_documents(
         self, rows: Iterable[ShardRow], earlier_count: int = 0

@@ -72,6 +72,14 @@ def hash_possible_term(term: str) -> tuple[int, ...]:
     return () if values == hash_term(term) else values
 
 
+def select_single_values(term: Sequence[int]) -> tuple[int, ...]:
+    """Return a result of `hash_term` with only its readings of one key, such as an identifier."""
+    pairs = zip(_split_readings(term), _list_reading_keys(term), strict=True)
+    return tuple(value for reading, keys in pairs if len(keys) == 1 for value in (_NEXT_READING, *reading))[
+        1:
+    ]
+
+
 def count_term_words(term: Sequence[int]) -> int:
     """Return the number of words in a result of `hash_term`."""
     return max(map(len, _list_reading_keys(term)), default=0)

@@ -34,8 +34,3 @@ static inline int compare_keys(Key left, Key right) {
 
 /* Emits every word, amount and address, and every run of words that could be one identifier, ordered by start. */
 void emit_text_keys(const Text *text, WordKeyConsumer consume, void *context);
-
-/* Emits the scalars of a compact JSON object that are values of its fields or elements of such arrays.
- * Each is indexed under `low`, and equals the values up to `high`: a date without a time is its whole day.
- * A field that holds an array also emits the value 0 of ARRAY_KIND. */
-void emit_metadata_keys(const char *json, size_t length, KeyConsumer consume, void *context);

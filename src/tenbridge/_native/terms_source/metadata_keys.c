@@ -1,16 +1,18 @@
+#include "metadata_keys.h"
+
 #include <string.h>
 
 #include "hash.h"
-#include "keys.h"
+#include "patterns.h"
 
 /* `terms/conditions.py` repeats these two. */
 #define DIGITS_MASK UINT64_C(0x7ff)
 #define SPELLING_MASK UINT64_C(0xffffff)
 
-#define NO_BREAK_SPACE "\xc2\xa0"
 #define MICROSECONDS_PER_DAY INT64_C(86400000000)
 
 enum { LEADING_DIGIT_COUNT = 14, GROUP_DIGIT_COUNT = 3, MAX_EXPONENT = 20000, DATE_LENGTH = 10 };
+enum { AMOUNT_FRACTION_DIGITS = 2, UUID_GROUPS = 5 };
 
 typedef struct {
     const char *next, *end;
@@ -99,36 +101,111 @@ static Cursor read_string(Cursor *cursor) {
     return content;
 }
 
-/* Removes the zeros that end a fraction of one or two digits, as in "9000.00" and "12,50". */
-static Cursor trim_fraction(Cursor text) {
-    const char *fraction = text.end;
-    while (fraction > text.next && text.end - fraction < 2 && is_digit(fraction[-1])) fraction--;
-    if (fraction > text.next && (fraction[-1] == '.' || fraction[-1] == ','))
-        while (text.end[-1] == '0') text.end--;
-    return text;
+/* Returns the UTF-8 of a JSON string's content. The encoder writes "\uXXXX" for control characters only. */
+static Span unescape_string(MetadataReader *reader, Cursor content) {
+    size_t size = content.end - content.next;
+    if (!memchr(content.next, '\\', size)) return (Span){(const uint8_t *)content.next, size};
+    reader->value.size = 0;
+    while (content.next < content.end) {
+        char character = *content.next++;
+        if (character == '\\' && content.next < content.end) {
+            character = *content.next++;
+            for (int i = 0; character == 'u' && i < 4; i++) skip_any(&content, "0123456789abcdefABCDEF");
+            character = is_any_of(character, "nrtf") ? '\n' : is_any_of(character, "ub") ? ' ' : character;
+        }
+        append_bytes(&reader->value, &character, 1);
+    }
+    reader->has_failed |= reader->value.has_failed;
+    return (Span){reader->value.data, reader->value.size};
 }
 
-/* The bits above SPELLING_MASK ignore ASCII letter case, spaces and punctuation. So a string's other spellings,
- * such as "Fraud" for "fraud" and "9,000.00" for "9000", are in one key range. */
-static uint64_t hash_string(Cursor content) {
+static bool parse_value(MetadataReader *reader, Span value, bool splits_at_zero_width_space) {
+    reader->has_failed |= !parse_text(&reader->text, value, reader->table, splits_at_zero_width_space);
+    return !reader->has_failed;
+}
+
+/* Returns `end` without the zeros that end a fraction of one or two digits, as in "9000.00" and "12,50". */
+static const uint32_t *trim_fraction(const uint32_t *start, const uint32_t *end) {
+    const uint32_t *fraction = end;
+    while (fraction > start && end - fraction < 2 && is_ascii_digit(fraction[-1])) fraction--;
+    if (is_any_of(fraction[-1], ".,"))
+        while (end[-1] == '0') end--;
+    return end;
+}
+
+/* The bits above SPELLING_MASK ignore what folding does, and also spaces, ASCII punctuation and leading zeros. So a
+ * string's other spellings, such as "Fraud" for "fraud" and "9,000.00" for "9000", are in one key range.
+ * `text` is `content`, folded. */
+static uint64_t hash_string(Cursor content, const Text *text) {
+    const uint32_t *next = (const uint32_t *)text->characters.data + 1;
+    const uint32_t *end = next + text->characters.size / sizeof *next - 2;
+    while (next < end && end[-1] <= ' ') end--;
+    while (next < end && (*next <= ' ' || (*next == '0' && is_ascii_digit(next[1])))) next++;
     uint64_t hash = HASH_SEED;
-    for (Cursor text = trim_fraction(content); text.next < text.end; text.next++) {
-        uint8_t byte = *text.next, lower = byte | 0x20;
-        bool is_space = text.next + 1 < text.end && (byte == '\\' ? strchr("nrtf", text.next[1]) != NULL
-                                                                  : !memcmp(text.next, NO_BREAK_SPACE, 2));
-        if (is_space) text.next++;
-        else if ('a' <= lower && lower <= 'z') hash = extend_hash(hash, lower);
-        else if (byte >= 0x80 || is_digit(*text.next)) hash = extend_hash(hash, byte);
-    }
+    for (end = trim_fraction(next, end); next < end; next++)
+        if (*next >= 0x80 || *next - 'a' < 26 || is_ascii_digit(*next)) hash = extend_hash(hash, *next);
+    /* Folding maps every currency symbol to "$", but a lone "€" is no spelling of "£". */
+    bool is_symbol = hash == HASH_SEED;
+    for (const char *byte = content.next; is_symbol && byte < content.end; byte++)
+        if (*byte & 0x80) hash = extend_hash(hash, (uint8_t)*byte);
     return (hash & ~SPELLING_MASK) | (hash_bytes(content) & SPELLING_MASK);
 }
 
-static KeyRange create_point(uint64_t field, uint64_t value) { return (KeyRange){field, value, value}; }
+static void emit_point(MetadataReader *reader, int kind, uint64_t value) {
+    reader->consume(reader->context, (KeyRange){reader->field | kind, value, value});
+}
 
-static void emit_string(uint64_t field, Cursor content, KeyConsumer consume, void *context) {
+/* Returns the first word of the UUID that `word` is a group of, or NULL. */
+static const Word *find_uuid_start(const Text *text, const Word *word) {
+    static const uint32_t lengths[UUID_GROUPS] = {8, 4, 4, 4, 12};
+    for (const Word *first = word; first >= text->words && word - first < UUID_GROUPS; first--) {
+        size_t count = 0;
+        while (count < UUID_GROUPS && first[count].length == lengths[count] && first[count].is_group &&
+               (!count || first[count].separator == '-'))
+            count++;
+        if (count == UUID_GROUPS) return first;
+    }
+    return NULL;
+}
+
+/* The random groups of a UUID identify nothing by themselves, and their keys would take 280 bytes. */
+static bool splits_uuid(const Text *text, const Word *first, const Word *stop) {
+    const Word *first_uuid = find_uuid_start(text, first), *last_uuid = find_uuid_start(text, stop - 1);
+    return (first_uuid && first_uuid != first) || (last_uuid && last_uuid + UUID_GROUPS != stop);
+}
+
+/* Words and small amounts would cost memory, and `find_identifiers` never looks them up. */
+static void emit_identifier_key(void *context, WordKey key) {
+    MetadataReader *reader = context;
+    const Word *first = reader->text.words + key.start, *stop = reader->text.words + key.stop;
+    Amount amount;
+    if (!is_identifier(join_words(first, stop)) && find_ip_address_stop(first) != stop) return;
+    if (stop[-1].continues_amount && read_amount(first, &amount) && amount.integer_digit_count < MIN_LENGTH) return;
+    if (splits_uuid(&reader->text, first, stop)) return;
+    reader->consume(reader->context, (KeyRange){create_identifier_field(key.hash), reader->field, reader->field});
+}
+
+/* As in a text, a zero-width space has two readings. */
+static void emit_identifiers(MetadataReader *reader, Span value) {
+    if (!parse_value(reader, value, false)) return;
+    if (join_words(reader->text.words, reader->text.end).digit_count < MIN_DIGITS) return;
+    emit_text_keys(&reader->text, emit_identifier_key, reader);
+    if (reader->text.has_zero_width_space && parse_value(reader, value, true))
+        emit_text_keys(&reader->text, emit_identifier_key, reader);
+}
+
+/* A date is no identifier. A nested string cannot be filtered. */
+static void emit_string(MetadataReader *reader, Cursor content, bool is_nested) {
     uint64_t instant, duration = content.end - content.next == DATE_LENGTH ? MICROSECONDS_PER_DAY : 1;
-    if (parse_date(content, &instant)) consume(context, (KeyRange){field | DATE_KIND, instant, instant + duration - 1});
-    else consume(context, create_point(field | STRING_KIND, hash_string(content)));
+    if (parse_date(content, &instant)) {
+        if (!is_nested)
+            reader->consume(reader->context, (KeyRange){reader->field | DATE_KIND, instant, instant + duration - 1});
+        return;
+    }
+    Span value = unescape_string(reader, content);
+    reader->has_failed |= !is_nested && !fold_text(&reader->text, value, reader->table, false);
+    if (!is_nested && !reader->has_failed) emit_point(reader, STRING_KIND, hash_string(content, &reader->text));
+    if (reader->emits_identifiers) emit_identifiers(reader, value);
 }
 
 /* Reduces an unsigned JSON number to its significant digits, and returns the exponent of 0.DIGITS. */
@@ -159,47 +236,67 @@ static uint64_t append_digits(uint64_t value, Cursor *digits, int count) {
 /* A number is a sequence of keys, and numbers compare as those sequences do, at any precision. The first key holds the
  * sign, the exponent and the leading digits. Each further key holds a hash of the earlier keys, and the next digits
  * under DIGITS_MASK. So the last key alone identifies the number. */
-static void emit_number(uint64_t field, Cursor number, KeyConsumer consume, void *context) {
+static void emit_number(MetadataReader *reader, Cursor number) {
     bool is_negative = skip_any(&number, "-");
     uint64_t biased_exponent = MAX_EXPONENT + normalize_number(&number), zero = UINT64_C(1) << 63;
     uint64_t magnitude = number.next < number.end ? append_digits(biased_exponent, &number, LEADING_DIGIT_COUNT) : 0;
     uint64_t value = is_negative ? zero - magnitude : zero + magnitude;
-    consume(context, create_point(field | NUMBER_KIND, value));
+    emit_point(reader, NUMBER_KIND, value);
     for (uint64_t hash = HASH_SEED; number.next < number.end;) {
         hash = extend_hash(hash, value);
         magnitude = append_digits(0, &number, GROUP_DIGIT_COUNT);
         value = is_negative ? DIGITS_MASK - magnitude : magnitude;
-        consume(context, create_point(field | DIGITS_KIND, (hash & ~DIGITS_MASK) | value));
+        emit_point(reader, DIGITS_KIND, (hash & ~DIGITS_MASK) | value);
     }
 }
 
-static void emit_literal(uint64_t field, Cursor literal, KeyConsumer consume, void *context) {
-    char first = *literal.next;
-    if (first == 'n') consume(context, create_point(field | NULL_KIND, 0));
-    else if (first == 't' || first == 'f') consume(context, create_point(field | BOOLEAN_KIND, first == 't'));
-    else emit_number(field, literal, consume, context);
+/* Reads a number as plain digits. Only an amount's fraction is kept: that of 0.87341298 is no account number. */
+static void emit_number_identifiers(MetadataReader *reader, Cursor number) {
+    skip_any(&number, "-");
+    int64_t integer_length = normalize_number(&number), size = 0;
+    if (integer_length < MIN_LENGTH || integer_length > MAX_LENGTH) return;
+    uint8_t digits[MAX_LENGTH + 1 + AMOUNT_FRACTION_DIGITS];
+    while (size < integer_length || (number.next < number.end && size <= integer_length + AMOUNT_FRACTION_DIGITS)) {
+        if (size == integer_length) digits[size++] = '.';
+        skip_any(&number, ".");
+        digits[size++] = number.next < number.end ? *number.next++ : '0';
+    }
+    emit_identifiers(reader, (Span){digits, number.next < number.end ? integer_length : size});
 }
 
-void emit_metadata_keys(const char *json, size_t length, KeyConsumer consume, void *context) {
-    Cursor cursor = {json, json + length};
-    uint64_t field = 0;
+static void emit_literal(MetadataReader *reader, Cursor literal, bool is_nested) {
+    char first = *literal.next;
+    if (reader->emits_identifiers && !is_any_of(first, "ntf")) emit_number_identifiers(reader, literal);
+    if (is_nested) return;
+    if (first == 'n') emit_point(reader, NULL_KIND, 0);
+    else if (first == 't' || first == 'f') emit_point(reader, BOOLEAN_KIND, first == 't');
+    else emit_number(reader, literal);
+}
+
+void emit_metadata_keys(MetadataReader *reader, Span json) {
+    Cursor cursor = {(const char *)json.data, (const char *)json.data + json.size};
+    reader->field = 0;
     for (int object_depth = 0; cursor.next < cursor.end;) {
         if (*cursor.next == '"') {
             Cursor content = read_string(&cursor);
-            if (object_depth != 1) continue;
-            if (skip_any(&cursor, ":")) field = hash_bytes(content) << KIND_BITS;
-            else emit_string(field, content, consume, context);
+            if (object_depth == 1 && skip_any(&cursor, ":")) reader->field = hash_bytes(content) << KIND_BITS;
+            else emit_string(reader, content, object_depth != 1);
         } else if (skip_any(&cursor, "{")) {
             object_depth++;
         } else if (skip_any(&cursor, "}")) {
             object_depth--;
         } else if (skip_any(&cursor, "[")) {
-            if (object_depth == 1) consume(context, create_point(field | ARRAY_KIND, 0));
+            if (object_depth == 1) emit_point(reader, ARRAY_KIND, 0);
         } else if (!skip_any(&cursor, "],: ")) {
             Cursor literal = {cursor.next++, NULL};
             while (cursor.next < cursor.end && !strchr(",]}", *cursor.next)) cursor.next++;
             literal.end = cursor.next;
-            if (object_depth == 1) emit_literal(field, literal, consume, context);
+            emit_literal(reader, literal, object_depth != 1);
         }
     }
+}
+
+void free_metadata_reader(MetadataReader *reader) {
+    free(reader->value.data);
+    free_text(&reader->text);
 }

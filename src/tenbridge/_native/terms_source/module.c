@@ -4,6 +4,7 @@
 
 #include "background.h"
 #include "checksummed_mapping.h"
+#include "metadata_keys.h"
 #include "postings.h"
 #include "records.h"
 #include "text_bindings.h"
@@ -158,9 +159,17 @@ static PyObject *bind_merge_segments(PyObject *Py_UNUSED(module), PyObject *argu
     return result;
 }
 
-/* Returns the posting bytes of the keys in `ranges`. With a `bitmap`, also sets their rows below `row_count`. */
+/* `fields` holds the hashes of the visible fields' names. Its `data` is NULL if all fields are visible. */
+static bool is_key_visible(Key key, Span fields) {
+    if (!fields.data || !is_identifier_key(key)) return true;
+    for (size_t offset = 0; offset + sizeof key.value <= fields.size; offset += sizeof key.value)
+        if (!memcmp(fields.data + offset, &key.value, sizeof key.value)) return true;
+    return false;
+}
+
+/* Returns the posting bytes of the visible keys in `ranges`. With a `bitmap`, also sets their rows below `row_count`. */
 static size_t visit_ranges(Segment *segments, size_t segment_count, const char *ranges, size_t range_bytes,
-                           uint8_t *bitmap, size_t row_count) {
+                           Span visible_fields, uint8_t *bitmap, size_t row_count) {
     size_t posting_bytes = 0, indexes[MAX_SEARCHED_SEGMENTS];
     for (size_t offset = 0; offset + sizeof(KeyRange) <= range_bytes; offset += sizeof(KeyRange)) {
         KeyRange range;
@@ -173,6 +182,7 @@ static size_t visit_ranges(Segment *segments, size_t segment_count, const char *
             size_t first = indexes[i % MAX_SEARCHED_SEGMENTS], index = first;
             const uint8_t *postings_end = NULL;
             for (; index < segment->header.key_count && compare_keys(segment->keys[index], high) <= 0; index++) {
+                if (!is_key_visible(segment->keys[index], visible_fields)) continue;
                 PostingReader reader = open_postings(segment, index);
                 posting_bytes += reader.end - reader.next;
                 if (!bitmap && posting_bytes >= MAX_COUNTED_BYTES) break;
@@ -191,14 +201,16 @@ static PyObject *count_posting_bytes(PyObject *Py_UNUSED(module), PyObject *argu
     PyObject *contents;
     const char *ranges;
     Py_ssize_t range_bytes;
-    if (!PyArg_ParseTuple(arguments, "O!y#", &PyTuple_Type, &contents, &ranges, &range_bytes)) return NULL;
+    Span fields = {0};
+    if (!PyArg_ParseTuple(arguments, "O!y#|z#", &PyTuple_Type, &contents, &ranges, &range_bytes, &fields.data, &fields.size))
+        return NULL;
     Segment *segments = parse_segments(contents);
     if (!segments) return NULL;
     size_t row_count = 0;
     for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(contents); i++) row_count += segments[i].header.stop - segments[i].header.start;
     bool is_slow = range_bytes > MAX_RANGE_BYTES_WITH_GIL || row_count > MAX_ROWS_WITH_GIL;
     PyThreadState *thread = is_slow ? PyEval_SaveThread() : NULL;
-    size_t posting_bytes = visit_ranges(segments, PyTuple_GET_SIZE(contents), ranges, range_bytes, NULL, 0);
+    size_t posting_bytes = visit_ranges(segments, PyTuple_GET_SIZE(contents), ranges, range_bytes, fields, NULL, 0);
     if (thread) PyEval_RestoreThread(thread);
     return finish_read(contents, segments, PyLong_FromSize_t(posting_bytes));
 }
@@ -225,7 +237,9 @@ static PyObject *select_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Py_ssize_t range_bytes;
     unsigned int row_count;
     Py_buffer mask;
-    if (!PyArg_ParseTuple(arguments, "O!y#y*I", &PyTuple_Type, &contents, &ranges, &range_bytes, &mask, &row_count))
+    Span fields = {0};
+    if (!PyArg_ParseTuple(arguments, "O!y#y*I|z#", &PyTuple_Type, &contents, &ranges, &range_bytes, &mask, &row_count,
+                          &fields.data, &fields.size))
         return NULL;
     Py_ssize_t size = ((Py_ssize_t)row_count + 7) / 8, padded_size = (size + 8) & ~(Py_ssize_t)7;
     Segment *segments = parse_segments(contents);
@@ -234,7 +248,7 @@ static PyObject *select_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
         uint8_t *bits = (uint8_t *)PyBytes_AS_STRING(bitmap);
         PyThreadState *thread = PyEval_SaveThread();
         memset(bits, 0, padded_size);
-        visit_ranges(segments, PyTuple_GET_SIZE(contents), ranges, range_bytes, bits, row_count);
+        visit_ranges(segments, PyTuple_GET_SIZE(contents), ranges, range_bytes, fields, bits, row_count);
         Py_ssize_t count = intersect_bitmaps(bits, mask.buf, size);
         PyEval_RestoreThread(thread);
         result = Py_BuildValue("Nn", bitmap, count);
@@ -312,11 +326,14 @@ static void sort_distinct_ranges(Buffer *buffer) {
 }
 
 static PyObject *encode_ranges(PyObject *arguments, bool is_value_set) {
-    const char *json;
-    Py_ssize_t length;
-    if (!PyArg_ParseTuple(arguments, "y#", &json, &length)) return NULL;
+    Span json;
+    FoldingTable table;
+    if (!PyArg_ParseTuple(arguments, "y#O&", &json.data, &json.size, convert_folding_table, &table)) return NULL;
     Buffer ranges = {0};
-    emit_metadata_keys(json, length, is_value_set ? append_last_range : append_range, &ranges);
+    MetadataReader reader = {&table, is_value_set ? append_last_range : append_range, .context = &ranges};
+    emit_metadata_keys(&reader, json);
+    free_metadata_reader(&reader);
+    ranges.has_failed |= reader.has_failed;
     if (is_value_set) sort_distinct_ranges(&ranges);
     PyObject *result =
         ranges.has_failed ? PyErr_NoMemory() : PyBytes_FromStringAndSize((char *)ranges.data, ranges.size);

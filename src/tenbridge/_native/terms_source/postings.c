@@ -4,6 +4,7 @@
 #include <string.h>
 
 #include "hash.h"
+#include "metadata_keys.h"
 
 enum { MAX_VARINT_BYTES = 5, MIN_SLOT_COUNT = 256, MIN_INTERPOLATED_KEY_COUNT = 1 << 16, INTERPOLATION_STEPS = 3 };
 
@@ -247,6 +248,7 @@ static void add_split_text(Builder *builder, Text *text, Span content, const Fol
 bool build_segment(Writer *writer, const Source *sources, size_t source_count, const FoldingTable *table) {
     Builder builder = {0};
     Text text = {0};
+    MetadataReader metadata = {table, add_metadata_key, &builder, .emits_identifiers = true};
     for (size_t i = source_count; i--;) {
         builder.row = sources[i].row;
         if (builder.occurrences.has_failed |= !parse_text(&text, sources[i].text, table, false)) break;
@@ -255,10 +257,11 @@ bool build_segment(Writer *writer, const Source *sources, size_t source_count, c
         emit_text_keys(&text, add_word_key, &builder);
         /* As in list_variants of encoder/folding.py. */
         if (text.has_zero_width_space) add_split_text(&builder, &text, sources[i].text, table);
-        emit_metadata_keys((const char *)sources[i].metadata.data, sources[i].metadata.size, add_metadata_key, &builder);
+        emit_metadata_keys(&metadata, sources[i].metadata);
     }
     free_text(&text);
-    bool is_complete = !builder.occurrences.has_failed &&
+    free_metadata_reader(&metadata);
+    bool is_complete = !builder.occurrences.has_failed && !metadata.has_failed &&
                        builder.occurrences.size / sizeof(Occurrence) < UINT32_MAX && sort_slots(&builder);
     if (is_complete) write_slots(writer, &builder);
     free(builder.slots);

@@ -63,7 +63,9 @@ static void fold_code_point(Text *text, const FoldingTable *table, uint32_t code
         if (classify_character(table, *next) != IGNORED) append_character(text, *next, source_index);
 }
 
-static bool fold_text(Text *text, Span content, const FoldingTable *table, bool splits_at_zero_width_space) {
+bool fold_text(Text *text, Span content, const FoldingTable *table, bool splits_at_zero_width_space) {
+    text->characters.size = text->source_indexes.size = text->word_buffer.size = 0;
+    text->has_zero_width_space = false;
     uint32_t source_index = 0;
     append_character(text, 0, source_index);
     while (content.size) {
@@ -213,8 +215,6 @@ static bool split_words(Text *text, const FoldingTable *table) {
 }
 
 bool parse_text(Text *text, Span content, const FoldingTable *table, bool splits_at_zero_width_space) {
-    text->characters.size = text->source_indexes.size = text->word_buffer.size = 0;
-    text->has_zero_width_space = false;
     if (!fold_text(text, content, table, splits_at_zero_width_space) || !split_words(text, table)) return false;
     Word *words = (Word *)text->word_buffer.data + 1;
     Word *end = (Word *)(text->word_buffer.data + text->word_buffer.size) - PADDING_WORDS;

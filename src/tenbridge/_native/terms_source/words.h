@@ -46,6 +46,8 @@ typedef struct {
 
 /* `content` is UTF-8. Reuses the buffers of `text`, and returns false when out of memory. */
 bool parse_text(Text *text, Span content, const FoldingTable *table, bool splits_at_zero_width_space);
+/* The first step of parse_text: sets the characters, but not the words. */
+bool fold_text(Text *text, Span content, const FoldingTable *table, bool splits_at_zero_width_space);
 void free_text(Text *text);
 
 /* Set in an element of `source_indexes` if folding changed the character. */

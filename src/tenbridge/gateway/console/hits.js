@@ -15,13 +15,13 @@ import {
 
 const PREVIEW_LENGTH = 420;
 
-export const createHitList = (hits, identity, ranking) =>
+export const createHitList = (hits, identity, ranking, holdsIdentifier) =>
   createText(
     "ol.card.list",
-    hits.map((hit) => createHit(hit, identity, ranking)),
+    hits.map((hit) => createHit(hit, identity, ranking, holdsIdentifier)),
   );
 
-function createHit(hit, identity, ranking) {
+function createHit(hit, identity, ranking, holdsIdentifier) {
   const isOwn = hit.site === identity.site;
   const action = createElement("span.action");
   const onRequested = () =>
@@ -40,13 +40,15 @@ function createHit(hit, identity, ranking) {
       createText("span.score", `score ${hit.score.toFixed(2)}`),
       action,
     ),
-    ranking === "hybrid" && createText("p.muted.matches", describeMatches(hit.matched_terms)),
+    ranking === "hybrid" && createText("p.muted.matches", describeMatches(hit.matched_terms, holdsIdentifier)),
     isOwn && createPreview(hit.text ?? ""),
     createMetadata(hit.metadata),
   );
 }
 
-function describeMatches(terms) {
+/** An identifier in a field or in another spelling is no scored word. */
+function describeMatches(terms, holdsIdentifier) {
+  if (holdsIdentifier && !terms?.length) return "Holds the identifier in its text or in a field.";
   if (!terms) return "This bank does not say which words match.";
   return terms.length ? `Contains: ${terms.join(", ")}` : "Contains none of the scored words as typed.";
 }

@@ -6,6 +6,8 @@ import { createMissingList, formatCount } from "./format.js";
 import { createHitList } from "./hits.js";
 
 const MAX_HIT_COUNT = 1_000;
+const IDENTIFIER_SCOPE =
+  "Identifiers are searched in the text, in all fields of your bank, and in the fields that other banks release.";
 
 /** A bank that withholds a field counts as covered, but none of its documents was compared. */
 const listUnsearchedSites = (response) => [
@@ -57,9 +59,10 @@ export function createResults(response, request, identity, holderOptions) {
   // A number in a sentence may be an amount, so its absence is not the answer to the query.
   const hasOtherWords = countAlphanumerics(request.query) > countAlphanumerics(identifiers.join(""));
   if (!response.identifier_hits || (hasOtherWords && !identifierHits.length)) {
-    const note =
-      `None of the searched documents contains the identifier ${identifiers.join(" or ")}.` +
-      `${describeRestriction(request)}${describeUnsearchedSites(response)}`;
+    const absence = response.notices?.length
+      ? `The identifier ${identifiers.join(" or ")} was not found as typed. See the notice above.`
+      : `None of the searched documents contains the identifier ${identifiers.join(" or ")}.`;
+    const note = `${absence} ${IDENTIFIER_SCOPE}${describeRestriction(request)}${describeUnsearchedSites(response)}`;
     return createSection(title, identifiers.length > 0 && createText("p.muted", note), similarHits);
   }
   return [
@@ -77,8 +80,10 @@ const countAlphanumerics = (text) => text.replace(/[^\p{L}\p{N}]/gu, "").length;
 const createSection = (title, ...children) =>
   createElement("section", { "aria-label": title }, createText("h2", title), createText("div.stack", children));
 
-const createHitsOrAbsence = (hits, response, request, identity) =>
-  hits.length ? createHitList(hits, identity, response.ranking) : createText("p.card.empty", describeAbsence(response, request));
+const createHitsOrAbsence = (hits, response, request, identity, holdsIdentifier = false) =>
+  hits.length
+    ? createHitList(hits, identity, response.ranking, holdsIdentifier)
+    : createText("p.card.empty", describeAbsence(response, request));
 
 function describeUnsearchedSites(response) {
   const missingNames = listUnsearchedSites(response).map(({ site }) => site);
@@ -122,8 +127,8 @@ function createIdentifierSection(response, request, identity, { selectedHolder, 
     const grouping = request.group_by ? " Only the best hit of each case is listed." : "";
     return [
       hits.length > 0 && createText("p.muted", `Showing ${counts} at ${banks}.${grouping}`),
-      createHitsOrAbsence(hits, listedResponse, listedRequest, identity),
-      request.filter && createText("p.muted", describeRestriction(request)),
+      createHitsOrAbsence(hits, listedResponse, listedRequest, identity, true),
+      createText("p.muted", `${IDENTIFIER_SCOPE}${describeRestriction(request)}`),
     ];
   }
 

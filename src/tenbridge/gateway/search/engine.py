@@ -228,15 +228,18 @@ class SearchEngine:
         for query, lexical in zip_longest(queries, lexical_queries):
             query.lexical = lexical
         identifiers = tuple([query.identifiers.hashes for query in queries])
+        possible_identifiers = tuple([query.identifiers.possible_hashes for query in queries])
+        has_possible_identifiers = any(possible_identifiers)
         batch = QueryBatch(
             record.active.version,
             record.active.sha256,
             vectors,
             tuple([query.request.k for query in queries]),
             scope.options,
-            identifiers if any(identifiers) else (),
+            identifiers if has_possible_identifiers or any(identifiers) else (),
             tuple([lexical.content for lexical in lexical_queries]),
             b"" if queries[0].classify_cost() is CostClass.SHORT else queries[0].origin.pseudonym,
+            possible_identifiers if has_possible_identifiers else (),
         )
         request = SiteRequest(batch, None, _encode([query.origin for query in queries]))
         cost_class, required_count = (

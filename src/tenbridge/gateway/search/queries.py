@@ -11,7 +11,13 @@ from tenbridge.gateway.search.admission import AdmissionController
 from tenbridge.gateway.search.outcome import Outcome
 from tenbridge.protocol.api import DEFAULT_RANKING, Ranking, SearchRequest
 from tenbridge.protocol.audit import QueryOrigin
-from tenbridge.protocol.search import MAX_SHORT_IDENTIFIERS, MAX_SHORT_K, CostClass, SearchOptions
+from tenbridge.protocol.search import (
+    MAX_SHORT_IDENTIFIERS,
+    MAX_SHORT_K,
+    CostClass,
+    SearchOptions,
+    count_identifiers,
+)
 from tenbridge.terms.filters import SITE_KEY, create_selection, read_site_filter
 from tenbridge.terms.text import find_identifiers
 
@@ -105,16 +111,19 @@ class Query:
         options = self.scope.options
         return not (
             self.request.k > MAX_SHORT_K
-            or len(self.identifiers.hashes) > MAX_SHORT_IDENTIFIERS
+            or self._count_identifiers() > MAX_SHORT_IDENTIFIERS
             or len(self.request.query) > MAX_BATCHED_QUERY_CHARACTERS
             or options.is_bulk
             or (options.selection is not None and options.selection.needs_documents)
         )
 
     def classify_cost(self) -> CostClass:
-        return self.scope.options.classify_cost(self.request.k, len(self.identifiers.hashes))
+        return self.scope.options.classify_cost(self.request.k, self._count_identifiers())
 
     def mark_as_bulk(self) -> None:
         self.scope = self.scope._replace(
             options=replace(self.scope.options, is_bulk=True, defers_documents=False)
         )
+
+    def _count_identifiers(self) -> int:
+        return count_identifiers(self.identifiers.hashes, self.identifiers.possible_hashes)

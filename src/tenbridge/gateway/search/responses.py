@@ -13,7 +13,12 @@ from tenbridge.limits import MAX_RESPONSE_DOCUMENT_BYTES
 from tenbridge.protocol.api import Hit, IdentifierSite, Notice, SearchResponse
 from tenbridge.protocol.documents import decode_document
 from tenbridge.storage.cases import get_case_id
-from tenbridge.terms.notices import explain_identifiers, explain_search
+from tenbridge.terms.notices import (
+    explain_identifiers,
+    explain_possible_matches,
+    explain_search,
+    explain_unscored_query,
+)
 
 _decode_metadata = msgspec.json.Decoder(dict).decode
 
@@ -104,6 +109,16 @@ class ResponseBuilder:
             has_hits=bool(hits),
         )
         notices += explain_identifiers(query.identifiers, bool(identifier_hits))
+        if selected or query.identifiers.possible_hashes:
+            holder_sites = [
+                site
+                for site, site_hits in zip(outcome.covered_sites, outcome.site_hits, strict=True)
+                if any(site_hits.has_possible_holders[index : index + 1])
+            ]
+            conditions = {site: each.possible_conditions for site, each in selected.items()}
+            notices += explain_possible_matches(request, query.identifiers, holder_sites, conditions)
+        if query.lexical is not None and not query.lexical.content:
+            notices += explain_unscored_query(request)
         if limited_sites := list_limited_sites(outcome):
             notices.append(Notice("read_limit", describe_read_limit(limited_sites)))
         if outcome.failures.get(self._own_site) == "refused":

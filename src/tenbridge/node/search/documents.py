@@ -13,8 +13,9 @@ from tenbridge.protocol.documents import Document, decode_document
 from tenbridge.protocol.search import BatchHits, QueryBatch
 from tenbridge.storage.cases import CASE_FIELD, get_case_id
 from tenbridge.storage.document_store import DocumentStore
+from tenbridge.terms.matching import ShardRow, Steps
 from tenbridge.terms.release import release_document
-from tenbridge.terms.scan import ShardRow, ShardScan, Steps
+from tenbridge.terms.scan import ShardScan
 
 T = TypeVar("T")
 

@@ -29,7 +29,8 @@ from tenbridge.protocol.search import (
     ShardRequest,
 )
 from tenbridge.service import TaskSet
-from tenbridge.terms.scan import ShardScan, Steps
+from tenbridge.terms.matching import Steps
+from tenbridge.terms.scan import ShardScan
 
 logger = logging.getLogger(__name__)
 

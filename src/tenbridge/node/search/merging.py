@@ -26,11 +26,14 @@ def join_queries(parts: Sequence[BatchHits]) -> BatchHits:
         identifier_block=first.identifier_block
         and join_hit_blocks([part.identifier_block for part in parts]),
         identifier_counts=tuple(chain(*[part.identifier_counts for part in parts])),
+        has_possible_holders=tuple(chain(*[part.has_possible_holders for part in parts])),
+        possible_conditions=_collect_possible_conditions(parts),
     )
 
 
 def append_empty_queries(hits: BatchHits, query_count: int) -> BatchHits:
     empty_hits = BatchHits(NO_HITS, None, NO_HITS, (0,) if hits.identifier_counts else ())
+    empty_hits = replace(empty_hits, has_possible_holders=(False,) if hits.has_possible_holders else ())
     return join_queries([hits, *[empty_hits] * query_count])
 
 
@@ -48,6 +51,10 @@ def merge_shards(batch: QueryBatch, parts: Sequence[BatchHits], shard_count: int
         and merge_hit_blocks([part.identifier_block for part in parts], limits),
         identifier_counts=tuple(map(sum, zip(*[part.identifier_counts for part in parts], strict=True))),
         field_kinds=tuple(reduce(operator.or_, masks) for masks in field_kinds),
+        has_possible_holders=tuple(
+            map(any, zip(*[part.has_possible_holders for part in parts], strict=True))
+        ),
+        possible_conditions=_collect_possible_conditions(parts),
         # Only the replicas of shard 0 are certain to have the current policy.
         has_lost_data=any(part.has_lost_data for part in parts),
     )
@@ -72,6 +79,10 @@ def _strip_repeated_cases(records: Iterable[tuple[str, bytes]]) -> Iterator[tupl
             record = create_reduced_record(case_id)
         case_ids.add(case_id)
         yield document_id, record
+
+
+def _collect_possible_conditions(parts: Sequence[BatchHits]) -> tuple[int, ...]:
+    return tuple(sorted({index for part in parts for index in part.possible_conditions}))
 
 
 def _collect_documents(parts: Sequence[BatchHits]) -> dict[str, bytes] | None:

@@ -127,4 +127,5 @@ def _create_scan(node: NodeSnapshot, batch: QueryBatch, plan: SearchPlan) -> Sha
         snapshots,
         {shard: replica.term_view for shard, replica in replicas.items() if _needs_terms(batch)},
         {shard: replica.open_reader() for shard, replica in replicas.items() if needs_readers},
+        plan.released_fields,
     )

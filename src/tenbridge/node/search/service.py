@@ -112,9 +112,8 @@ class SearchService:
             raise
         batch = request.batch
         query_count = len(batch.limits)
-        if {len(batch.identifiers), len(batch.scored_terms)} - {0, query_count} or len(batch.vectors) % (
-            query_count or 1
-        ):
+        lengths = {len(batch.identifiers), len(batch.possible_identifiers), len(batch.scored_terms)}
+        if lengths - {0, query_count} or len(batch.vectors) % (query_count or 1):
             self._record_dropped_request(call, request)
             raise InvalidRequestError(
                 f"vectors, identifiers or scored_terms does not fit query_count={query_count}"

@@ -1,0 +1,202 @@
+"""Decides which rows match terms, filters and identifiers, and which may match in another reading.
+
+Everything here starts from the rows that the caller may see, and reads only the fields that it may see.
+Generators yield wherever a scan may be suspended or stopped.
+"""
+
+from collections.abc import Generator, Iterable, Iterator, Mapping, Sequence
+from dataclasses import replace
+from itertools import zip_longest
+from typing import TypeVar
+
+import msgspec
+
+from tenbridge.index.bitmaps import count_set_bits
+from tenbridge.protocol.documents import Document
+from tenbridge.protocol.search import Selection, is_single_key
+from tenbridge.storage.document_store import DocumentReader
+from tenbridge.storage.rows import RowSnapshot
+from tenbridge.terms.conditions import encode_identifier_ranges, encode_word_ranges, select_rows
+from tenbridge.terms.release import release_document
+from tenbridge.terms.shard_terms import TermView
+from tenbridge.terms.text import contains_phrases, list_required_keys, select_single_values
+
+T = TypeVar("T")
+Steps = Generator[None, None, T]
+Snapshots = Mapping[int, RowSnapshot]
+ShardRow = tuple[int, int]
+Term = tuple[int, ...]
+
+# A notice is worth no long scan. If this many candidates leave it undecided, the match counts as possible.
+MAX_PROBE_READ_COUNT = 1_000
+
+_decode_metadata = msgspec.json.Decoder(dict, float_hook=str).decode
+
+
+class RowMatcher:
+    """Serves one scan of `snapshots`. `released_fields` is None if the caller sees every field.
+
+    `possible_conditions` collects the indexes, among the selection's phrases and then its clauses, of the
+    conditions that some row satisfies only in another reading.
+    """
+
+    def __init__(
+        self,
+        selection: Selection,
+        snapshots: Snapshots,
+        views: Mapping[int, TermView],
+        readers: Mapping[int, DocumentReader],
+        released_fields: frozenset[str] | None,
+    ) -> None:
+        self.selection = selection
+        self.possible_conditions: set[int] = set()
+        self._snapshots = snapshots
+        self._views = views
+        self._readers = readers
+        self._released_fields = released_fields
+        self._possible_terms = [
+            possible_term or term
+            for term, possible_term in zip_longest(
+                selection.phrases, selection.possible_phrases[: len(selection.phrases)]
+            )
+        ]
+        self._metadata_holders: dict[tuple[int, Term], RowSnapshot | None] = {}
+
+    def select_candidates(self) -> Steps[Snapshots]:
+        """Return the rows that have the selection's keys. `verify_terms` decides its phrases."""
+        ranges = [*_encode_terms(self.selection.phrases), *self.selection.clauses]
+        return (yield from self._narrow_rows(self._snapshots, ranges))
+
+    def select_holders(self, snapshots: Snapshots, hashes: Sequence[int]) -> Steps[Snapshots]:
+        """Return the rows with one of the identifier `hashes` in their text or visible metadata."""
+        if not hashes:
+            return {}
+        ranges = encode_word_ranges(hashes) + encode_identifier_ranges(hashes)
+        return (yield from self._narrow_rows(snapshots, [ranges]))
+
+    def verify_terms(self, shard_row: ShardRow, document: Document) -> bool:
+        """Return whether a candidate contains every term, and record those that it may contain."""
+        terms = self.selection.phrases
+        if self._contains_terms(shard_row, document, terms):
+            return True
+        if self.selection.possible_phrases and self._contains_terms(
+            shard_row, document, self._possible_terms
+        ):
+            self.possible_conditions.update(
+                index
+                for index, term in enumerate(terms)
+                if not self._contains_terms(shard_row, document, [term])
+            )
+        return False
+
+    def has_possible_holder(
+        self, candidates: Snapshots, holders: Snapshots, possible_hashes: Sequence[int]
+    ) -> Steps[bool]:
+        possible_holders = yield from self.select_holders(candidates, possible_hashes)
+        return (yield from self._has_match(_subtract_rows(possible_holders, holders), self.selection.phrases))
+
+    def probe_conditions(self) -> Steps[None]:
+        """Find the rows that are no candidates, but satisfy every condition in some reading."""
+        selection, terms = self.selection, self._possible_terms
+        if not selection.possible_phrases and not selection.possible_clauses:
+            return
+        clause_pairs = list(zip_longest(selection.clauses, selection.possible_clauses, fillvalue=b""))
+        ranges = [*_encode_terms(terms), *map(b"".join, clause_pairs)]
+        rows = yield from self._narrow_rows(self._snapshots, ranges)
+        exact_ranges = {
+            index: _encode_terms([term])
+            for index, term in enumerate(selection.phrases)
+            if term != terms[index]
+        }
+        for index, (clause, possible_clause) in enumerate(clause_pairs, len(terms)):
+            if possible_clause:
+                exact_ranges[index] = [clause]
+        for index, ranges in exact_ranges.items():
+            exact_rows = yield from self._narrow_rows(rows, ranges)
+            if (yield from self._has_match(_subtract_rows(rows, exact_rows), terms)):
+                self.possible_conditions.add(index)
+
+    def _narrow_rows(self, snapshots: Snapshots, conditions: Iterable[bytes]) -> Steps[Snapshots]:
+        for ranges in conditions:
+            narrowed = {}
+            for shard, rows in snapshots.items():
+                if selected_rows := select_rows(self._views[shard], rows, ranges, self._released_fields):
+                    narrowed[shard] = selected_rows
+                yield
+            snapshots = narrowed
+        return snapshots
+
+    def _has_match(self, candidates: Snapshots, terms: Sequence[Term]) -> Steps[bool]:
+        if all(map(is_single_key, terms)):
+            return bool(candidates)
+        for read_count, (shard, row) in enumerate(list_live_rows(candidates)):
+            if read_count == MAX_PROBE_READ_COUNT:
+                return True
+            if self._contains_terms((shard, row), self._readers[shard].read_documents([row])[0], terms):
+                return True
+            yield
+        return False
+
+    def _contains_terms(self, shard_row: ShardRow, document: Document, terms: Sequence[Term]) -> bool:
+        """The row has the keys of `terms`, which decide those of a single key."""
+        phrases = [
+            term
+            for term in terms
+            if not is_single_key(term) and not self._has_term_in_metadata(shard_row, document, term)
+        ]
+        return not phrases or contains_phrases(document.text, phrases)
+
+    def _has_term_in_metadata(self, shard_row: ShardRow, document: Document, term: Term) -> bool:
+        """Only identifiers have keys in metadata. The values then decide amounts, as a text does."""
+        shard, row = shard_row
+        if (shard, term) not in self._metadata_holders:
+            self._metadata_holders[shard, term] = select_rows(
+                self._views[shard], self._snapshots[shard], _encode_metadata_term(term), self._released_fields
+            )
+        if (holders := self._metadata_holders[shard, term]) is None or not holders.is_live(row):
+            return False
+        if self._released_fields is not None:
+            document = release_document(document, self._released_fields)
+        values = _join_values(_decode_metadata(document.metadata).values())
+        return contains_phrases(values, [select_single_values(term)])
+
+
+def list_live_rows(snapshots: Snapshots) -> Iterator[ShardRow]:
+    return ((shard, int(row)) for shard, rows in snapshots.items() for row in rows.find_live_rows())
+
+
+def _encode_terms(terms: Sequence[Term]) -> list[bytes]:
+    """Return one set of ranges for each key that a text needs. An identifier in metadata replaces all."""
+    conditions = []
+    for term in terms:
+        metadata_ranges = _encode_metadata_term(term)
+        conditions += [encode_word_ranges(keys) + metadata_ranges for keys in list_required_keys([term])]
+    return list(dict.fromkeys(conditions))
+
+
+def _encode_metadata_term(term: Term) -> bytes:
+    return encode_identifier_ranges(set().union(*list_required_keys([select_single_values(term)])))
+
+
+def _join_values(values: Iterable[object]) -> str:
+    """The separator joins no groups of an identifier or amount."""
+    texts, pending = [], list(values)
+    while pending:
+        value = pending.pop()
+        if isinstance(value, dict | list):
+            pending += [*value, *value.values()] if isinstance(value, dict) else value
+        else:
+            texts.append(str(value))
+    return " ; ".join(texts)
+
+
+def _subtract_rows(snapshots: Snapshots, removed: Snapshots) -> Snapshots:
+    """Both are results of `select_rows`, so their bitmaps have one size, and no bit beyond the rows."""
+    remainder = {}
+    for shard, rows in snapshots.items():
+        if shard not in removed:
+            remainder[shard] = rows
+        elif (liveness := rows.liveness & ~removed[shard].liveness).any():
+            live_count = count_set_bits(liveness, 0, rows.row_count)
+            remainder[shard] = replace(rows, live_count=live_count, liveness=liveness)
+    return remainder
