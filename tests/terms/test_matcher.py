@@ -9,6 +9,8 @@ import pytest
 
 from tenbridge.limits import MAX_FILTER_VALUES
 from tenbridge.protocol.api import SearchRequest
+from tenbridge.protocol.chunk_ids import OWN_CASE_SOURCE
+from tenbridge.protocol.documents import Document
 from tenbridge.protocol.search import Selection
 from tenbridge.terms import matching
 from tenbridge.terms.conditions import encode_identifier_ranges, encode_value_ranges
@@ -95,6 +97,16 @@ def test_identifier_is_found_in_visible_fields_only(shard, value, query):
 def test_other_metadata_is_no_identifier(shard, metadata, query):
     shard.put_text("a note", metadata)
     assert search_identifier(shard, query) == (0, False)
+
+
+@pytest.mark.parametrize("private", [False, True])
+def test_case_id_of_a_caseless_row_has_no_keys(shard, private):
+    metadata = msgspec.json.encode({"case_id": ACCOUNT, "case_id_2": "kept"})
+    sources = (OWN_CASE_SOURCE, None, "rows")
+    shard.put_documents([Document(str(each), "", metadata, private, False, each) for each in sources])
+    assert shard.find_ids(encode_value_ranges("case_id", [ACCOUNT])) == {"None", "rows"}
+    assert search_identifier(shard, ACCOUNT) == (2, False)
+    assert search_selection(shard, filter={"case_id_2": "kept"}) == (3, set())
 
 
 def count_keys(shard):

@@ -275,23 +275,29 @@ static void emit_literal(MetadataReader *reader, Cursor literal, bool is_nested)
 
 void emit_metadata_keys(MetadataReader *reader, Span json) {
     Cursor cursor = {(const char *)json.data, (const char *)json.data + json.size};
+    const char *name = reader->omitted_field;
+    bool is_omitted = false;
     reader->field = 0;
     for (int object_depth = 0; cursor.next < cursor.end;) {
         if (*cursor.next == '"') {
             Cursor content = read_string(&cursor);
-            if (object_depth == 1 && skip_any(&cursor, ":")) reader->field = hash_bytes(content) << KIND_BITS;
-            else emit_string(reader, content, object_depth != 1);
+            if (object_depth == 1 && skip_any(&cursor, ":")) {
+                reader->field = hash_bytes(content) << KIND_BITS;
+                is_omitted = name && skip_prefix(&content, name) && content.next == content.end;
+            } else if (!is_omitted) {
+                emit_string(reader, content, object_depth != 1);
+            }
         } else if (skip_any(&cursor, "{")) {
             object_depth++;
         } else if (skip_any(&cursor, "}")) {
             object_depth--;
         } else if (skip_any(&cursor, "[")) {
-            if (object_depth == 1) emit_point(reader, ARRAY_KIND, 0);
+            if (object_depth == 1 && !is_omitted) emit_point(reader, ARRAY_KIND, 0);
         } else if (!skip_any(&cursor, "],: ")) {
             Cursor literal = {cursor.next++, NULL};
             while (cursor.next < cursor.end && !strchr(",]}", *cursor.next)) cursor.next++;
             literal.end = cursor.next;
-            emit_literal(reader, literal, object_depth != 1);
+            if (!is_omitted) emit_literal(reader, literal, object_depth != 1);
         }
     }
 }

@@ -9,7 +9,8 @@ typedef struct {
     KeyConsumer consume;
     void *context;
     bool emits_identifiers;
-    bool has_failed; /* Out of memory */
+    const char *omitted_field; /* The name of a field that gets no keys, or NULL */
+    bool has_failed;           /* Out of memory */
     uint64_t field;
     Buffer value;
     Text text;

@@ -90,14 +90,15 @@ static bool parse_sources(Source *sources, const Header *header, PyObject *rows,
         char *record;
         Py_ssize_t size;
         Span text, metadata;
+        bool is_caseless;
         long row = PyLong_AsLong(PyTuple_GET_ITEM(rows, i));
         if (!REQUIRE(minimum_row <= row && row < header->stop, "row=%ld is outside [%ld, %u)", row, minimum_row,
                      header->stop) ||
             PyBytes_AsStringAndSize(PyTuple_GET_ITEM(records, i), &record, &size) < 0 ||
-            !REQUIRE(read_record((Span){(const uint8_t *)record, size}, &text, &metadata),
+            !REQUIRE(read_record((Span){(const uint8_t *)record, size}, &text, &metadata, &is_caseless),
                      "records[%zd] is not an encoded document", i))
             return false;
-        sources[i] = (Source){row, text, metadata};
+        sources[i] = (Source){row, text, metadata, is_caseless};
         minimum_row = row + 1;
     }
     return true;

@@ -257,6 +257,7 @@ bool build_segment(Writer *writer, const Source *sources, size_t source_count, c
         emit_text_keys(&text, add_word_key, &builder);
         /* As in list_variants of encoder/folding.py. */
         if (text.has_zero_width_space) add_split_text(&builder, &text, sources[i].text, table);
+        metadata.omitted_field = sources[i].is_caseless ? "case_id" : NULL;
         emit_metadata_keys(&metadata, sources[i].metadata);
     }
     free_text(&text);

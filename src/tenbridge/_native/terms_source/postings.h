@@ -44,6 +44,7 @@ typedef struct {
 typedef struct {
     uint32_t row;
     Span text, metadata;
+    bool is_caseless;
 } Source;
 
 /* Returns false unless the sizes are consistent. Postings are checked as they are read. */

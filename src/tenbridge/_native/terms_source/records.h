@@ -20,8 +20,17 @@ static inline bool read_span(Span *input, Span *value) {
     return true;
 }
 
-static inline bool read_record(Span record, Span *text, Span *metadata) {
+/* `fields` follows `metadata`: `private` and `is_chunk` of one byte each, then `source`. Old records lack them.
+ * The value is OWN_CASE_SOURCE of protocol/chunk_ids.py. */
+static inline bool has_own_case_source(Span fields) {
+    return fields.size >= 6 && !memcmp(fields.data + 2, "\xa3row", 4);
+}
+
+/* The `case_id` in the metadata of a record that `is_caseless` names its row, and no case. */
+static inline bool read_record(Span record, Span *text, Span *metadata, bool *is_caseless) {
     if (!record.size || (record.data[0] & 0xf0) != 0x90) return false;
     Span fields = {record.data + 1, record.size - 1}, id;
-    return read_span(&fields, &id) && read_span(&fields, text) && read_span(&fields, metadata);
+    if (!read_span(&fields, &id) || !read_span(&fields, text) || !read_span(&fields, metadata)) return false;
+    *is_caseless = has_own_case_source(fields);
+    return true;
 }
