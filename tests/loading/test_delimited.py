@@ -102,6 +102,7 @@ def test_private_row_with_an_unquoted_line_break_is_refused(tmp_path, text, last
         "id,private,text\nn1,true,Asked about it\n12,no,use 4417\nand hung up\n",
         "id,private,text\n11,true,Asked about it\n12,no,use 4417\nand hung up\n",
         "id,private,text,branch\nn1,true,Caller\nsaid,no\n",
+        "id,private,text,note,branch\nn1,true,Caller gave\naccount 4417,,Leeds\n",
         "id,text,private,note\nn1,a,true,Asked about it\nHe said, use 4417, no, never\n",
         "id,text,private\n9001,Frozen account 4417,no\n12,13,\nit stays frozen,true\n",
         pytest.param(
@@ -231,6 +232,16 @@ def test_quoted_value_that_may_have_absorbed_rows_is_refused(tmp_path, content, 
 )
 def test_quoted_text_needs_no_option(tmp_path, content, expected_texts):
     assert [text for _, text, _ in read_table(tmp_path, content)] == expected_texts
+
+
+@pytest.mark.parametrize("delimiter", ",|")
+def test_other_quoted_rows_decide_about_prose_but_not_about_absorbed_rows(tmp_path, delimiter):
+    start = "id,text,private\n" + "".join(f'{index},"a, b",no\n' for index in range(5))
+    prose = '8,"The field\nV(w,x,y,z) is\nconstant\nhere",no\n'
+    assert len(read_table(tmp_path, (start + prose).replace(",", delimiter))) == 6
+    assert get_table_error(tmp_path, f"id,text,private\n{prose}".replace(",", delimiter)).line == 2
+    stray_quotes = '7,"Urgent,no\n8,secret, very,yes\n9,TV 55",no\n'
+    assert get_table_error(tmp_path, (start + stray_quotes).replace(",", delimiter)).line == 7
 
 
 def test_quoted_prose_and_other_flags_are_no_private_row(tmp_path):

@@ -4,7 +4,7 @@ import csv
 import re
 from collections import deque
 from collections.abc import Callable, Iterator
-from itertools import chain, islice
+from itertools import chain, islice, zip_longest
 
 from tenbridge.limits import MAX_BODY_BYTES
 from tenbridge.loading.fragments import FragmentDetector, has_shifted_flag
@@ -50,11 +50,12 @@ def read_csv(
 def _read_rows(
     lines: Iterator[str], header: Header, options: LoadOptions, on_warning: Callable[[str], None]
 ) -> Iterator[Row]:
-    columns, id_index, private_index = header.columns, header.id_index, header.private_index
-    has_unnamed_column = "" in columns
+    columns, id_index = header.columns, header.id_index
     headers = RepeatedHeaderDetector(header, options.private_name)
     widths = _WidthValidator(header, options.allow_ragged_rows)
-    fragments = FragmentDetector(header) if options.quoting != Quoting.STANDARD else None
+    fragments = None
+    if header.private_index is not None and options.quoting != Quoting.STANDARD:
+        fragments = FragmentDetector(header, header.private_index)
     may_have_escapes = options.quoting is None and header.delimiter in DUMP_DELIMITERS
     for number, raw_cells, record_lines in read_records(lines, header, options.quoting):
         line, cells = record_lines[0], list(map(str.strip, raw_cells))
@@ -66,12 +67,10 @@ def _read_rows(
             _check_last_row(number, cells, record_lines[-1], header)
         if len(cells) != widths.confirmed_width:
             widths.check_row(number, cells)
-            cells += [""] * (len(columns) - len(cells))
-        if fragments and private_index is not None:
-            fragments.check_line(number, line, BOOLEANS.get(cells[private_index].lower(), False))
-        values = {name: cell or None for name, cell in zip(columns, cells)}  # noqa: B905
-        if has_unnamed_column:
-            del values[""]
+        if fragments:
+            fragments.check_row(number, line, cells)
+        values = {name: cell or None for name, cell in zip_longest(columns, cells, fillvalue="")}
+        values.pop("", None)
         if may_have_escapes and "\\" in line and _has_line_break_escape(values, options):
             may_have_escapes = False
             on_warning(

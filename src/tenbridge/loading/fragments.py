@@ -9,28 +9,41 @@ from tenbridge.loading.values import BOOLEANS
 
 
 class FragmentDetector:
-    """Refuses a line that starts like prose, if it may form one private row with an earlier line."""
+    """Refuses a line that may form one private row with an earlier line."""
 
-    def __init__(self, header: Header) -> None:
+    def __init__(self, header: Header, private_index: int) -> None:
         self._header = header
+        self._private_index = private_index
         # The (number, text) of the last line that does not start like prose, and of the last private one.
         self._last_row = self._last_private_row = (0, "")
+        # If the previous row is private and ends in a cell after its flag: its number and its missing cells.
+        self._short_row_number = self._missing_cell_count = 0
 
-    def check_line(self, line_number: int, line: str, is_private: bool) -> None:
-        delimiter = self._header.delimiter
-        if not _has_spaced_delimiter(line, delimiter):
+    def check_row(self, line_number: int, line: str, cells: list[str]) -> None:
+        """`line` is the first of the row, whose `cells` must reach the flag."""
+        header, is_private = self._header, BOOLEANS.get(cells[self._private_index].lower())
+        if self._missing_cell_count:
+            if not is_private and len(cells) <= self._missing_cell_count + 1:
+                raise self._create_error(line_number, self._short_row_number)
+            self._missing_cell_count = 0
+        if is_private and self._private_index + 1 < len(cells) < header.min_width:
+            self._short_row_number, self._missing_cell_count = line_number, header.min_width - len(cells)
+        if not _has_spaced_delimiter(line, header.delimiter):
             self._last_row = (line_number, line)
             if is_private:
                 self._last_private_row = self._last_row
             return
         start_number, start = self._last_row if is_private else self._last_private_row
-        if start and continues_prose(line, start, delimiter):
-            raise MalformedInputError(
-                self._header.file_name,
-                line_number,
-                f"the line may continue a private row that starts at line={start_number}; quote values that "
-                "contain a line break, or pass --quoting standard if the lines are separate rows",
-            )
+        if start and continues_prose(line, start, header.delimiter):
+            raise self._create_error(line_number, start_number)
+
+    def _create_error(self, line_number: int, start_number: int) -> MalformedInputError:
+        return MalformedInputError(
+            self._header.file_name,
+            line_number,
+            f"the line may continue a private row that starts at line={start_number}; quote values that "
+            "contain a line break, or pass --quoting standard if the lines are separate rows",
+        )
 
 
 def continues_prose(line: str, start: str, delimiter: str) -> bool:

@@ -126,21 +126,41 @@ def _is_valid_row(cells: list[str], header: Header) -> bool:
 def _refuse_ambiguous_records(records: Iterator[Record], header: Header) -> Iterator[Record]:
     """Refuse a file whose literal reading is valid with more rows, and a value that may have absorbed rows.
 
-    Continuation lines such as `late, again` are prose, although they may have the width of a row.
+    Continuation lines such as `late, again` are prose, although they may have the width of a row. Among
+    thousands of texts, one has a line with `V(x,y,z)`, whose `y` is a true flag. Such a text is accepted if
+    most of its lines are no rows, and the file has more rows that need their quotes than such lines.
     """
     delimiter, has_valid_literal_reading = header.delimiter, True
-    ambiguous_record = None
+    ambiguous_record = suspect_record = None
+    suspect_line_count = quoted_row_count = 0
     for record in records:
         _, cells, lines = record
-        if len(lines) > 1 and _absorbs_rows(cells, lines, header):
-            raise _create_ambiguity_error(record, header)
-        if has_valid_literal_reading and '"' in lines[0]:
-            has_valid_literal_reading = all(_is_valid_row(line.split(delimiter), header) for line in lines)
-            if not all(continues_prose(line, lines[0], delimiter) for line in lines[1:] if line.strip()):
-                ambiguous_record = ambiguous_record or record
+        if '"' in lines[0]:
+            if len(lines) > 1 and _absorbs_rows(cells, lines, header):
+                if _consists_of_rows(lines[1:], header):
+                    raise _create_ambiguity_error(record, header)
+                suspect_record = suspect_record or record
+                suspect_line_count += len(lines)
+            elif len(lines) > 1 or lines[0].count(delimiter) >= len(cells):
+                quoted_row_count += 1
+            if has_valid_literal_reading:
+                has_valid_literal_reading = all(
+                    _is_valid_row(each.split(delimiter), header) for each in lines
+                )
+                if not all(continues_prose(each, lines[0], delimiter) for each in lines[1:] if each.strip()):
+                    ambiguous_record = ambiguous_record or record
         yield record
-    if has_valid_literal_reading and ambiguous_record:
+    if suspect_record and quoted_row_count <= suspect_line_count:
+        raise _create_ambiguity_error(suspect_record, header)
+    if ambiguous_record and has_valid_literal_reading:
         raise _create_ambiguity_error(ambiguous_record, header)
+
+
+def _consists_of_rows(lines: list[str], header: Header) -> bool:
+    """Return whether at least half of `lines` reach the flag column with delimiters that no space follows."""
+    delimiter, min_count = header.delimiter, header.private_index or header.min_width - 1
+    counts = [line.count(delimiter) - line.count(f"{delimiter} ") for line in lines if line.strip()]
+    return 2 * sum(count >= min_count for count in counts) >= len(counts)
 
 
 def _absorbs_rows(quoted_cells: list[str], lines: list[str], header: Header) -> bool:
