@@ -243,3 +243,9 @@ def test_documents_are_read_in_several_responses(client):
     assert sorted((each.id, each.text) for each in stored) == sorted(
         tuple(each.values()) for each in documents
     )
+
+
+def test_ragged_rows_and_a_trailer_load_with_their_options(client, load_csv):
+    content = "id,text,private,note\nragged,a,true\n(1 row)\n"
+    assert load_csv(content, "--allow-ragged-rows", "--skip-footer", 1)["acknowledged"] == 1
+    assert client.get_document("ragged").private
