@@ -1,9 +1,12 @@
 """Only a gateway's or coordinator's own response is a success, or the report of an absent object."""
 
+from contextlib import closing
+
 import pytest
 
 import tenbridge
 from tenbridge import errors
+from tenbridge.cluster.readiness import ReadinessProbe
 from tenbridge.protocol.api import CancellationRequest
 from tests.client.test_clients import create_search_reply
 from tests.support.commands import run_command
@@ -96,3 +99,9 @@ def test_command_names_the_foreign_response(start_server, credentials, arguments
     options = ("--url", start_server(*[reply] * 20).url, "--token", "t", "--ca-file", credentials / "ca.pem")
     result = run_command(*arguments, *options, expected_exit_code=1)
     assert result.stdout == "" and "not the response of a gateway" in result.stderr
+
+
+@pytest.mark.parametrize("reply", [(200, b"<html>Sign in</html>"), (200, b"{}")])
+def test_foreign_response_is_not_readiness(start_server, credentials, reply):
+    with closing(ReadinessProbe({start_server(reply, reply).url: "t"}, credentials / "ca.pem")) as probe:
+        assert "not the response of a gateway" in probe.find_blocker()

@@ -5,6 +5,9 @@ from collections.abc import Mapping
 from pathlib import Path
 
 import httpx
+import msgspec
+
+from tenbridge.protocol.api import StatusResponse
 
 
 class ReadinessProbe:
@@ -34,8 +37,11 @@ class ReadinessProbe:
                     return f"{path} answered {response.status_code} {response.text}"
         except httpx.TransportError as error:
             return repr(error)
-        status = response.json()
+        try:
+            status = msgspec.json.decode(response.content, type=StatusResponse)
+        except ValueError as error:
+            return f"/v1/status is not the response of a gateway: {error}"
         # Not `healthy`: another site's block or outage must not prevent this site's start or restart.
-        if status["replicas_healthy"] and status["active_version"] is not None:
+        if status.replicas_healthy and status.active_version is not None:
             return None
         return f"/v1/status answered {response.text}"
