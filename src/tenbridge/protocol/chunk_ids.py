@@ -22,6 +22,10 @@ def get_record_id(document_id: str) -> str:
     return record_id if record_id and digits.isascii() and digits.isdigit() else document_id
 
 
+def get_chunk_index(document_id: str) -> int:
+    return int(document_id.rpartition(CHUNK_MARKER)[2]) - 1 if is_chunk_id(document_id) else 0
+
+
 def is_chunk_id(document_id: str) -> bool:
     """Return whether `document_id` has the suffix that is reserved for a record's further chunks."""
     return get_record_id(document_id) != document_id

@@ -1,5 +1,7 @@
 """The case that a document belongs to."""
 
+from typing import NamedTuple
+
 import msgspec
 
 from tenbridge.protocol.chunk_ids import OWN_CASE_SOURCE
@@ -8,6 +10,19 @@ from tenbridge.protocol.documents import Document
 CASE_FIELD = "case_id"
 
 _decode_metadata = msgspec.json.Decoder(dict).decode
+
+
+class Group(NamedTuple):
+    """Documents of several shards that `group_by` joins: a case, or a legacy row in its own case."""
+
+    case_id: str
+    is_own_case: bool
+
+
+def get_group(document: Document) -> Group | None:
+    """A record without a case has no such group. Its shard has all its chunks, and returns only the best."""
+    case_id = get_case_id(document.metadata)
+    return None if case_id is None else Group(case_id, document.source == OWN_CASE_SOURCE)
 
 
 def get_document_case_id(document: Document) -> str | None:

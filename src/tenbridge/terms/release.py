@@ -2,6 +2,7 @@
 
 import msgspec
 
+from tenbridge.protocol.chunk_ids import OWN_CASE_SOURCE
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.search import Selection
 from tenbridge.storage.cases import CASE_FIELD
@@ -28,4 +29,6 @@ def release_document(document: Document, released_fields: frozenset[str]) -> Doc
     fields = {
         name: value for name, value in _decode_fields(document.metadata).items() if name in released_fields
     }
-    return Document(document.id, "", msgspec.json.encode(fields))
+    # The searching gateway must not group a legacy row's own case with a real one.
+    source = OWN_CASE_SOURCE if document.source == OWN_CASE_SOURCE and CASE_FIELD in fields else None
+    return Document(document.id, "", msgspec.json.encode(fields), source=source)

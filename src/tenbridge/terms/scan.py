@@ -14,9 +14,10 @@ import numpy as np
 from tenbridge.errors import LimitExceededError
 from tenbridge.index.hits import NO_HITS, join_hit_blocks, list_hit_rows, merge_hit_blocks
 from tenbridge.index.version_index import PreparedScan, VersionIndex
+from tenbridge.protocol.chunk_ids import get_chunk_index, get_record_id
 from tenbridge.protocol.documents import Document
 from tenbridge.protocol.search import BatchHits, QueryBatch, Selection, is_single_key
-from tenbridge.storage.cases import get_case_id
+from tenbridge.storage.cases import Group, get_group
 from tenbridge.storage.document_store import DocumentReader
 from tenbridge.storage.rows import RowSnapshot
 from tenbridge.terms.conditions import exclude_case, find_field_kinds
@@ -139,10 +140,10 @@ class ShardScan:
     def _rank_verified_rows(
         self, matcher: RowMatcher, snapshots: Snapshots, query: QueryBatch
     ) -> Steps[bytes]:
-        """Keep the best rows that contain the phrases and, when grouping, are the first of their case."""
+        """Keep the best rows that contain the phrases and, when grouping, are the first of their group."""
         selection, (limit,) = matcher.selection, query.limits
         accepted: dict[object, ShardRow] = {}
-        case_read_counts: Counter[str] = Counter()
+        group_read_counts: Counter[object] = Counter()
         unread, depth, read_count = dict(snapshots), max(2 * limit, _MIN_DEPTH), 0
         while len(accepted) < limit and (
             ranking := list_hit_rows((yield from self._search_index(unread, query, (depth,))))
@@ -150,16 +151,18 @@ class ShardScan:
             for shard_row, document in self._read_documents(_filter_live_rows(unread, ranking), read_count):
                 read_count += 1
                 if matcher.verify_terms(shard_row, document):
-                    case_id = get_case_id(document.metadata) if selection.group_by_case else None
-                    accepted.setdefault(shard_row if case_id is None else case_id, shard_row)
+                    group = _find_group(document) if selection.group_by_case else shard_row
+                    accepted.setdefault(group, shard_row)
                     if len(accepted) == limit:
                         break
-                    if case_id is not None:
-                        case_read_counts[case_id] += 1
-                        if case_read_counts[case_id] == MAX_READS_PER_CASE:
+                    group_read_counts[group] += 1
+                    if group_read_counts[group] == MAX_READS_PER_CASE:
+                        if isinstance(group, Group) and not group.is_own_case:
                             for shard, rows in unread.items():
-                                unread[shard] = exclude_case(self.views[shard], rows, case_id)
+                                unread[shard] = exclude_case(self.views[shard], rows, group.case_id)
                                 yield
+                        else:
+                            unread |= _exclude_record(unread, shard_row, document)
                 yield
             else:
                 unread = _toggle_rows(unread, _filter_live_rows(unread, ranking), -1)
@@ -178,6 +181,21 @@ class ShardScan:
             if read_count >= max_read_count:
                 raise LimitExceededError(f"a phrase or grouping needs more than {max_read_count} documents")
             yield (shard, row), self.readers[shard].read_documents([row])[0]
+
+
+def _find_group(document: Document) -> Group | str:
+    return get_group(document) or get_record_id(document.id)
+
+
+def _exclude_record(snapshots: Snapshots, shard_row: ShardRow, chunk: Document) -> dict[int, RowSnapshot]:
+    """Return the snapshot of the chunk's shard without its record. A put gives a record consecutive rows."""
+    (shard, row), record_id = shard_row, get_record_id(chunk.id)
+    rows, first_row = snapshots[shard], row - get_chunk_index(chunk.id)
+    candidates = rows.find_live_rows(max(first_row, 0), first_row + (chunk.chunk_count or 1)).tolist()
+    record_rows = [
+        (shard, each) for each in candidates if get_record_id(rows.get_id(each).decode()) == record_id
+    ]
+    return _toggle_rows({shard: rows}, record_rows, -1)
 
 
 def _filter_live_rows(snapshots: Snapshots, rows: Iterable[ShardRow]) -> Iterator[ShardRow]:

@@ -12,7 +12,7 @@ from tenbridge.index.hits import DetailedHit
 from tenbridge.limits import MAX_RESPONSE_DOCUMENT_BYTES
 from tenbridge.protocol.api import Hit, IdentifierSite, Notice, SearchResponse
 from tenbridge.protocol.documents import decode_document
-from tenbridge.storage.cases import get_case_id
+from tenbridge.storage.cases import get_group
 from tenbridge.terms.notices import (
     explain_identifiers,
     explain_possible_matches,
@@ -172,10 +172,10 @@ class ResponseBuilder:
             if (record := documents.get(document_id)) is None:
                 raise DocumentOmittedError
             document = decode_document(record)
-            if request.group_by is not None and (case_id := get_case_id(document.metadata)) is not None:
-                if (site, case_id) in listed_cases:
+            if request.group_by is not None and (group := get_group(document)) is not None:
+                if (site, group) in listed_cases:
                     continue
-                listed_cases.add((site, case_id))
+                listed_cases.add((site, group))
             if request.group_by is None or document.id:
                 remaining_bytes -= len(document.text.encode()) + len(document.metadata)
             elif site == self._own_site:

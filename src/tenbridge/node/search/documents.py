@@ -9,9 +9,10 @@ from tenbridge.errors import UnavailableError
 from tenbridge.index.hits import list_hit_rows, split_hit_block
 from tenbridge.limits import MAX_K, MAX_RESPONSE_DOCUMENT_BYTES
 from tenbridge.node.state.shards import LocalShards
+from tenbridge.protocol.chunk_ids import OWN_CASE_SOURCE
 from tenbridge.protocol.documents import Document, decode_document
 from tenbridge.protocol.search import BatchHits, QueryBatch
-from tenbridge.storage.cases import CASE_FIELD, get_case_id
+from tenbridge.storage.cases import CASE_FIELD, Group, get_group
 from tenbridge.storage.document_store import DocumentStore
 from tenbridge.terms.matching import ShardRow, Steps
 from tenbridge.terms.release import release_document
@@ -55,9 +56,12 @@ def select_documents(
     return documents
 
 
-def create_reduced_record(case_id: str | None) -> bytes:
+def create_reduced_record(group: Group | None) -> bytes:
     """The empty `id` marks such a record, so that the gateway never returns it as a document."""
-    return _encode(Document("", "", msgspec.json.encode({CASE_FIELD: case_id})))
+    metadata = msgspec.json.encode({CASE_FIELD: group and group.case_id})
+    return _encode(
+        Document("", "", metadata, source=OWN_CASE_SOURCE if group and group.is_own_case else None)
+    )
 
 
 def _limit_size(
@@ -66,7 +70,7 @@ def _limit_size(
     """Yield whole records, then reduced ones. Only the gateway knows which grouped hits win their case."""
     for document_id, record in records:
         if (remaining_bytes := remaining_bytes - len(record)) < 0:
-            record = create_reduced_record(get_case_id(decode_document(record).metadata))
+            record = create_reduced_record(get_group(decode_document(record)))
             if (remaining_reduced_bytes := remaining_reduced_bytes - len(record) - len(document_id)) < 0:
                 return
         yield document_id, record

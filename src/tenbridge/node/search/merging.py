@@ -11,7 +11,7 @@ from tenbridge.index.hits import NO_HITS, join_hit_blocks, merge_hit_blocks, sel
 from tenbridge.node.search.documents import create_reduced_record, select_documents
 from tenbridge.protocol.documents import decode_document
 from tenbridge.protocol.search import BatchHits, QueryBatch
-from tenbridge.storage.cases import get_case_id
+from tenbridge.storage.cases import Group, get_group
 
 
 def join_queries(parts: Sequence[BatchHits]) -> BatchHits:
@@ -72,12 +72,12 @@ def merge_shards(batch: QueryBatch, parts: Sequence[BatchHits], shard_count: int
 
 def _strip_repeated_cases(records: Iterable[tuple[str, bytes]]) -> Iterator[tuple[str, bytes]]:
     """Reduce each further hit of a case to its `case_id`, by which the gateway drops it."""
-    case_ids: set[str | None] = set()
+    groups: set[Group | None] = set()
     for document_id, record in records:
-        case_id = get_case_id(decode_document(record).metadata)
-        if case_id is not None and case_id in case_ids:
-            record = create_reduced_record(case_id)
-        case_ids.add(case_id)
+        group = get_group(decode_document(record))
+        if group is not None and group in groups:
+            record = create_reduced_record(group)
+        groups.add(group)
         yield document_id, record
 
 
