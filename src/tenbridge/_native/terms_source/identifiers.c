@@ -146,7 +146,8 @@ static void emit_identifier(const Output *output, const Word *first, const Word 
     bool cuts_phone_number = first < output->phone_stop && (first > output->phone_first || stop < output->phone_stop);
     if (cuts_phone_number && (output->is_phone_certain || !output->is_possible)) return;
     Alternatives keys = {0};
-    add_identifier_keys(first, stop, output->is_possible, &keys);
+    /* Such a part is uncertain already, so only its exact keys are possible ones. */
+    add_identifier_keys(first, stop, output->is_possible && !cuts_phone_number, &keys);
     /* "12345678EUR" is a number and its currency, as "12345678 EUR" is. */
     if (stop == first + 1 && first->digit_count >= MIN_LENGTH && has_attached_currency(first)) {
         size_t start = count_leading_digits(first) ? 0 : first->length - first->digit_count;
