@@ -23,7 +23,7 @@ from tests.simulation.rollout_coordinator_simulation import (
 from tests.simulation.seeds import run_seeds
 
 LOSSES = ["site_backup", "old_disk", "empty_disk", "lost_majority", "lost_consortium", "late_gateway"]
-LOSSES += ["site_backup", "lost_replies", "lost_replies"]
+LOSSES += ["site_backup", "lost_replies", "lost_replies", "lost_intersection", "lost_intersection"]
 
 
 class LossInjector:
@@ -64,6 +64,21 @@ class LossInjector:
             for site in world.sites.values():
                 site.is_reachable = site in sites or rng.random() < 0.5
 
+    async def lose_intersection(self, sites):
+        """One majority commits, and the next leader reaches another. Their only common site loses its state."""
+        common_site, late_sites = sites[0], sites[1 : len(sites) // 2 + 1]
+        heal_faults(self.world)
+        for site in late_sites:
+            site.is_reachable = False
+        await asyncio.sleep(3)
+        if self.world.random.random() < 0.5:
+            common_site.restore_backup(self.world.random.choice(self.backups[common_site.name]))
+        else:
+            self.empty_disks(common_site)
+        self.world.registry = {}
+        for site in sites:
+            site.is_reachable = site is common_site or site in late_sites
+
     async def lose_consortium(self):
         """Only the gateways and the backups survive. These hold the weights of their records' models."""
         world = self.world
@@ -95,6 +110,8 @@ class LossInjector:
                     self.empty_disks(sites[0])
                 case "lost_majority":
                     await self.lose_sites(sites[: len(sites) // 2 + 1])
+                case "lost_intersection":
+                    await self.lose_intersection(sites)
                 case "lost_consortium" if rng.random() < 0.5:
                     await self.lose_consortium()
                 case "late_gateway" if self.gateway_records:

@@ -57,7 +57,7 @@ async def take_over(context: CoordinatorContext, history: History, witnesses: Wi
         needs_full_recovery = record is not None and is_active_version_lost(record, history.manifests)
     recovery_model = None
     if needs_full_recovery:
-        if absent_sites := [site for site in context.sites if site not in reports]:
+        if absent_sites := voters.list_absent_sites(reports):
             raise UnavailableError(
                 f"no site that answers holds the active version, so the recovery waits for "
                 f"{', '.join(absent_sites)}"

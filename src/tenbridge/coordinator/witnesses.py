@@ -387,7 +387,7 @@ class Witnesses:
                 errors[site] = error
 
         pending = {self._tasks.spawn(record_outcome(site), purpose) for site in sites}
-        while not voters.has_quorum(statuses) and not (accepts_all and len(statuses) == len(sites)):
+        while not voters.has_quorum(statuses) and (not accepts_all or voters.list_absent_sites(statuses)):
             for error in errors.values():
                 if isinstance(error, NumberTakenError):
                     raise error

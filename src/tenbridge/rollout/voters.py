@@ -67,6 +67,9 @@ class Voters:
         """Return the sites whose last status gives them no vote."""
         return sorted(self._statuses.keys() - self.list_voters(self._statuses))
 
+    def list_absent_sites(self, answering_sites: Collection[str]) -> list[str]:
+        return [site for site in self.sites if site not in answering_sites]
+
     def is_quorum(self, sites: Collection[str]) -> bool:
         return is_witness_quorum(sites, self.sites, self.members)
 
