@@ -136,6 +136,19 @@ async def test_record_of_a_version_that_no_site_holds_starts_a_full_recovery(wor
         assert await list_recovered_versions(world) == [1]
 
 
+@pytest.mark.xfail(reason="such sites equal a new consortium", raises=AssertionError, strict=True)
+@in_consortium()
+async def test_emptied_majority_whose_gateways_are_empty_too_reuses_no_number(world):
+    await activate_round(world)
+    await world.stop_coordinator("coordinator-0")
+    world.registry, world.sites["site-2"].is_reachable = {}, False
+    with patch.object(world.checker, "violations", []):
+        for name in ("site-0", "site-1"):
+            world.sites[name].empty_disks()
+        await world.restart_coordinator()
+        assert await (await world.get_leader()).roll_back(1) != 2
+
+
 def test_repair_of_an_earlier_generation_is_refused():
     witness = WitnessState(is_recovering=True)
     with pytest.raises(ConflictError, match="generation=1, not for 2"):
