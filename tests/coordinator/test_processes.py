@@ -9,8 +9,8 @@ from msgspec.structs import replace
 from tenbridge.errors import UnavailableError
 from tests.operations.support import load_consortium_file, reload_processes, replace_consortium_file
 from tests.process.support import Gateway, create_texts, publish_permutation, put_texts
-from tests.support.commands import run_command
 from tests.registry.etcd import require_etcd
+from tests.support.commands import run_command
 from tests.support.waiting import wait_until
 
 SMALL_CLUSTER = {

@@ -40,6 +40,7 @@ QUERY = create_vectors(1, 16, seed=7)
 
 class FakeReplica:
     granted_expiry = -math.inf
+    is_witness_recovering = False
     terms = SimpleNamespace(get_view=lambda: TermView(()))
     create_snapshot = ShardReplica.create_snapshot
     verify_history = staticmethod(lambda: True)
@@ -244,6 +245,24 @@ def test_fenced_search_sees_a_retirement_that_its_confirmation_applies(run_scena
         node.replicas[0].confirmation.set()
         reply = await call.future
         assert (reply.active_version, reply.record, reply.hits.block) == (2, node.signed_record, b"")
+
+    run_scenario(scenario)
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_failure"),
+    [
+        ({}, None),
+        ({"is_witness_recovering": True}, "version_not_ready"),
+        ({"record": None}, "version_not_ready"),
+        ({"verify_history": lambda: False}, "incomplete"),
+    ],
+)
+def test_replica_that_may_have_lost_state_confirms_no_version(run_scenario, changes, expected_failure):
+    async def scenario(node):
+        node.peer_failure = UnreachableError("down")
+        vars(node.replicas[0]).update(changes)
+        assert (await node.start_search(vectors=QUERY[:0], limits=()).future).failure == expected_failure
 
     run_scenario(scenario)
 

@@ -36,7 +36,9 @@ def find_violation(seed):
 def falsify_statuses(monkeypatch, **changes):
     """The repetition of a void election is disabled too, because it would end the leader's term in time."""
     can_vote = Voters.can_vote
-    monkeypatch.setattr(Voters, "can_vote", lambda self, site, each: can_vote(self, site, replace(each, **changes)))
+    monkeypatch.setattr(
+        Voters, "can_vote", lambda self, site, each: can_vote(self, site, replace(each, **changes))
+    )
     monkeypatch.setattr(Voters, "is_election_void", lambda _: False)
 
 
