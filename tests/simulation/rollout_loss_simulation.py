@@ -65,7 +65,7 @@ class LossInjector:
                 site.is_reachable = site in sites or rng.random() < 0.5
 
     async def lose_intersection(self, sites):
-        """One majority commits, and the next leader reaches another. Their only common site loses its state."""
+        """One majority commits, and the next leader reaches another. Their common site loses its state."""
         common_site, late_sites = sites[0], sites[1 : len(sites) // 2 + 1]
         heal_faults(self.world)
         for site in late_sites:
