@@ -346,7 +346,7 @@ def test_identifier_in_metadata_follows_the_released_fields(cluster, open_consol
 
 def test_possible_holder_is_named_with_and_without_other_holders(cluster, open_console):
     cluster.create_client("site-02", "loader").put_document("bare", "paid into 161803398874")
-    page, notice = open_console("site-00", "analyst"), "At site-02, a document that is not listed may hold"
+    page, notice = open_console("site-00", "analyst"), "At site-02, a further document may hold"
     for query in ("ACC161803398874", "payments to CRD161803398874"):
         submit_query(page, query)
         expect(page.get_by_role("status")).to_contain_text(f"{notice} '{query.split()[-1]}'")

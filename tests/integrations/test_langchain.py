@@ -35,7 +35,7 @@ def test_documents_carry_version_and_coverage(cluster):
 )
 def test_list_or_operator_in_a_filter_value_raises(cluster, value):
     retriever = TenbridgeRetriever(client=cluster.create_client(), search_kwargs={"timeout_ms": 10_000})
-    with pytest.raises(InvalidRequestError, match="At site-00, a document that is not listed would match"):
+    with pytest.raises(InvalidRequestError, match="At site-00, a further document would match"):
         retriever.invoke("mule", filter={"site": "site-00", "coverage": value})
 
 
@@ -58,7 +58,7 @@ def test_number_among_alternatives_raises_only_if_its_text_is_stored(cluster):
 def test_possible_match_of_a_term_is_never_an_empty_result(cluster):
     retriever = TenbridgeRetriever(client=cluster.create_client(), search_kwargs={"timeout_ms": 10_000})
     assert retriever.invoke("loan", terms=["ACC0044123457"]) == []
-    with pytest.raises(InvalidRequestError, match="At site-01, a document that is not listed may contain"):
+    with pytest.raises(InvalidRequestError, match="At site-01, a further document may contain"):
         retriever.invoke("loan", terms=["ACC0044123456"])
 
 

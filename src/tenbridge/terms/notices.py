@@ -129,7 +129,7 @@ def explain_unscored_query(request: SearchRequest) -> Iterator[Notice]:
 
 
 def _create_possible_match(sites: Iterable[str], cause: str) -> Notice:
-    return Notice("possible_match", f"At {', '.join(sorted(sites))}, a document that is not listed {cause}")
+    return Notice("possible_match", f"At {', '.join(sorted(sites))}, a further document {cause}")
 
 
 def _describe_other_reading(spelling: str, identifiers: Identifiers, has_hits: bool) -> str | None:
