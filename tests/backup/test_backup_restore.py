@@ -56,11 +56,13 @@ def test_restore_into_a_live_site_revives_and_overwrites_nothing(cluster, tmp_pa
     cluster.wipe(*nodes)
     cluster.restart(*nodes)
     cluster.wait_until_healthy(site)
+    restored = run_json_command("backup", "restore", new_path, "--directory", cluster.directory)
+    assert restored == {"restored_count": 1_000, "skipped_count": 0}
     loader.delete_documents(["a-2", "a-4"])
     loader.put_documents([{"id": "a-3", "text": "newest"}, {"id": "a-4", "text": "another"}])
-    restored = run_json_command("backup", "restore", new_path, "--directory", cluster.directory)
-    assert restored == {"restored_count": 997, "skipped_count": 3}
-    assert admin.restore_backup(old_path).restored_count == 0
+    assert admin.restore_backup(new_path).restored_count == 0
+    with pytest.raises(ConflictError, match="nothing was restored"):
+        admin.restore_backup(old_path)
 
     texts = read_texts(loader, *(f"a-{index}" for index in range(6)))
     assert texts == [None, "newer", None, "newest", "another", "a file w5"]

@@ -1,5 +1,7 @@
 """What `site-00` keeps, and what it refuses, after its only node has lost its disk."""
 
+from concurrent.futures import ThreadPoolExecutor, wait
+
 import msgspec
 import pytest
 
@@ -95,7 +97,7 @@ def test_restore_from_nothing_keeps_later_restrictions_and_hides_deleted_documen
     assert read_texts(loader, "new") == ["text"]
 
 
-def test_writes_before_a_restore_apply_to_the_lost_documents(cluster, admin, tmp_path):
+def test_writes_that_wait_for_a_restore_apply_to_the_lost_documents(cluster, admin, tmp_path):
     loader = cluster.create_client(role="loader")
     loader.put_documents({"id": each, "text": "first", "private": True} for each in ("edited", "shared"))
     for document_id, case_id in [("deleted", 81), ("excepted", "81"), ("other", "82")]:
@@ -103,12 +105,19 @@ def test_writes_before_a_restore_apply_to_the_lost_documents(cluster, admin, tmp
     admin.create_backup(tmp_path / "backup")
     empty_site(cluster, admin, NODE)
 
-    for text in ("second", "third"):
-        loader.put_documents({"id": each, "text": text} for each in ("edited", "shared"))
-    loader.put_document("shared", "fourth", private=False)
-    loader.delete_cases(["81"], except_ids=["excepted"])
-    loader.put_document("added", "note", {"case_id": 81})
-    admin.restore_backup(tmp_path / "backup")
+    def send_writes():
+        for text in ("second", "third"):
+            loader.put_documents({"id": each, "text": text} for each in ("edited", "shared"))
+        loader.put_document("shared", "fourth", private=False)
+        loader.put_document("added", "note", {"case_id": 82})
+
+    with ThreadPoolExecutor() as executor:
+        deletion = executor.submit(loader.delete_cases, ["81"], except_ids=["excepted"])
+        futures = [deletion, executor.submit(send_writes)]
+        assert not wait(futures, timeout=2).done
+        admin.restore_backup(tmp_path / "backup")
+        for future in futures:
+            future.result()
 
     documents = map(loader.get_document, ("edited", "shared"))
     assert [(each.text, each.private) for each in documents] == [("third", True), ("fourth", False)]

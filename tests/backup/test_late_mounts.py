@@ -1,9 +1,18 @@
 """Two of three nodes start before their volumes are mounted, and are then restarted with them."""
 
+from contextlib import contextmanager
+
 import pytest
 
 from tests.backup.test_generations import NODES, copy_disk, install_disk, reopen_closed_site, replace_node
-from tests.process.support import check_each_node, create_cluster, create_texts, put_texts
+from tests.process.support import (
+    Gateway,
+    check_each_node,
+    create_cluster,
+    create_texts,
+    put_texts,
+    repeat_in_background,
+)
 from tests.support import wait_until
 from tests.support.commands import run_command
 
@@ -23,6 +32,16 @@ def start_without_volumes(cluster):
     return disks
 
 
+@contextmanager
+def require_refused_searches(cluster):
+    """The site is the only one, so every search fails while it is closed or down."""
+    gateway, bodies = Gateway(cluster), []
+    with repeat_in_background(lambda: bodies.append(gateway.search("text", timeout_ms=500))):
+        yield
+    bodies.append(gateway.search("text"))
+    assert [body for body in bodies if "hits" in body] == []
+
+
 def mount_volumes(cluster, disks):
     for name, disk in disks.items():
         install_disk(cluster, name, disk)
@@ -33,11 +52,14 @@ def mount_volumes(cluster, disks):
 def test_shard_recovers_after_two_disks_were_mounted_late(cluster, is_compacted):
     put_texts(cluster, texts := create_texts("old", 20))
     disks = start_without_volumes(cluster)
-    put_texts(cluster, new_texts := create_texts("new", 10))
-    cluster.create_client(role="loader").delete_document(texts.popitem()[0])
-    if is_compacted:
-        run_command("erase", "--directory", cluster.directory)
-    mount_volumes(cluster, disks)
+    with require_refused_searches(cluster):
+        cluster.create_client(role="admin").accept_data_loss()
+        put_texts(cluster, new_texts := create_texts("new", 10))
+        cluster.create_client(role="loader").delete_document(texts.popitem()[0])
+        if is_compacted:
+            run_command("erase", "--directory", cluster.directory)
+        mount_volumes(cluster, disks)
+        cluster.wait_until_healthy()
     reopen_closed_site(cluster, "may have lost acknowledged writes")
     check_each_node(cluster, texts | new_texts)
 
@@ -45,15 +67,20 @@ def test_shard_recovers_after_two_disks_were_mounted_late(cluster, is_compacted)
 def test_disks_with_the_only_copies_of_writes_stay_excluded_until_their_peer_is_emptied(cluster):
     cluster.kill(NODES[2])
     put_texts(cluster, texts := create_texts("only-copy", 20))
-    mount_volumes(cluster, start_without_volumes(cluster))
     admin = cluster.create_client(role="admin", read_retry_timeout_s=60)
-    wait_until(lambda: sum("predates a loss" in each for each in admin.get_status().problems) == 4)
-    with pytest.raises(AssertionError):
-        wait_until(lambda: admin.get_status().replicas_healthy, 8, "the readmission")
-    cluster.wipe(NODES[2])
-    cluster.restart(NODES[2])
-    # The coordinator's record can close the site for another reason before the gateway reports the loss.
-    wait_until(lambda: "may have lost acknowledged writes" in (admin.get_policy().closed_reason or ""))
+    disks = start_without_volumes(cluster)
+    with require_refused_searches(cluster):
+        write = Gateway(cluster).send("PUT", "/v1/documents/discarded", "loader", {"text": "text"})
+        assert write.status_code == 503
+        mount_volumes(cluster, disks)
+        wait_until(lambda: sum("predates a loss" in each for each in admin.get_status().problems) == 4)
+        with pytest.raises(AssertionError):
+            wait_until(lambda: admin.get_status().replicas_healthy, 8, "the readmission")
+        cluster.wipe(NODES[2])
+        cluster.restart(NODES[2])
+        # The coordinator's record can close the site for another reason before the gateway reports the loss.
+        wait_until(lambda: "may have lost acknowledged writes" in (admin.get_policy().closed_reason or ""))
+        cluster.wait_until_healthy()
     reopen_closed_site(cluster, "may have lost acknowledged writes")
     check_each_node(cluster, texts)
 

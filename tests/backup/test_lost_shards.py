@@ -34,6 +34,7 @@ def test_second_loss_of_one_shard_changes_the_closure_id(tmp_path, lost_director
         node, admin = cluster.list_names("node")[1], cluster.create_client(role="admin")
         policies = []
         for _ in range(2):
+            admin.accept_data_loss()
             put_texts(cluster, create_texts("case", 20))
             # The erasure flushes the database, which then outlasts the log.
             run_command("erase", "--directory", cluster.directory)

@@ -15,7 +15,6 @@ from tests.operations.support import reload_processes
 from tests.process.support import SEARCH_TIMEOUT_MS, create_cluster
 from tests.support import wait_until
 from tests.support.commands import COMMAND, run_command
-from tests.support.documents import read_texts
 
 NODE, GATEWAY = "site-00-node-0", "site-00-gateway-0"
 
@@ -30,22 +29,6 @@ def cluster(tmp_path):
 @pytest.fixture
 def admin(cluster):
     return cluster.create_client(role="admin", read_retry_timeout_s=60)
-
-
-def test_newer_backup_replaces_what_an_older_one_restored(cluster, admin, tmp_path):
-    loader = cluster.create_client(role="loader")
-    loader.put_documents({"id": each, "text": "first"} for each in ("edited", "deleted"))
-    admin.create_backup(tmp_path / "older")
-    loader.put_document("edited", "second")
-    loader.delete_document("deleted")
-    admin.create_backup(tmp_path / "newer")
-    cluster.wipe(NODE)
-    run_command("cluster", "replace", NODE, "--accept-data-loss", "--directory", cluster.directory)
-    cluster.wait_until_healthy()
-
-    admin.restore_backup(tmp_path / "older")
-    admin.restore_backup(tmp_path / "newer")
-    assert read_texts(loader, "edited", "deleted") == ["second", None]
 
 
 @pytest.mark.parametrize(

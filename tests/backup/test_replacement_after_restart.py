@@ -28,6 +28,7 @@ def test_dead_node_of_an_open_site_is_replaced_after_its_peers_crashed(tmp_path,
             cluster.wipe(*NODES)
             cluster.start()
             wait_until(lambda: admin.get_status().replicas_healthy)
+            admin.accept_data_loss()
         put_texts(cluster, texts := create_texts("report", 20))
         if history == "reopened without one peer":
             cluster.kill(NODES[2])
@@ -72,6 +73,7 @@ def test_replace_keeps_the_only_copy_if_the_closure_was_not_flushed(start_cluste
         cluster.restart(*NODES)
     wait_until(lambda: admin.get_policy().closed_reason and admin.get_status().replicas_healthy)
     lost_ids = [each for each in texts if read_texts(loader, each) == [None]]
+    admin.accept_data_loss()
     # Over 16 MiB of log entries flush shard 1 only.
     for _ in range(1 + 100 // len(lost_ids)):
         put_texts(cluster, {each: os.urandom(100_000).hex() for each in lost_ids})

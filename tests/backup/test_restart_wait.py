@@ -12,7 +12,6 @@ import pytest
 from tenbridge.config import NodeConfig
 from tenbridge.errors import PermissionDeniedError, UnavailableError
 from tenbridge.node.state.data_loss import DataLossGuard
-from tenbridge.node.state.shards import GATEWAY_REPORT_TIMEOUT_S
 from tenbridge.protocol.access_api import PageQuery
 from tenbridge.protocol.access_requests import (
     LIST_ACCESS_REQUESTS,
@@ -39,6 +38,9 @@ from tests.process.support import (
 )
 from tests.process.test_rollout_faults import block_connections
 from tests.support import wait_until
+
+# Earlier releases served after 10 s without a report.
+OBSERVATION_DURATION_S = 13
 
 
 def roll_back_delete(cluster, document_id, node_names):
@@ -77,8 +79,8 @@ def test_rolled_back_shard_serves_no_deleted_document_before_its_gateway_starts(
     )
     cluster.create_client(role="loader").put_document("deleted", "text")
     roll_back_delete(cluster, "deleted", NODES[:node_count])
-    deadline = time.monotonic() + GATEWAY_REPORT_TIMEOUT_S
     cluster.restart(*NODES[:node_count])
+    deadline = time.monotonic() + OBSERVATION_DURATION_S
     gateway = Gateway(cluster, "site-01")
     while (body := gateway.search("text")) and time.monotonic() < deadline:
         assert not body.get("hits")
@@ -170,7 +172,7 @@ def test_site_without_a_gateway_serves_after_its_nodes_restart_in_turn(start_clu
     for name in NODES:
         cluster.terminate(name)
         cluster.restart(name)
-        wait_until(lambda name=name: asyncio.run(is_caught_up(cluster, name)), GATEWAY_REPORT_TIMEOUT_S - 1)
+        wait_until(lambda name=name: asyncio.run(is_caught_up(cluster, name)), 9)
     assert [hit["id"] for hit in gateway.search("text")["hits"]] == ["kept"]
 
 
@@ -184,16 +186,19 @@ def test_site_without_a_gateway_serves_one_second_after_a_rolling_restart(start_
     assert "hits" in Gateway(cluster, "site-01").search("text", timeout_ms=1_000)
 
 
-def test_restarted_site_serves_while_its_gateway_is_down(start_cluster):
+def test_restarted_site_is_missing_until_a_gateway_reports(start_cluster):
     cluster = start_cluster(settings=SETTINGS, sites=2, **SINGLE_NODE)
     cluster.create_client(role="loader").put_document("report", "text")
     cluster.kill(GATEWAY)
     cluster.restart(NODES[0])
-    wait_until(lambda: Gateway(cluster, "site-01").search("text").get("hits"))
+    gateway = Gateway(cluster, "site-01")
+    assert [each["site"] for each in gateway.search("text")["missing_sites"]] == ["site-00"]
+    cluster.restart(GATEWAY)
+    wait_until(lambda: gateway.search("text").get("hits"))
 
 
 def test_restarted_leader_accepts_writes_of_a_gateway_that_cannot_reach_it(start_cluster):
-    with apply_patches("simulate_unreachable_peers", "extend_gateway_report_timeout"):
+    with apply_patches("simulate_unreachable_peers"):
         cluster = start_cluster(settings=SETTINGS, sites=1, shards=1)
         block_connections(cluster, GATEWAY, NODES[0])
         cluster.restart(*NODES)

@@ -1,4 +1,4 @@
-"""`backup restore` applies the backup's revocations, withdrawals and restrictions."""
+"""`backup restore` applies the backup's revocations and restrictions, and revives no approval."""
 
 import pytest
 
@@ -6,41 +6,24 @@ from tenbridge.protocol.admin_api import PolicyChange
 from tenbridge.protocol.administration import PolicyUpdate
 from tenbridge.protocol.data_loss import DataLoss, PolicyCopy
 from tenbridge.protocol.policy import SitePolicy, TrainingSettings
-from tenbridge.storage.access_requests import MAX_STORED_REQUESTS
 from tenbridge.storage.access_state import AccessState
 from tests.backup.test_generations import NODES, reopen_closed_site, replace_node
-from tests.process.support import apply_patches, create_cluster
+from tests.process.support import create_cluster
 from tests.support import wait_until
 
 BACKUP_COPY = PolicyCopy(
-    SitePolicy(revision=1, blocked_sites=frozenset({"south"})), TrainingSettings(False, ("Lopez",)), True
+    SitePolicy(revision=1, blocked_sites=frozenset({"south"})), TrainingSettings(False, ("Lopez",))
 )
 
 
-@pytest.mark.parametrize(
-    ("later_request_count", "patches"),
-    [
-        (0, []),
-        (MAX_STORED_REQUESTS, []),
-        pytest.param(
-            MAX_STORED_REQUESTS,
-            ["omit_withdrawal_tombstones"],
-            marks=pytest.mark.xfail(
-                reason="earlier releases left no tombstone", raises=AssertionError, strict=True
-            ),
-        ),
-    ],
-)
-def test_restore_over_a_stale_replica_applies_revocations_and_denials(tmp_path, later_request_count, patches):
-    with apply_patches(*patches), create_cluster(tmp_path / "cluster", sites=2, shards=2) as cluster:
+def test_discarded_stale_replica_gets_the_revocations_and_ends_its_access_requests(tmp_path):
+    with create_cluster(tmp_path / "cluster", sites=2, shards=2) as cluster:
         admin = cluster.create_client(role="admin", read_retry_timeout_s=60)
         loader, approver = cluster.create_client(role="loader"), cluster.create_client(role="approver")
         requester, request_ids = cluster.create_client("site-01"), {}
         for name in ("withdrawn", "approved", "declined", "pending"):
             loader.put_document(name, "case file")
             request_ids[name] = requester.request_access("site-00", name, "reason").request_id
-        # The later requests go to this document's shard, and evict its denial together with its withdrawal.
-        request_ids["evicted"] = requester.request_access("site-00", "withdrawn", "reason").request_id
         for name in ("withdrawn", "approved"):
             revision = loader.get_document(name).revision
             approver.approve_access_request(request_ids[name], revision, full_text=True)
@@ -54,11 +37,8 @@ def test_restore_over_a_stale_replica_applies_revocations_and_denials(tmp_path, 
         wait_until(lambda: count_positions() == 2)
         cluster.kill(NODES[0])
         admin.revoke_token("revoked")
-        for name in ("withdrawn", "declined", "evicted"):
+        for name in ("withdrawn", "declined"):
             approver.decline_access_request(request_ids[name])
-        for _ in range(later_request_count):
-            request = requester.request_access("site-00", "withdrawn", "reason")
-            approver.decline_access_request(request.request_id)
         admin.create_backup(tmp_path / "backup")
         cluster.kill(*NODES[1:])
         cluster.restart(NODES[0])
@@ -66,21 +46,14 @@ def test_restore_over_a_stale_replica_applies_revocations_and_denials(tmp_path, 
             replace_node(cluster, name, "--accept-data-loss")
         wait_until(lambda: admin.get_status().replicas_healthy)
 
-        admin.restore_backup(tmp_path / "backup")
+        admin.restore_backup(tmp_path / "backup", discard_shards=[0, 1])
         reopen_closed_site(cluster, "may have lost acknowledged writes")
         assert {each.name: each.state for each in admin.list_tokens()} == {
             "revoked": "revoked",
             "valid": "valid",
         }
         requests = [requester.get_access_request(each) for each in request_ids.values()]
-        assert [each.state for each in requests] == [
-            "declined",
-            "approved",
-            "declined",
-            "pending",
-            "declined",
-        ]
-        assert [each.document_id for each in requests if each.content] == ["approved"]
+        assert {(each.state, each.content) for each in requests} == {("ended", None)}
 
 
 def test_restore_into_a_rebuilt_consortium_applies_the_restrictions(tmp_path):
@@ -97,27 +70,17 @@ def test_restore_into_a_rebuilt_consortium_applies_the_restrictions(tmp_path):
         assert (policy.blocked_sites, policy.train, policy.excluded_terms) == (["site-01"], False, ["Lopez"])
 
 
-@pytest.mark.xfail(reason="that import equals an administrator's change", raises=AssertionError, strict=True)
-def test_backup_restricts_a_default_policy_with_an_import_by_an_earlier_release():
+@pytest.mark.parametrize("earlier_change", ["none", "administrator", "earlier_release"])
+def test_backup_restricts_every_policy(earlier_change):
     state = AccessState()
-    state.import_training("node-0", TrainingSettings(True, ("Adams",)), keeps_default_policy=False)
-    state.close_site(DataLoss("documents were restored"), 1_000)
-    state.reinstate_policy(BACKUP_COPY)
-    assert state.policy.blocked_sites == {"south"}
-
-
-@pytest.mark.parametrize("is_changed", [False, True])
-def test_backup_restricts_only_a_policy_that_no_administrator_has_changed(is_changed):
-    state = AccessState()
-    if is_changed:
+    if earlier_change == "administrator":
         state.apply_action(PolicyUpdate(PolicyChange(unblock_sites=["south"]), ["south"]))
-    state.import_training("node-0", TrainingSettings(True, ("Adams",)))
+    state.import_training("node-0", TrainingSettings(True, ("Adams",)), earlier_change != "earlier_release")
     state.close_site(DataLoss("documents were restored"), 1_000)
-    state.import_training("node-1", TrainingSettings(True, ("Baker",)))
-    assert state.needs_policy_copy(BACKUP_COPY) != is_changed
-    state.reinstate_policy(BACKUP_COPY)
-    assert state.policy.blocked_sites == (set() if is_changed else {"south"})
-    assert state.training.train == is_changed
-    assert state.training.excluded_terms[:2] == ("Adams", "Baker")
+    state.restore_policy(BACKUP_COPY)
+    assert state.policy.blocked_sites == {"south"}
+    assert state.training == TrainingSettings(False, ("Adams", "Lopez"))
     assert state.policy.closed_reason
-    assert not state.needs_policy_copy(BACKUP_COPY)
+    policy = state.policy
+    state.restore_policy(BACKUP_COPY)
+    assert state.policy == policy

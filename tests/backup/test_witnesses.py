@@ -11,12 +11,9 @@ import pytest
 from msgspec.structs import replace
 
 from tenbridge.errors import VersionNotReadyError
-from tenbridge.node.state.data_loss import DataLossGuard
 from tenbridge.node.state.rollout import SiteControl
 from tenbridge.protocol.data_loss import PositionReport
-from tenbridge.protocol.policy import SitePolicy
 from tenbridge.rollout.state import RolloutState
-from tenbridge.storage.commands import RecordLossCommand
 from tests.backup.support import read_gateway_file, wait_for_policy_copy
 from tests.backup.test_generations import GATEWAY, NODES
 from tests.formats import content
@@ -97,21 +94,6 @@ def test_empty_site_ignores_another_members_record_that_does_not_list_it(initial
     control = create_site_control(None)
     control.offer_record(replace(create_record(1), initialized_sites=initialized_sites))
     assert control._offer_event.is_set() == bool(initialized_sites)
-
-
-@pytest.mark.parametrize(
-    ("generation", "is_reopened", "expected_commands"),
-    [(0, False, [RecordLossCommand()]), (0, True, []), (5, False, [])],
-)
-def test_closure_by_an_earlier_release_is_recorded_before_a_write(generation, is_reopened, expected_commands):
-    policy = SitePolicy(closed_reason="shard 0 lost every copy")
-    network, shards = MagicMock(), Mock(policy=policy, record=None, replicas={})
-    network.get_site().call_any = AsyncMock(return_value=SitePolicy() if is_reopened else policy)
-    control = SiteControl(network, shards, Mock(), Mock(), DataLossGuard(network, shards, Mock()), Mock())
-    replica = AsyncMock()
-    replica.state.store.loss_generation, replica.log.generation = 0, generation
-    asyncio.run(control.update_shard_record(replica))
-    assert [call.args[0] for call in replica.commit_command.await_args_list] == expected_commands
 
 
 def test_site_that_has_left_stays_listed_as_initialized():

@@ -5,7 +5,8 @@ from types import SimpleNamespace
 
 from tenbridge.client import backup
 from tenbridge.client.pacing import TARGET_DURATION_S
-from tenbridge.protocol.backup import Page, RestoreResponse, ShardEntries, encode_frame, read_frame
+from tenbridge.protocol.backup import Page, ShardEntries, encode_frame, read_frame
+from tenbridge.protocol.restore import RestoreProgress, RestoreResponse
 
 SECONDS_PER_DOCUMENT = 0.1
 
@@ -18,13 +19,15 @@ def test_page_is_split_by_the_measured_speed(tmp_path, monkeypatch):
     parts = []
 
     def fetch_json(frame, response_type):
+        if response_type is RestoreProgress:
+            return RestoreProgress([], [])
         parts.append(read_frame(io.BytesIO(frame))[0].content.entries)
         yield
         return RestoreResponse(len(parts[-1]), 0)
 
     clock = SimpleNamespace(monotonic=lambda: SECONDS_PER_DOCUMENT * sum(map(len, parts)))
     monkeypatch.setattr(backup, "time", clock)
-    monkeypatch.setattr(backup, "create_write", lambda method, path, frame, media_type: frame)
+    monkeypatch.setattr(backup, "create_write", lambda method, path, frame, *_: frame)
     list(backup.restore_backup(SimpleNamespace(fetch_json=fetch_json), tmp_path / "backup"))
     assert [entry for part in parts for entry in part] == entries
     assert 0 <= max(map(len, parts)) - TARGET_DURATION_S / SECONDS_PER_DOCUMENT <= 1

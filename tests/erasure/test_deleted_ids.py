@@ -6,19 +6,13 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from tenbridge.protocol.backup import BackupPosition
 from tenbridge.protocol.documents import compute_digest_shard, compute_shard, hash_document_id
-from tenbridge.protocol.generations import get_first_term
-from tenbridge.storage.chunk_index import DigestIndex
-from tenbridge.storage.commands import DeleteCommand, RestoreOriginsCommand, StartTermCommand, encode_command
 from tenbridge.storage.database import open_database
 from tenbridge.storage.document_store import DocumentStore
 from tests.erasure.test_erasure import create_canary, find_files
 from tests.formats import content
 from tests.formats.test_stored_cluster import install_stored_data
 from tests.process.support import get_data_directory
-from tests.storage.support import apply_command
-from tests.storage.test_shard_state import create_state, put_documents, read_all_documents
 
 
 def test_erasure_removes_deleted_ids_from_all_but_the_audit_logs(start_cluster):
@@ -95,18 +89,3 @@ def test_digest_leads_to_the_shard_of_its_id(shard_count):
     for document_id in (f"ä-{number}" for number in range(100)):
         digest = hash_document_id(document_id.encode())
         assert compute_digest_shard(digest, shard_count) == compute_shard(document_id, shard_count)
-
-
-def test_restored_tombstone_deletes_rows_from_before_and_after_the_lookup(tmp_path):
-    state, digests = create_state(tmp_path), list(map(hash_document_id, [b"a", b"b", b"c"]))
-    apply_command(state, StartTermCommand(7))
-    put_documents(state, b"1", [("a", "text"), ("b", "text"), ("kept", "text")])
-    apply_command(state, DeleteCommand(b"2", [b"b"]))
-    rows = state.store.rows
-    assert DigestIndex().find_ids(rows, [digest.hex() for digest in digests]) == ["a"]
-    put_documents(state, b"3", [("c", "text")])
-    backup = BackupPosition(0, 1_000, 0, [state.term_history.last_entry._replace(log_index=1_000)])
-    command = RestoreOriginsCommand(backup, [b"a"], [], digests, rows.row_count)
-    for payload in map(encode_command, (StartTermCommand(8), command)):
-        state.apply_entry(state.applied_index + 1, get_first_term(5), payload)
-    assert read_all_documents(state) == [("kept", "text")]

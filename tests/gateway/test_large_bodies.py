@@ -13,25 +13,23 @@ from hypothesis import strategies as st
 from tenbridge.errors import CorruptionError, InvalidRequestError
 from tenbridge.gateway.parsing import MAX_LINE_BYTES, SLICE_BYTES, SLICE_LINES
 from tenbridge.gateway.routes import documents
-from tenbridge.gateway.routes.backup import BackupRoutes
 from tenbridge.gateway.routes.documents import DocumentRoutes
 from tenbridge.gateway.routes.id_lists import parse_deletion
+from tenbridge.gateway.routes.restore import RestoreRoutes
 from tenbridge.gateway.writes.bodies import ByteBudget, WriteRequest
 from tenbridge.limits import MAX_CASE_IDS
 from tenbridge.protocol.backup import (
-    RESTORE_ENTRIES,
     Page,
-    RestoreResponse,
     ShardEntries,
     encode_frame,
     read_frame,
 )
-from tenbridge.protocol.documents import READ_DOCUMENTS, Document, ReadReply
+from tenbridge.protocol.documents import DELETE_DOCUMENTS, READ_DOCUMENTS, DeleteReply, Document, ReadReply
 
 
 async def acknowledge_call(shard, method, *_):
-    if method is RESTORE_ENTRIES:
-        return RestoreResponse(0, 0)
+    if method is DELETE_DOCUMENTS:
+        return DeleteReply([])
     return ReadReply([], []) if method is READ_DOCUMENTS else 0
 
 
@@ -147,12 +145,12 @@ def test_refused_list_is_not_read_to_its_end(name):
 
 
 def create_restore(metadata, document_count):
-    routes = BackupRoutes(
+    routes = RestoreRoutes(
         SimpleNamespace(entry=SimpleNamespace(shard_count=1), peers=[], call_leader=acknowledge_call),
         ByteBudget(0),
     )
     entries = [(b"key", msgspec.msgpack.encode(Document("a", "text", metadata)))] * document_count
-    return routes._restore_content(Page("id", 1, None, ShardEntries(0, 0.0, "documents", entries)))
+    return routes._restore_page(Page("id", 1, "next", ShardEntries(0, 0.0, "documents", entries)))
 
 
 def test_oversized_parts_of_a_backup_are_refused_without_being_decoded(request):

@@ -47,6 +47,6 @@ def test_reopening_is_acknowledged_after_a_majority_has_flushed_it(tmp_path):
     replica.state.control.access.policy.revision = 2
     network, shards = Mock(get_site=lambda _: site), Mock(get_replica=lambda _: replica)
     service = PolicyService(network, shards, tmp_path, Mock())
-    service._require_announced_restore = AsyncMock()
+    service._require_announced_restore = service._require_finished_imports = AsyncMock()
     asyncio.run(service._commit_action(Mock(), Mock(action=Mock(spec=PolicyUpdate))))
     assert site.call_all.await_count == len(replies)

@@ -56,6 +56,9 @@ GATEWAY_ROUTES = PUBLIC_ROUTES | {
     "POST /v1/access-inbox/{request_id}/denial": "approver",
     "GET /v1/backup": "admin",
     "POST /v1/restore": "admin",
+    "POST /v1/restore/start": "admin",
+    "POST /v1/restore/finish": "admin",
+    "POST /v1/restore/accept-loss": "admin",
     "POST /v1/erasures": "admin",
 }
 
@@ -85,7 +88,8 @@ NODE_METHODS = {
         commit_manifest commit_record read_local_witness get_node_status search_shards ping_search
         reserve_number store_model read_witness adopt_record read_model store_features read_segment
         announce_policy report_quota_usage read_policy read_configured_training import_training_settings
-        read_flushed_revision
+        read_flushed_revision confirm_open_site list_restoring_shards
+        abandon_versions commit_abandoned_versions finish_witness_repair commit_witness_repair
         read_node_history announce_restore close_site verify_site_id search_shards_bulk cancel_backup
         add_access_request read_access_request list_access_requests list_requesters
         ping_node forward_call serve_forwarded_call find_continuation erase_references read_verified_positions
@@ -97,8 +101,9 @@ NODE_METHODS = {
         get_search_counters get_site_status gateway_heartbeat adopt_record read_model
         read_policy describe_policy commit_admin_action read_tokens read_wall_time verify_site_id read_audit
         review_access_request decide_access_request list_access_requests ping_node forward_call
-        open_export read_export close_export restore_entries erase_dead_rows find_padded_ids
-        await_positions exchange_policy_copy update_policy_copy read_loaded_rows read_erasure_scope
+        open_export read_export close_export import_entries erase_dead_rows find_padded_ids
+        await_positions exchange_policy_copy update_policy_copy read_erasure_scope
+        update_recovery restore_policy
     """,
     "foreign_node": "read_member_model",
     "foreign_gateway": """
@@ -106,6 +111,7 @@ NODE_METHODS = {
         submit_access_request read_own_access_request list_own_access_requests list_own_requesters
     """,
     "coordinator": """
+        abandon_versions finish_witness_repair
         get_site_progress run_round_step read_masked_update end_round fence_versions ping_node forward_call
         reserve_number store_model read_witness adopt_record read_model
     """,

@@ -57,22 +57,56 @@ def verify_backup(path: BackupFile, as_json: JsonFlag = False) -> None:
 
 @app.command("restore")
 @add_connection_options
-def restore_backup(connection: Connection, path: BackupFile, as_json: JsonFlag = False) -> None:
-    """Apply the backup's writes and deletes that the running site has lost. Later ones stay."""
+def restore_backup(
+    connection: Connection,
+    path: BackupFile,
+    keep_shards: Annotated[
+        list[int] | None,
+        typer.Option("--keep-shard", metavar="N", help="Leave this diverged shard as it is. Repeatable."),
+    ] = None,
+    discard_shards: Annotated[
+        list[int] | None,
+        typer.Option(
+            "--discard-shard",
+            metavar="N",
+            help="Replace the documents of this diverged shard by the backup's. Repeatable.",
+        ),
+    ] = None,
+    as_json: JsonFlag = False,
+) -> None:
+    """Import a backup into the running site's empty shards. Shards that contain it are skipped."""
     with connection.open_gateway("admin") as client:
-        response = client.restore_backup(path)
+        response = client.restore_backup(
+            path, keep_shards=keep_shards or (), discard_shards=discard_shards or ()
+        )
     if as_json:
         print_json(response)
+        return
+    print_text(f"Restored: {response.restored_count:,}. Skipped: {response.skipped_count:,}.")
+    if response.intact_shards:
+        print_text(f"Shards {response.intact_shards} already contain the backup, and were skipped.")
+    if response.kept_shards:
+        print_text(f"Shards {response.kept_shards} were kept, and may lack the backup's writes and deletes.")
+    print_text("The policy now has the backup's restrictions too; check `tenbridge policy show`.")
+    if response.restored_count:
+        print_text(_REOPEN_INSTRUCTION)
+
+
+@app.command("accept-loss")
+@add_connection_options
+def accept_data_loss(connection: Connection, as_json: JsonFlag = False) -> None:
+    """Let the shards that lost data accept writes without a restore, and abandon an unfinished one."""
+    with connection.open_gateway("admin") as client:
+        response = client.accept_data_loss()
+    if as_json:
+        print_json(response)
+    elif response.shards:
+        print_text(f"Shards {response.shards} accept writes again.")
+        print_text(
+            "Repeat the lost writes, DELETES and private flags, and then run `tenbridge policy reopen`."
+        )
     else:
-        print_text(f"Restored: {response.restored_count:,}. Present or deleted: {response.skipped_count:,}.")
-        if response.unordered_count:
-            print_text(
-                f"Of unknown order: {response.unordered_count:,}. The site keeps its state of those, "
-                "so it may lack the backup's edits, deletes and private flags. "
-                "If so, repeat them or restore from nothing."
-            )
-        if response.restored_count:
-            print_text(_REOPEN_INSTRUCTION)
+        print_text("No shard refuses writes.")
 
 
 @app.command("plan")

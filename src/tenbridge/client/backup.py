@@ -4,20 +4,25 @@ import io
 import os
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import BinaryIO
 from urllib.parse import urlencode
 
-import msgspec
 from msgspec.structs import replace
 
+from tenbridge.client.batching import encode_json
 from tenbridge.client.pacing import BatchPacer, estimate_cost
 from tenbridge.client.session import Call, Operation, Session, create_write
 from tenbridge.errors import ConflictError
 from tenbridge.files import sync_path
 from tenbridge.protocol import backup
-from tenbridge.protocol.backup import BackupSummary, LogPosition, RestoreResponse, ShardEntries, SiteHeader
+from tenbridge.protocol.backup import BackupSummary, ShardEntries
+from tenbridge.protocol.chunk_ids import CHUNK_MARKER
+from tenbridge.protocol.data_loss import EntryId
+from tenbridge.protocol.document_limits import check_stored_id
+from tenbridge.protocol.documents import decode_document
+from tenbridge.protocol.restore import AcceptanceResponse, RestoreProgress, RestoreRequest, RestoreResponse
 
 
 def _require_new_path(path: Path) -> None:
@@ -52,41 +57,80 @@ def create_backup(session: Session, /, path: str | os.PathLike[str]) -> Operatio
     return summary
 
 
-def restore_backup(session: Session, /, path: str | os.PathLike[str]) -> Operation[RestoreResponse]:
-    """Apply the backup's documents, deletes and training pairs that the site has lost. Later writes stay.
+def restore_backup(
+    session: Session,
+    /,
+    path: str | os.PathLike[str],
+    *,
+    keep_shards: Sequence[int] = (),
+    discard_shards: Sequence[int] = (),
+) -> Operation[RestoreResponse]:
+    """Import the backup into the site's empty shards, and skip the shards that already contain it.
 
-    The whole file is verified first. An interrupted restore can be repeated.
+    Any other shard raises ConflictError before a change, unless it is listed: `keep_shards` stay as they
+    are, and `discard_shards` lose their documents and get the backup's. The whole file is verified first.
+    An interrupted restore continues when it is repeated with the same file.
     """
-    restored_count = skipped_count = unordered_count = 0
+    restored_count = skipped_count = 0
     with Path(path).open("rb") as file:
-        backup.verify_backup(file, check_weights=False)
+        summary = backup.verify_backup(file, check_weights=False)
         file.seek(0)
-        positions = _read_positions(file)
+        _check_ids(file)
+        file.seek(0)
+        request = RestoreRequest(
+            summary.backup_id, summary.site, _read_last_entries(file), list(keep_shards), list(discard_shards)
+        )
+        call = create_write("POST", "/v1/restore/start", encode_json(request))
+        progress = yield from session.fetch_json(call, RestoreProgress)
         file.seek(0)
         pacer = BatchPacer()
-        for frame, cost in _split_frames(file, positions, pacer):
+        for frame, cost in _split_frames(file, pacer):
             call = create_write("POST", "/v1/restore", frame, "application/octet-stream")
             start_time = time.monotonic()
             response = yield from session.fetch_json(call, RestoreResponse)
-            if cost:
+            # Skipped documents are not embedded, so their speed says nothing about the next frame.
+            if response.restored_count:
                 pacer.record_success(cost, time.monotonic() - start_time)
             restored_count += response.restored_count
             skipped_count += response.skipped_count
-            unordered_count += response.unordered_count
-    return RestoreResponse(restored_count, skipped_count, unordered_count)
+    request = replace(request, revisions=progress.revisions)
+    call = create_write("POST", "/v1/restore/finish", encode_json(request))
+    statuses = (yield from session.fetch_json(call, RestoreProgress)).statuses
+    return RestoreResponse(
+        restored_count,
+        skipped_count,
+        intact_shards=[shard for shard, status in enumerate(statuses) if status == "intact"],
+        kept_shards=[shard for shard, status in enumerate(statuses) if status == "kept"],
+    )
 
 
-def _read_positions(file: BinaryIO) -> dict[int, LogPosition]:
+def accept_data_loss(session: Session, /) -> Operation[AcceptanceResponse]:
+    """Let the shards that lost data accept writes as they are, and abandon any unfinished restore.
+
+    The site stays closed, so that the lost deletes can be repeated before it is reopened.
+    """
+    return session.fetch_json(create_write("POST", "/v1/restore/accept-loss"), AcceptanceResponse)
+
+
+def _check_ids(file: BinaryIO) -> None:
+    """The gateway would refuse such a document only after the import has begun."""
+    for page, _ in backup.read_frames(file):
+        if isinstance(page.content, ShardEntries) and page.content.section == "documents":
+            for _, record in page.content.entries:
+                if CHUNK_MARKER.encode() in record:
+                    check_stored_id(decode_document(record))
+
+
+def _read_last_entries(file: BinaryIO) -> dict[int, EntryId]:
     return {
-        shard: msgspec.msgpack.decode(value, type=LogPosition)
-        for shard, value in backup.read_state_values(file, backup.POSITION_KEY).items()
+        page.content.shard: entry
+        for page, _ in backup.read_frames(file)
+        if isinstance(page.content, ShardEntries) and (entry := backup.parse_last_entry(page))
     }
 
 
-def _split_frames(
-    file: BinaryIO, positions: dict[int, LogPosition], pacer: BatchPacer
-) -> Iterator[tuple[bytes, int]]:
-    """Yield each frame to restore, and the cost of its documents, which `pacer` limits."""
+def _split_frames(file: BinaryIO, pacer: BatchPacer) -> Iterator[tuple[bytes, int]]:
+    """Yield each frame to import, and the cost of its documents, which `pacer` limits."""
     for page, frame in backup.read_frames(file):
         match page.content:
             case ShardEntries(section="documents", entries=entries) as content:
@@ -94,9 +138,7 @@ def _split_frames(
                 for stop, (_, record) in enumerate(entries, 1):
                     cost += estimate_cost(record)
                     if cost >= pacer.cost_limit or stop == len(entries):
-                        part = replace(
-                            content, entries=entries[start:stop], position=positions.get(content.shard)
-                        )
+                        part = replace(content, entries=entries[start:stop])
                         yield backup.encode_frame(replace(page, content=part)), cost
                         start, cost = stop, 0
             case ShardEntries(section="state", entries=entries) as content:
@@ -104,8 +146,5 @@ def _split_frames(
                     entry for entry in entries if entry[0].startswith(backup.RESTORED_STATE_PREFIXES)
                 ]:
                     yield backup.encode_frame(replace(page, content=replace(content, entries=entries))), 0
-            case ShardEntries() as content:
-                part = replace(content, position=positions.get(content.shard))
-                yield backup.encode_frame(replace(page, content=part)), 0
-            case SiteHeader():
+            case ShardEntries():
                 yield frame, 0

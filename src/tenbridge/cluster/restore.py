@@ -41,7 +41,7 @@ from tenbridge.protocol.backup import (
     verify_backup,
 )
 from tenbridge.protocol.data_loss import DataLoss
-from tenbridge.protocol.generations import GENERATION_DURATION_MS
+from tenbridge.protocol.generations import GENERATION_DURATION_MS, get_generation
 from tenbridge.protocol.method import Empty
 from tenbridge.protocol.policy import RESTORE_REASON
 from tenbridge.protocol.status import GET_NODE_STATUS
@@ -55,6 +55,7 @@ from tenbridge.storage.generation import read_generation, write_generation
 from tenbridge.storage.models import ModelStore
 from tenbridge.storage.placement import record_placement
 from tenbridge.storage.record_file import RECORD_FILE
+from tenbridge.storage.shard_recovery import accept_installed_state
 from tenbridge.storage.shard_state import ControlState
 from tenbridge.storage.staging import STAGING_DIRECTORY, remove_staging_directory
 from tenbridge.transport.network import Network
@@ -250,7 +251,8 @@ def _unpack_backup(
                 databases[content.shard].write(batch)
         generation = plan.generation // GENERATION_DURATION_MS
         terms = {shard: start_restored_generation(each, generation) for shard, each in databases.items()}
-        for database in databases.values():
+        for shard, database in databases.items():
+            accept_installed_state(database, get_generation(terms[shard]))
             database.flush()
     for path in [*directory.iterdir(), directory]:
         sync_path(path)

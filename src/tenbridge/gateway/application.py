@@ -21,6 +21,7 @@ from tenbridge.gateway.routes.console import ConsoleRoutes
 from tenbridge.gateway.routes.documents import DocumentRoutes
 from tenbridge.gateway.routes.erasure import ErasureRoute
 from tenbridge.gateway.routes.load_lookups import LoadLookupRoutes
+from tenbridge.gateway.routes.restore import RestoreRoutes
 from tenbridge.gateway.routes.search import SearchRoute
 from tenbridge.gateway.routes.status import StatusRoutes
 from tenbridge.gateway.search.engine import SearchEngine
@@ -86,7 +87,8 @@ class GatewayProcess(ABC):
             *LoadLookupRoutes(site, pseudonym_key).list_routes(),
             *AccessRequestRoutes(network, audit, versions).list_routes(),
             *ErasureRoute(site, audit).list_routes(),
-            *BackupRoutes(site, large_budget).list_routes(),
+            *BackupRoutes(site).list_routes(),
+            *RestoreRoutes(site, large_budget).list_routes(),
             *StatusRoutes(
                 config.name, engine, versions, site, self.read_figures, self.render_metrics
             ).list_routes(),

@@ -24,6 +24,7 @@ from tenbridge.node.documents.case_deletion import CaseDeletionService
 from tenbridge.node.documents.legacy_chunks import LegacyChunkService
 from tenbridge.node.documents.load_lookups import LoadLookupService
 from tenbridge.node.documents.lookups import DocumentLookupService
+from tenbridge.node.documents.restore import RestoreService
 from tenbridge.node.documents.service import DocumentService
 from tenbridge.node.maintenance.erasure import ErasureService
 from tenbridge.node.maintenance.erasure_pass import Eraser
@@ -121,8 +122,9 @@ async def _run_services(
     eraser = Eraser(shards, slots, indexes, terms, sharing, directory)
     erasure = ErasureService(network, shards, eraser, audit, directory, settings.erasure_deadline_s, tasks)
     documents = DocumentService(network, shards, slots, control, loss_guard, tasks)
-    BackupService(network, shards, documents, loss_guard, tasks)
     LoadLookupService(network, shards)
+    BackupService(network, shards, loss_guard, tasks)
+    RestoreService(network, shards, control, documents, loss_guard, tasks)
     CaseDeletionService(network, shards, control)
     LegacyChunkService(network, shards, DocumentLookupService(network, shards))
     policy = PolicyService(network, shards, directory, tasks)

@@ -152,6 +152,8 @@ class StatusService:
         if (reason := self._shards.policy.closed_reason) is not None:
             problems.append(f"the site refuses searches until `tenbridge policy reopen`, because {reason}")
         for shard, replica in self._shards.replicas.items():
+            if reason is not None and replica.log.is_leader and replica.state.recovery.refuses_writes:
+                problems.append(f"shard {shard} {replica.state.recovery.describe_refusal()}")
             if replica.log.core.recovery.is_outdated:
                 problems.append(f"its copy of shard {shard} predates a loss of data; replace this node")
             if replica.state.directory.is_marked_corrupt():

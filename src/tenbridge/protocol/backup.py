@@ -1,11 +1,13 @@
-"""The backup format, which docs/backup.md describes, and the calls that read and restore a site's shards.
+"""The backup format, which docs/backup.md describes, and the calls that read a site's shards.
 
 A backup is a sequence of frames. Each is a checksummed `Page`, and one HTTP response.
 """
 
+import base64
 import hashlib
 import struct
 from collections.abc import Iterator
+from contextlib import suppress
 from typing import Annotated, BinaryIO, Literal, get_args
 
 import msgspec
@@ -14,7 +16,6 @@ from msgspec import Meta, Struct
 from tenbridge.errors import CorruptionError
 from tenbridge.protocol.api import RequestBody
 from tenbridge.protocol.data_loss import EntryId
-from tenbridge.protocol.documents import Document, StoredPair
 from tenbridge.protocol.method import Caller, Empty, Method
 from tenbridge.protocol.versions import Reservation, Signed
 
@@ -24,12 +25,10 @@ MAX_PAGE_ENTRIES = 8_192
 # In the order of a shard's pages. `state` is every other key of its database.
 Section = Literal["documents", "pairs", "tombstones", "state"]
 SECTIONS: tuple[Section, ...] = get_args(Section)
-# The keys of `state` that a restore into a running site reads.
 CONTROL_KEY, POSITION_KEY = b"mcontrol", b"mposition"
 RESULT_PREFIX = b"k"
-ACCESS_REQUEST_PREFIX = b"Ah"
-WITHDRAWAL_PREFIX = b"Aw"
-RESTORED_STATE_PREFIXES = (CONTROL_KEY, RESULT_PREFIX, ACCESS_REQUEST_PREFIX, WITHDRAWAL_PREFIX)
+# The keys of `state` that a restore into a running site reads.
+RESTORED_STATE_PREFIXES = (CONTROL_KEY, RESULT_PREFIX)
 
 # The index and term of a log entry.
 LogPosition = tuple[int, int]
@@ -37,13 +36,13 @@ LogPosition = tuple[int, int]
 # The generation, log index and time in milliseconds of each backup that carried a state, newest first.
 BackupSources = tuple[tuple[int, int, int], ...]
 
-# A backup's cursor holds the last entries of this many terms.
+# The cursor of an earlier release holds the last entries of this many terms.
 MAX_BACKUP_TERMS = 48
 
 # Earlier releases keyed a tombstone by its id, not by the digest.
 PLAIN_TOMBSTONE_PREFIX = b"t"
 
-# In a backup, a document's key has this many bytes before its encoded origin, which earlier releases omit.
+# In a backup by an earlier release, an unused suffix can follow this many bytes of a document's key.
 DOCUMENT_KEY_BYTES = 9
 
 _MAGIC = b"TBK1"
@@ -56,16 +55,12 @@ class SiteHeader(Struct, frozen=True, tag=True):
 
 
 class ShardEntries(Struct, frozen=True, tag=True, omit_defaults=True):
-    """Keys and values of a shard's database, which held every write acknowledged before `time`.
-
-    A restoring client adds `position`, the value of the shard's `POSITION_KEY`, which follows the documents.
-    """
+    """Keys and values of a shard's database, which held every write acknowledged before `time`."""
 
     shard: int
     time: Annotated[float, Meta(ge=0, le=1 << 40)]
     section: Section
     entries: Annotated[list[tuple[bytes, bytes]], Meta(max_length=MAX_PAGE_ENTRIES)]
-    position: LogPosition | None = None
 
 
 class ModelPart(Struct, frozen=True, tag=True):
@@ -192,17 +187,6 @@ class BackupQuery(RequestBody, frozen=True):
     cursor: Annotated[str, Meta(max_length=4_096)] | None = None
 
 
-class RestoreResponse(Struct, frozen=True, omit_defaults=True):
-    """A document is skipped when the site holds it, or a newer put or delete of its id.
-
-    `unordered_count` of the skipped ones have a state at the site that may be older or newer.
-    """
-
-    restored_count: int
-    skipped_count: int
-    unordered_count: int = 0
-
-
 class ExportHandle(Struct, frozen=True, array_like=True):
     """A consistent view of one shard, held by `node`. `model_digests` are those of the shard's slots."""
 
@@ -213,6 +197,38 @@ class ExportHandle(Struct, frozen=True, array_like=True):
     # None in the cursors of backups by earlier releases.
     position: LogPosition | None = None
     last_entries: Annotated[list[EntryId], Meta(max_length=MAX_BACKUP_TERMS)] = []
+
+
+class BackupCursor(Struct, frozen=True, array_like=True):
+    """Holds all state of a backup, so that any gateway can serve the next page, and serve it again.
+
+    Shards go from the highest to 0, whose policy and version history are thus the newest. The models follow.
+    """
+
+    backup_id: str
+    page_number: int
+    shard: int
+    export: ExportHandle | None = None
+    section_index: int = 0
+    start_key: bytes = b""
+    model_index: int = 0
+    model_offset: int = 0
+
+    def encode(self) -> str:
+        return base64.urlsafe_b64encode(msgspec.msgpack.encode(self)).decode()
+
+
+def parse_cursor(encoded: str) -> BackupCursor:
+    return msgspec.msgpack.decode(base64.urlsafe_b64decode(encoded), type=BackupCursor)
+
+
+def parse_last_entry(page: Page) -> EntryId | None:
+    """Return the log position of the shard in `page`, or None if its release did not name the leader."""
+    with suppress(ValueError, RecursionError):
+        if (export := parse_cursor(page.next_cursor or "").export) and export.last_entries:
+            entry = export.last_entries[-1]
+            return entry if (entry.log_index, entry.term) == export.position and entry.leader_id else None
+    return None
 
 
 class ExportRequest(Struct, frozen=True):
@@ -229,7 +245,7 @@ class ExportReply(Struct, frozen=True):
 
 
 class BackupPosition(Struct, frozen=True, array_like=True):
-    """The state of a shard that a backup holds. It is part of the log format.
+    """The state of a shard that a backup holds, as `storage/legacy_restore` reads it from old logs.
 
     `last_entries` has the last entry of each recent term, in ascending order. It tells the backup's history
     from that of disks that were rolled back. It is empty for a backup by an earlier release.
@@ -246,34 +262,6 @@ class BackupPosition(Struct, frozen=True, array_like=True):
     is_case_deletion: bool = False
 
 
-class RestoreRequest(Struct, frozen=True):
-    """Those of `private_chunk_ids` that are stored as chunks become private."""
-
-    shard: int
-    backup: BackupPosition
-    documents: list[Document] = []
-    pairs: list[StoredPair] = []
-    # The `hash_document_id` of each deleted id.
-    deleted_digests: list[bytes] = []
-    private_chunk_ids: list[str] = []
-    idempotency_keys: list[bytes] = []
-
-
-class LoadedRowsRequest(Struct, frozen=True):
-    shard: int
-    backup: BackupPosition
-    ids: list[str]
-
-
-class LoadedRow(Struct, frozen=True):
-    """A live document that is at least as new as the backup."""
-
-    id: str
-    private: bool
-    has_assumed_flag: bool
-    chunk_count: int | None
-
-
 class VersionHistory(Struct, frozen=True):
     """Everything that a site may have promised as a witness, as the leading coordinator knows it."""
 
@@ -285,9 +273,5 @@ class VersionHistory(Struct, frozen=True):
 OPEN_EXPORT = Method("open_export", int, ExportHandle, Caller.OWN_GATEWAY)
 READ_EXPORT = Method("read_export", ExportRequest, ExportReply, Caller.OWN_GATEWAY, bulk=True)
 CLOSE_EXPORT = Method("close_export", bytes, Empty, Caller.OWN_GATEWAY)
-RESTORE_ENTRIES = Method("restore_entries", RestoreRequest, RestoreResponse, Caller.OWN_GATEWAY, bulk=True)
-READ_LOADED_ROWS = Method(
-    "read_loaded_rows", LoadedRowsRequest, list[LoadedRow], Caller.OWN_GATEWAY, bulk=True
-)
 # Served by the leading coordinator.
 READ_VERSION_HISTORY = Method("read_version_history", Empty, VersionHistory, Caller.FOREIGN_NODE, bulk=True)

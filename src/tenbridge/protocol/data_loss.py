@@ -54,7 +54,8 @@ class DataLoss(Struct, frozen=True):
 class PolicyCopy(Struct, frozen=True):
     """The policy as a node, a gateway or a backup holds it. A node has no `training`.
 
-    Only a backup's copy has `revoked_digests`, those of its revoked tokens.
+    Only a backup's copy has `revoked_digests`, those of its revoked tokens. `is_backup` is true only in
+    logs of earlier releases.
     """
 
     policy: SitePolicy

@@ -21,7 +21,6 @@ from tenbridge.protocol.access_api import (
     ReleasedContent,
 )
 from tenbridge.protocol.access_requests import Decision, create_unknown_request_error
-from tenbridge.protocol.backup import ACCESS_REQUEST_PREFIX, WITHDRAWAL_PREFIX
 from tenbridge.protocol.documents import Document, decode_document
 from tenbridge.storage.commands import AddAccessRequestCommand, DecideAccessRequestCommand, PutCommand
 from tenbridge.storage.document_store import DocumentStore
@@ -32,10 +31,9 @@ from tenbridge.storage.released_content import contains_excerpt, is_content_unch
 MAX_PENDING_REQUESTS = 128
 MAX_STORED_REQUESTS = 512
 
-_HEADER = ACCESS_REQUEST_PREFIX  # request id -> _Header
+_HEADER = b"Ah"  # request id -> _Header
 _REMARKS = b"Ar"  # request id -> justification, note
 _CONTENT = b"Ac"  # request id -> ReleasedContent as JSON, which keeps numbers of any size
-_WITHDRAWAL = WITHDRAWAL_PREFIX  # cursor of a removed request that was decided -> empty value
 
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -49,17 +47,6 @@ class _Header(msgspec.Struct, frozen=True, array_like=True):
     record_digest: bytes = b""
     approver: str | None = None
     keeps_numbers: bool = False
-
-
-def parse_stored_requests(entries: Iterable[tuple[bytes, bytes]]) -> list[AccessRequest]:
-    """Return the requests among the entries of a shard's database, without remarks and content."""
-    values = (value for key, value in entries if key.startswith(_HEADER))
-    return [msgspec.msgpack.decode(value, type=_Header).request for value in values]
-
-
-def parse_withdrawn_cursors(entries: Iterable[tuple[bytes, bytes]]) -> list[str]:
-    """Return the cursors of the removed requests that were declined, or ended after an approval."""
-    return [key.removeprefix(_WITHDRAWAL).decode() for key, _ in entries if key.startswith(_WITHDRAWAL)]
 
 
 def _check_state(header: _Header, decision: Decision) -> None:
@@ -90,14 +77,14 @@ class AccessRequestStore:
         """Return None, or the error of a refused command, which has changed nothing."""
         try:
             if isinstance(command, AddAccessRequestCommand):
-                self._add_request(command.request, command.keeps_approvals, command.keeps_withdrawals)
+                self._add_request(command.request, command.keeps_approvals)
             else:
                 self._decide_request(command.decision)
         except (ConflictError, InvalidRequestError, NotFoundError) as error:
             return error
         return None
 
-    def _add_request(self, request: AccessRequest, keeps_approvals: bool, keeps_withdrawals: bool) -> None:
+    def _add_request(self, request: AccessRequest, keeps_approvals: bool) -> None:
         if request.request_id in self._headers:
             return
         # The limit comes first, so that a refusal for it says nothing about the document.
@@ -114,10 +101,7 @@ class AccessRequestStore:
             raise NotFoundError(f"id={request.document_id!r} names no document that this site shares")
         excess_count = len(stored) + 1 - MAX_STORED_REQUESTS
         for header in heapq.nsmallest(excess_count, finished, key=lambda header: header.cursor):
-            self._remove_request(removed := header.request)
-            # A restore over a stale replica needs this tombstone. Each one takes an approver's decision.
-            if keeps_withdrawals and removed.decided_at is not None:
-                self._store.write_entry(_WITHDRAWAL + header.cursor.encode(), b"")
+            self._remove_request(header.request)
         self._write_header(_Header(replace(request, justification=None), request.cursor))
         self._store.write_entry(
             _REMARKS + request.request_id.encode(), _encode((request.justification, None))

@@ -23,7 +23,7 @@ from tenbridge.protocol.administration import (
 )
 from tenbridge.protocol.data_loss import DataLoss, PolicyCopy
 from tenbridge.protocol.policy import REASON_SEPARATOR, SitePolicy, StoredToken, TrainingSettings
-from tenbridge.storage.policy_recovery import PolicyRecovery
+from tenbridge.storage.policy_recovery import PolicyRecovery, add_restrictions
 
 MAX_TOKENS = 5_000
 _RESET_SETTINGS = ("serve_foreign", "send_terms", "release_matched_terms", "train")
@@ -112,11 +112,7 @@ class AccessState(msgspec.Struct):
             self.training = replace(self.training, train=False)
 
     def needs_policy_copy(self, copy: PolicyCopy) -> bool:
-        return (
-            self._precedes_loss(copy)
-            or self._restrict_default_policy(copy) != (self.policy, self.training)
-            or any(not self.tokens[key].is_revoked for key in copy.revoked_digests if key in self.tokens)
-        )
+        return self._precedes_loss(copy)
 
     def _precedes_loss(self, copy: PolicyCopy) -> bool:
         """The restrictions of a reset policy are nobody's choice, so they must not replace a real copy."""
@@ -131,10 +127,7 @@ class AccessState(msgspec.Struct):
         """
         for sha256 in copy.revoked_digests:
             self.revoke_token(sha256)
-        if (restricted := self._restrict_default_policy(copy)) != (self.policy, self.training):
-            self.policy, self.training = restricted
-            self._advance_policy_revision()
-        elif self.policy_recovery is not None and self._precedes_loss(copy):
+        if self.policy_recovery is not None and self._precedes_loss(copy):
             policy = self.policy_recovery.merge_policy(self.policy, copy)
             self.training = self.policy_recovery.merge_training(self.training, copy)
             # The nodes' configured restrictions are imported again.
@@ -148,24 +141,19 @@ class AccessState(msgspec.Struct):
                 closure_revision=self.policy.closure_revision,
             )
 
-    def _restrict_default_policy(self, copy: PolicyCopy) -> tuple[SitePolicy, TrainingSettings]:
-        """A rebuilt site has detected no loss, so only a backup shows that it had a policy."""
-        if (
-            not copy.is_backup
-            or copy.policy.is_reset
-            or self.policy_recovery
-            or not self._has_default_policy()
-        ):
-            return self.policy, self.training
-        recovery = PolicyRecovery("", 0, 0)
-        return recovery.merge_policy(self.policy, copy), recovery.merge_training(self.training, copy)
+    def restore_policy(self, copy: PolicyCopy) -> None:
+        """Apply a backup's policy. It replaces a lost one, and restricts any other."""
+        self.reinstate_policy(copy)
+        if (restricted := add_restrictions(self.policy, self.training, copy)) != (self.policy, self.training):
+            self.policy, self.training = restricted
+            self._advance_policy_revision()
 
-    def _has_default_policy(self) -> bool:
+    def has_default_policy(self) -> bool:
         return self.policy.get_settings_revision() == self.default_revision
 
     def _advance_policy_revision(self) -> None:
         """Record a change that no administrator has made."""
-        has_default_policy = self._has_default_policy()
+        has_default_policy = self.has_default_policy()
         self.policy = replace(self.policy, revision=self.policy.revision + 1)
         if has_default_policy and self.policy_recovery is None:
             self.policy = replace(self.policy, settings_revision=None)

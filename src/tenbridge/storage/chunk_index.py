@@ -1,4 +1,4 @@
-"""Finds the rows whose id is a given id followed by `#` and digits or with padding, or has a given digest."""
+"""Finds the rows whose id is a given id followed by `#` and digits or with padding."""
 
 import secrets
 from abc import ABC, abstractmethod
@@ -8,7 +8,6 @@ from numpy.typing import NDArray
 
 from tenbridge.limits import MAX_ID_BYTES
 from tenbridge.protocol.chunk_ids import CHUNK_SEPARATOR, get_parent_id
-from tenbridge.protocol.documents import hash_document_id
 from tenbridge.protocol.padding import remove_id_padding
 from tenbridge.storage.rows import RowSnapshot
 
@@ -108,20 +107,6 @@ class PaddingIndex(_ParentIndex):
             if (parent_id := self._get_parent_id(id_bytes[bounds[index] : bounds[index + 1]].decode()))
         }
         return _hash_ids(list(parent_ids.values())), np.fromiter(parent_ids, np.int64)
-
-
-class DigestIndex(_ParentIndex):
-    """The parent of an id is its `hash_document_id` in hexadecimal."""
-
-    def _get_parent_id(self, document_id: str) -> str:
-        return hash_document_id(document_id.encode()).hex()
-
-    def _hash_parent_ids(
-        self, content: NDArray[np.uint8], offsets: NDArray[np.int64]
-    ) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
-        id_bytes, bounds, indexes = content.tobytes(), offsets.tolist(), np.flatnonzero(np.diff(offsets))
-        ids = (id_bytes[bounds[index] : bounds[index + 1]] for index in indexes.tolist())
-        return _hash_ids([hash_document_id(each).hex() for each in ids]), indexes
 
 
 def _find_last_separators(

@@ -9,6 +9,7 @@ from tenbridge.protocol.backup import BackupPosition
 from tenbridge.protocol.data_loss import DataLoss, PolicyCopy
 from tenbridge.protocol.documents import StoredPair, TrainingPair
 from tenbridge.protocol.policy import SitePolicy, StoredToken, TrainingSettings
+from tenbridge.protocol.restore import RecoveryAction
 from tenbridge.protocol.versions import (
     AbandonedVersions,
     Reservation,
@@ -200,7 +201,7 @@ class RecordLossCommand(BaseCommand, tag=41):
 
 
 class MarkDeletedCasesCommand(BaseCommand, tag=42):
-    """A restore skips the documents of `case_ids`, other than the `except_ids` of the same `deletion_key`."""
+    """Only in old logs. A restore skipped the documents of `case_ids`, other than `except_ids`."""
 
     deletion_key: bytes
     case_ids: list[str]
@@ -210,12 +211,9 @@ class MarkDeletedCasesCommand(BaseCommand, tag=42):
 
 
 class RestorePrivateFlagCommand(BaseCommand, tag=43):
-    """Replaces `rows` by their private copies in `put`. Yields None, and saves nothing, if any is dead.
+    """Only in old logs. Replaces `rows` by their private copies in `put`, unless any is dead."""
 
-    `rows` is a single row in logs of earlier releases.
-    """
-
-    rows: list[int] | int
+    rows: list[int]
     put: PutCommand | PutKeepingFlagsCommand
 
 
@@ -230,7 +228,7 @@ class EraseReferencesCommand(BaseCommand, tag=44):
 
 
 class RestoreKeysCommand(BaseCommand, tag=45):
-    """Marks a backup's idempotency keys as applied."""
+    """Only in old logs. Marks a backup's idempotency keys as applied."""
 
     keys: list[bytes]
 
@@ -242,7 +240,7 @@ class StartTermCommand(BaseCommand, tag=60):
 
 
 class AddAccessRequestCommand(BaseCommand, tag=30):
-    """`keeps_approvals` and `keeps_withdrawals` are false only in logs of earlier releases."""
+    """`keeps_approvals` is false, and the unused `keeps_withdrawals` true, only in old logs."""
 
     request: AccessRequest
     keeps_approvals: bool = False
@@ -254,19 +252,18 @@ class DecideAccessRequestCommand(BaseCommand, tag=31):
 
 
 class RestoreDocumentsCommand(BaseCommand, tag=32):
-    """Yields None, and saves nothing, unless `backup` is newer than the shard's state of each id.
+    """Only in old logs. Saves nothing unless `backup` is newer than the shard's state of each id.
 
-    `case_ids` has the case of each document. In logs of earlier releases, `backup` is None or the backup's
-    time in seconds since the epoch.
+    `case_ids` has the case of each document. Without `backup`, each id must be unknown.
     """
 
     put: PutCommand | PutKeepingFlagsCommand
     case_ids: list[str | None] = []
-    backup: BackupPosition | float | None = None
+    backup: BackupPosition | None = None
 
 
 class RestoreOriginsCommand(BaseCommand, tag=34):
-    """Deletes those `deleted_ids`, and confirms those `unchanged_rows`, that are older than `backup`.
+    """Only in old logs. Deletes the `deleted_ids`, and confirms the `unchanged_rows`, older than `backup`.
 
     `deleted_digests` are the backup's tombstones. Those of their ids that had a live row below `row_count`
     must be in `deleted_ids`.
@@ -280,10 +277,44 @@ class RestoreOriginsCommand(BaseCommand, tag=34):
 
 
 class RestoreReferencesCommand(BaseCommand, tag=33):
-    """`deleted_ids`, which only become tombstones, are only in logs of earlier releases."""
+    """Only in old logs. `deleted_ids` only become tombstones."""
 
     pairs: list[StoredPair]
     deleted_ids: list[str]
+
+
+class ChangeRecoveryCommand(BaseCommand, tag=70):
+    """See `RecoveryState.apply_action`."""
+
+    action: RecoveryAction
+    backup_id: str
+    if_revision: str
+
+
+class DiscardRowsCommand(BaseCommand, tag=71):
+    """Removes `rows` from a shard that is being emptied for a restore. The last row starts the import."""
+
+    rows: list[int]
+
+
+class ImportEntriesCommand(BaseCommand, tag=72):
+    """Saves a part of a backup unchanged. Yields False, and saves nothing, unless the shard imports it.
+
+    `features` belong to the documents of `put`, whose key is unused.
+    """
+
+    backup_id: str
+    put: PutCommand | None = None
+    features: dict[str, bytes] = {}
+    pairs: list[StoredPair] = []
+    deleted_digests: list[bytes] = []
+    idempotency_keys: list[bytes] = []
+
+
+class RestorePolicyCommand(BaseCommand, tag=73):
+    """See `AccessState.restore_policy`."""
+
+    copy: PolicyCopy
 
 
 Command = (
@@ -324,6 +355,10 @@ Command = (
     | RestorePrivateFlagCommand
     | EraseReferencesCommand
     | RestoreKeysCommand
+    | ChangeRecoveryCommand
+    | DiscardRowsCommand
+    | ImportEntriesCommand
+    | RestorePolicyCommand
 )
 
 encode_command = msgspec.msgpack.Encoder().encode

@@ -58,7 +58,7 @@ _PAIR = b"p"  # hash of id, hash of query -> StoredPair
 _REMOVED_PAIRS = b"q"  # hash of an id whose pairs without a text hash a put has removed -> nothing
 _RECORD = b"r"  # live row -> Document
 _ROW_TERM = b"s"  # first row that a term assigned -> that term
-_TOMBSTONE = b"u"  # digest of an id that a delete has named, known or not -> its origin, see `origins.py`
+_TOMBSTONE = b"u"  # digest of an id that a delete has named, known or not -> see `legacy_restore/origins.py`
 _PRIVATE_ROWS = b"v"  # first row of a put -> its private rows
 _DEAD_ROWS = b"x"  # log index -> rows that the entry removed
 
@@ -325,6 +325,20 @@ class DocumentStore:
                 self._remove_row(row)
                 for key in self._read_pairs(document_id):
                     self._batch.delete(key)
+
+    def discard_rows(self, rows: Sequence[int]) -> None:
+        """Remove live `rows` without leaving tombstones."""
+        for row in rows:
+            self._remove_row(row)
+
+    def discard_references(self) -> None:
+        """Remove all training pairs and tombstones."""
+        for prefix in (_PAIR, _OUTDATED_PAIR, _REMOVED_PAIRS, _TOMBSTONE):
+            self._batch.delete_range(prefix, bytes([prefix[0] + 1]))
+        self.record_removal()
+
+    def has_tombstones(self) -> bool:
+        return next(scan_prefix(self._database, _TOMBSTONE), None) is not None
 
     def update_pairs(self, ids: list[bytes], records: Sequence[bytes]) -> None:
         """Make current only the training pairs that were saved for the text of each id's last record.

@@ -35,6 +35,14 @@ class PolicyRecovery(Struct):
         )
 
 
+def add_restrictions(
+    policy: SitePolicy, training: TrainingSettings, copy: PolicyCopy
+) -> tuple[SitePolicy, TrainingSettings]:
+    """Return the settings that permit only what `copy` permits too, whichever is newer."""
+    recovery = PolicyRecovery("", 0, 0)
+    return recovery.merge_policy(policy, copy), recovery.merge_training(training, copy)
+
+
 def _combine_restrictions(first: SitePolicy, second: SitePolicy) -> SitePolicy:
     def is_allowed(name: str) -> bool:
         return getattr(second, name) or name in second.reset_settings

@@ -2,15 +2,20 @@
 
 import logging
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
-from tenbridge.errors import ConflictError, CorruptionError, TenbridgeError, VersionNotReadyError
-from tenbridge.protocol.backup import BackupPosition
+from tenbridge.errors import (
+    ConflictError,
+    CorruptionError,
+    TenbridgeError,
+    UnavailableError,
+    VersionNotReadyError,
+)
 from tenbridge.protocol.data_loss import DataLoss
 from tenbridge.protocol.documents import decode_document
 from tenbridge.protocol.generations import GENERATION_DURATION_MS, get_generation
@@ -29,6 +34,7 @@ from tenbridge.storage.commands import (
     AdminCommand,
     AdoptRecordCommand,
     AdvanceKeyEpochCommand,
+    ChangeRecoveryCommand,
     CloseSiteCommand,
     Command,
     DecideAccessRequestCommand,
@@ -36,23 +42,21 @@ from tenbridge.storage.commands import (
     DeleteRecordRowsCommand,
     DeleteRecordsCommand,
     DeleteRowsCommand,
+    DiscardRowsCommand,
     EraseReferencesCommand,
     FenceCommand,
     FinishWitnessRepairCommand,
+    ImportEntriesCommand,
     ImportTrainingCommand,
     LinkChunksCommand,
-    MarkDeletedCasesCommand,
     PutCommand,
     PutKeepingFlagsCommand,
     PutRecordsCommand,
     RecordLossCommand,
     ReinstatePolicyCommand,
     ReserveCommand,
-    RestoreDocumentsCommand,
     RestoreKeysCommand,
-    RestoreOriginsCommand,
-    RestorePrivateFlagCommand,
-    RestoreReferencesCommand,
+    RestorePolicyCommand,
     RevokeTokenCommand,
     SetPolicyCommand,
     SetSiteIdCommand,
@@ -64,24 +68,12 @@ from tenbridge.storage.commands import (
 )
 from tenbridge.storage.database import DatabaseDirectory, translate_errors
 from tenbridge.storage.document_store import DocumentStore, read_row_table
-from tenbridge.storage.origins import (
-    Origin,
-    get_backup_origin,
-    read_row_origin,
-    write_backup_history,
-    write_row_origin,
-)
+from tenbridge.storage.legacy_restore.marks import mark_deleted_documents
+from tenbridge.storage.legacy_restore.replay import MergeCommand, replay_backup_policy, replay_merge_command
 from tenbridge.storage.private_flags import resolve_private_flags
 from tenbridge.storage.records import list_whole_records, prepare_deletion, prepare_put
-from tenbridge.storage.restore_marks import (
-    is_restorable,
-    mark_assumed_flags,
-    mark_deleted_cases,
-    mark_deleted_documents,
-    restore_origins,
-    restore_references,
-)
 from tenbridge.storage.row_table import RowTable
+from tenbridge.storage.shard_recovery import ShardRecovery
 from tenbridge.storage.term_history import TermHistory
 
 logger = logging.getLogger(__name__)
@@ -162,30 +154,21 @@ class ShardState:
         with translate_errors(self._database_path):
             if is_control_change:
                 self._start_generation(term)
-            if isinstance(command, KeyedCommand):
+            if isinstance(command, KeyedCommand) and self.recovery.state.is_restoring:
+                # The leader proposed this write before it had applied the start of the import.
+                result = UnavailableError(f"the shard {self.recovery.describe_refusal()}")
+            elif isinstance(command, KeyedCommand):
                 result = self._apply_once(command)
             elif isinstance(command, AddAccessRequestCommand | DecideAccessRequestCommand):
                 result = self.access_requests.apply_command(command)
-            elif isinstance(command, RestoreDocumentsCommand):
-                if is_restorable(self.store, command):
-                    origins = []
-                    if isinstance(backup := command.backup, BackupPosition):
-                        write_backup_history(self.store, backup)
-                        origins = [get_backup_origin(backup)]
-                    result = self._restore_rows(command.put, origins * len(command.put.ids))
-                    if isinstance(result, int):
-                        # In a later backup, a tombstone of these ids could count as newer than its row.
-                        self.store.delete_tombstones(command.put.ids)
-            elif isinstance(command, RestorePrivateFlagCommand):
-                rows = [command.rows] if isinstance(command.rows, int) else command.rows
-                if all(map(self.store.rows.is_live, rows)):
-                    row_origins = [read_row_origin(self.store, row) for row in rows]
-                    result = self._restore_rows(command.put, row_origins)
-            elif isinstance(command, RestoreOriginsCommand):
-                self.access_requests.end_requests(restore_origins(command, self.store), "document_deleted")
-            elif isinstance(command, MarkDeletedCasesCommand):
-                if command.request_key is None or not self.is_key_applied(command.request_key):
-                    mark_deleted_cases(command, self.store)
+            elif isinstance(command, ImportEntriesCommand):
+                result = self._import_entries(command)
+            elif isinstance(command, DiscardRowsCommand):
+                self.recovery.discard_rows(command)
+            elif isinstance(command, MergeCommand):
+                replay_merge_command(
+                    command, self.store, self.access_requests, self._apply_once, self.is_key_applied
+                )
             elif isinstance(command, EraseReferencesCommand):
                 if (result := self.store.erase_outdated_pairs(command.log_index, command.start_key)) is None:
                     self.access_requests.erase_document_ids()
@@ -195,8 +178,6 @@ class ShardState:
                 self.term_history.start_term(command.leader_id)
             elif isinstance(command, RecordLossCommand):
                 self.store.record_loss(term)
-            elif isinstance(command, RestoreReferencesCommand):
-                restore_references(command, self.store)
             elif isinstance(command, LinkChunksCommand | UnlinkChunksCommand):
                 apply_link_command(self.store, command)
             elif isinstance(command, StoreFeaturesCommand):
@@ -269,6 +250,7 @@ class ShardState:
             self._load_manifests()
             self.access_requests = AccessRequestStore(self.store)
             self.term_history = TermHistory(self.store)
+            self.recovery = ShardRecovery(self.store, self.term_history, self.access_requests)
         self.applied_index, self.applied_term = self.store.applied_index, self.store.applied_term
         self.record = decode_signed(self.control.record, RolloutRecord) if self.control.record else None
         threading.Thread(target=self.directory.remove_old_generations).start()
@@ -321,7 +303,6 @@ class ShardState:
             if isinstance(command, PutRecordsCommand):
                 self._delete_documents(prepare_put(self.store, self.control.key_epoch, command))
             if isinstance(command, PutKeepingFlagsCommand):
-                mark_assumed_flags(command, self.store)
                 if command.removes_pairs:
                     self.store.update_pairs(command.ids, command.records)
                 features, command = command.features, resolve_private_flags(command, self.store)
@@ -332,6 +313,7 @@ class ShardState:
         elif isinstance(command, DeleteRecordsCommand):
             self._delete_documents(prepare_deletion(self.store, self.control.key_epoch, command))
         elif isinstance(command, DeleteCommand):
+            mark_deleted_documents(command.ids, self.store, is_case_deletion=False)
             self._delete_documents(command.ids)
         elif isinstance(command, DeleteRowsCommand):
             if command.request_key is None or not self.is_key_applied(command.request_key):
@@ -391,7 +373,9 @@ class ShardState:
                     kept_indexes.append(index)
         if deletes_records:
             deleted_ids = list_whole_records(self.store, deleted_ids)
-        self._delete_documents(deleted_ids, is_case_deletion=bool(command.case_ids))
+        else:
+            mark_deleted_documents(deleted_ids, self.store, is_case_deletion=bool(command.case_ids))
+        self._delete_documents(deleted_ids)
         self.access_requests.end_requests(command.ids, "document_deleted")
         return kept_indexes
 
@@ -402,14 +386,22 @@ class ShardState:
         document = decode_document(record)
         return get_case_id(document.metadata) if has_own_cases else get_document_case_id(document)
 
-    def _restore_rows(self, put: PutCommand, origins: Sequence[Origin]) -> object:
-        if isinstance(result := self._apply_once(put), int):
-            for row, origin in enumerate(origins, result):
-                write_row_origin(self.store, row, origin)
-        return result
+    def _import_entries(self, command: ImportEntriesCommand) -> bool | TenbridgeError:
+        if not self.recovery.accepts_import(command.backup_id):
+            return False
+        if (put := command.put) is not None:
+            if self.record is None or self.record.active.sha256 not in put.vectors:
+                return VersionNotReadyError("the active version changed while the documents were embedded")
+            first_row = self.store.put_documents(put.ids, put.records, put.private_indexes, command.features)
+            self.on_records(first_row, put.records)
+            self.on_vectors(first_row, len(put.ids), put.vectors)
+        self.store.add_pairs(command.pairs)
+        for digest in command.deleted_digests:
+            self.store.write_tombstone(digest, b"")
+        self._restore_keys(command.idempotency_keys)
+        return True
 
-    def _delete_documents(self, ids: list[bytes], *, is_case_deletion: bool = False) -> None:
-        mark_deleted_documents(ids, self.store, is_case_deletion=is_case_deletion)
+    def _delete_documents(self, ids: list[bytes]) -> None:
         self.store.delete_documents(ids)
         self.access_requests.end_requests(ids, "document_deleted")
 
@@ -432,6 +424,15 @@ class ShardState:
                 return self._apply_once(command)
             case CloseSiteCommand(loss, time_ms):
                 control.close_site(loss, time_ms)
+            case ChangeRecoveryCommand(action):
+                if self.recovery.change_state(command) and action == "discard":
+                    # Expire the keys of the discarded writes, so that no retry reports a lost effect.
+                    self.store.keep_results(control.key_epoch)
+                    control.key_epoch += 2
+            case RestorePolicyCommand(copy):
+                control.access.restore_policy(copy)
+            case ReinstatePolicyCommand(copy) if copy.is_backup:
+                replay_backup_policy(control.access, copy)
             case ReinstatePolicyCommand(copy):
                 control.access.reinstate_policy(copy)
             case SetSiteIdCommand(site_id):

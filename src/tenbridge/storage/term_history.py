@@ -3,21 +3,12 @@
 import msgspec
 
 from tenbridge.protocol.data_loss import EntryId
-from tenbridge.protocol.generations import get_generation
 from tenbridge.storage.document_store import LAST_ENTRY_PREFIX, DocumentStore
 
 
 def read_last_entry(store: DocumentStore, past_term: int) -> EntryId | None:
     value = store.read_entry(LAST_ENTRY_PREFIX + past_term.to_bytes(8))
     return None if value is None else msgspec.msgpack.decode(value, type=EntryId)
-
-
-def read_first_generation(store: DocumentStore) -> int:
-    """Return the generation in which the shard's history began empty."""
-    terms = (
-        msgspec.msgpack.decode(each, type=EntryId).term for each in store.scan_entries(LAST_ENTRY_PREFIX)
-    )
-    return get_generation(next(filter(None, terms), store.applied_term))
 
 
 class TermHistory:
@@ -35,12 +26,6 @@ class TermHistory:
         self._store.write_entry(LAST_ENTRY_PREFIX + entry.term.to_bytes(8), msgspec.msgpack.encode(entry))
         self._store.write_value("leader_id", leader_id)
         self._leader_id = leader_id
-
-    def list_last_entries(self) -> list[EntryId]:
-        """Return the last entry of each term whose leader is known, in ascending order."""
-        values = self._store.scan_entries(LAST_ENTRY_PREFIX)
-        entries = [*(msgspec.msgpack.decode(each, type=EntryId) for each in values), self.last_entry]
-        return [each for each in entries if each.leader_id]
 
     def find_last_entry(self, term: int) -> EntryId | None:
         return self.last_entry if term == self._store.applied_term else read_last_entry(self._store, term)

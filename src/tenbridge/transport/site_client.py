@@ -11,7 +11,13 @@ import msgspec
 
 from tenbridge.clock import read_clock
 from tenbridge.config import SiteEntry
-from tenbridge.errors import DeadlineExceededError, OverloadedError, TenbridgeError, UnreachableError
+from tenbridge.errors import (
+    DeadlineExceededError,
+    NotLeaderError,
+    OverloadedError,
+    TenbridgeError,
+    UnreachableError,
+)
 from tenbridge.protocol.forwarding import FORWARD_CALL, PING_NODE, ForwardRequest
 from tenbridge.protocol.method import Empty, Method, ReplyT, RequestT
 from tenbridge.transport.peer import PING_TIMEOUT_S, Peer
@@ -96,6 +102,11 @@ class SiteClient:
         return await _call_with_failover(order, method, request, timeout_s, is_concurrent=True)
 
 
+def _rank_error(error: TenbridgeError) -> int:
+    """The leader's refusal explains a failure better than a follower's, and both better than no reply."""
+    return 0 if isinstance(error, UnreachableError) else 1 if isinstance(error, NotLeaderError) else 2
+
+
 async def _call_with_failover(
     order: list[Peer],
     method: Method[RequestT, ReplyT],
@@ -152,7 +163,7 @@ async def _call_with_failover(
                 return result
             if not result.retryable or (isinstance(result, OverloadedError) and not is_concurrent):
                 raise result
-            if last_error is None or not isinstance(result, UnreachableError):
+            if last_error is None or _rank_error(result) >= _rank_error(last_error):
                 last_error = result
             if isinstance(result, UnreachableError):
                 unreachable_routes.add(route)

@@ -92,29 +92,11 @@ def extend_audit_record_timeout():
     log.RECORD_TIMEOUT_S = log.DEFERRABLE_TIMEOUT_S = log.WRITE_TIMEOUT_S
 
 
-def extend_gateway_report_timeout():
-    """Only a report, not the timeout, ends the wait of replicas that restart together."""
-    from tenbridge.node.state import shards
-
-    shards.GATEWAY_REPORT_TIMEOUT_S = 3600
-
-
 def skip_requested_flushes():
     """A killed node leaves the database of one that crashed before a requested flush ended."""
     from tenbridge.replication.storage import ReplicaStorage
 
     ReplicaStorage.request_flush = lambda self: None
-
-
-def omit_withdrawal_tombstones():
-    """Nodes remove finished access requests as earlier releases did."""
-    from tenbridge.node.documents import access_requests
-    from tenbridge.storage.commands import AddAccessRequestCommand
-
-    def create_command(request, **options):
-        return AddAccessRequestCommand(request, **options | {"keeps_withdrawals": False})
-
-    access_requests.AddAccessRequestCommand = create_command
 
 
 def simulate_fast_disk():

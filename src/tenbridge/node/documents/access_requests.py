@@ -207,9 +207,7 @@ class ShardAccessService:
         _require_rollout_record(replica)
         if await self._loss_guard.read_closed_reason(replica):
             raise _create_service_error(request.site, request.requester_site)
-        await replica.commit_command(
-            AddAccessRequestCommand(request, keeps_approvals=True, keeps_withdrawals=True)
-        )
+        await replica.commit_command(AddAccessRequestCommand(request, keeps_approvals=True))
         # A repeated request may already be approved. Content leaves only through an audited read.
         return msgspec.structs.replace(
             replica.state.access_requests.read_request(request.request_id), content=None

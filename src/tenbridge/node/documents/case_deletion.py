@@ -24,9 +24,8 @@ from tenbridge.protocol.documents import (
 )
 from tenbridge.protocol.method import Identity
 from tenbridge.storage.cases import get_document_case_id
-from tenbridge.storage.commands import DeleteRecordRowsCommand, MarkDeletedCasesCommand
+from tenbridge.storage.commands import DeleteRecordRowsCommand
 from tenbridge.storage.document_store import DocumentReader
-from tenbridge.storage.origins import is_current_write, read_origin
 from tenbridge.storage.rows import RowSnapshot
 from tenbridge.storage.shard_state import create_expired_key_error, create_restored_key_error
 from tenbridge.terms.conditions import encode_case_ranges, encode_padded_case_ranges, select_rows
@@ -78,10 +77,8 @@ class CaseDeletionService:
             await self._control.update_shard_record(replica)
             if replica.record is None:
                 raise VersionNotReadyError("the site has not yet received its first model")
-            # A rebuilt site knows of no loss, but its logs have a later generation than its backups.
-            may_lack_documents = replica.state.store.loss_generation or replica.log.generation
-            if may_lack_documents and not request.dry_run:
-                await _mark_deleted_cases(replica, request)
+            # An unfinished import would add documents of these cases after their selection.
+            replica.require_writable()
             document_count = await _delete_candidates(replica, request)
         elif replica.state.is_key_restored(request.key):
             if await _delete_candidates(replica, replace(request, dry_run=True)):
@@ -93,22 +90,6 @@ class CaseDeletionService:
         if not request.dry_run:
             await replica.commit_command(DeleteRecordRowsCommand(request.key, []), barrier=True)
         return document_count
-
-
-async def _mark_deleted_cases(replica: ShardReplica, request: DeleteCasesRequest) -> None:
-    """Keep a later restore from bringing back the lost documents of these cases."""
-    # Deletions that except no lost document share one key, so repeating them takes no space.
-    deletion_key = b""
-    for encoded_ids in request.except_id_slices:
-        store = replica.state.store
-        ids = _decode_ids(encoded_ids)
-        if ids := [each for each in ids if not is_current_write(store, read_origin(store, each.encode()))]:
-            deletion_key = request.key
-            await replica.commit_command(MarkDeletedCasesCommand(deletion_key, [], ids, request.key))
-        await asyncio.sleep(0)
-    for start in range(0, len(request.case_ids), MAX_ENTRY_ITEMS):
-        case_ids = request.case_ids[start : start + MAX_ENTRY_ITEMS]
-        await replica.commit_command(MarkDeletedCasesCommand(deletion_key, case_ids, [], request.key))
 
 
 async def _delete_candidates(replica: ShardReplica, request: DeleteCasesRequest) -> int:

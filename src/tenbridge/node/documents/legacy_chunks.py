@@ -44,7 +44,7 @@ class LegacyChunkService:
 
     def _get_leader(self, caller: Identity, shard: int) -> ShardReplica:
         replica = self._shards.get_replica(shard)
-        replica.require_leadership()
+        replica.require_writable()
         replica.require_witnessed_entries(caller.name)
         return replica
 

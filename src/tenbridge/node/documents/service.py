@@ -118,7 +118,7 @@ class DocumentService:
     async def _put_documents(self, caller: Identity, request: PutRequest) -> PutReply:
         replica = self._shards.get_replica(request.shard)
         replica.require_leadership()
-        # A restore takes a write that precedes the detection of a rollback for one that precedes the backup.
+        # A rolled-back shard must not accept a write before it has detected its loss.
         replica.require_witnessed_entries(caller.name)
         await self.wait_for_term_index(replica, request.documents)
         async with AsyncExitStack() as stack:
@@ -156,7 +156,8 @@ class DocumentService:
         self, replica: ShardReplica, key: bytes, documents: list[Document]
     ) -> PutKeepingFlagsCommand:
         await self._control.update_shard_record(replica)
-        vectors, features = await self._embed_documents(replica, [document.text for document in documents])
+        replica.require_writable()
+        vectors, features = await self.embed_documents(replica, [document.text for document in documents])
         ids = [document.id.encode() for document in documents]
         private_indexes = [index for index, document in enumerate(documents) if document.private]
         absent_flag_indexes = [index for index, document in enumerate(documents) if document.private is None]
@@ -165,7 +166,7 @@ class DocumentService:
             key, ids, records, vectors, private_indexes, absent_flag_indexes, features, removes_pairs=True
         )
 
-    async def _embed_documents(self, replica: ShardReplica, texts: list[str]) -> _Embeddings:
+    async def embed_documents(self, replica: ShardReplica, texts: list[str]) -> _Embeddings:
         """A write does not wait for the building model's weights: the backfill covers such rows."""
         if replica.record is None:
             raise VersionNotReadyError("the site has not yet received its first model")

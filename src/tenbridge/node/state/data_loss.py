@@ -105,15 +105,6 @@ class DataLossGuard:
                 "only the role loader can read until `tenbridge policy reopen`"
             )
 
-    async def record_legacy_loss(self, replica: ShardReplica) -> None:
-        """An earlier release closed the site without marking the shards. A later restore needs that mark."""
-        is_unmarked = not replica.log.generation and not replica.state.store.loss_generation
-        if is_unmarked and self._shards.policy.closed_reason:
-            # A replica that replays its log passes through earlier closures.
-            await replica.log.confirm_read()
-            if (await self._read_policy()).closed_reason and not replica.state.store.loss_generation:
-                await replica.commit_command(RecordLossCommand())
-
     async def detect_shard_loss(self, replica: ShardReplica, record: RolloutRecord) -> None:
         """Close the site if the shard has lost data. Call it before the shard adopts `record`."""
         await self._detect_missing_record(replica, record)

@@ -13,8 +13,8 @@ from pathlib import Path
 import msgspec
 
 from tenbridge.clock import read_clock
-from tenbridge.errors import UnavailableError
-from tenbridge.node.state.data_loss import is_policy_flushed
+from tenbridge.errors import ConflictError, UnavailableError
+from tenbridge.node.state.data_loss import NODE_TIMEOUT_S, is_policy_flushed
 from tenbridge.node.state.shards import LocalShards
 from tenbridge.protocol.admin_api import PolicyResponse
 from tenbridge.protocol.administration import (
@@ -37,6 +37,7 @@ from tenbridge.protocol.policy import (
     SitePolicy,
     TokensReply,
 )
+from tenbridge.protocol.restore import LIST_RESTORING_SHARDS
 from tenbridge.security.quotas import QuotaLedger
 from tenbridge.service import FALLBACK_INTERVAL_S, TaskSet
 from tenbridge.storage.access_state import AccessState
@@ -95,6 +96,7 @@ class PolicyService:
         is_reopening = isinstance(request.action, PolicyUpdate) and request.action.change.reopen
         if is_reopening:
             await self._require_announced_restore()
+            await self._require_finished_imports()
         command = AdminCommand(request.key, request.action)
         replica = self._shards.get_replica(0)
         outcome = await replica.commit_command(command, barrier=True)
@@ -130,6 +132,15 @@ class PolicyService:
                 "no coordinator has repaired the site's model versions yet; one must run, and reach "
                 "a majority of intact sites or else every site. `tenbridge status --coordinator` names the "
                 "absent ones"
+            )
+
+    async def _require_finished_imports(self) -> None:
+        """A leader that this call misses closes the site again."""
+        replies = await self._site.call_all(LIST_RESTORING_SHARDS, Empty(), NODE_TIMEOUT_S)
+        if shards := sorted({shard for reply in replies.values() for shard in reply}):
+            raise ConflictError(
+                f"shards={shards} hold only a part of a backup; run `tenbridge backup restore` again, or "
+                "abandon the restore with `tenbridge backup accept-loss`"
             )
 
     async def _read_state(self) -> AccessState:

@@ -37,8 +37,6 @@ class PositionService:
     def __init__(self, network: Network, shards: LocalShards, tasks: TaskSet) -> None:
         self._shards = shards
         self._check_event = asyncio.Event()
-        for replica in shards.replicas.values():
-            replica.start_report_timeout()
         network.register(AWAIT_POSITIONS, self._await_positions)
         tasks.run_periodically(self._check_logs, self._get_interval, "check log positions", self._check_event)
         network.register(READ_VERIFIED_POSITIONS, self._read_verified_positions)

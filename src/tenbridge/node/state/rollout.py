@@ -141,7 +141,6 @@ class SiteControl:
     async def update_shard_record(self, replica: ShardReplica) -> None:
         """Prepare a shard that this node leads for a write."""
         self._require_initialized_site(replica)
-        await self._loss_guard.record_legacy_loss(replica)
         await self._adopt_site_record(replica)
 
     async def _adopt_site_record(self, replica: ShardReplica) -> None:

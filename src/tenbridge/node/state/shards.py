@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import math
 import secrets
 from collections.abc import Mapping
 from functools import partial
@@ -11,9 +10,14 @@ from typing import Any
 
 import numpy as np
 
-from tenbridge.clock import read_clock
 from tenbridge.config import SiteEntry
-from tenbridge.errors import InvalidRequestError, NotLeaderError, TenbridgeError, UnavailableError
+from tenbridge.errors import (
+    InvalidRequestError,
+    NotLeaderError,
+    TenbridgeError,
+    UnavailableError,
+    VersionNotReadyError,
+)
 from tenbridge.index.version_index import VersionIndex
 from tenbridge.node.state.generation import SiteGeneration
 from tenbridge.node.state.log_tail import LogTail, summarize_log_tail
@@ -30,21 +34,17 @@ from tenbridge.storage.commands import Command, StartTermCommand, encode_command
 from tenbridge.storage.database import DatabaseDirectory
 from tenbridge.storage.document_store import DocumentReader, read_applied_index
 from tenbridge.storage.rows import RowSnapshot
-from tenbridge.storage.shard_state import ShardState
+from tenbridge.storage.shard_state import KeyedCommand, ShardState
 from tenbridge.terms.shard_terms import ShardTerms
 from tenbridge.transport.network import IncomingCall, Network
 
 logger = logging.getLogger(__name__)
-
-# Other banks search a site even while all of its gateways are down.
-GATEWAY_REPORT_TIMEOUT_S = 10.0
 
 
 class ShardReplica:
     __slots__ = (
         "_initial_tail",
         "_is_history_verified",
-        "_report_deadline",
         "has_peer_history",
         "log",
         "may_reassign_rows",
@@ -60,7 +60,6 @@ class ShardReplica:
     def __init__(self, shard: int, members: list[str], state: ShardState, log: Replica) -> None:
         self.shard = shard
         self.members = members
-        self._report_deadline = math.inf
         self._is_history_verified = False
         # Whether the log has reached the last applied entry of a peer that serves documents.
         self.has_peer_history = False
@@ -82,15 +81,11 @@ class ShardReplica:
         """The entries that were unapplied at the node's start, until all are applied or replaced."""
         return self._initial_tail if self._applied_position < self._initial_tail.last_position else LogTail()
 
-    def start_report_timeout(self) -> None:
-        """Call it once the indexes are open, because no gateway can report before the node listens."""
-        self._report_deadline = read_clock() + GATEWAY_REPORT_TIMEOUT_S
-
     def verify_history(self) -> bool:
         """Return whether documents may be served, although the disk may have been rolled back.
 
-        That takes a gateway's report, its timeout, or the history of a serving peer. The result then stays,
-        because a follower can lag.
+        That takes a gateway's report, or the history of a serving peer. The result then stays, because a
+        follower can lag.
         """
         if not self._is_history_verified and not self.needs_position_report:
             self._is_history_verified = not self.may_have_unrecorded_loss
@@ -102,9 +97,7 @@ class ShardReplica:
 
     @property
     def needs_position_report(self) -> bool:
-        return (
-            not self.witnessed_entries and not self.has_peer_history and read_clock() < self._report_deadline
-        )
+        return not self.witnessed_entries and not self.has_peer_history
 
     @property
     def may_have_unrecorded_loss(self) -> bool:
@@ -169,8 +162,28 @@ class ShardReplica:
         if gateway not in self.witnessed_entries or self.lacks_witnessed_entry:
             raise UnavailableError(f"shard={self.shard} may lack writes that {gateway} has seen")
 
+    def require_recorded_losses(self) -> None:
+        """Raise unless each loss of data has reached the shard's state, and has closed the site.
+
+        A shard adopts its rollout record only after that closure.
+        """
+        self.require_verified_history()
+        if self.record is None:
+            raise VersionNotReadyError(f"shard={self.shard} has not yet received a model")
+        if self.may_have_unrecorded_loss:
+            raise UnavailableError(f"shard={self.shard} may have lost acknowledged writes")
+
+    def require_writable(self) -> None:
+        """Only the leader checks for a loss, because the logs of earlier releases have writes after one."""
+        self.require_leadership()
+        self.require_recorded_losses()
+        if self.state.recovery.refuses_writes:
+            raise UnavailableError(f"shard={self.shard} {self.state.recovery.describe_refusal()}")
+
     async def commit_command(self, command: Command, *, barrier: bool = False) -> Any:
         """Return the command's result once it is acknowledged, as `Replica.propose` defines."""
+        if isinstance(command, KeyedCommand):
+            self.require_writable()
         result = await self.log.propose(encode_command(command), barrier=barrier)
         if isinstance(result, TenbridgeError):
             raise result

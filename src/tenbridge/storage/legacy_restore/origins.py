@@ -12,7 +12,7 @@ import msgspec
 from tenbridge.protocol.backup import BackupPosition, BackupSources
 from tenbridge.protocol.data_loss import EntryId
 from tenbridge.protocol.documents import hash_document_id
-from tenbridge.protocol.generations import GENERATION_DURATION_MS, get_first_term, get_generation
+from tenbridge.protocol.generations import GENERATION_DURATION_MS, get_generation
 from tenbridge.storage.document_store import DocumentStore
 from tenbridge.storage.term_history import read_last_entry
 
@@ -74,27 +74,6 @@ def get_backup_origin(backup: BackupPosition) -> BackupOrigin:
     )
 
 
-def parse_entry_origin(
-    encoded_origin: bytes, backup: BackupPosition
-) -> tuple[int | None, BackupSources, bool]:
-    """Return `write_term`, `sources` and `is_case_deletion` of an entry of `backup`.
-
-    Terms that no comparison can distinguish are rounded up to one, so that their entries share log entries.
-    """
-    if not encoded_origin:
-        return None, (), False
-    origin = _decode_origin(encoded_origin)
-    term = origin if isinstance(origin, int) else origin.write_term
-    sources = () if isinstance(origin, int) else (origin.position, *origin.sources)
-    is_case_deletion = isinstance(origin, BackupOrigin) and origin.is_case_deletion
-    if not term:
-        return term, sources, is_case_deletion
-    max_term = get_first_term(get_generation(term) + 1) - 1
-    if not sources and backup.last_entries:
-        max_term = min(max_term, backup.last_entries[0].term - 1)
-    return max(term, max_term), sources, is_case_deletion
-
-
 def write_backup_history(store: DocumentStore, backup: BackupPosition) -> None:
     store.record_restore()
     store.write_entry(
@@ -111,24 +90,9 @@ def _read_backup_history(store: DocumentStore, origin: BackupOrigin) -> dict[int
     return {entry.term: entry for entry in _decode_history(value)} if value else {}
 
 
-def get_origin_generation(origin: Origin) -> int:
-    """Return the generation of the put or delete, or else that of its backup."""
-    if isinstance(origin, int):
-        return get_generation(origin)
-    return origin.generation if origin.write_term is None else get_generation(origin.write_term)
-
-
 def read_row_origin(store: DocumentStore, row: int) -> Origin:
     value = store.read_entry(_RESTORED_ROW + row.to_bytes(8))
     return _decode_origin(value) if value else store.get_row_term(row)
-
-
-def encode_row_origins(store: DocumentStore, rows: list[int]) -> list[bytes]:
-    values = store.read_entries([_RESTORED_ROW + row.to_bytes(8) for row in rows])
-    return [
-        value or msgspec.msgpack.encode(store.get_row_term(row))
-        for row, value in zip(rows, values, strict=True)
-    ]
 
 
 def is_restored_row(store: DocumentStore, row: int) -> bool:
@@ -159,10 +123,6 @@ def is_current_write(store: DocumentStore, origin: Origin | None) -> bool:
 
 def is_superseded(store: DocumentStore, origin: Origin | None, backup: BackupPosition) -> bool:
     return origin is None or (_is_older(store, origin, backup) and not _is_up_to_date(store, origin, backup))
-
-
-def is_unordered(store: DocumentStore, origin: Origin, backup: BackupPosition) -> bool:
-    return not _is_up_to_date(store, origin, backup) and not _is_older(store, origin, backup)
 
 
 def _is_older(store: DocumentStore, origin: Origin, backup: BackupPosition) -> bool:

@@ -1,51 +1,41 @@
-"""What a restore changes in a shard, and what writes after a loss mean for a later restore.
+"""What a merging restore changed in a shard, and what deletes after a loss meant for it.
 
-A put without `private` keeps the flag of a lost document too, and a case deletion also deletes the lost
-documents of its cases. After the next loss, a backup may be newer than a case deletion, which then counts
-only for backups that precede its generation.
-
-A shard marks absent flags only after a loss or a restore, because that needs reads. A site that was rebuilt
-knows of no loss, so every shard marks the ids that a put has shared explicitly.
+A case deletion also deleted the lost documents of its cases. After the next loss, a backup may be newer than
+a case deletion, which then counts only for backups that precede its generation.
 """
 
 import hashlib
-import math
 from itertools import zip_longest
 
 import msgspec
 
 from tenbridge.protocol.backup import BackupPosition
 from tenbridge.protocol.documents import hash_document_id
-from tenbridge.protocol.generations import GENERATION_DURATION_MS, get_generation
+from tenbridge.protocol.generations import get_generation
 from tenbridge.storage.commands import (
     MarkDeletedCasesCommand,
-    PutKeepingFlagsCommand,
     RestoreDocumentsCommand,
     RestoreOriginsCommand,
     RestoreReferencesCommand,
 )
 from tenbridge.storage.document_store import DocumentStore
-from tenbridge.storage.origins import (
+from tenbridge.storage.legacy_restore.origins import (
     BackupOrigin,
     Origin,
     get_backup_origin,
     is_current_write,
     is_restored_row,
     is_superseded,
-    is_unordered,
     read_origin,
     read_row_origin,
     read_tombstone_origin,
     write_backup_history,
     write_row_origin,
 )
-from tenbridge.storage.term_history import read_first_generation
 
-_ASSUMED_FLAG = b"U"  # hash of id -> origin of the state that supplied the flag, or None
 _CASE_MEMBER = b"C"  # digest of id -> origin of the possibly stale row that a case deletion removed
 _DELETED_CASE = b"D"  # hash of case id, generation, deletion key -> generation, deletion key
 _EXCEPTED_ID = b"E"  # deletion key, hash of id -> nothing
-_SHARED_FLAG = b"S"  # hash of an id that was put with `private` false -> nothing
 _GENERATION_BYTES = 8
 
 _decode_flag_origin = msgspec.msgpack.Decoder(Origin | None).decode
@@ -66,41 +56,6 @@ def _read_origin_before_case_deletion(store: DocumentStore, document_id: bytes) 
         mark = store.read_entry(_CASE_MEMBER + hash_document_id(document_id))
         return origin if mark is None else _decode_flag_origin(mark)
     return origin
-
-
-def mark_assumed_flags(command: PutKeepingFlagsCommand, store: DocumentStore) -> None:
-    """Mark the ids whose flag comes from state that a backup may supersede. An explicit flag unmarks."""
-    absent_indexes = set(command.absent_flag_indexes)
-    for index in set(range(len(command.ids))).difference(absent_indexes, command.private_indexes):
-        store.write_entry(_SHARED_FLAG + _hash_id(command.ids[index]), b"")
-    if not (store.loss_generation or store.has_restored_state):
-        return
-    explicit_ids = {each for index, each in enumerate(command.ids) if index not in absent_indexes}
-    for document_id in dict.fromkeys(command.ids):
-        key = _ASSUMED_FLAG + _hash_id(document_id)
-        if document_id in explicit_ids:
-            store.write_entry(key, None)
-        elif store.find_row(document_id.decode()) is None or store.read_entry(key) is None:
-            origin = _read_origin_before_case_deletion(store, document_id)
-            store.write_entry(
-                key, None if is_current_write(store, origin) else msgspec.msgpack.encode(origin)
-            )
-
-
-def has_assumed_flag(store: DocumentStore, document_id: bytes, backup: BackupPosition) -> bool:
-    """Return whether a put has kept a flag that may be older than `backup`."""
-    if (mark := store.read_entry(_ASSUMED_FLAG + _hash_id(document_id))) is None:
-        origin = read_tombstone_origin(store, hash_document_id(document_id))
-        if not (
-            isinstance(read_origin(store, document_id), int)
-            and backup.generation < read_first_generation(store)
-            and not isinstance(origin, int)
-            and store.read_entry(_SHARED_FLAG + _hash_id(document_id)) is None
-        ):
-            return False
-    else:
-        origin = _decode_flag_origin(mark) if mark else None
-    return origin is None or is_superseded(store, origin, backup) or is_unordered(store, origin, backup)
 
 
 def mark_deleted_cases(command: MarkDeletedCasesCommand, store: DocumentStore) -> None:
@@ -146,11 +101,10 @@ def is_outdated(store: DocumentStore, document_id: bytes, backup: BackupPosition
 
 
 def is_restorable(store: DocumentStore, command: RestoreDocumentsCommand) -> bool:
-    if not isinstance(backup := command.backup, BackupPosition):
+    if (backup := command.backup) is None:
         if any(read_origin(store, document_id) is not None for document_id in command.put.ids):
             return False
-        generation = (backup or math.inf) * 1_000 / GENERATION_DURATION_MS
-        backup = BackupPosition(int(min(generation, store.loss_generation)), 0)
+        backup = BackupPosition(store.loss_generation, 0)
     return all(
         is_outdated(store, document_id, backup)
         and not is_deleted_with_case(store, document_id, case_id, backup)

@@ -1,0 +1,195 @@
+"""Imports a backup into the shards that this node leads, and ends their recovery from a loss of data.
+
+`storage/recovery_state.py` has the rules.
+"""
+
+import asyncio
+import secrets
+
+import msgspec
+
+from tenbridge.errors import ConflictError
+from tenbridge.node.documents.service import DocumentService
+from tenbridge.node.state.data_loss import DataLossGuard
+from tenbridge.node.state.rollout import SiteControl
+from tenbridge.node.state.shards import LocalShards, ShardReplica
+from tenbridge.protocol.data_loss import PolicyCopy
+from tenbridge.protocol.documents import Document
+from tenbridge.protocol.method import Empty, Identity
+from tenbridge.protocol.restore import (
+    CONFIRM_OPEN_SITE,
+    FINAL_STATUSES,
+    IMPORT_ENTRIES,
+    LIST_RESTORING_SHARDS,
+    RESTORE_POLICY,
+    UPDATE_RECOVERY,
+    BackupReference,
+    ImportRequest,
+    RecoveryRequest,
+    ShardReport,
+)
+from tenbridge.service import TaskSet
+from tenbridge.storage.commands import (
+    ChangeRecoveryCommand,
+    DiscardRowsCommand,
+    ImportEntriesCommand,
+    PutCommand,
+    RestorePolicyCommand,
+)
+from tenbridge.transport.network import Network
+
+CLOSURE_REASON = "lost documents were restored from a backup"
+CHECK_INTERVAL_S = 1.0
+RETRY_INTERVAL_S = 0.25
+CALL_TIMEOUT_S = 5.0
+ROWS_PER_DISCARD_ENTRY = 2_048
+
+
+class RestoreService:
+    def __init__(
+        self,
+        network: Network,
+        shards: LocalShards,
+        control: SiteControl,
+        documents: DocumentService,
+        loss_guard: DataLossGuard,
+        tasks: TaskSet,
+    ) -> None:
+        self._site = network.get_site(network.identity.site)
+        self._shards = shards
+        self._control = control
+        self._documents = documents
+        self._loss_guard = loss_guard
+        network.register(UPDATE_RECOVERY, self._update_recovery)
+        network.register(IMPORT_ENTRIES, self._import_entries)
+        network.register(RESTORE_POLICY, self._restore_policy)
+        network.register(CONFIRM_OPEN_SITE, self._confirm_open_site)
+        network.register(LIST_RESTORING_SHARDS, self._list_restoring_shards)
+        tasks.run_periodically(
+            self._handle_reopening,
+            CHECK_INTERVAL_S,
+            "end the recoveries of a reopened site",
+            shards.create_change_event(),
+            retry_s=RETRY_INTERVAL_S,
+        )
+
+    async def _confirm_leader(self, shard: int) -> ShardReplica:
+        """Return the replica once it has applied every committed entry, and any loss has closed the site."""
+        replica = self._shards.get_replica(shard)
+        replica.require_leadership()
+        await replica.log.confirm_read()
+        replica.require_recorded_losses()
+        return replica
+
+    async def _update_recovery(self, caller: Identity, request: RecoveryRequest) -> ShardReport:
+        replica = await self._confirm_leader(request.shard)
+        replica.require_witnessed_entries(caller.name)
+        if request.action is not None:
+            starts_import = request.action in ("begin", "discard")
+            if starts_import:
+                await self._control.update_shard_record(replica)
+                # The shard also lacks the deletes that followed the backup.
+                await self._loss_guard.close_site(CLOSURE_REASON)
+            command = ChangeRecoveryCommand(request.action, request.backup.backup_id, request.if_revision)
+            # After a reopening, no replica may serve the state from before the import.
+            await replica.commit_command(command, barrier=request.action in ("finish", "keep"))
+            if starts_import:
+                await _discard_rows(replica)
+        return _create_report(replica, request.backup)
+
+    async def _import_entries(self, caller: Identity, request: ImportRequest) -> int:
+        replica = await self._confirm_leader(request.shard)
+        replica.require_witnessed_entries(caller.name)
+        report = _create_report(replica, request.backup)
+        if report.status in FINAL_STATUSES:
+            return 0
+        if report.status == "restoring":
+            # Every live document came from this backup.
+            imported_ids = replica.state.store.find_rows([each.id for each in request.documents])
+            documents = [each for each in request.documents if each.id not in imported_ids]
+            command = ImportEntriesCommand(
+                request.backup.backup_id,
+                pairs=request.pairs,
+                deleted_digests=request.deleted_digests,
+                idempotency_keys=request.idempotency_keys,
+            )
+            if documents:
+                await self._add_documents(command, replica, documents)
+            if await replica.commit_command(command):
+                return len(documents)
+        raise ConflictError(
+            f"shard={request.shard} has status={report.status!r}, and is not importing "
+            f"backup_id={request.backup.backup_id}; run `tenbridge backup restore` again"
+        )
+
+    async def _add_documents(
+        self, command: ImportEntriesCommand, replica: ShardReplica, documents: list[Document]
+    ) -> None:
+        await self._documents.wait_for_term_index(replica, documents)
+        await self._control.update_shard_record(replica)
+        vectors, command.features = await self._documents.embed_documents(
+            replica, [each.text for each in documents]
+        )
+        command.put = PutCommand(
+            secrets.token_bytes(16),
+            [each.id.encode() for each in documents],
+            list(map(msgspec.msgpack.encode, documents)),
+            vectors,
+            [index for index, each in enumerate(documents) if each.private],
+        )
+
+    async def _restore_policy(self, caller: Identity, copy: PolicyCopy) -> Empty:
+        replica = await self._confirm_leader(0)
+        replica.require_witnessed_entries(caller.name)
+        await replica.commit_command(RestorePolicyCommand(copy), barrier=True)
+        return Empty()
+
+    async def _confirm_open_site(self, caller: Identity, request: Empty) -> bool:
+        return (await self._confirm_leader(0)).state.control.access.policy.closed_reason is None
+
+    async def _list_restoring_shards(self, caller: Identity, request: Empty) -> list[int]:
+        return [each.shard for each in self._list_blocked_leaders() if each.state.recovery.state.is_restoring]
+
+    def _list_blocked_leaders(self) -> list[ShardReplica]:
+        replicas = self._shards.replicas.values()
+        return [each for each in replicas if each.log.is_leader and each.state.recovery.refuses_writes]
+
+    async def _handle_reopening(self) -> None:
+        if not self._shards.policy.closed_reason:
+            async with asyncio.timeout(CALL_TIMEOUT_S):
+                shards = [replica.shard for replica in self._list_blocked_leaders()]
+                await asyncio.gather(*map(self._accept_reopened_state, shards))
+
+    async def _accept_reopened_state(self, shard: int) -> None:
+        """The loss closed the site before `revision` was read, so an open site has been reopened since."""
+        replica = await self._confirm_leader(shard)
+        revision = replica.state.recovery.revision
+        if not await self._site.call_leader(0, CONFIRM_OPEN_SITE, Empty(), CALL_TIMEOUT_S):
+            return
+        if replica.state.recovery.state.is_restoring:
+            # The reopening did not reach this leader, and an incomplete shard would give wrong answers.
+            await self._loss_guard.close_site(CLOSURE_REASON)
+        else:
+            await replica.commit_command(ChangeRecoveryCommand("accept", "", revision))
+
+
+def _create_report(replica: ShardReplica, backup: BackupReference) -> ShardReport:
+    recovery = replica.state.recovery
+    return ShardReport(
+        recovery.state.classify_shard(recovery.read_history(), backup),
+        recovery.revision,
+        replica.state.term_history.last_entry,
+        replica.rows.live_count,
+        recovery.state.backup_id if recovery.state.is_restoring else "",
+        recovery.refuses_writes,
+    )
+
+
+async def _discard_rows(replica: ShardReplica) -> None:
+    """Each entry is small, so that the node's other shards keep their leases. A retry continues."""
+    if replica.state.recovery.state.phase != "discarding":
+        return
+    rows = replica.rows.find_live_rows()
+    for start in range(0, max(len(rows), 1), ROWS_PER_DISCARD_ENTRY):
+        command = DiscardRowsCommand(rows[start : start + ROWS_PER_DISCARD_ENTRY].tolist())
+        await replica.commit_command(command)
