@@ -15,3 +15,5 @@ The number and the record reach the sites in separate calls, so a registry loss 
 
 **Expected failure.** `test_cancelled_build_of_a_surviving_record_is_not_abandoned` in `tests/known_issues/test_late_restore.py`.
 It is not strict, because it depends on timing: with the restore 0.05 s of virtual time later, the version is not abandoned.
+
+**Closed** by [recovering witnesses](recovering-witnesses.md). The test is now in `tests/coordinator/test_restores.py`.

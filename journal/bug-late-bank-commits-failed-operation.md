@@ -21,3 +21,5 @@ A backup made between the store and the arrival of the list still had the state 
 
 **Tests.** The simulation now requires equality, except for the numbers that were abandoned and that the backup's list lacks.
 The expected failure is `test_rollback_that_failed_after_the_backups_stays_failed` in `tests/known_issues/test_late_restore.py`.
+
+**Closed** by [recovering witnesses](recovering-witnesses.md). The test is now in `tests/coordinator/test_restores.py`.

@@ -19,3 +19,5 @@ Rolling back once a majority lacks the weights was rejected: a bank that awaits 
 Its author wrote three simulated scenarios and one process test, and recorded no seeded results for it.
 
 **Expected failure.** `test_round_commits_after_a_restore_with_a_waiting_version` in `tests/known_issues/test_late_restore.py`.
+
+**Closed** by [recovering witnesses](recovering-witnesses.md). The test is now in `tests/coordinator/test_restores.py`.

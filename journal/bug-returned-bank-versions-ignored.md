@@ -22,3 +22,5 @@ The proposal above was rejected by reasoning: recovery within a term invalidates
 and observing numbers in `read_site` lets a takeover abandon the versions of a late report.
 
 **Expected failure.** `test_late_site_restores_its_building_and_waiting_versions` in `tests/known_issues/test_late_restore.py`.
+
+**Closed** by [recovering witnesses](recovering-witnesses.md). The test is now in `tests/coordinator/test_restores.py`.

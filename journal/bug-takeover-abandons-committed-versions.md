@@ -28,3 +28,5 @@ if a record survived, leaves that bank's versions unlisted until the next takeov
 a slow site, so the leader could resign without end.
 
 **Tests.** `tests/coordinator/test_restores.py`. The expected failure is in `tests/known_issues/test_late_restore.py`.
+
+**Closed** by [recovering witnesses](recovering-witnesses.md). The test is now in `tests/coordinator/test_restores.py`.
