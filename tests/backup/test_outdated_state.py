@@ -20,8 +20,8 @@ NODE, GATEWAY = "site-00-node-0", "site-00-gateway-0"
 
 
 @pytest.fixture
-def cluster(tmp_path):
-    topology = {"sites": 2, "shards": 1, "replicas": 1, "nodes_per_site": 1}
+def cluster(request, tmp_path):
+    topology = {"sites": getattr(request, "param", 2), "shards": 1, "replicas": 1, "nodes_per_site": 1}
     with create_cluster(tmp_path / "cluster", {"min_coverage": 0.5}, **topology) as cluster:
         yield cluster
 
@@ -32,16 +32,19 @@ def admin(cluster):
 
 
 @pytest.mark.parametrize(
-    "misses_record",
+    ("cluster", "misses_record"),
     [
-        False,
+        (2, False),
+        # The restored site reopens only while a majority of intact sites answers.
         pytest.param(
+            5,
             True,
             marks=pytest.mark.xfail(
-                reason="nothing tells the other site of the restore", raises=AssertionError
+                reason="nothing tells the other site of the restore", raises=pytest.fail.Exception
             ),
         ),
     ],
+    indirect=["cluster"],
 )
 def test_previous_host_serves_no_other_site_after_a_restore_at_a_new_address(
     cluster, admin, tmp_path, misses_record
@@ -63,7 +66,7 @@ def test_previous_host_serves_no_other_site_after_a_restore_at_a_new_address(
         address = f"127.0.0.1:{reservation.allocate_ports(1)[0]}"
         consortium_file = Path(cluster.state.consortium_file)
         consortium = load_config(consortium_file, Consortium)
-        site, other_site = consortium.sites
+        site, *other_sites = consortium.sites
         moved_site = replace(site, nodes=(replace(site.nodes[0], address=address),))
         kit = shutil.copytree(cluster.get_process(NODE).kit_directory, tmp_path / "kit")
         for directory in (kit, Path(cluster.get_process(GATEWAY).kit_directory)):
@@ -75,7 +78,7 @@ def test_previous_host_serves_no_other_site_after_a_restore_at_a_new_address(
         (config_file := kit / CONFIG_FILE).write_bytes(encode_config(config))
         run_command("backup", "plan", backup, "--config", config_file, "--output", plan)
         run_command("backup", "install", backup, "--config", config_file, "--plan", plan)
-        consortium_file.write_bytes(encode_config(replace(consortium, sites=(moved_site, other_site))))
+        consortium_file.write_bytes(encode_config(replace(consortium, sites=(moved_site, *other_sites))))
         reload_processes(cluster, cluster.list_names("coordinator"))
         consortium_file.write_bytes(encode_config(consortium))
         child = spawn_process([*COMMAND, "node", "--config", str(config_file)], str(kit), kit / "node.log")
@@ -85,9 +88,13 @@ def test_previous_host_serves_no_other_site_after_a_restore_at_a_new_address(
             admin.change_policy(reopen=True)
             loader.delete_document("deleted")
             if misses_record:
-                cluster.kill(*cluster.list_names("coordinator"), GATEWAY)
+                informed_names = [
+                    name for each in other_sites[1:] for name in cluster.list_names(site=each.name)
+                ]
+                cluster.kill(*cluster.list_names("coordinator"), GATEWAY, *informed_names)
             cluster.restart(NODE, *absent_names)
-            assert wait_until(search_previous_host).hits == []
+            # Without the informed sites, too few confirm a search's version.
+            assert misses_record or wait_until(search_previous_host).hits == []
             with pytest.raises(PermissionDeniedError):
                 requester.get_access_request(request_id)
         finally:
