@@ -8,7 +8,6 @@ from tenbridge.errors import NotLeaderError, OverloadedError
 from tenbridge.node.documents import service as document_service
 from tenbridge.node.state import backlog
 from tenbridge.protocol.documents import Document, PutRequest
-from tenbridge.storage.commands import PutKeepingFlagsCommand
 from tests.support.async_waiting import wait_until
 
 
@@ -75,7 +74,7 @@ def test_only_bulk_puts_wait_for_the_backlog_of_another_shard(monkeypatch):
     other_replica.terms.count_backlog_bytes.return_value = backlog.MAX_NODE_BACKLOG_BYTES
     shards = Mock(replicas={1: other_replica}, get_replica=lambda _: replica)
     service = document_service.DocumentService(Mock(), shards, Mock(), Mock(), Mock(), Mock())
-    service.create_put_command = AsyncMock(return_value=PutKeepingFlagsCommand(b"key", [], [], {}))
+    service._create_put_command = AsyncMock()
     replica.state.store.read_result.return_value = None
 
     async def run_puts():

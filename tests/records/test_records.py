@@ -80,6 +80,17 @@ def test_case_deletion_spares_whole_records(loader):
     }
 
 
+def test_request_removes_more_chunks_than_one_entry_may(loader):
+    ids, document_count = [f"huge-{index}" for index in range(8)], loader.get_status().document_count
+    lines = [{"id": each, "chunks": [""] * 2_100} for each in ids]
+    loader.put_documents(lines)
+    assert loader.put_documents({"id": each, "text": "short"} for each in ids).acknowledged == len(ids)
+    assert loader.get_status().document_count == document_count + len(ids)
+    loader.put_documents(lines)
+    loader.delete_documents(ids + ids)
+    assert loader.get_status().document_count == document_count
+
+
 def test_chunk_id_is_refused_in_every_write(cluster, loader):
     loader.put_document("whole", chunks=["a", "b"])
     gateway, path = Gateway(cluster), "/v1/documents/whole%23chunk%3D2"

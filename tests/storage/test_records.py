@@ -161,6 +161,20 @@ def test_failed_condition_and_cancellation_change_no_chunk(tmp_path):
     assert read_documents(state) == expected
 
 
+@pytest.mark.parametrize("is_put", [False, True])
+def test_entry_that_would_remove_too_many_chunks_is_split_also_in_a_retry(tmp_path, is_put):
+    state = create_state(tmp_path)
+    for record_id in "ab":
+        apply_command(state, create_put(record_id.encode(), [DocumentLine(record_id, chunks=["x"] * 2_100)]))
+    lines = [DocumentLine(each, "y") for each in "ab"]
+    command = create_put(b"both", lines) if is_put else DeleteRecordsCommand(b"both", [b"a", b"b"])
+    apply_command(state, command)
+    assert state.store.rows.live_count == 4_200
+    apply_command(state, DeleteRecordsCommand(b"half", [b"a"]))
+    apply_command(state, command)
+    assert state.store.rows.live_count == 2_100 and read_effects(state.store, 1, b"both").needs_split
+
+
 def test_only_a_put_that_removes_a_chunk_needs_a_barrier(tmp_path):
     state = create_state(tmp_path)
     for key, chunk_count in ((b"1", 2), (b"2", 2), (b"3", 3), (b"4", 1)):

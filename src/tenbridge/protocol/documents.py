@@ -79,22 +79,28 @@ class PutRequest(Struct, frozen=True):
 
 
 class PutReply(Struct, frozen=True):
-    """Document i has revision `first_revision + i`. Those at `linked_indexes` may have legacy chunks."""
+    """Document i has revision `first_revision + i`. Those at `linked_indexes` may have legacy chunks.
+
+    With `needs_split`, nothing is saved, because the records have too many stored chunks for one entry.
+    """
 
     first_revision: int
     linked_indexes: list[int] = []
+    needs_split: bool = False
 
 
 class DeleteRequest(Struct, frozen=True):
     shard: int
     key: bytes
     ids: list[str]
+    cancellation_key: bytes | None = None
 
 
 class DeleteReply(Struct, frozen=True):
-    """The ids at `linked_indexes` may have legacy chunks."""
+    """The ids at `linked_indexes` may have legacy chunks. `needs_split` is as in `PutReply`."""
 
     linked_indexes: list[int]
+    needs_split: bool = False
 
 
 class LinkRequest(Struct, frozen=True):

@@ -70,7 +70,9 @@ class DeleteCommand(BaseCommand, tag=2):
 
 
 class DeleteRecordsCommand(DeleteCommand, tag=62):
-    """Also deletes the further chunks of `ids`."""
+    """Also deletes the further chunks of `ids`. Deletes nothing once `cancellation_key` is applied."""
+
+    cancellation_key: bytes | None = None
 
 
 class LinkChunksCommand(BaseCommand, tag=64):

@@ -71,7 +71,7 @@ from tenbridge.storage.document_store import DocumentStore, read_row_table
 from tenbridge.storage.legacy_restore.marks import mark_deleted_documents
 from tenbridge.storage.legacy_restore.replay import MergeCommand, replay_backup_policy, replay_merge_command
 from tenbridge.storage.private_flags import resolve_private_flags
-from tenbridge.storage.records import list_whole_records, prepare_deletion, prepare_put
+from tenbridge.storage.records import admit_command, list_whole_records, prepare_deletion, prepare_put
 from tenbridge.storage.row_table import RowTable
 from tenbridge.storage.shard_recovery import ShardRecovery
 from tenbridge.storage.term_history import TermHistory
@@ -281,8 +281,9 @@ class ShardState:
                 return create_expired_key_error()
             return earlier[0]
         result: int | list[int] | bytes | None = None
-        cancellation_key = command.cancellation_key if isinstance(command, PutRecordsCommand) else None
-        if cancellation_key is not None and self.is_key_applied(cancellation_key):
+        if isinstance(command, PutRecordsCommand | DeleteRecordsCommand) and not admit_command(
+            self.store, self.control.key_epoch, command
+        ):
             return None
         if isinstance(command, PutKeepingFlagsCommand):
             for document_id, expected in command.if_exists.items():

@@ -2,6 +2,7 @@
 
 import asyncio
 import codecs
+import hashlib
 import io
 from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
@@ -39,7 +40,6 @@ from tenbridge.protocol.documents import (
     AddPairsRequest,
     DeleteCasesRequest,
     DeleteRequest,
-    Document,
     PutRequest,
     TrainingPair,
     compute_shard,
@@ -58,14 +58,25 @@ MAX_LINE_ERRORS = 100_000
 CASE_CHUNK_NUMBER, CANCELLATION_NUMBER = -1, -2
 
 
-def _merge_records(puts: Iterable[RecordPut]) -> list[Document]:
-    """Return the chunks of each id's last record. Without a flag, it keeps that of the previous one."""
-    records: dict[str, list[Document]] = {}
-    for chunks, _ in puts:
-        if (previous := records.pop(chunks[0].id, None)) and chunks[0].private is None:
-            chunks = [replace(each, private=previous[0].private) for each in chunks]
-        records[chunks[0].id] = chunks
-    return [document for chunks in records.values() for document in chunks]
+def _merge_records(puts: Iterable[RecordPut]) -> list[RecordPut]:
+    """Return each id's last record. Without a flag or condition, it keeps that of the previous one."""
+    records: dict[str, RecordPut] = {}
+    for put in puts:
+        if previous := records.pop(put.chunks[0].id, None):
+            chunks, condition = put
+            if chunks[0].private is None:
+                chunks = [replace(each, private=previous.chunks[0].private) for each in chunks]
+            put = RecordPut(chunks, previous.condition if condition is None else condition)
+        records[put.chunks[0].id] = put
+    return list(records.values())
+
+
+def _split_entry(key: bytes, items: list[ItemT]) -> list[tuple[bytes, list[ItemT]]]:
+    """Return the idempotency key and the items of each half."""
+    halves = (items[: len(items) // 2], items[len(items) // 2 :])
+    return [
+        (hashlib.sha256(key + b"%d" % index).digest()[: len(key)], half) for index, half in enumerate(halves)
+    ]
 
 
 class DocumentWriter:
@@ -81,10 +92,10 @@ class DocumentWriter:
     async def put_record(self, write: WriteRequest, put: RecordPut) -> int:
         """Return the revision of the first chunk."""
         cleanup = self._create_cleanup(write)
-        chunk = Chunk(compute_shard(put.chunks[0].id, self._shard_count), 0, [put])
+        shard = compute_shard(put.chunks[0].id, self._shard_count)
         # The node paces a record of several chunks like a bulk put.
         timeout_s = BULK_WRITE_TIMEOUT_S if len(put.chunks) > 1 else WRITE_TIMEOUT_S
-        revision = await self._send_put(write, chunk, cleanup, timeout_s)
+        revision = await self._send_put(write, cleanup, shard, write.derive_key(shard, 0), [put], timeout_s)
         await cleanup.delete_chunks()
         return revision
 
@@ -92,7 +103,8 @@ class DocumentWriter:
         cleanup = self._create_cleanup(write)
 
         async def send_chunk(chunk: Chunk[RecordPut]) -> list[LineError]:
-            await self._send_put(write, chunk, cleanup, BULK_WRITE_TIMEOUT_S)
+            key, puts = write.derive_key(chunk.shard, chunk.number), _merge_records(chunk.items)
+            await self._send_put(write, cleanup, chunk.shard, key, puts, BULK_WRITE_TIMEOUT_S)
             return []
 
         try:
@@ -121,10 +133,15 @@ class DocumentWriter:
     async def delete_documents(self, write: WriteRequest, ids: Iterable[str]) -> None:
         cleanup = self._create_cleanup(write)
 
+        async def send_entry(shard: int, key: bytes, entry_ids: list[str]) -> None:
+            request = DeleteRequest(shard, key, entry_ids, write.derive_key(shard, CANCELLATION_NUMBER))
+            reply = await self._call_leader(shard, DELETE_DOCUMENTS, request, self._delete_timeout_s)
+            cleanup.add_records({entry_ids[index]: 1 for index in reply.linked_indexes})
+            for half in _split_entry(key, list(dict.fromkeys(entry_ids))) if reply.needs_split else ():
+                await send_entry(shard, *half)
+
         async def send_chunk(chunk: Chunk[str]) -> None:
-            request = DeleteRequest(chunk.shard, write.derive_key(chunk.shard, chunk.number), chunk.items)
-            reply = await self._call_leader(chunk.shard, DELETE_DOCUMENTS, request, self._delete_timeout_s)
-            cleanup.add_records({chunk.items[index]: 1 for index in reply.linked_indexes})
+            await send_entry(chunk.shard, write.derive_key(chunk.shard, chunk.number), chunk.items)
 
         await self._send_ids(ids, send_chunk)
         await cleanup.delete_chunks()
@@ -158,8 +175,8 @@ class DocumentWriter:
             bytes.fromhex(cancellation.body_sha256),
         )
         write = WriteRequest(b"", hash_request(client_key, "POST", cancellation.path, body_sha256))
-        # A chunk that is full by size exceeds MAX_ENTRY_BYTES together with the next one, and an item's size
-        # is at most its line's. Records have no such bound, so their entries check the cancellation's key.
+        # Entries of records check the cancellation's key. Of pairs, a chunk that is full by size exceeds
+        # MAX_ENTRY_BYTES together with the next one.
         chunk_count = (
             1 + cancellation.item_count // MAX_ENTRY_ITEMS + 2 * cancellation.body_bytes // MAX_ENTRY_BYTES
         )
@@ -229,26 +246,28 @@ class DocumentWriter:
         return LegacyChunkCleanup(call_leader, self._shard_count, write)
 
     async def _send_put(
-        self, write: WriteRequest, chunk: Chunk[RecordPut], cleanup: LegacyChunkCleanup, timeout_s: float
+        self,
+        write: WriteRequest,
+        cleanup: LegacyChunkCleanup,
+        shard: int,
+        key: bytes,
+        puts: list[RecordPut],
+        timeout_s: float,
     ) -> int:
-        """Return the revision of the first document."""
-        shard, documents = chunk.shard, _merge_records(chunk.items)
-        request = PutRequest(
-            shard,
-            write.derive_key(shard, chunk.number),
-            documents,
-            {chunks[0].id: condition for chunks, condition in chunk.items if condition is not None},
-            write.derive_key(shard, CANCELLATION_NUMBER),
-        )
-        if any(document.private for document in documents):
-            timeout_s += self._barrier_timeout_s
+        """Return the first revision, if `puts` is one record. Their ids must be distinct."""
+        documents = [document for chunks, _ in puts for document in chunks]
+        if_exists = {chunks[0].id: condition for chunks, condition in puts if condition is not None}
+        request = PutRequest(shard, key, documents, if_exists, write.derive_key(shard, CANCELLATION_NUMBER))
+        barrier_timeout_s = self._barrier_timeout_s if any(each.private for each in documents) else 0
         await cleanup.link_chunks(documents)
-        reply = await self._call_leader(shard, PUT_DOCUMENTS, request, timeout_s)
+        reply = await self._call_leader(shard, PUT_DOCUMENTS, request, timeout_s + barrier_timeout_s)
         if reply.linked_indexes:
             # Only a line with `text` can announce legacy chunks.
-            counts = {chunks[0].id: len(chunks) == 1 and chunks[0].chunk_count for chunks, _ in chunk.items}
+            counts = {chunks[0].id: len(chunks) == 1 and chunks[0].chunk_count for chunks, _ in puts}
             linked_ids = (documents[index].id for index in reply.linked_indexes)
             cleanup.add_records({each: counts[each] or 1 for each in linked_ids})
+        for half in _split_entry(key, puts) if reply.needs_split else ():
+            await self._send_put(write, cleanup, shard, *half, timeout_s)
         return reply.first_revision
 
     async def _call_leader(

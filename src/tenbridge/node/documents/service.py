@@ -10,7 +10,7 @@ from typing import TypeVar
 
 import msgspec
 import numpy as np
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from tenbridge.clock import read_clock
 from tenbridge.encoder.base import Encoder
@@ -43,7 +43,6 @@ from tenbridge.storage.commands import (
     AddPairsCommand,
     AdvanceKeyEpochCommand,
     DeleteRecordsCommand,
-    PutKeepingFlagsCommand,
     PutRecordsCommand,
 )
 from tenbridge.storage.records import read_effects
@@ -129,15 +128,15 @@ class DocumentService:
                     await stack.enter_async_context(
                         self._backlog_limiter.reserve_bytes(character_count, replica.require_leadership)
                     )
-            put = await self.create_put_command(replica, request.key, request.documents)
-            command = PutRecordsCommand(**asdict(put), cancellation_key=request.cancellation_key)
-            command.if_exists = request.if_exists
+            command = await self._create_put_command(replica, request)
             # A private document may replace a shared one, which must disappear as if it were deleted.
             # An absent flag needs no barrier, because it never hides a shared document.
             first_row = await replica.commit_command(command, barrier=bool(command.private_indexes))
         store = replica.state.store
-        first_revision = store.get_revision(_require_result(first_row))
         effects = read_effects(store, replica.state.control.key_epoch, request.key)
+        if effects.needs_split:
+            return PutReply(0, needs_split=True)
+        first_revision = store.get_revision(_require_result(first_row))
         if effects.has_removed_chunks and not command.private_indexes:
             # Those chunks are deleted, so no replica may return them after the acknowledgement.
             await replica.log.propose(b"", barrier=True)
@@ -152,9 +151,8 @@ class DocumentService:
                 replica.require_leadership()
                 await asyncio.sleep(BACKPRESSURE_DELAY_S)
 
-    async def create_put_command(
-        self, replica: ShardReplica, key: bytes, documents: list[Document]
-    ) -> PutKeepingFlagsCommand:
+    async def _create_put_command(self, replica: ShardReplica, request: PutRequest) -> PutRecordsCommand:
+        documents = request.documents
         await self._control.update_shard_record(replica)
         replica.require_writable()
         vectors, features = await self.embed_documents(replica, [document.text for document in documents])
@@ -162,8 +160,17 @@ class DocumentService:
         private_indexes = [index for index, document in enumerate(documents) if document.private]
         absent_flag_indexes = [index for index, document in enumerate(documents) if document.private is None]
         records = [_encode(replace(document, private=bool(document.private))) for document in documents]
-        return PutKeepingFlagsCommand(
-            key, ids, records, vectors, private_indexes, absent_flag_indexes, features, removes_pairs=True
+        return PutRecordsCommand(
+            request.key,
+            ids,
+            records,
+            vectors,
+            private_indexes,
+            absent_flag_indexes,
+            features,
+            request.if_exists,
+            removes_pairs=True,
+            cancellation_key=request.cancellation_key,
         )
 
     async def embed_documents(self, replica: ShardReplica, texts: list[str]) -> _Embeddings:
@@ -192,13 +199,15 @@ class DocumentService:
             self._waiting_character_count -= character_count
 
     async def _delete_documents(self, caller: Identity, request: DeleteRequest) -> DeleteReply:
-        command = DeleteRecordsCommand(request.key, [document_id.encode() for document_id in request.ids])
+        command = DeleteRecordsCommand(
+            request.key, list(map(str.encode, request.ids)), request.cancellation_key
+        )
         replica = self._shards.get_replica(request.shard)
         replica.require_leadership()
         replica.require_witnessed_entries(caller.name)
         await replica.commit_command(command, barrier=True)
         effects = read_effects(replica.state.store, replica.state.control.key_epoch, request.key)
-        return DeleteReply(effects.linked_indexes)
+        return DeleteReply(effects.linked_indexes, effects.needs_split)
 
     async def _add_pairs(self, caller: Identity, request: AddPairsRequest) -> AddPairsReply:
         command = AddPairsCommand(request.key, request.pairs)

@@ -1,0 +1,72 @@
+# A row is one record
+
+**Problem.** A split row existed only in `tenbridge load`. Its chunks `ID#N` hashed to different shards, so:
+
+- `put_document(ID, private=True)` and `delete_document(ID)` succeeded, and another bank still found `ID#2`.
+- A killed load left 48 of 50 rows mixed, and no order of requests helped (`bug-row-replacement-not-atomic.md`).
+- Chunks shared a namespace with real ids (`INV#2`), and a row without a case borrowed its id as its case. Both needed guesses and 409s.
+
+**Decision.** Chunks get the reserved suffix `#chunk=N`, which routing ignores. One log entry replaces or deletes the record, resolves one flag,
+and finds surplus chunks by probing consecutive ids. Reads, pairs, access requests and tombstones route as before.
+
+| Option | Why not |
+|---|---|
+| A commit record across shards | Every search would read it from another shard |
+| Route on `#N` | Moves every stored chunk, and real ids such as `INV#2` |
+| Take a record's length from its stored `chunk_count` | Needs a database read per overwrite; a probe is in memory |
+
+## Legacy chunks
+
+A write of `ID` must not succeed while its old marked chunks stay shared. The question is how a write knows that it has any.
+
+| Option | Why not |
+|---|---|
+| Ask all shards at every write | Every put and delete would wait for any shard's election |
+| Cache "no legacy chunks" in the gateway | A restore or an `is_chunk` line through another gateway invalidates it, and a new gateway needs all shards |
+| Refuse `is_chunk` lines, so that the set only shrinks | Breaks a documented field, and restores still add some |
+| Migrate links once, in the background | Precise, but a second protocol with paging, and writes need a fallback until it ends |
+| Trust `chunk_count` of the replaced first chunk | 4c9f90c has none, and a put or delete under c6df0b5 removed it and kept the other chunks |
+
+**Chosen:** the record's own shard decides. It knows which rows the new log tag did not write, and an `is_chunk` line links its parent id first.
+The entry that replaces such a row stores a link, which the gateway removes after it has deleted the chunks. So a retry with a new key
+still finds them. The linked indexes are stored under the write's key, so a late duplicate deletes no chunk that was saved later.
+
+The record is committed before the chunks are deleted, because a failed `if_revision` must lose nothing. That leaves one non-atomic
+step per legacy row. The cost: the first write of each upgraded or restored id needs all shards.
+
+## Large records
+
+The largest record has 8 MiB and up to 16 MiB of vectors, so the log's entry limit rose from 8 to 32 MiB. Several groups' entries could then
+exceed one 64 MiB frame, so such a payload is sent as one per message.
+
+I assumed that bounding a put bounds an entry's work. A delete names only ids: one of 15 records with 4,000 chunks each held the event loop for
+546 ms, so 256 would have outlasted every lease. An entry that would remove over 4,096 further chunks is now refused, the refusal is stored under its
+key, and the gateway sends both halves. One such record takes 37 ms. Deleting large records ahead of the entry was rejected: a put between the two would be deleted too.
+
+A cancellation enumerated a request's entry keys from the body's size. Short chunks break that bound, so these entries check one cancellation key.
+
+## An id that already has the suffix
+
+It would map to another shard. Serving it through fallbacks would touch reads, deletes, pairs, access requests and restores for an improbable id, so the
+node refuses to upgrade, before it changes a file. Checked with c6df0b5: the refusal names the id, that release still reads and deletes it, and the upgrade then succeeds.
+
+## Cost
+
+Applying puts of 1,024 new ids, in µs of CPU time per document, two runs each. The machine was busier for the second column.
+
+| Entry | Before the check for large entries | With it |
+|---|---|---|
+| The earlier log tag | 3.6, 3.1 | 4.9, 5.0 |
+| Records, on a new shard | 3.5, 4.1 | 7.9, 7.9 |
+| Records, on a shard with earlier rows | 6.7, 6.3 | 14.1, 13.0 |
+
+100,000 documents of 40 words through the SDK, one node with 4 shards, on a machine that other jobs kept at a load of 15 of 32 cores.
+Three alternating runs, before the check for large entries was added:
+
+| Site | New ids, s | The same ids again, s |
+|---|---|---|
+| c6df0b5 | 4.23, 3.44, 4.55 | 5.43, 4.18, 4.63 |
+| New | 3.34, 4.17, 3.93 | 3.91, 5.20, 4.53 |
+| Upgraded, after both loads of c6df0b5 | 4.99, 5.28, 5.35 | 5.91, 5.36, 5.75 |
+
+The upgraded site started with more rows and was rebuilding its term index, so its times are not comparable. The site spent 110 to 185 µs of CPU time per document.
