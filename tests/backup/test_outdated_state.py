@@ -57,6 +57,11 @@ def test_previous_host_serves_no_other_site_after_a_restore_at_a_new_address(
     admin.create_backup(backup)
     absent_names = ["site-01-node-0", "site-01-gateway-0"] if misses_record else []
     cluster.kill(NODE, GATEWAY, *absent_names)
+    gateway = cluster.get_process(GATEWAY)
+    former_directories = {
+        directory: shutil.copytree(directory, tmp_path / f"former-gateway-{index}")
+        for index, directory in enumerate((gateway.data_directory, gateway.kit_directory))
+    }
 
     def search_previous_host():
         response = cluster.create_client("site-01").search("case file", timeout_ms=SEARCH_TIMEOUT_MS)
@@ -92,6 +97,11 @@ def test_previous_host_serves_no_other_site_after_a_restore_at_a_new_address(
                     name for each in other_sites[1:] for name in cluster.list_names(site=each.name)
                 ]
                 cluster.kill(*cluster.list_names("coordinator"), GATEWAY, *informed_names)
+                # A restarted node serves only after a gateway's report, so the former gateway starts too.
+                for directory, copy in former_directories.items():
+                    shutil.rmtree(directory)
+                    shutil.copytree(copy, directory)
+                absent_names.append(GATEWAY)
             cluster.restart(NODE, *absent_names)
             # Without the informed sites, too few confirm a search's version.
             assert misses_record or wait_until(search_previous_host).hits == []
