@@ -3,6 +3,7 @@
 import msgspec
 import pytest
 
+from tenbridge.protocol.search import SearchOptions, Selection
 from tenbridge.replication.messages import CampaignRequest, decode_messages
 from tenbridge.storage.commands import FenceCommand, decode_command
 
@@ -23,3 +24,9 @@ def test_unknown_replication_message_spares_those_of_other_shards():
     first, last = CampaignRequest(0, 5), CampaignRequest(3, 5)
     payload = encode([first, [127, 1], append_field(CampaignRequest(2, 5)), last])
     assert decode_messages(payload) == [first, last]
+
+
+@pytest.mark.parametrize("value", [SearchOptions(), Selection()])
+def test_search_with_a_surplus_option_is_refused(value):
+    with pytest.raises(msgspec.ValidationError):
+        msgspec.msgpack.decode(encode(append_field(value)), type=type(value))

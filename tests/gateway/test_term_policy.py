@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from tenbridge.errors import UnavailableError
 from tenbridge.gateway.search import term_policy
 from tenbridge.protocol.policy import SitePolicy
 from tenbridge.service import TaskSet
@@ -24,7 +25,9 @@ def gateway(tmp_path, monkeypatch):
 
     with asyncio.Runner() as runner:
         policy = runner.run(create_policy())
-        gateway.allows_terms = lambda timeout_s: runner.run(policy.allows_terms(gateway.now + timeout_s))
+        gateway.allows_terms = lambda timeout_s, is_required=False: runner.run(
+            policy.allows_terms(gateway.now + timeout_s, is_required)
+        )
         yield gateway
 
 
@@ -50,3 +53,11 @@ def test_reply_from_before_a_pause_renews_nothing(gateway):
     assert not gateway.allows_terms(0.2)
     gateway.replies.put_nowait(SitePolicy())
     assert gateway.allows_terms(60)
+
+
+def test_requested_hybrid_ranking_is_refused_while_the_permission_is_expired(gateway):
+    gateway.replies.put_nowait(SitePolicy())
+    assert gateway.allows_terms(60, is_required=True)
+    gateway.now = term_policy.PROPAGATION_DELAY_S
+    with pytest.raises(UnavailableError, match="send_terms"):
+        gateway.allows_terms(0.01, is_required=True)

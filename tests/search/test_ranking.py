@@ -5,6 +5,7 @@ import pytest
 from benchmarks.corpus import get_corpus
 from benchmarks.quality.simulation import open_model
 from tenbridge.encoder.model_file import replace_lexical_model
+from tenbridge.errors import InvalidRequestError
 from tenbridge.integrations.langchain import TenbridgeRetriever
 from tests.process.support import SEARCH_TIMEOUT_MS
 from tests.support import LocalCluster
@@ -100,7 +101,9 @@ def test_policy_keeps_own_searches_dense_also_after_a_restart_without_nodes(clus
     admin = cluster.create_client(OWN, "admin")
     admin.change_policy(send_terms=False)
     assert run_search(cluster, "hawala").ranking == "dense"
-    assert run_search(cluster, "hawala", FOREIGN).ranking == "hybrid"
+    with pytest.raises(InvalidRequestError, match="send_terms=true"):
+        run_search(cluster, "hawala", ranking="hybrid")
+    assert run_search(cluster, "hawala", FOREIGN, ranking="hybrid").ranking == "hybrid"
     cluster.kill("site-00-node-0")
     cluster.restart(*cluster.list_names("gateway", OWN))
     response = run_search(cluster, "hawala", filter={"site": FOREIGN})
@@ -116,3 +119,5 @@ def test_model_without_a_lexical_part_ranks_densely(cluster):
     coordinator.wait_for_version(version, 120)
     response = run_search(cluster, "hawala", min_version=version)
     assert response.ranking == "dense" and response.hits[0].score == response.hits[0].dense_score
+    with pytest.raises(InvalidRequestError, match="lexical part"):
+        run_search(cluster, "hawala", min_version=version, ranking="hybrid")

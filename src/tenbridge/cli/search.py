@@ -34,7 +34,7 @@ class RankingChoice(StrEnum):
 
 
 RankingOption = Annotated[
-    RankingChoice, typer.Option(help="dense ranks by the inner product alone, without BM25.")
+    RankingChoice | None, typer.Option(help="dense omits BM25. Default: hybrid where it is available.")
 ]
 TermsOption = Annotated[
     list[str] | None, typer.Option("--term", help="A word or phrase that every hit contains.")
@@ -67,7 +67,7 @@ def search_documents(
     sites: SitesOption = None,
     group_by_case: GroupFlag = False,
     ignore_quotes: IgnoreQuotesFlag = False,
-    ranking: RankingOption = RankingChoice.HYBRID,
+    ranking: RankingOption = None,
     trace: Annotated[bool, typer.Option("--trace", help="Show the time of each stage and site.")] = False,
     as_json: JsonFlag = False,
 ) -> None:
@@ -83,7 +83,7 @@ def search_documents(
                 timeout_ms=timeout_ms,
                 exact=exact,
                 trace=trace,
-                ranking=ranking.value,
+                ranking=ranking.value if ranking else None,
                 purpose=purpose,
                 terms=[*(terms or ()), *find_quoted_phrases(text)] or None,
                 filter=parse_filter(conditions or (), sites or ()) or None,
@@ -111,7 +111,7 @@ def search_batch(
     sites: SitesOption = None,
     group_by_case: GroupFlag = False,
     ignore_quotes: IgnoreQuotesFlag = False,
-    ranking: RankingOption = RankingChoice.HYBRID,
+    ranking: RankingOption = None,
     as_json: JsonFlag = False,
 ) -> None:
     """Run many searches. The exit status is 1 if any of them failed or still lacks a site."""
@@ -124,7 +124,7 @@ def search_batch(
             k=k,
             min_coverage=min_coverage,
             timeout_ms=timeout_ms,
-            ranking=ranking.value,
+            ranking=ranking.value if ranking else None,
             purpose=purpose,
             filter=parse_filter(conditions or (), sites or ()),
             group_by="case_id" if group_by_case else None,

@@ -29,7 +29,6 @@ from tenbridge.limits import (
     MAX_TIMEOUT_MS,
 )
 from tenbridge.protocol.api import (
-    DEFAULT_RANKING,
     BatchSearchRequest,
     BatchSearchResponse,
     BatchSearchResult,
@@ -85,7 +84,7 @@ def search(
     filter: Mapping[str, Any] | None = None,
     group_by: Literal["case_id"] | None = None,
     trace: bool = False,
-    ranking: Ranking = DEFAULT_RANKING,
+    ranking: Ranking | None = None,
 ) -> Operation[SearchResponse]:
     """Return the top `k` of all sites, under a version no older than any that this client has seen.
 

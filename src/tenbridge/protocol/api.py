@@ -24,6 +24,7 @@ MissingReason = Literal["unreachable", "timeout", "incomplete", "version_not_rea
 Ranking = Literal["hybrid", "dense"]
 Chunks = Annotated[list[str], Meta(min_length=1, max_length=MAX_RECORD_CHUNKS)]
 CANCELLABLE_PATHS = ("/v1/documents", "/v1/training-pairs", "/v1/deletions")
+# What a search without `ranking` uses, unless the model version or the policy prevents it.
 DEFAULT_RANKING: Ranking = "hybrid"
 
 
@@ -36,7 +37,8 @@ class SearchRequest(RequestBody, frozen=True):
 
     Every hit contains all `terms`, which are words or phrases, and matches `filter`, which maps `site` or a
     metadata field to a value, a list of values, or bounds such as `{"gte": 5, "lt": 9}`. With `group_by`, a
-    case has only its best hit. Hybrid `ranking` adds BM25 to the inner product.
+    case has only its best hit. Hybrid `ranking` adds BM25 to the inner product. A requested ranking is used
+    or refused; without one, a search is hybrid where it can be.
     """
 
     query: str
@@ -50,7 +52,7 @@ class SearchRequest(RequestBody, frozen=True):
     filter: dict[str, Any] | None = None
     group_by: Literal["case_id"] | None = None
     trace: bool = False
-    ranking: Ranking = DEFAULT_RANKING
+    ranking: Ranking | None = None
 
 
 class Hit(Struct, frozen=True, omit_defaults=True, gc=False):

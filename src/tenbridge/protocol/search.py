@@ -49,7 +49,7 @@ def count_identifiers(hashes: tuple[int, ...], possible_hashes: tuple[int, ...])
     return max(len(hashes), len(possible_hashes) // _POSSIBLE_HASHES_PER_IDENTIFIER)
 
 
-class Selection(Struct, frozen=True, array_like=True, gc=False):
+class Selection(Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
     """The documents that may be hits: those that contain all `phrases` and match all `clauses`.
 
     A phrase is the hashes of its words. A clause is alternative key ranges (`terms/conditions.py`).
@@ -69,7 +69,7 @@ class Selection(Struct, frozen=True, array_like=True, gc=False):
         return self.group_by_case or not all(map(is_single_key, (*self.phrases, *self.possible_phrases)))
 
 
-class SearchOptions(Struct, frozen=True, array_like=True, gc=False):
+class SearchOptions(Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
     """What all queries of a batch have in common. Queries with different options never share a batch.
 
     `is_bulk` raises the size limit of the hits' documents, and moves the batch to the bulk connections.
@@ -90,7 +90,7 @@ class SearchOptions(Struct, frozen=True, array_like=True, gc=False):
         return CostClass.LONG if is_large or self.selection is not None else CostClass.SHORT
 
 
-class QueryBatch(Struct, frozen=True, array_like=True, gc=False):
+class QueryBatch(Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
     """`vectors` holds one float32 row per element of `limits`, which are the queries' k.
 
     `identifiers` is empty, or holds the identifier hashes of each query. `scored_terms` is empty for dense

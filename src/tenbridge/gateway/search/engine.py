@@ -66,7 +66,7 @@ class SearchEngine:
         network: Network,
         consortium: Consortium,
         versions: VersionTracker,
-        allows_terms: Callable[[float], Awaitable[bool]],
+        allows_terms: Callable[[float, bool], Awaitable[bool]],
         metrics: SearchMetrics,
         tasks: TaskSet,
     ) -> None:
@@ -214,7 +214,7 @@ class SearchEngine:
         dispatch_time, scope, deadline = read_clock(), queries[0].scope, queries[0].deadline
         if deadline <= dispatch_time:
             raise DeadlineExceededError("timeout_ms elapsed before the fan-out")
-        is_hybrid = scope.ranking == "hybrid" and await self._allows_terms(deadline)
+        is_hybrid = scope.ranking != "dense" and await self._allows_terms(deadline, scope.ranking == "hybrid")
         # The version is picked once, here, for the encoder and for every request (P4).
         record, encoder = self._versions.record, self._versions.get_active_encoder()
         if record is None or encoder is None:
@@ -225,6 +225,11 @@ class SearchEngine:
         (vectors, lexical_queries), encoder_delay_s = await self._encoding.encode_batch(
             encoder, texts, is_hybrid, queries[0].origin.pseudonym.hex(), deadline
         )
+        if scope.ranking == "hybrid" and not lexical_queries:
+            raise InvalidRequestError(
+                f"ranking='hybrid' needs a lexical part, which model_version={record.active.version} lacks; "
+                "omit ranking"
+            )
         for query, lexical in zip_longest(queries, lexical_queries):
             query.lexical = lexical
         identifiers = tuple([query.identifiers.hashes for query in queries])

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from tenbridge.encoder.lexical import LexicalQuery
 from tenbridge.gateway.search.admission import AdmissionController
 from tenbridge.gateway.search.outcome import Outcome
-from tenbridge.protocol.api import DEFAULT_RANKING, Ranking, SearchRequest
+from tenbridge.protocol.api import Ranking, SearchRequest
 from tenbridge.protocol.audit import QueryOrigin
 from tenbridge.protocol.search import (
     MAX_SHORT_IDENTIFIERS,
@@ -65,7 +65,7 @@ class Scope(NamedTuple):
     options: SearchOptions
     sites: frozenset[str] | None = None
     min_coverage: float | None = None
-    ranking: Ranking = DEFAULT_RANKING
+    ranking: Ranking | None = None
 
 
 class Query:

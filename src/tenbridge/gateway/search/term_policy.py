@@ -6,7 +6,7 @@ import math
 from pathlib import Path
 
 from tenbridge.clock import read_clock
-from tenbridge.errors import UnavailableError
+from tenbridge.errors import InvalidRequestError, UnavailableError
 from tenbridge.files import write_atomically
 from tenbridge.protocol.method import Empty
 from tenbridge.protocol.policy import READ_POLICY
@@ -45,7 +45,8 @@ class TermPolicy:
             self._read_policy, READ_INTERVAL_S, "read the policy", retry_s=RETRY_INTERVAL_S
         )
 
-    async def allows_terms(self, deadline: float) -> bool:
+    async def allows_terms(self, deadline: float, is_required: bool = False) -> bool:
+        """With `is_required`, raise an error instead of returning False."""
         if not self._is_known.is_set():
             try:
                 await asyncio.wait_for(self._is_known.wait(), deadline - read_clock())
@@ -59,6 +60,15 @@ class TermPolicy:
                 async with asyncio.timeout(wait_s):
                     while now >= self._expiry_time:
                         await self._renewed.wait()
+        if is_required and now >= self._expiry_time:
+            raise UnavailableError(
+                "ranking='hybrid' needs this site's send_terms policy, which the gateway cannot read now; "
+                "retry, or omit ranking"
+            )
+        if is_required and not self._sends_terms:
+            raise InvalidRequestError(
+                "ranking='hybrid' needs this site's policy send_terms=true; omit ranking"
+            )
         return self._sends_terms and now < self._expiry_time
 
     async def _read_policy(self) -> None:
