@@ -66,7 +66,7 @@ def measure_load(program: str, path: Path, options: list[str]) -> dict[str, floa
             summary = json.loads(process.stdout.read())
             _, status, usage = os.wait4(process.pid, 0)
         duration_s = time.monotonic() - start_time
-        stored_count = json.loads(run_program("status", "--json"))["document_count"]
+        stored_count = json.loads(run_program("status", "--json"))["sites"][0]["document_count"]
         if status or stored_count != summary["acknowledged"]:
             raise RuntimeError(f"status={status}, stored_count={stored_count}, summary={summary}")
     finally:

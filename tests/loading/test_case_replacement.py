@@ -4,7 +4,7 @@ import gzip
 
 import pytest
 
-from tenbridge.errors import InvalidRequestError
+from tenbridge.errors import ConflictError, InvalidRequestError
 from tests.loading.memory_site import MemorySite, create_chunks, create_text
 from tests.loading.support import write_file
 
@@ -107,6 +107,15 @@ def test_file_that_may_be_truncated_deletes_no_private_document(tmp_path, end, d
         assert list(site.documents) == ["b"]
     assert site.load_paths(path, replace_cases=True, expected_row_count=1) == []
     assert list(site.documents) == ["a"]
+
+
+def test_document_that_becomes_private_during_the_load_is_not_deleted():
+    site = MemorySite()
+    site.load_rows(create_row("b", "K"))
+    site.run_before_write(lambda: site.store_document("b", "note", {"case_id": "K"}, private=True))
+    with pytest.raises(ConflictError, match="--expect-rows"):
+        site.load_rows(create_row("a", "K"), replace_cases=True)
+    assert sorted(site.documents) == ["a", "b"]
 
 
 def test_only_named_gzip_files_need_no_row_count(tmp_path):

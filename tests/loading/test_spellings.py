@@ -26,8 +26,19 @@ def test_padding_is_part_of_a_typed_id_or_case():
 def test_padded_id_does_not_overwrite_the_stripped_one():
     site = MemorySite()
     site.load_rows({"id": "w", "text": "a"})
-    (rejection,) = site.load_rows({"id": "w", "text": "new"}, {"id": "w ", "text": "b"})
-    assert "may be one row" in rejection.detail and site.list_contents() == [("new", False)]
+    rejections = site.load_rows(
+        {"id": "w", "text": "secret"}, {"id": "w ", "text": "secret", "private": True}
+    )
+    assert ["may be one row" in each.detail for each in rejections] == [True, True]
+    assert site.list_contents() == [("a", False)]
+
+
+def test_spellings_that_are_both_stored_are_separate_rows():
+    site = MemorySite()
+    for row_id in ("w", "w "):
+        site.store_document(row_id, "old")
+    assert site.load_rows({"id": "w", "text": "a"}, {"id": "w ", "text": "b"}) == []
+    assert site.list_contents() == [("a", False), ("b", False)]
 
 
 @pytest.mark.parametrize("stored_id", ["q  ", " q", "q\t", "q\u00a0"])

@@ -5,10 +5,11 @@ import sqlite3
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import closing, contextmanager
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 
 from tenbridge.client import Client
-from tenbridge.errors import ConfigurationError, InvalidRequestError
+from tenbridge.errors import ConfigurationError, ConflictError, InvalidRequestError
 from tenbridge.loading.case_replacement import CaseReplacement, plan_replacements
 from tenbridge.loading.concurrency import map_concurrently
 from tenbridge.loading.directories import find_format
@@ -88,7 +89,7 @@ class Loader:
                 self._report_rows(batch)
             self._save_rows(validator)
             if options.replace_cases and not options.training_pairs:
-                self._replace_cases()
+                self._replace_cases(is_complete)
         return self.summary
 
     def _report_reading(self, rows: Iterable[Row]) -> Iterator[Row]:
@@ -168,7 +169,7 @@ class Loader:
             self.summary.rejected_count += 1
             self._on_rejection(rejection)
 
-    def _replace_cases(self) -> None:
+    def _replace_cases(self, is_complete: bool) -> None:
         """After a rejection, any document that the input seems to lack may be the only copy of that row."""
         inventory, summary = self._inventory, self.summary
         if summary.rejected_count:
@@ -176,15 +177,27 @@ class Loader:
             summary.incomplete_case_count = inventory.select_value(statement)
             return
         plans = plan_replacements(self._client, inventory, inventory.list_cases())
-        for plan, _ in map_concurrently(self._delete_absent_documents, plans, self._options.concurrency):
+        delete_documents = partial(self._delete_absent_documents, is_complete=is_complete)
+        for plan, _ in map_concurrently(delete_documents, plans, self._options.concurrency):
             summary.replaced_case_count += plan.case_count
             summary.deleted_count += len(plan.deleted_documents)
             self._report_rejections(plan.rejections)
 
-    def _delete_absent_documents(self, plan: CaseReplacement) -> None:
+    def _delete_absent_documents(self, plan: CaseReplacement, is_complete: bool) -> None:
         """Also without such documents, because the barrier of an interrupted run may be incomplete."""
-        if not self._options.dry_run:
-            self._client.delete_cases(plan.case_ids, plan.kept_ids)
+        if self._options.dry_run:
+            return
+        if plan.deleted_documents and not is_complete:
+            # The validation, which found no private one among them, may have been hours ago.
+            private_ids = {
+                each.id for each in self._client.list_case_documents(plan.case_ids, private_only=True)
+            }
+            if private_ids := private_ids.intersection(each.id for each in plan.deleted_documents):
+                raise ConflictError(
+                    f"id={min(private_ids)!r} has become private, and the input lacks it; "
+                    "repeat the load with --expect-rows to delete it"
+                )
+        self._client.delete_cases(plan.case_ids, plan.kept_ids)
 
 
 def detects_truncation(paths: Sequence[Path], options: LoadOptions) -> bool:

@@ -1,6 +1,7 @@
 """Keeps a row from being stored beside its copy under another spelling of its id."""
 
 from collections import defaultdict
+from itertools import chain
 
 from tenbridge.client import Client
 from tenbridge.loading.documents import IdSource, InputRow
@@ -75,7 +76,10 @@ class IdSpellings:
 
 
 def reject_respelled_rows(client: Client, inventory: Inventory) -> None:
-    """Reject the rows with new ids that the input also has in another spelling."""
+    """Reject all spellings of an id in the input, unless each is stored as a document of its own.
+
+    They may be versions of one row, of which the one with the new spelling is private.
+    """
     other_rows = "SELECT 1 FROM rows AS other WHERE other.id != rows.id AND"
     condition = f"""error IS NULL AND id_source = {IdSource.COLUMN} AND (
         EXISTS ({other_rows} other.base_id = coalesce(rows.base_id, rows.id))
@@ -83,12 +87,19 @@ def reject_respelled_rows(client: Client, inventory: Inventory) -> None:
     if inventory.select_value("SELECT 1 FROM rows WHERE base_id IS NOT NULL") is None:
         return
     for rows in inventory.list_batches(condition):
-        stored_ids = {each.id for each in client.read_documents(row.get_id() for row in rows)}
-        for row in rows:
-            if row.id not in stored_ids:
-                statement = "SELECT id FROM rows WHERE (id = ? OR base_id = ?) AND id != ?"
-                base_id = row.base_id or row.id
-                _reject_spelling(row, inventory.select_value(statement, base_id, base_id, row.id))
+        statement = "SELECT id FROM rows WHERE (id = ? OR base_id = ?) AND id != ?"
+        other_ids = [
+            [
+                each
+                for (each,) in inventory.database.execute(statement, [row.base_id or row.id] * 2 + [row.id])
+            ]
+            for row in rows
+        ]
+        ids = {*(row.get_id() for row in rows), *chain.from_iterable(other_ids)}
+        stored_ids = {each.id for each in client.read_documents(ids)}
+        for row, row_other_ids in zip(rows, other_ids, strict=True):
+            if not stored_ids.issuperset([row.id, *row_other_ids]):
+                _reject_spelling(row, row_other_ids[0])
         inventory.update_rows(rows)
 
 
