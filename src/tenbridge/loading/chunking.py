@@ -10,6 +10,8 @@ _MAX_OVERLAP = 100
 _MASK = "\0"
 # An identifier that starts in a chunk must be recognised by this many further characters.
 _LOOKAHEAD = 128
+# The last word boundary is nearly always this close to the end, so the rest is searched only without one.
+_TAIL_LENGTH = 32
 _PARAGRAPH_BREAK = re.compile(r"\n\s*\n")
 _SENTENCE_BOUNDARIES = (re.compile(r"\n"), re.compile(r"[.!?]\s|[\u3002\uff01\uff1f]"))
 # Punctuation, or a character of a script without spaces.
@@ -73,11 +75,11 @@ def _plan_chunk(window: str, chunk_size: int) -> tuple[int, int]:
 def _find_boundary(window: str, patterns: Sequence[re.Pattern[str]], start: int, stop: int) -> int | None:
     """Return the last boundary in (start, stop] of the first of `patterns` that has one."""
     for pattern in patterns:
-        # One more character is searched, so that a lookahead sees what follows the last position.
-        if ends := [
-            match.end() for match in pattern.finditer(window, start, stop + 1) if match.end() <= stop
-        ]:
-            return ends[-1]
+        for search_start in sorted({start, max(start, stop - _TAIL_LENGTH)}, reverse=True):
+            # One more character is searched, so that a lookahead sees what follows the last position.
+            matches = pattern.finditer(window, search_start, stop + 1)
+            if ends := [match.end() for match in matches if match.end() <= stop]:
+                return ends[-1]
     return None
 
 
