@@ -17,7 +17,7 @@ GENERATED_ROWS = 10_000
 CASE_ROWS = 5
 PRIVATE_ROW_INTERVAL = 20
 LONG_ROW_TEXTS = 20
-TOPOLOGY = ["--sites", "1", "--shards", "4", "--replicas", "1", "--nodes-per-site", "1"]
+TOPOLOGY = ["--sites", "1", "--shards", "4"]
 OPTIONS_BY_SHAPE = {
     "short": [],
     "long": ["--chunk-size", "2000"],
@@ -50,7 +50,7 @@ def write_export(path: Path, shape: str, byte_count: int) -> None:
                 row_count += 1
 
 
-def measure_load(program: str, path: Path, options: list[str]) -> dict[str, float]:
+def measure_load(program: str, path: Path, options: list[str], node_count: int) -> dict[str, float]:
     directory = path.with_name("cluster")
 
     def run_program(*arguments: str) -> str:
@@ -58,7 +58,9 @@ def measure_load(program: str, path: Path, options: list[str]) -> dict[str, floa
         return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
 
     try:
-        run_program("cluster", "up", *TOPOLOGY)
+        run_program(
+            "cluster", "up", *TOPOLOGY, "--replicas", str(node_count), "--nodes-per-site", str(node_count)
+        )
         start_time = time.monotonic()
         command = [program, "load", str(path), *options, "--json", "--directory", str(directory)]
         with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
@@ -87,6 +89,7 @@ def main() -> None:
     parser.add_argument("--baseline", help="the `tenbridge` program of the release to compare with")
     parser.add_argument("--megabytes", type=int, nargs="+", default=[100, 400])
     parser.add_argument("--shapes", choices=OPTIONS_BY_SHAPE, nargs="+", default=["short"])
+    parser.add_argument("--nodes", type=int, default=1, help="each holds a replica of all four shards")
     parser.add_argument("--repeats", type=int, default=3)
     arguments = parser.parse_args()
     programs = {"baseline": arguments.baseline, "current": str(Path(sys.executable).with_name("tenbridge"))}
@@ -99,7 +102,7 @@ def main() -> None:
                     pool.apply(write_export, [path, shape, megabytes * 10**6])
                 for name, program in list(programs.items()) * arguments.repeats:
                     if program:
-                        figures = measure_load(program, path, OPTIONS_BY_SHAPE[shape])
+                        figures = measure_load(program, path, OPTIONS_BY_SHAPE[shape], arguments.nodes)
                         print(
                             json.dumps({"program": name, "shape": shape, "megabytes": megabytes, **figures}),
                             flush=True,
