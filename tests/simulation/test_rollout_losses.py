@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from tenbridge.coordinator.rollout_driver import RolloutDriver
+from tenbridge.coordinator.weights import WeightsFetcher
 from tenbridge.coordinator.witnesses import Witnesses
 from tenbridge.rollout.voters import Voters
 from tests.simulation.rollout_loss_simulation import simulate_losses
@@ -66,7 +67,7 @@ def serve_old_version_during_recovery(monkeypatch):
 
 
 def roll_back_without_weights(monkeypatch):
-    monkeypatch.setattr(Witnesses, "fetch_from_holders", AsyncMock(return_value=True))
+    monkeypatch.setattr(WeightsFetcher, "fetch_from_holders", AsyncMock(return_value=True))
 
 
 def finish_repair_at_once(monkeypatch):

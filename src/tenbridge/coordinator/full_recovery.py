@@ -41,6 +41,6 @@ async def _select_draft(
     """A backup holds only the weights of its active and building versions."""
     for target in list_rollback_targets(history.manifests, active_version):
         is_servable = find_rollback_conflict(target) is None
-        if is_servable and await witnesses.fetch_from_holders(target.model.sha256, context.sites):
+        if is_servable and await witnesses.weights.fetch_from_holders(target.model.sha256, context.sites):
             return create_rollback_draft(target)
     return await create_initial_draft(context)

@@ -125,12 +125,12 @@ class Leader:
         return await self._run_command(publish, request_key)
 
     async def fetch_weights(self, version: int) -> Path:
-        return await self._witnesses.fetch_weights(self._get_manifest(version).model.sha256)
+        return await self._witnesses.weights.fetch_weights(self._get_manifest(version).model.sha256)
 
     async def fetch_committed_weights(self, sha256: str) -> None:
         """Prepare a node's download. The leader relays weights that only other sites hold."""
         if sha256 in self._list_committed_digests():
-            await self._witnesses.fetch_weights(sha256, SERVED_VERIFICATION_INTERVAL_S)
+            await self._witnesses.weights.fetch_weights(sha256, SERVED_VERIFICATION_INTERVAL_S)
 
     def describe_history(self) -> VersionHistory:
         return VersionHistory(
@@ -219,7 +219,7 @@ class Leader:
 
     async def _repair_archive(self) -> None:
         digests = self._list_committed_digests()
-        await self._context.models.repair_files(self._witnesses.fetch_weights, (), digests)
+        await self._context.models.repair_files(self._witnesses.weights.fetch_weights, (), digests)
 
     async def _remove_unused_weights(self) -> None:
         """Remove the candidates of failed rounds. Younger files may be about to get a manifest."""

@@ -212,7 +212,9 @@ class RolloutDriver:
                 witnesses.stored_versions.pop(site, None)
                 raise
         for version in sorted(self._find_missing_versions(site), reverse=True):
-            has_weights = await witnesses.can_fetch_weights(self._history.manifests[version].model.sha256)
+            has_weights = await witnesses.weights.can_fetch_weights(
+                self._history.manifests[version].model.sha256
+            )
             await witnesses.store_at_site(site, self._history.signed_manifests[version], has_weights)
         if report is not None and report.status.is_recovering:
             await self._finish_repair(site, report)
@@ -241,7 +243,7 @@ class RolloutDriver:
     async def _fetch_served_weights(self) -> None:
         """Late sites download the record's models from the coordinators."""
         for model in self.state.record.models:
-            await self._witnesses.fetch_weights(model.sha256, SERVED_VERIFICATION_INTERVAL_S)
+            await self._witnesses.weights.fetch_weights(model.sha256, SERVED_VERIFICATION_INTERVAL_S)
 
 
 def _log_record(record: RolloutRecord) -> None:

@@ -11,7 +11,8 @@ from tenbridge.coordinator.context import CoordinatorContext
 from tenbridge.coordinator.first_load import FirstLoadTrigger
 from tenbridge.coordinator.history import History
 from tenbridge.coordinator.round_driver import execute_round
-from tenbridge.coordinator.witnesses import Witnesses, retry_while_unavailable
+from tenbridge.coordinator.weights import retry_while_unavailable
+from tenbridge.coordinator.witnesses import Witnesses
 from tenbridge.errors import ConflictError, TenbridgeError
 from tenbridge.protocol.coordinator_api import RoundInfo
 from tenbridge.protocol.versions import Manifest, ModelReference, Signed
@@ -116,12 +117,12 @@ class Round:
         """Backups omit retired weights. The newest model replaces a reference that a restore has lost."""
         witnesses, manifests = self._witnesses, self._history.manifests
         newest, reference = select_newest_model(manifests), self._plan.reference.model
-        fetch_unless_lost = partial(witnesses.fetch_unless_lost, timeout_s=MAX_REPLY_TIMEOUT_S)
+        fetch_unless_lost = partial(witnesses.weights.fetch_unless_lost, timeout_s=MAX_REPLY_TIMEOUT_S)
         if reference != newest.model and not await fetch_unless_lost(reference.sha256):
             logger.warning("the weights of the reference version=%d are lost", reference.version)
             self._plan = plan_round(manifests, replace(newest, best_version=None))
             self._info = replace(self._info, base_version=newest.model.version)
-        download = partial(witnesses.fetch_weights, self._plan.base.model.sha256)
+        download = partial(witnesses.weights.fetch_weights, self._plan.base.model.sha256)
         await retry_while_unavailable(download, MAX_REPLY_TIMEOUT_S)
         origin = find_origin(manifests, self._plan.base)
         if origin is not None and await fetch_unless_lost(origin.model.sha256):

@@ -218,7 +218,7 @@ async def _store_recovered_versions(
     for version, holders in minority_holders.items():
         sha256 = decode_signed(manifests[version], Manifest).model.sha256
         try:
-            weight_flags[version] = await witnesses.fetch_from_holders(sha256, holders)
+            weight_flags[version] = await witnesses.weights.fetch_from_holders(sha256, holders)
         except UnavailableError as error:
             if version <= proven_version:
                 # The archive's repair fetches its weights later.

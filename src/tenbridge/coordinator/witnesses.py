@@ -3,19 +3,16 @@
 import asyncio
 import secrets
 from collections.abc import Awaitable, Callable, Collection
-from pathlib import Path
-from typing import TypeVar
 
 from msgspec.structs import replace
 
 from tenbridge.coordinator.context import CoordinatorContext
+from tenbridge.coordinator.weights import WeightsFetcher
 from tenbridge.errors import ConflictError, TenbridgeError, UnavailableError
 from tenbridge.protocol.method import Empty
 from tenbridge.protocol.versions import (
     ABANDON_VERSIONS,
     FINISH_WITNESS_REPAIR,
-    READ_COORDINATOR_MODEL,
-    READ_MODEL,
     READ_WITNESS,
     RESERVE_NUMBER,
     STORE_MODEL,
@@ -36,9 +33,6 @@ from tenbridge.rollout.signing import decode_signed
 from tenbridge.rollout.voters import Voters
 from tenbridge.rollout.witness import MAX_ROUND_KEYS
 from tenbridge.service import TaskSet
-from tenbridge.storage.models import SERVED_VERIFICATION_INTERVAL_S, ModelSource
-
-T = TypeVar("T")
 
 CALL_TIMEOUT_S = 5.0
 # How long a takeover waits for the remaining sites once a majority has answered.
@@ -46,28 +40,10 @@ STRAGGLER_TIMEOUT_S = 0.5
 # A round ends at most 2 s after `round_timeout_s`, which includes this wait.
 ABANDONMENT_TIMEOUT_S = 1.0
 MAX_RESERVATION_ATTEMPTS = 5
-RETRY_INTERVAL_S = 0.5
-# How long a takeover repeats the download of weights that only a minority of sites holds.
-HOLDER_RETRY_TIMEOUT_S = 3.0
-# How long it waits for that download in total. The download then continues in the background.
-HOLDER_DOWNLOAD_TIMEOUT_S = 10.0
 
 
 class NumberTakenError(UnavailableError):
     code = "number_taken"
-
-
-async def retry_while_unavailable(operation: Callable[[], Awaitable[T]], timeout_s: float) -> T:
-    """Repeat `operation` after an UnavailableError. The first such error after `timeout_s` is raised."""
-    loop = asyncio.get_running_loop()
-    deadline = loop.time() + timeout_s
-    while True:
-        try:
-            return await operation()
-        except UnavailableError:
-            if loop.time() >= deadline:
-                raise
-        await asyncio.sleep(RETRY_INTERVAL_S)
 
 
 class Witnesses:
@@ -80,6 +56,7 @@ class Witnesses:
     def __init__(self, context: CoordinatorContext, lease: Lease, tasks: TaskSet) -> None:
         self.epoch = 0
         self.voters = Voters(context.sites)
+        self.weights = WeightsFetcher(context, self.voters)
         self.highest_numbers: dict[NumberKind, int] = {"epoch": 0, "round": 0, "version": 0}
         self.stored_versions: dict[str, set[int]] = {}
         self.inherited_fences: dict[str, int] = {}
@@ -248,7 +225,7 @@ class Witnesses:
         """Return once a majority holds the version. After an error, it must be abandoned."""
         model = decode_signed(signed, Manifest).model
         if has_weights:
-            await self.fetch_weights(model.sha256)
+            await self.weights.fetch_weights(model.sha256)
         await self._call_quorum(
             f"store version={model.version}", lambda site: self.store_at_site(site, signed, has_weights)
         )
@@ -265,81 +242,6 @@ class Witnesses:
         if site in self.stored_versions:
             self.stored_versions[site].add(decode_signed(signed, Manifest).model.version)
         return status
-
-    async def fetch_weights(self, sha256: str, max_age_s: float = 0.0) -> Path:
-        """Return the local weights file, copying it from a site or another coordinator if needed."""
-        network = self._context.network
-        sources: list[ModelSource] = [
-            (peer, READ_MODEL) for site in self._context.sites for peer in network.get_site(site).peers
-        ]
-        sources += [
-            (network.get_peer(coordinator.name), READ_COORDINATOR_MODEL)
-            for coordinator in self._context.consortium.coordinators
-            if coordinator.name != self._context.name
-        ]
-        # A paused peer costs a timeout, so those that answered most recently are asked first.
-        sources.sort(key=lambda source: source[0].last_receive_time, reverse=True)
-        return await self._context.models.fetch(sha256, sources, max_age_s)
-
-    async def can_fetch_weights(self, sha256: str) -> bool:
-        """Backups omit retired weights, so a restored consortium has versions without any."""
-        try:
-            await self.fetch_weights(sha256, SERVED_VERIFICATION_INTERVAL_S)
-        except UnavailableError:
-            return False
-        return True
-
-    async def fetch_unless_lost(self, sha256: str, timeout_s: float) -> bool:
-        """Return False if the weights are lost, and raise UnavailableError if an outage leaves that unknown.
-
-        They are lost if every source lacks them or, after `timeout_s`, if a majority of sites does.
-        """
-
-        async def download_weights() -> bool:
-            try:
-                await self.fetch_weights(sha256)
-            except UnavailableError as error:
-                if error.fields.get("silent_sources"):
-                    raise
-                return False
-            return True
-
-        try:
-            return await retry_while_unavailable(download_weights, timeout_s)
-        except UnavailableError as error:
-            if not self.voters.is_quorum(self.find_answering_sites(error)):
-                raise
-            return False
-
-    async def fetch_from_holders(self, sha256: str, holders: Collection[str]) -> bool:
-        """Return False if the weights are lost. Raises UnavailableError if one of `holders` may have them."""
-
-        async def download_weights() -> bool:
-            try:
-                await self.fetch_weights(sha256)
-            except UnavailableError as error:
-                if not self.find_answering_sites(error).issuperset(holders):
-                    raise
-                return False
-            return True
-
-        try:
-            async with asyncio.timeout(HOLDER_DOWNLOAD_TIMEOUT_S):
-                return await retry_while_unavailable(download_weights, HOLDER_RETRY_TIMEOUT_S)
-        except TimeoutError:
-            raise UnavailableError(
-                f"the download of sha256={sha256} exceeded {HOLDER_DOWNLOAD_TIMEOUT_S:g} s"
-            ) from None
-
-    def find_answering_sites(self, download_error: UnavailableError) -> set[str]:
-        """A site stores weights at a majority of shard 0's nodes, so half of those nodes answer for it."""
-        silent_names = download_error.fields.get("silent_sources", ())
-        sites = set()
-        for site in self._context.consortium.sites:
-            nodes = site.get_replica_nodes(0)
-            if 2 * sum(node.name in silent_names for node in nodes) <= len(nodes):
-                sites.add(site.name)
-        return sites
 
     def _observe_status(self, site: str, status: WitnessStatus) -> None:
         if self.voters.observe_status(site, status):
