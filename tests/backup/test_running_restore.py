@@ -5,14 +5,19 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import httpx
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from tenbridge.errors import ConflictError, InvalidRequestError
+from tenbridge.node.documents.restore import ROWS_PER_DISCARD_ENTRY
 from tenbridge.protocol.backup import ShardEntries, encode_frame, read_frames
-from tenbridge.protocol.documents import compute_shard
+from tenbridge.protocol.documents import compute_shard, decode_document
 from tests.backup.support import wait_for_saved_position
 from tests.backup.test_generations import GATEWAY, NODES, copy_disk, install_disk
+from tests.erasure.test_erasure import create_canary, find_files
+from tests.formats import content
+from tests.formats.support import extract_archive
 from tests.process.support import Gateway, create_cluster
 from tests.support import wait_until
 from tests.support.commands import run_command, run_json_command
@@ -324,13 +329,47 @@ def test_id_with_the_reserved_suffix_is_refused_before_any_change(cluster, tmp_p
     admin.create_backup(path)
 
     def rename_document(page):
-        if not isinstance(content := page.content, ShardEntries):
+        if not isinstance(section := page.content, ShardEntries):
             return page
-        entries = [(key, value.replace(b"#chunk-2", b"#chunk=2")) for key, value in content.entries]
-        return replace(page, content=replace(content, entries=entries))
+        entries = [(key, value.replace(b"#chunk-2", b"#chunk=2")) for key, value in section.entries]
+        return replace(page, content=replace(section, entries=entries))
 
     rewrite_pages(path, rename_document)
     empty_nodes(cluster, NODE)
     with pytest.raises(InvalidRequestError, match="INV#chunk=2"):
         admin.restore_backup(path)
     admin.change_policy(reopen=True)
+
+
+def test_discard_spans_log_entries_and_an_erasure_removes_its_data(cluster, tmp_path):
+    (admin, loader), canary = create_clients(cluster), create_canary()
+    put_all(loader, IDS, "backed up")
+    admin.create_backup(tmp_path / "backup")
+    empty_nodes(cluster, NODE)
+    admin.change_policy(reopen=True)
+    put_all(loader, map(str, range(2 * ROWS_PER_DISCARD_ENTRY + 1)), canary)
+    loader.put_training_pairs([{"query": canary, "document_id": "0"}])
+    admin.restore_backup(tmp_path / "backup", discard_shards=[0])
+    assert loader.get_status().document_count == len(IDS)
+    assert find_files(cluster, canary)
+    admin.erase_deleted_documents()
+    assert find_files(cluster, canary) == []
+
+
+@pytest.mark.parametrize("format_number", [1, 2, 3])
+def test_backup_of_an_earlier_release_is_restored_whole(start_cluster, tmp_path, format_number):
+    directory = extract_archive(f"cluster-{format_number}.tar.xz", tmp_path / "archive")
+    admin, loader = create_clients(start_cluster(settings=content.SETTINGS, shards=3, **SINGLE_NODE))
+    with (directory / content.BACKUP_FILE).open("rb") as file:
+        pages = [page.content for page, _ in read_frames(file) if isinstance(page.content, ShardEntries)]
+    documents = [
+        decode_document(value) for page in pages if page.section == "documents" for _, value in page.entries
+    ]
+    assert admin.restore_backup(directory / content.BACKUP_FILE).restored_count == content.DOCUMENT_COUNT
+    stored = loader.read_documents([each.id for each in documents])
+    assert {each.id: (each.text, each.metadata, each.private) for each in stored} == {
+        each.id: (each.text, msgspec.json.decode(each.metadata), each.private) for each in documents
+    }
+    admin.change_policy(reopen=True)
+    pair_count = sum(len(page.entries) for page in pages if page.section == "pairs")
+    assert admin.create_backup(tmp_path / "backup").pair_count == pair_count > 0
