@@ -116,6 +116,12 @@ class NotLeaderError(UnavailableError):
     code = "not_leader"
 
 
+class RecoveryPendingError(UnavailableError):
+    """A shard refuses writes until an administrator restores it or accepts its loss of data."""
+
+    code = "recovery_pending"
+
+
 class VersionNotReadyError(UnavailableError):
     code = "version_not_ready"
 

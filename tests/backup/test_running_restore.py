@@ -110,9 +110,10 @@ def test_lost_shard_refuses_writes_until_its_restore_and_an_intact_one_is_skippe
         partial(send_write, "PUT", f"/v1/documents/{lost_ids[1]}", body={"text": "no flag"}),
         partial(send_write, "DELETE", f"/v1/documents/{lost_ids[2]}"),
     ]
+    case_deletion = partial(send_write, "POST", "/v1/deletions", body={"case_ids": ["B"]}, timeout_s=20)
     with ThreadPoolExecutor() as executor:
-        responses = list(executor.map(lambda write: write(), writes))
-    assert {each.status_code for each in responses} == {503}
+        responses = list(executor.map(lambda write: write(), [*writes, case_deletion]))
+    assert {(each.status_code, each.json()["code"]) for each in responses} == {(503, "recovery_pending")}
     assert all("backup restore" in each.json()["detail"] for each in responses)
     assert any("shard 1 has lost data" in each for each in admin.get_status().problems)
     loader.put_document(intact_ids[1], "later")

@@ -13,8 +13,8 @@ from tenbridge.clock import read_clock
 from tenbridge.config import SiteEntry
 from tenbridge.errors import (
     DeadlineExceededError,
-    NotLeaderError,
     OverloadedError,
+    RecoveryPendingError,
     TenbridgeError,
     UnreachableError,
 )
@@ -28,6 +28,8 @@ HEDGE_DELAY_S = 0.5
 DELAY_S_PER_BYTE, MAX_SIZE_DELAY_S = 1e-5, 2.5
 MIN_RETRY_DELAY_S = 0.02
 MAX_RETRY_DELAY_S = 0.2
+# A shard accepts writes within this time of its site's reopening. Otherwise it waits for an administrator.
+RECOVERY_TIMEOUT_S = 3.0
 
 
 class _Route(NamedTuple):
@@ -102,11 +104,6 @@ class SiteClient:
         return await _call_with_failover(order, method, request, timeout_s, is_concurrent=True)
 
 
-def _rank_error(error: TenbridgeError) -> int:
-    """The leader's refusal explains a failure better than a follower's, and both better than no reply."""
-    return 0 if isinstance(error, UnreachableError) else 1 if isinstance(error, NotLeaderError) else 2
-
-
 async def _call_with_failover(
     order: list[Peer],
     method: Method[RequestT, ReplyT],
@@ -124,6 +121,7 @@ async def _call_with_failover(
     candidates = list(order)
     retry_delay_s = MIN_RETRY_DELAY_S
     last_error: TenbridgeError | None = None
+    recovery_deadline = deadline
 
     def start_attempt(route: _Route, sent_method: Method[Any, Any], sent_body: bytes) -> None:
         attempts[route] = route.peer.start_call(
@@ -163,7 +161,11 @@ async def _call_with_failover(
                 return result
             if not result.retryable or (isinstance(result, OverloadedError) and not is_concurrent):
                 raise result
-            if last_error is None or _rank_error(result) >= _rank_error(last_error):
+            if isinstance(result, RecoveryPendingError):
+                recovery_deadline = min(recovery_deadline, read_clock() + RECOVERY_TIMEOUT_S)
+                if read_clock() >= recovery_deadline:
+                    raise result
+            if last_error is None or not isinstance(result, UnreachableError):
                 last_error = result
             if isinstance(result, UnreachableError):
                 unreachable_routes.add(route)

@@ -14,6 +14,7 @@ from tenbridge.config import SiteEntry
 from tenbridge.errors import (
     InvalidRequestError,
     NotLeaderError,
+    RecoveryPendingError,
     TenbridgeError,
     UnavailableError,
     VersionNotReadyError,
@@ -178,7 +179,7 @@ class ShardReplica:
         self.require_leadership()
         self.require_recorded_losses()
         if self.state.recovery.refuses_writes:
-            raise UnavailableError(f"shard={self.shard} {self.state.recovery.describe_refusal()}")
+            raise RecoveryPendingError(f"shard={self.shard} {self.state.recovery.describe_refusal()}")
 
     async def commit_command(self, command: Command, *, barrier: bool = False) -> Any:
         """Return the command's result once it is acknowledged, as `Replica.propose` defines."""
