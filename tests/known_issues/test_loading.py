@@ -1,12 +1,13 @@
-"""Documents of earlier releases that a load or a deletion cannot tell apart."""
+"""Documents that a load or a deletion cannot identify."""
 
 from contextlib import suppress
 
 import pytest
 
-from tenbridge.errors import ConflictError
+from tenbridge.errors import ConflictError, InvalidRequestError
 from tests.known_issues.support import SETTINGS, SINGLE_NODE, KnownIssueError, detect_known_issue
 from tests.loading.memory_site import MemorySite, create_chunks
+from tests.loading.support import write_file
 
 
 @pytest.mark.xfail(reason="earlier releases did not mark such a row", raises=KnownIssueError, strict=True)
@@ -26,3 +27,23 @@ def test_interrupted_migration_of_a_legacy_row_leaves_no_old_chunk():
     site.interrupt_load(1, {"id": "r", "text": "new", "private": True})
     with detect_known_issue():
         assert site.list_contents() == [("new", True)]
+
+
+@pytest.mark.xfail(reason="a file is identified by its path", raises=KnownIssueError, strict=True)
+def test_renamed_private_file_without_a_case_is_not_shared(tmp_path):
+    site, path = MemorySite(), write_file(tmp_path / "old.txt", "secret")
+    site.load_paths(tmp_path, default_flag=True)
+    path.rename(tmp_path / "new.txt")
+    site.load_paths(tmp_path)
+    with detect_known_issue():
+        assert not site.shared_texts
+
+
+@pytest.mark.xfail(reason="the chunk equals a row of its own", raises=KnownIssueError, strict=True)
+def test_private_row_hides_its_unmarked_chunk_without_an_option():
+    site = MemorySite()
+    site.store_unmarked_row("note", create_chunks("old", 2), {"case_id": "A"})
+    with pytest.raises(InvalidRequestError, match="--legacy-chunks"):
+        site.load_rows({"id": "note", "case_id": "B", "text": "Withdrawn", "private": True})
+    with detect_known_issue():
+        assert all(private for _, private in site.list_contents())
