@@ -52,7 +52,7 @@ class FakeEncoder:
         return np.concatenate([create_vectors(1, 16, seed=100 * self.version + len(text)) for text in texts])
 
 
-async def allow_terms(deadline):
+async def allow_terms(deadline, is_required):
     return True
 
 
