@@ -2,6 +2,7 @@
 
 import pytest
 
+from tenbridge.errors import UnavailableError
 from tests.backup.support import wait_for_saved_position
 from tests.backup.test_generations import GATEWAY, NODES, copy_disk, install_disk, reopen_closed_site
 from tests.process.support import create_cluster, create_texts, put_texts
@@ -65,7 +66,8 @@ def test_rollback_of_every_disk_closes_the_site_if_the_gateway_starts_last(start
     for name, disk in old_disks.items():
         install_disk(cluster, name, disk)
     cluster.restart(*NODES, COORDINATOR)
-    # The entries of this version extend the log beyond the gateway's position.
-    cluster.create_coordinator_client().roll_back_model(1)
+    # The shard may have forgotten its votes too, so it gives none before a gateway has reported.
+    with pytest.raises(UnavailableError, match="site-00"):
+        cluster.create_coordinator_client(write_retry_timeout_s=15).roll_back_model(1)
     cluster.restart(GATEWAY)
     assert wait_until(lambda: admin.get_policy().closed_reason, DETECTION_TIMEOUT_S, "the closure")
