@@ -24,12 +24,21 @@ from tenbridge.protocol.backup import (
     encode_frame,
     read_frame,
 )
-from tenbridge.protocol.documents import DELETE_DOCUMENTS, READ_DOCUMENTS, DeleteReply, Document, ReadReply
+from tenbridge.protocol.documents import (
+    DELETE_DOCUMENTS,
+    FIND_CHUNK_IDS,
+    READ_DOCUMENTS,
+    DeleteReply,
+    Document,
+    ReadReply,
+)
 
 
 async def acknowledge_call(shard, method, *_):
     if method is DELETE_DOCUMENTS:
         return DeleteReply([])
+    if method is FIND_CHUNK_IDS:
+        return []
     return ReadReply([], []) if method is READ_DOCUMENTS else 0
 
 

@@ -52,3 +52,13 @@ def test_own_case_of_a_row_is_no_case(cluster, loader, foreign_analyst, own_case
     assert find_hit_ids(foreign_analyst, "ownword") == ["7", "7#2", "7#3", "7#4", "7#5"]
     run_command(*arguments, 7)
     assert find_hit_ids(foreign_analyst, "ownword") == []
+
+
+def test_case_deletion_spares_every_chunk_of_an_excepted_row(loader, foreign_analyst):
+    metadata = {"case_id": "excepted"}
+    for row_id in ("spared", "absent"):
+        loader.put_documents(create_legacy_lines(row_id, "exceptword", metadata=metadata))
+    loader.put_document("spared#9", "exceptword", metadata)
+    assert loader.delete_cases(["excepted"], ["spared"], dry_run=True).document_count == 6
+    loader.delete_cases(["excepted"], ["spared"])
+    assert find_hit_ids(foreign_analyst, "exceptword") == ["spared", *(f"spared#{n}" for n in range(2, 6))]

@@ -17,10 +17,13 @@ from tenbridge.limits import MAX_LOOKUP_IDS
 from tenbridge.protocol.chunk_ids import get_parent_id
 from tenbridge.protocol.documents import (
     DELETE_LEGACY_CHUNKS,
+    FIND_CHUNK_IDS,
     LINK_CHUNKS,
+    READ_DOCUMENTS,
     Document,
     LegacyDeletionRequest,
     LinkRequest,
+    LookupRequest,
     compute_shard,
     hash_document_id,
 )
@@ -29,6 +32,26 @@ from tenbridge.protocol.method import Method, ReplyT, RequestT
 
 class LeaderCaller(Protocol):
     async def __call__(self, shard: int, method: Method[RequestT, ReplyT], request: RequestT) -> ReplyT: ...
+
+
+async def find_marked_chunk_ids(
+    call_leader: LeaderCaller, shard_count: int, record_ids: list[str]
+) -> list[str]:
+    """Return the ids of the legacy chunks of `record_ids`."""
+    calls = (_find_in_shard(call_leader, shard, record_ids) for shard in range(shard_count))
+    return [each for chunk_ids in await asyncio.gather(*calls) for each in chunk_ids]
+
+
+async def _find_in_shard(call_leader: LeaderCaller, shard: int, record_ids: list[str]) -> list[str]:
+    candidate_ids = await call_leader(shard, FIND_CHUNK_IDS, LookupRequest(shard, record_ids))
+    chunk_ids: list[str] = []
+    for start in range(0, len(candidate_ids), MAX_LOOKUP_IDS):
+        unread_ids = candidate_ids[start : start + MAX_LOOKUP_IDS]
+        while unread_ids:
+            reply = await call_leader(shard, READ_DOCUMENTS, LookupRequest(shard, unread_ids))
+            chunk_ids += [each.id for each in reply.documents if each.is_chunk]
+            unread_ids = reply.unread_ids
+    return chunk_ids
 
 
 class LegacyChunkCleanup:

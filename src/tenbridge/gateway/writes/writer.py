@@ -6,6 +6,7 @@ import hashlib
 import io
 from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
+from itertools import islice
 
 import msgspec
 from msgspec.structs import replace
@@ -28,9 +29,15 @@ from tenbridge.gateway.parsing import (
     parse_pair_line,
 )
 from tenbridge.gateway.writes.bodies import WriteRequest, hash_request
-from tenbridge.gateway.writes.legacy_chunks import LegacyChunkCleanup
+from tenbridge.gateway.writes.legacy_chunks import LegacyChunkCleanup, find_marked_chunk_ids
 from tenbridge.gateway.writes.pipeline import Chunk, ItemT, WritePipeline
-from tenbridge.limits import MAX_ENTRY_BYTES, MAX_ENTRY_DOCUMENTS, MAX_ENTRY_ITEMS, MAX_ID_BYTES
+from tenbridge.limits import (
+    MAX_ENTRY_BYTES,
+    MAX_ENTRY_DOCUMENTS,
+    MAX_ENTRY_ITEMS,
+    MAX_ID_BYTES,
+    MAX_LOOKUP_IDS,
+)
 from tenbridge.protocol.api import BulkResponse, CancellationRequest, LineError
 from tenbridge.protocol.documents import (
     ADD_TRAINING_PAIRS,
@@ -154,11 +161,16 @@ class DocumentWriter:
             DeleteCasesRequest(shard, write.derive_key(shard, CASE_CHUNK_NUMBER), case_ids, [], dry_run)
             for shard in range(self._shard_count)
         ]
+        call_leader = partial(self._call_leader, timeout_s=BULK_WRITE_TIMEOUT_S)
 
         async def add_slice(chunk: Chunk[str]) -> None:
             requests[chunk.shard].except_id_slices.append(msgspec.msgpack.encode(chunk.items))
 
-        await self._send_ids(except_ids, add_slice)
+        # The legacy chunks of an excepted record are in other shards, which do not receive its id.
+        remaining_ids = iter(except_ids)
+        while ids := list(islice(remaining_ids, MAX_LOOKUP_IDS)):
+            await self._send_ids(ids, add_slice)
+            await self._send_ids(await find_marked_chunk_ids(call_leader, self._shard_count, ids), add_slice)
         timeout_s = BULK_WRITE_TIMEOUT_S + self._delete_timeout_s
         calls = (self._call_leader(request.shard, DELETE_CASES, request, timeout_s) for request in requests)
         document_count = 0
