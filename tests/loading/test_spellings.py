@@ -243,3 +243,22 @@ def test_repeated_lookup_knows_that_the_given_id_was_stored(cluster, client, mon
     client.put_documents({"id": each, "text": "text"} for each in ("85", "85.0"))
     monkeypatch.setattr(Client, "find_padded_ids", Mock(side_effect=[UnavailableError("timeout"), []]))
     assert invoke_delete(cluster, "85").exit_code == 0 and read_texts(client, "85", "85.0") == [None, "text"]
+
+
+@pytest.mark.parametrize("arguments", [["Rossi/letter"], ["Rossi/letter.md"], ["--case", "Rossi/letter"]])
+def test_delete_of_a_path_fails_and_names_the_id_of_its_file(cluster, client, tmp_path, arguments):
+    write_file(tmp_path / "Rossi/letter.md", "text")
+    run_command("load", tmp_path, "--directory", cluster.directory)
+    (document,) = client.list_file_documents(["Rossi/letter.md"])
+    assert f"id={document.id!r} is stored" in str(invoke_delete(cluster, *arguments).exception)
+    assert read_texts(client, document.id) == ["text"]
+    assert invoke_delete(cluster, *arguments, document.id).exit_code == 0
+    assert invoke_delete(cluster, *arguments).exit_code == 0
+
+
+def test_delete_of_a_stored_id_or_case_ignores_a_file_with_its_name(cluster, client):
+    client.put_document("file-86", "text", {"source_path": "86.txt"})
+    for options in ([], ["--case"]):
+        client.put_document("86", "text", {"case_id": "86"})
+        assert invoke_delete(cluster, *options, "86").exit_code == 0
+        assert read_texts(client, "86", "file-86") == [None, "text"]

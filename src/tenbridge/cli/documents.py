@@ -1,6 +1,7 @@
 """Commands that read and delete documents."""
 
 import re
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, NamedTuple
@@ -11,6 +12,8 @@ from tenbridge.cli.connection import Connection, JsonFlag, add_connection_option
 from tenbridge.cli.input import read_lines
 from tenbridge.cli.output import print_diagnostic, print_json, print_table, print_text
 from tenbridge.errors import InvalidRequestError, NotFoundError, TenbridgeError, UnavailableError
+from tenbridge.limits import MAX_LOOKUP_IDS
+from tenbridge.loading.directories import TEXT_SUFFIXES
 from tenbridge.loading.identifiers import (
     is_within_id_limit,
     normalize_case_id,
@@ -124,7 +127,9 @@ def _look_up_ids(
 ) -> tuple[list[_StoredSpelling], TenbridgeError | None]:
     try:
         with connection.open_gateway("loader", **_LOOKUP_OPTIONS) as client:
-            return _find_id_spellings(client, ids, deleted_ids) + _find_unmarked_chunks(client, ids), None
+            spellings = _find_id_spellings(client, ids, deleted_ids) + _find_unmarked_chunks(client, ids)
+            absent_ids = _list_absent_ids(client, [each for each in ids if each not in deleted_ids])
+            return spellings + _find_files(client, "id", absent_ids, ids), None
     except TenbridgeError as error:
         return [], error
 
@@ -157,6 +162,30 @@ def _find_unmarked_chunks(client: "Client", ids: list[str]) -> list[_StoredSpell
     ]
 
 
+def _list_absent_ids(client: "Client", ids: list[str]) -> list[str]:
+    """Each batch is read separately, so that memory does not hold the texts of all `ids`."""
+    absent_ids: list[str] = []
+    for start in range(0, len(ids), MAX_LOOKUP_IDS):
+        batch = set(filter(_is_valid_id, ids[start : start + MAX_LOOKUP_IDS]))
+        absent_ids += batch.difference(each.id for each in client.read_documents(batch))
+    return absent_ids
+
+
+def _find_files(client: "Client", name: str, values: Iterable[str], ids: list[str]) -> list[_StoredSpelling]:
+    """Earlier releases gave a text file its path without the suffix, as its id and as its case."""
+    originals = {each + suffix: each for each in values for suffix in ("", *TEXT_SUFFIXES)}
+    given_ids = set(ids)
+    return [
+        _StoredSpelling(
+            f"id={each.id!r} is stored with the path {each.path!r}, and is not deleted with "
+            f"{name}={originals[each.path]!r}; pass its id if you mean it",
+            True,
+        )
+        for each in client.list_file_documents(sorted(originals))
+        if each.id not in given_ids
+    ]
+
+
 def _find_case_spellings(client: "Client", case_ids: list[str], ids: list[str]) -> list[_StoredSpelling]:
     """Formats differ in a case's padding, so one case can be stored in two spellings.
 
@@ -179,7 +208,9 @@ def _find_case_spellings(client: "Client", case_ids: list[str], ids: list[str]) 
                 "pass its id if you mean it"
             )
             spellings.append(_StoredSpelling(detail, case_id not in stored_ids))
-    return spellings
+    # A file that has kept its path as its id is a record without a case, and is reported above.
+    absent_case_ids = filter(_is_valid_id, set(case_ids) - stored_ids)
+    return spellings + _find_files(client, "case_id", absent_case_ids, [*ids, *originals])
 
 
 def _describe_spelling(name: str, given: str, other: str, is_error: bool) -> _StoredSpelling:

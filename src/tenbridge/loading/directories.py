@@ -21,6 +21,7 @@ FORMATS_BY_SUFFIX = {
     ".txt": InputFormat.TEXT,
     ".md": InputFormat.TEXT,
 }
+TEXT_SUFFIXES = [suffix for suffix, each in FORMATS_BY_SUFFIX.items() if each == InputFormat.TEXT]
 
 _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 _UNCOMMITTED_DIRECTORY = re.compile(r"_(temporary|temp|tmp|\w*staging)")
