@@ -47,3 +47,12 @@ def test_private_row_hides_its_unmarked_chunk_without_an_option():
         site.load_rows({"id": "note", "case_id": "B", "text": "Withdrawn", "private": True})
     with detect_known_issue():
         assert all(private for _, private in site.list_contents())
+
+
+@pytest.mark.xfail(reason="release 0.1.0 stored no source", raises=KnownIssueError, strict=True)
+def test_first_releases_file_is_found_through_another_directory(tmp_path):
+    site, path = MemorySite(), write_file(tmp_path / "a/b/notes.txt", "secret")
+    site.store_unmarked_row("a/b/notes", ["secret"], {"case_id": "a/b/notes"})
+    site.load_paths(path, default_flag=True)
+    with detect_known_issue():
+        assert site.list_contents() == [("secret", True)]

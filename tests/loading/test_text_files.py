@@ -205,3 +205,40 @@ def test_file_that_moves_to_the_private_partition(tmp_path, text, is_moved, expe
     write_file(tmp_path / "private=True/report.txt", text)
     assert len(site.load_paths(tmp_path)) == ((text, True) not in expected)
     assert site.list_contents() == expected
+
+
+@pytest.mark.parametrize("argument", ["", "files", "files/a/b", "files/a/b/notes.txt"])
+@pytest.mark.parametrize("origin", ["b/notes", "b/notes.txt", "new key", "moved"])
+def test_stored_file_is_found_through_any_of_its_directories(tmp_path, origin, argument):
+    site, path = MemorySite(), write_file(tmp_path / "files/a/b/notes.txt", "old")
+    if origin.startswith("b/"):
+        site.store_legacy_row(origin, ["old"], {"case_id": origin}, source=hash_path(str(path)))
+    else:
+        if origin == "moved":
+            former_path = write_file(tmp_path / "former/b/notes.txt", "old")
+            site.load_paths(tmp_path / "former")
+            former_path.unlink()
+        site.load_paths(tmp_path / "files/a")
+        if origin == "new key":
+            site.replace_pseudonym_key()
+    write_file(path, "new")
+    assert site.load_paths(tmp_path / argument, default_flag=True) == []
+    assert site.list_contents() == [("new", True)]
+
+
+@pytest.mark.parametrize("suffixes", [(".txt", ".md"), (".md", ".txt")])
+@pytest.mark.parametrize("text", ["secret", "secret, edited"])
+def test_private_file_is_not_shared_under_another_suffix(tmp_path, suffixes, text):
+    site, path = MemorySite(), write_file(tmp_path / f"notes{suffixes[0]}", "secret")
+    site.load_paths(tmp_path, default_flag=True)
+    path.unlink()
+    write_file(path.with_suffix(suffixes[1]), text)
+    assert len(site.load_paths(tmp_path)) == (text != "secret")
+    assert site.list_contents() == [("secret", True)]
+
+
+def test_files_that_differ_in_their_suffix_are_both_kept(tmp_path):
+    site = MemorySite()
+    for suffix in ("txt", "md"):
+        assert site.load_paths(write_file(tmp_path / f"notes.{suffix}", suffix)) == []
+    assert site.list_contents() == [("md", False), ("txt", False)]

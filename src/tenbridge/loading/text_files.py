@@ -12,6 +12,7 @@ from pathlib import Path, PurePosixPath
 from msgspec.structs import replace
 
 from tenbridge.client import Client
+from tenbridge.loading.directories import TEXT_SUFFIXES
 from tenbridge.loading.documents import EXPLICIT_CASE_SOURCE, IdSource, InputRow, encode_json, hash_path
 from tenbridge.loading.identifiers import is_within_id_limit
 from tenbridge.loading.inventory import Inventory
@@ -72,8 +73,9 @@ class TextFileResolver:
         for row, source, derived_id in zip(rows, sources, derived_ids, strict=True):
             if (document := documents.get(derived_id)) is None:
                 self._database.execute("INSERT OR IGNORE INTO unused_ids VALUES (?, ?)", [source, derived_id])
-            statement = "SELECT id, path FROM stored_files WHERE source = ?"
-            if stored_file := self._database.execute(statement, [source]).fetchone():
+            # Earlier releases stored a file once for each directory through which it was loaded.
+            statement = "SELECT id, path FROM stored_files WHERE source = ? ORDER BY path != ?"
+            if stored_file := self._database.execute(statement, [source, row.written_id]).fetchone():
                 self._claim_id(row, *stored_file)
             elif document is not None and _get_path_hash(document.source) in (None, source):
                 self._claim_id(row, derived_id, str(row.written_id))
@@ -81,13 +83,24 @@ class TextFileResolver:
     def _fetch_stored_files(self, rows: list[InputRow]) -> None:
         legacy_ids = {(path, os.path.splitext(path)[0]) for row in rows for path in self._list_paths(row)}
         legacy_ids |= {(path, path) for path in map(self._get_qualified_path, rows)}
+        # A file may have been loaded through any directory above it. Only `source` identifies it then.
+        other_ids = {
+            (path, each)
+            for row in rows
+            for path in self._list_relative_paths(row)
+            for each in (path, os.path.splitext(path)[0])
+        }
+        all_ids, sources = legacy_ids | other_ids, set(map(self._get_source, rows))
         statement = "INSERT OR IGNORE INTO listed_paths VALUES (?)"
-        paths = [path for path, _ in legacy_ids if self._database.execute(statement, [path]).rowcount]
+        paths = [path for path, _ in all_ids if self._database.execute(statement, [path]).rowcount]
         stored_files = [(each.path, each.id, each.source) for each in self._client.list_file_documents(paths)]
-        ids = {each for _, each in legacy_ids if is_within_id_limit(each)}
+        ids = {each for _, each in all_ids if is_within_id_limit(each)}
         documents = {each.id: each for each in self._client.read_documents(ids)}
         stored_files += [
-            (path, each, documents[each].source) for path, each in legacy_ids if each in documents
+            (path, each, documents[each].source)
+            for path, each in all_ids
+            if each in documents
+            and ((path, each) in legacy_ids or _get_path_hash(documents[each].source) in sources)
         ]
         self._database.executemany(
             "INSERT OR IGNORE INTO stored_files VALUES (?, ?, ?)",
@@ -177,9 +190,17 @@ class TextFileResolver:
         )
 
     def _list_paths(self, row: InputRow) -> list[str]:
-        """A file below `private=true/` also has its path below `private=false/`, unless a file is there."""
-        path = str(row.written_id)
+        """Return the file's path, and those that it may have had, unless another file has them.
+
+        These have another suffix or, for a file below `private=true/`, are below `private=false/`.
+        """
+        path, file = str(row.written_id), os.path.abspath(self._inventory.get_file(row))
+        stem, suffix = os.path.splitext(path)
         paths = [path]
+        for other_suffix in TEXT_SUFFIXES:
+            other_file = os.path.join(os.path.dirname(file), os.path.basename(stem) + other_suffix)
+            if other_suffix != suffix and not os.path.lexists(other_file):
+                paths.append(stem + other_suffix)
         for directory in PurePosixPath(path).parent.parts if row.private else ():
             name, _, value = directory.partition("=")
             if opposite := OPPOSITE_FLAGS.get(value.lower()):
@@ -187,16 +208,23 @@ class TextFileResolver:
                     opposite.title() if value.istitle() else opposite.upper() if value.isupper() else opposite
                 )
                 old, new = f"/{directory}/", f"/{name}={opposite}/"
-                if not os.path.lexists(os.path.abspath(self._inventory.get_file(row)).replace(old, new)):
+                if not os.path.lexists(file.replace(old, new)):
                     paths.append(f"/{path}".replace(old, new)[1:])
         return paths
 
     def _get_qualified_path(self, row: InputRow) -> str:
         """Return the path with one directory more. Earlier releases used it as an id."""
+        return "/".join(self._split_absolute_path(row)[-str(row.written_id).count("/") - 2 :])
+
+    def _list_relative_paths(self, row: InputRow) -> list[str]:
+        """Return the file's path within each directory above it."""
+        directories, name = self._split_absolute_path(row)[1:-1], os.path.basename(str(row.written_id))
+        return ["/".join([*directories[start:], name]) for start in range(len(directories) + 1)]
+
+    def _split_absolute_path(self, row: InputRow) -> tuple[str, ...]:
         # The name of the working directory need not be valid Unicode.
         file = os.path.abspath(self._inventory.get_file(row)).encode(errors="backslashreplace").decode()
-        parts = Path(file).parts
-        return "/".join(parts[-str(row.written_id).count("/") - 2 :])
+        return Path(file).parts
 
     def _get_source(self, row: InputRow) -> str:
         return hash_path(self._inventory.get_file(row))
